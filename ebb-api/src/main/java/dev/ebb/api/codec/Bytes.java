@@ -1,0 +1,54 @@
+package dev.ebb.api.codec;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A slice of an array that nobody modifies. Slices with the same content are equal. */
+public record Bytes(byte[] array, int offset, int length) {
+  public static final Bytes EMPTY = wrap(new byte[0]);
+
+  public Bytes {
+    Objects.checkFromIndexSize(offset, length, array.length);
+  }
+
+  /** Returns a view of the whole {@code array}, without copying it. */
+  public static Bytes wrap(byte[] array) {
+    return new Bytes(array, 0, array.length);
+  }
+
+  public static Bytes encodeUtf8(String text) {
+    return wrap(text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  public String decodeUtf8() {
+    return new String(array, offset, length, StandardCharsets.UTF_8);
+  }
+
+  public byte[] toByteArray() {
+    return Arrays.copyOfRange(array, offset, offset + length);
+  }
+
+  public ByteBuffer toByteBuffer() {
+    return ByteBuffer.wrap(array, offset, length).slice();
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Bytes that
+        && Arrays.equals(
+            array, offset, offset + length, that.array, that.offset, that.offset + that.length);
+  }
+
+  @Override
+  public int hashCode() {
+    return toByteBuffer().hashCode();
+  }
+
+  @Override
+  public String toString() {
+    return "Bytes[length=" + length + "]";
+  }
+}

@@ -1,0 +1,84 @@
+package dev.ebb.api.codec;
+
+/** Reads what an {@link Encoder} wrote. Reading past the end throws {@link DecodingException}. */
+public final class Decoder {
+  private byte[] array;
+  private int position;
+  private int limit;
+
+  public Decoder(Bytes bytes) {
+    array = bytes.array();
+    position = bytes.offset();
+    limit = position + bytes.length();
+  }
+
+  /** Points this decoder at a range of {@code source}. */
+  public void reset(byte[] source, int offset, int length) {
+    array = source;
+    position = offset;
+    limit = offset + length;
+  }
+
+  public byte readByte() {
+    return array[advance(1)];
+  }
+
+  public int readInt() {
+    return (int) Encoder.INT.get(array, advance(Integer.BYTES));
+  }
+
+  public long readLong() {
+    return (long) Encoder.LONG.get(array, advance(Long.BYTES));
+  }
+
+  public long readVarLong() {
+    long value = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += 7) {
+      byte next = readByte();
+      value |= (next & 0x7FL) << shift;
+      if (next >= 0) {
+        return value;
+      }
+    }
+    throw new DecodingException("variable-length integer is longer than 10 bytes");
+  }
+
+  public long readSignedVarLong() {
+    long zigzag = readVarLong();
+    return (zigzag >>> 1) ^ -(zigzag & 1);
+  }
+
+  /** Reads a byte count or an element count, which cannot exceed the bytes that remain. */
+  public int readLength() {
+    long length = readVarLong();
+    if (length < 0 || length > getRemaining()) {
+      throw new DecodingException(
+          "length " + length + " exceeds the " + getRemaining() + " remaining bytes");
+    }
+    return (int) length;
+  }
+
+  /** Reads what {@link Encoder#writeBytes} wrote, as a view of the input. */
+  public Bytes readBytes() {
+    return readRaw(readLength());
+  }
+
+  /** Returns a view of the next {@code length} bytes. */
+  public Bytes readRaw(int length) {
+    return new Bytes(array, advance(length), length);
+  }
+
+  public int getRemaining() {
+    return limit - position;
+  }
+
+  private int advance(int byteCount) {
+    int start = position;
+    if (byteCount > limit - start) {
+      throw new DecodingException(
+          "expected " + byteCount + " bytes, but " + getRemaining() + " remain");
+    }
+    position = start + byteCount;
+    return start;
+  }
+}

@@ -1,0 +1,8 @@
+package dev.ebb.api.codec;
+
+/** The input is not a valid encoding. */
+public final class DecodingException extends RuntimeException {
+  public DecodingException(String message) {
+    super(message);
+  }
+}

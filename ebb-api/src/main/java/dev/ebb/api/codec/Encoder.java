@@ -1,0 +1,109 @@
+package dev.ebb.api.codec;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.Objects;
+
+/** A growable buffer that codecs append to. Fixed-width numbers are little-endian. */
+public final class Encoder {
+  static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final int MAX_VAR_LONG_BYTES = 10;
+
+  private byte[] array;
+  private int size;
+
+  public Encoder() {
+    this(64);
+  }
+
+  public Encoder(int initialCapacity) {
+    array = new byte[initialCapacity];
+  }
+
+  public void writeByte(int value) {
+    reserve(1);
+    array[size++] = (byte) value;
+  }
+
+  public void writeInt(int value) {
+    reserve(Integer.BYTES);
+    INT.set(array, size, value);
+    size += Integer.BYTES;
+  }
+
+  public void writeLong(long value) {
+    reserve(Long.BYTES);
+    LONG.set(array, size, value);
+    size += Long.BYTES;
+  }
+
+  /** Writes {@code value} as an unsigned number, seven bits per byte. */
+  public void writeVarLong(long value) {
+    reserve(MAX_VAR_LONG_BYTES);
+    byte[] target = array;
+    int index = size;
+    long remaining = value;
+    while ((remaining & ~0x7FL) != 0) {
+      target[index++] = (byte) (remaining | 0x80);
+      remaining >>>= 7;
+    }
+    target[index++] = (byte) remaining;
+    size = index;
+  }
+
+  /** Writes {@code value} in zigzag form, so that small negative numbers are short too. */
+  public void writeSignedVarLong(long value) {
+    writeVarLong((value << 1) ^ (value >> 63));
+  }
+
+  /** Writes the length of {@code bytes}, then its content. */
+  public void writeBytes(Bytes bytes) {
+    writeVarLong(bytes.length());
+    writeRaw(bytes.array(), bytes.offset(), bytes.length());
+  }
+
+  /** Copies a range of {@code source}, without a length. */
+  public void writeRaw(byte[] source, int offset, int length) {
+    reserve(length);
+    System.arraycopy(source, offset, array, size, length);
+    size += length;
+  }
+
+  public int getSize() {
+    return size;
+  }
+
+  /** Returns the backing array, which is valid until the next write. */
+  public byte[] getArray() {
+    return array;
+  }
+
+  /** Discards the bytes from {@code newSize} on. */
+  public void truncate(int newSize) {
+    size = Objects.checkIndex(newSize, size + 1);
+  }
+
+  public void clear() {
+    size = 0;
+  }
+
+  /** Returns a view of the content, which is valid until the encoder is cleared or truncated. */
+  public Bytes asBytes() {
+    return new Bytes(array, 0, size);
+  }
+
+  public byte[] toByteArray() {
+    return Arrays.copyOf(array, size);
+  }
+
+  private void reserve(int byteCount) {
+    if (byteCount > array.length - size) {
+      array = Arrays.copyOf(array, Math.max(Math.addExact(size, byteCount), array.length * 2));
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package dev.ebb.cluster.control;
+
+import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.metadata.Deployment;
+import dev.ebb.cluster.metadata.Member;
+import dev.ebb.cluster.metadata.Ownership;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A joined node's view of the coordinators. It keeps its last routes while they are unreachable.
+ * Calls, completions and callbacks are on the client's loop.
+ */
+public interface ControlPlane extends MetadataClient {
+  Member getSelf();
+
+  Deployment getDeployment();
+
+  /** Returns the latest known route, or null before the first assignment. Its epoch never falls. */
+  @Nullable Route getRoute(TaskId task);
+
+  /** Returns the group commit interval that the planner has chosen. */
+  Duration getFlushInterval();
+
+  /** Reads an ownership record that is no older than the task's route. The future never fails. */
+  CompletableFuture<Ownership> describeTask(TaskId task);
+
+  /** Sends {@code report} to the leader, or discards it if there is none. */
+  void sendReport(WorkerReport report);
+
+  void addListener(Listener listener);
+
+  /** Receives what the leader announces. */
+  interface Listener {
+    /** Reports changed routes. Epochs may be skipped. */
+    default void onRoutesChanged(List<Route> routes) {}
+
+    default void onMembersChanged() {}
+
+    /** Asks this node to migrate a task that it owns in {@code epoch}. Requests may repeat. */
+    default void onMigrationRequested(TaskId task, int epoch, Incarnation target) {}
+
+    /** Reports that this incarnation is fenced, and must stop. */
+    default void onFenced() {}
+  }
+}

@@ -1,0 +1,30 @@
+package dev.ebb.cluster.control;
+
+import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.metadata.Command;
+import dev.ebb.cluster.metadata.LogMetadata;
+import dev.ebb.cluster.metadata.Member;
+import dev.ebb.cluster.metadata.Outcome;
+import java.util.Collection;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and changes the cluster's metadata. Calls and completions are on the client's loop. */
+public interface MetadataClient {
+  /** Returns the latest known incarnation of every node, fenced ones too, by ascending id. */
+  Collection<Member> getMembers();
+
+  /** Returns the latest known incarnation of {@code node}, or null if it never joined. */
+  @Nullable Member getMember(NodeId node);
+
+  /** Submits {@code command}, and retries until its outcome is known. The future never fails. */
+  CompletableFuture<Outcome> submit(Command command);
+
+  /**
+   * Reads the metadata of {@code writer}'s log, which is empty once all of it is truncated. The
+   * answer is no older than any earlier answer or route. The future never fails.
+   */
+  CompletableFuture<Optional<LogMetadata>> describeLog(Incarnation writer);
+}

@@ -1,0 +1,36 @@
+package dev.ebb.cluster.control;
+
+import dev.ebb.cluster.TaskId;
+import java.util.List;
+
+/**
+ * One task's part of a {@link WorkerReport}.
+ *
+ * @param detail why the task is not running, or an empty string
+ * @param ingressRecords records admitted from producers
+ * @param processedRecords inputs processed, from producers and from other tasks
+ * @param executionNanos the time spent on those inputs, from decoding to encoding
+ * @param sentRecords the handoffs to each chain, by chain number
+ * @param backlogRecords inputs that are durable and still unprocessed
+ * @param stateBytes the size of the task's state files
+ * @param cachedBytes the size of the task's entries in the cache
+ */
+public record TaskReport(
+    TaskId task,
+    Phase phase,
+    String detail,
+    long ingressRecords,
+    long processedRecords,
+    long executionNanos,
+    List<Long> sentRecords,
+    long backlogRecords,
+    long stateBytes,
+    long cachedBytes) {
+  /** What a task is doing. */
+  public enum Phase {
+    RECOVERING,
+    RUNNING,
+    MIGRATING,
+    STOPPED
+  }
+}

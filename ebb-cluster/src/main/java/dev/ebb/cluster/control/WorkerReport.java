@@ -1,0 +1,34 @@
+package dev.ebb.cluster.control;
+
+import java.util.List;
+
+/**
+ * A worker's measurements since its previous report, about a second ago.
+ *
+ * @param busyNanos the time during which the worker's loop was not waiting for work
+ * @param saturatedNanos the time during which runnable inputs had waited for over a flush interval;
+ *     a task that is blocked by backpressure or a remote read is not runnable
+ * @param cpuNanos the CPU time that serving the load took, on all threads, without compilation
+ * @param localRecords handoffs to tasks on this worker
+ * @param remoteRecords handoffs sent to or received from other workers
+ * @param byteCount bytes sent and received, for clients, handoffs and log replication
+ * @param messageCount messages sent and received, for clients, handoffs and log replication
+ * @param peerCount the workers that this one sent handoffs to
+ * @param throttledBatches the producer batches that were delayed or refused for lack of capacity
+ * @param latencyP99Ms from ingress to the end of processing, in the tasks of this worker
+ * @param migrationPausesMs the pause of each migration to this worker that completed
+ */
+public record WorkerReport(
+    long intervalNanos,
+    long busyNanos,
+    long saturatedNanos,
+    long cpuNanos,
+    long localRecords,
+    long remoteRecords,
+    long byteCount,
+    long messageCount,
+    int peerCount,
+    long throttledBatches,
+    int latencyP99Ms,
+    List<Integer> migrationPausesMs,
+    List<TaskReport> tasks) {}

@@ -1,0 +1,22 @@
+package dev.ebb.cluster.io;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/** An open file. Several threads may use it at once. */
+public interface DiskFile extends Closeable {
+  /** The alignment that {@link Disk#openDirect} requires. */
+  int ALIGNMENT = 4096;
+
+  /** Fills {@code target} from {@code position}, or throws {@link java.io.EOFException}. */
+  void read(ByteBuffer target, long position) throws IOException;
+
+  /** Writes all of {@code source} at {@code position}. */
+  void write(ByteBuffer source, long position) throws IOException;
+
+  /** Makes all earlier writes durable. */
+  void sync() throws IOException;
+
+  long getSize() throws IOException;
+}

@@ -1,0 +1,80 @@
+package dev.ebb.cluster.io;
+
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A single thread and its clock. A component belongs to one loop and needs no locks. An exception
+ * that escapes an action is a bug, and stops the node.
+ */
+public interface EventLoop extends Executor {
+  /** Returns monotonic time, for durations. */
+  long getNanoTime();
+
+  /** Returns wall-clock time, which may jump. */
+  long getWallTimeMs();
+
+  RandomGenerator getRandom();
+
+  /** Runs {@code action} on this loop, in submission order. Any thread may call it. */
+  @Override
+  void execute(Runnable action);
+
+  /**
+   * Runs {@code action} after {@code delay}. Even with a zero delay, pending I/O is served first.
+   */
+  Cancellable schedule(Duration delay, Runnable action);
+
+  /** Runs {@code action} repeatedly, with {@code period} between the runs. */
+  Cancellable schedulePeriodically(Duration period, Runnable action);
+
+  /**
+   * Runs blocking {@code work} on another thread at once, and completes the future on this loop.
+   * The caller bounds how many calls are outstanding.
+   */
+  <T> CompletableFuture<T> offload(Callable<T> work);
+
+  /** Like {@link #offload}, on a thread that gets little CPU time while an event loop is busy. */
+  <T> CompletableFuture<T> offloadAtLowPriority(Callable<T> work);
+
+  /** Returns the total time that this loop has spent not waiting for work. */
+  long getBusyNanos();
+
+  /**
+   * Runs one of the two callbacks on this loop when {@code future} completes. Unlike a dependent
+   * future, it does not swallow an exception that a callback throws.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // The callbacks run outside the dependent future.
+  default <T extends @Nullable Object> void whenComplete(
+      CompletableFuture<T> future, Consumer<? super T> onSuccess, Consumer<Throwable> onFailure) {
+    future.whenComplete(
+        (value, failure) ->
+            execute(
+                () -> {
+                  if (failure == null) {
+                    onSuccess.accept(value);
+                  } else {
+                    Throwable cause = failure.getCause();
+                    onFailure.accept(
+                        failure instanceof CompletionException && cause != null ? cause : failure);
+                  }
+                }));
+  }
+
+  /** Like {@link #whenComplete}, for a future whose failure is a bug. */
+  default <T extends @Nullable Object> void whenSucceeded(
+      CompletableFuture<T> future, Consumer<? super T> onSuccess) {
+    whenComplete(
+        future,
+        onSuccess,
+        failure -> {
+          throw new IllegalStateException("unexpected asynchronous failure", failure);
+        });
+  }
+}

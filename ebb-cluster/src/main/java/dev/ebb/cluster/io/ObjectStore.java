@@ -1,0 +1,29 @@
+package dev.ebb.cluster.io;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * Durable storage that all nodes share. Calls block, and any thread may make them. An object never
+ * changes, and appears whole or not at all. Reading an absent one throws {@link
+ * java.nio.file.NoSuchFileException}.
+ */
+public interface ObjectStore {
+  /** Stores {@code content} durably under {@code name}, whose parts are separated by slashes. */
+  void put(String name, byte[] content) throws IOException;
+
+  /** Stores the whole of {@code file} durably under {@code name}. */
+  void upload(String name, DiskFile file) throws IOException;
+
+  byte[] get(String name) throws IOException;
+
+  /** Fills {@code target} from {@code position} of the object. */
+  void read(String name, ByteBuffer target, long position) throws IOException;
+
+  /** Returns the full names of the objects under {@code prefix}, which ends with a slash. */
+  List<String> listObjects(String prefix) throws IOException;
+
+  /** Deletes {@code name} if it exists. */
+  void delete(String name) throws IOException;
+}

@@ -1,0 +1,60 @@
+package dev.ebb.cluster.metadata;
+
+import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.TaskId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A change to the cluster's metadata. Callers retry when the outcome is unknown, so a command that
+ * has just taken effect is accepted again without a second effect.
+ */
+public sealed interface Command {
+  /** Sets the pipeline of a new cluster. Rejected if the cluster has another. */
+  record Deploy(Deployment deployment) implements Command {}
+
+  /**
+   * Admits a new incarnation, and fences the node's previous one.
+   *
+   * @param previousGeneration the node's present generation, or 0; a delayed copy of an earlier
+   *     join thus fails
+   */
+  record Join(NodeDescriptor descriptor, int previousGeneration, boolean isStandby)
+      implements Command {}
+
+  /** Changes the status of a member that is not fenced. */
+  record SetStatus(Incarnation member, Member.Status status) implements Command {}
+
+  /** Changes the metadata of a log. */
+  record ChangeLog(LogCommand change) implements Command {}
+
+  /** Gives a task to {@code owner}, if it has no owner or its owner's log is sealed. */
+  record AssignTask(TaskId task, int expectedEpoch, Incarnation owner) implements Command {}
+
+  /**
+   * Completes a migration: closes the source's range at {@code sourceEndIndex}, and opens the
+   * target's at {@code targetStartIndex}. Rejected if {@code target} is fenced.
+   */
+  record TransferTask(
+      TaskId task,
+      int expectedEpoch,
+      Incarnation target,
+      long sourceEndIndex,
+      long targetStartIndex)
+      implements Command {}
+
+  /** Abandons a migration: advances the epoch under the same owner, so that the transfer fails. */
+  record RetainTask(TaskId task, int expectedEpoch, Incarnation owner) implements Command {}
+
+  /**
+   * Replaces a task's checkpoint, and its ranges by the owner's log from {@code startIndex}. An
+   * idle task commits the same checkpoint again, to let the log be truncated.
+   */
+  record CommitCheckpoint(
+      TaskId task,
+      int expectedEpoch,
+      Incarnation owner,
+      @Nullable String parent,
+      @Nullable String checkpoint,
+      long startIndex)
+      implements Command {}
+}

@@ -1,0 +1,26 @@
+package dev.ebb.cluster.metadata;
+
+import dev.ebb.cluster.Incarnation;
+import java.util.List;
+
+/** A change to one {@link LogMetadata}. */
+public sealed interface LogCommand {
+  Incarnation writer();
+
+  /** Adds a spare segment. Rejected once the writer is fenced. */
+  record RegisterSegment(Incarnation writer, long number, List<Incarnation> replicas)
+      implements LogCommand {}
+
+  /** Fixes the extent of a segment that the writer has left. Rejected once the writer is fenced. */
+  record CloseSegment(Incarnation writer, long number, Segment.Extent extent)
+      implements LogCommand {}
+
+  /**
+   * Fixes the end of a fenced writer's log, and of its open segments. Only the first one counts.
+   */
+  record SealLog(Incarnation writer, long endIndex, List<Segment> segments) implements LogCommand {}
+
+  /** Records the nodes that hold a closed segment after a repair. */
+  record ReplaceReplicas(Incarnation writer, long number, List<Incarnation> replicas)
+      implements LogCommand {}
+}

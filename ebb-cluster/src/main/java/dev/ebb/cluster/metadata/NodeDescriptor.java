@@ -1,0 +1,28 @@
+package dev.ebb.cluster.metadata;
+
+import dev.ebb.cluster.Address;
+import dev.ebb.cluster.Incarnation;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node says about itself when it joins. Every node keeps log replicas.
+ *
+ * @param kafkaAddress null on a node that is not a worker
+ * @param zone the failure domain, or an empty string
+ * @param memoryBytes the memory for cached state
+ * @param diskBytes the disk space for state files
+ */
+public record NodeDescriptor(
+    Incarnation incarnation,
+    boolean isCoordinator,
+    Address address,
+    @Nullable Address kafkaAddress,
+    String zone,
+    long processId,
+    String dataDirectory,
+    long memoryBytes,
+    long diskBytes) {
+  public boolean isWorker() {
+    return kafkaAddress != null;
+  }
+}

@@ -1,0 +1,20 @@
+package dev.ebb.cluster.metadata;
+
+import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.TaskId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The full description of a task: its state is the checkpoint plus the inputs in the log ranges.
+ *
+ * @param epoch rises by one at every change of owner; 0 before the first assignment
+ * @param checkpoint the name of the manifest in the object store, or null for empty state
+ * @param ranges oldest first; the last one is open, and is in the owner's log
+ */
+public record Ownership(
+    TaskId task,
+    int epoch,
+    @Nullable Incarnation owner,
+    @Nullable String checkpoint,
+    List<LogRange> ranges) {}

@@ -1,0 +1,14 @@
+package dev.ebb.worker.topic;
+
+import dev.ebb.api.Message;
+import java.util.List;
+
+/** The answer to a read of an output partition. */
+public sealed interface FetchResult {
+  /** Consecutive records from {@code baseOffset}, and the bounds of the partition. */
+  record Records(long baseOffset, List<Message> messages, long startOffset, long endOffset)
+      implements FetchResult {}
+
+  /** This worker does not serve the partition now, or has not yet reached the offset. */
+  record NotLeader() implements FetchResult {}
+}

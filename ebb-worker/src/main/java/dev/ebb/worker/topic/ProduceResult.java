@@ -1,0 +1,16 @@
+package dev.ebb.worker.topic;
+
+/** The answer to a {@link ProducerBatch}. */
+public sealed interface ProduceResult {
+  /** The batch is durable, from this attempt or an earlier one. The offset is -1 if unknown. */
+  record Acknowledged(long baseOffset) implements ProduceResult {}
+
+  /** This worker does not serve the partition now. A retry at the leader is safe. */
+  record NotLeader() implements ProduceResult {}
+
+  /** The batch was not admitted: there is no capacity, or an earlier batch is missing. */
+  record Refused() implements ProduceResult {}
+
+  /** The producer has since written with a higher epoch. */
+  record StaleEpoch() implements ProduceResult {}
+}

@@ -1,0 +1,60 @@
+package dev.ebb.worker.topic;
+
+import dev.ebb.cluster.Address;
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.io.Cancellable;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What a gateway needs from its worker. Calls and callbacks are on the worker's loop. */
+public interface TopicService {
+  List<TopicDescriptor> getTopics();
+
+  /** Returns the workers that clients can connect to. */
+  List<Broker> getBrokers();
+
+  /** Returns the leader of a partition, or null while it has none. */
+  @Nullable Leader getLeader(TopicDescriptor topic, int partition);
+
+  /** Returns an id that the cluster has never given out. */
+  long allocateProducerId();
+
+  /**
+   * Offers a batch to a partition of an input topic, and calls {@code callback} once, possibly
+   * before returning. A batch for which there is no capacity waits for a bounded time.
+   */
+  void produce(
+      TopicDescriptor topic, int partition, ProducerBatch batch, Consumer<ProduceResult> callback);
+
+  /**
+   * Reads a partition of an output topic from {@code offset}: about {@code maxBytes}, but at least
+   * one record if there is any. It calls {@code callback} once, possibly before returning, and does
+   * not wait for new records.
+   */
+  void fetch(
+      TopicDescriptor topic,
+      int partition,
+      long offset,
+      int maxBytes,
+      Consumer<FetchResult> callback);
+
+  /**
+   * Like {@link #fetch}, but returns no records, and the offset of the first record whose timestamp
+   * is at least {@code timestampMs}, or else the end offset.
+   */
+  void findOffset(
+      TopicDescriptor topic, int partition, long timestampMs, Consumer<FetchResult> callback);
+
+  /** Calls {@code callback} once, when the partition gains records or leaves this worker. */
+  Cancellable watchPartition(TopicDescriptor topic, int partition, Runnable callback);
+
+  /** A topic of the pipeline. Clients write input topics and read output topics. */
+  record TopicDescriptor(String name, boolean isInput, int partitionCount) {}
+
+  /** A worker's Kafka endpoint. */
+  record Broker(NodeId node, Address address) {}
+
+  /** The worker that serves a partition. The epoch rises at every change. */
+  record Leader(Broker broker, int epoch) {}
+}
