@@ -1,0 +1,89 @@
+package dev.ebb.state;
+
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Encoder;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One task's state: a map from byte strings to byte strings, used only from the engine's loop.
+ *
+ * <p>The writes since the last {@link #commit} form a transaction. It must end before the caller
+ * returns to the loop, uses another store of the engine, checkpoints, exports or imports.
+ */
+public interface TaskStore extends AutoCloseable {
+  /**
+   * Replaces the content of {@code value} with the stored value, and returns whether there is one.
+   *
+   * @throws StateUnavailableException if a block must be fetched first
+   */
+  boolean get(Encoder key, Encoder value);
+
+  /**
+   * Copies up to {@code length} bytes from {@code offset} of the value to the start of {@code
+   * target}. Returns the value's full length, or -1 if there is none.
+   *
+   * @throws StateUnavailableException if a block must be fetched first
+   */
+  int read(Encoder key, int offset, byte[] target, int length);
+
+  /** Stores a range of {@code value}, without reading the disk. */
+  void put(Encoder key, byte[] value, int offset, int length);
+
+  /** Removes the value of {@code key}, without reading the disk. */
+  void remove(Encoder key);
+
+  /** Ends the transaction and keeps its writes. */
+  void commit();
+
+  /** Ends the transaction and undoes its writes. */
+  void rollback();
+
+  /** Runs {@code action} later on the loop, once no fetch of this store is outstanding. */
+  void whenReadsComplete(Runnable action);
+
+  /** Returns false while dirty entries exceed their budget, so that the caller stops writing. */
+  boolean isWritable();
+
+  /** Runs {@code action} later on the loop, once {@link #isWritable} is true. */
+  void whenWritable(Runnable action);
+
+  /**
+   * Captures the state at this call, and completes with its runs, oldest first, once all are in the
+   * object store. Only one checkpoint or export may be in progress.
+   *
+   * <p>The store uploads only here and in {@link #startExport}, and only the runs that the result
+   * lists. A run that one result omits is in no later result.
+   */
+  CompletableFuture<List<RunFile>> checkpoint();
+
+  /** Returns whether a checkpoint would differ from the last one, or from the opened runs. */
+  boolean hasChanges();
+
+  /**
+   * Stops spills and merges, uploads the runs that are only local, and starts an export. The task
+   * may keep running. An uploaded run that no later checkpoint lists is the caller's to delete.
+   */
+  CompletableFuture<StateExport> startExport();
+
+  /** Applies the next chunk of an export whose runs this store opened, before {@link #activate}. */
+  void importChunk(Bytes chunk);
+
+  /** Lets the store write runs. Call it once this node owns the task. */
+  void activate();
+
+  /** Sets the epoch in the names of future runs. */
+  void setEpoch(int epoch);
+
+  /** Returns the size of the runs and the dirty entries. */
+  long getStateBytes();
+
+  long getCachedBytes();
+
+  /**
+   * Frees the cache. Pending futures and actions never complete. The local files stay available to
+   * peers for a while.
+   */
+  @Override
+  void close();
+}
