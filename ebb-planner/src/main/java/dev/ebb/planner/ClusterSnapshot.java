@@ -1,4 +1,4 @@
-package dev.ebb.dev.ebb.planner;
+package dev.ebb.planner;
 
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;

@@ -1,4 +1,4 @@
-package dev.ebb.dev.ebb.planner;
+package dev.ebb.planner;
 
 import java.util.List;
 
