@@ -1,6 +1,8 @@
 package dev.ebb.api;
 
 import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Codecs;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public record Message(
     @Nullable Bytes key, @Nullable Bytes value, List<Header> headers, long timestampMs) {
   public static final long NO_TIMESTAMP = -1;
+  public static final Codec<Message> CODEC = Codecs.ofRecord(Message.class);
 
   /** A Kafka record header. */
   public record Header(String name, @Nullable Bytes value) {}

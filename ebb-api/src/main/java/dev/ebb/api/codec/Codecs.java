@@ -1,0 +1,103 @@
+package dev.ebb.api.codec;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Standard codecs, and codecs derived from the declarations of records.
+ *
+ * <p>A record is encoded as its components in declaration order, without names. A component may be
+ * a primitive or its box, a {@code String}, {@link Bytes}, {@code byte[]}, {@code int[]}, {@code
+ * long[]}, an enum, a record, a sealed interface, a {@code List}, a {@code Map}, or a {@link
+ * Nullable} form of these. Adding, removing or reordering components changes the format.
+ *
+ * <p>{@code short}, {@code int} and {@code long} are zigzag varints. Malformed input throws {@link
+ * DecodingException}.
+ */
+public final class Codecs {
+  public static final Codec<Boolean> BOOLEAN = Primitives.createBoxCodec(Boolean.class);
+  public static final Codec<Short> SHORT = Primitives.createBoxCodec(Short.class);
+  public static final Codec<Integer> INT = Primitives.createBoxCodec(Integer.class);
+  public static final Codec<Long> LONG = Primitives.createBoxCodec(Long.class);
+  public static final Codec<Double> DOUBLE = Primitives.createBoxCodec(Double.class);
+
+  /** Encodes text as UTF-8. */
+  public static final Codec<String> STRING = new ArrayCodecs.StringCodec();
+
+  /** Decodes a view of the input, without copying it. */
+  public static final Codec<Bytes> BYTES = new ArrayCodecs.BytesCodec();
+
+  /** Has the format of {@link #BYTES}, but decodes a copy. */
+  public static final Codec<byte[]> BYTE_ARRAY = new ArrayCodecs.ByteArrayCodec();
+
+  private static final ClassValue<Codec<?>> DERIVED_CODECS =
+      new ClassValue<>() {
+        @Override
+        protected Codec<?> computeValue(Class<?> type) {
+          return new CodecResolver(Map.of()).resolveCodec(type);
+        }
+      };
+
+  private Codecs() {}
+
+  /**
+   * Returns the codec of a record, which need not be public.
+   *
+   * @throws IllegalArgumentException if a component has an unsupported type
+   */
+  public static <T extends Record> Codec<T> ofRecord(Class<T> type) {
+    return getDerivedCodec(type);
+  }
+
+  /**
+   * Returns the codec of a record that uses {@code componentCodecs} for the given types, at any
+   * depth. Each call defines new classes, so keep the result in a constant.
+   */
+  public static <T extends Record> Codec<T> ofRecord(
+      Class<T> type, Map<Class<?>, Codec<?>> componentCodecs) {
+    return new CodecResolver(componentCodecs).resolveCodec(type);
+  }
+
+  /**
+   * Returns the codec of a sealed interface whose subtypes are records, enums or sealed interfaces.
+   *
+   * <p>A value starts with the index of its subtype in {@link Class#getPermittedSubclasses}: the
+   * order of the {@code permits} clause or, without one, of the declarations. Append new subtypes
+   * at the end, so that stored values stay readable.
+   */
+  public static <T> Codec<T> ofSealed(Class<T> type) {
+    if (!type.isSealed() || !type.isInterface()) {
+      throw new IllegalArgumentException(type.getName() + " is not a sealed interface");
+    }
+    return getDerivedCodec(type);
+  }
+
+  /** Returns a codec that stores the ordinal, so new constants belong at the end. */
+  public static <E extends Enum<E>> Codec<E> ofEnum(Class<E> type) {
+    return getDerivedCodec(type);
+  }
+
+  /** Returns a codec that writes a presence flag before the value. */
+  public static <T> Codec<@Nullable T> ofNullable(Codec<T> codec) {
+    return new ContainerCodecs.NullableCodec<>(codec);
+  }
+
+  /** Returns a codec that decodes to an unmodifiable list. */
+  public static <T> Codec<List<T>> ofList(Codec<T> elementCodec) {
+    return new ContainerCodecs.ListCodec<>(elementCodec);
+  }
+
+  /**
+   * Returns a codec that writes entries in the order of their encoded keys, so that equal maps give
+   * equal bytes. It decodes to an unmodifiable map that iterates in that order.
+   */
+  public static <K, V> Codec<Map<K, V>> ofMap(Codec<K> keyCodec, Codec<V> valueCodec) {
+    return new ContainerCodecs.MapCodec<>(keyCodec, valueCodec);
+  }
+
+  @SuppressWarnings("unchecked") // DERIVED_CODECS maps each class to a codec of that class.
+  private static <T> Codec<T> getDerivedCodec(Class<T> type) {
+    return (Codec<T>) DERIVED_CODECS.get(type);
+  }
+}

@@ -1,0 +1,49 @@
+package dev.ebb.api.codec;
+
+import java.lang.constant.ConstantDescs;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+
+/**
+ * The template that {@link CodecHandles#compile} defines as a hidden class, once per codec. The JIT
+ * compiler inlines a method handle only if it is a constant, hence the static fields.
+ */
+final class CompiledCodec implements Codec<Object> {
+  private static final String TYPE_NAME = getClassData(String.class, 0);
+  private static final MethodHandle WRITER = getClassData(MethodHandle.class, 1);
+  private static final MethodHandle READER = getClassData(MethodHandle.class, 2);
+
+  @Override
+  public void encode(Object value, Encoder encoder) {
+    try {
+      WRITER.invokeExact(value, encoder);
+    } catch (RuntimeException | Error e) {
+      throw e;
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot encode " + TYPE_NAME, e);
+    }
+  }
+
+  @Override
+  public Object decode(Decoder decoder) {
+    try {
+      return (Object) READER.invokeExact(decoder);
+    } catch (DecodingException | Error e) {
+      throw e;
+    } catch (Throwable e) {
+      // The constructor of the record rejected the decoded components.
+      var exception = new DecodingException("cannot decode " + TYPE_NAME + ": " + e);
+      exception.initCause(e);
+      throw exception;
+    }
+  }
+
+  private static <T> T getClassData(Class<T> type, int index) {
+    try {
+      return MethodHandles.classDataAt(
+          MethodHandles.lookup(), ConstantDescs.DEFAULT_NAME, type, index);
+    } catch (IllegalAccessException e) {
+      throw new LinkageError("cannot read class data at index " + index, e);
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package dev.ebb.api.codec;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Codecs that wrap other codecs. They are records because the JIT compiler treats the fields of a
+ * constant record as constants, and so inlines the wrapped codec.
+ */
+final class ContainerCodecs {
+  private ContainerCodecs() {}
+
+  record NullableCodec<T>(Codec<T> codec) implements Codec<@Nullable T> {
+    @Override
+    public void encode(@Nullable T value, Encoder encoder) {
+      Primitives.writeBoolean(value != null, encoder);
+      if (value != null) {
+        codec.encode(value, encoder);
+      }
+    }
+
+    @Override
+    public @Nullable T decode(Decoder decoder) {
+      return Primitives.readBoolean(decoder) ? codec.decode(decoder) : null;
+    }
+  }
+
+  /** Rejects null with a message that names {@code location}. */
+  record NonNullCodec<T>(Codec<T> codec, String location) implements Codec<T> {
+    @Override
+    public void encode(T value, Encoder encoder) {
+      if (value == null) {
+        throw new NullPointerException(location + " is null, but is not declared @Nullable");
+      }
+      codec.encode(value, encoder);
+    }
+
+    @Override
+    public T decode(Decoder decoder) {
+      return codec.decode(decoder);
+    }
+  }
+
+  /**
+   * An element with an empty encoding is followed by a padding byte, so that the size of the input
+   * bounds the element count.
+   */
+  record ListCodec<T>(Codec<T> elementCodec) implements Codec<List<T>> {
+    private static final int MAX_INITIAL_CAPACITY = 1024;
+
+    @Override
+    public void encode(List<T> elements, Encoder encoder) {
+      encoder.writeVarLong(elements.size());
+      for (T element : elements) {
+        int previousSize = encoder.getSize();
+        elementCodec.encode(element, encoder);
+        if (encoder.getSize() == previousSize) {
+          encoder.writeByte(0);
+        }
+      }
+    }
+
+    @Override
+    public List<T> decode(Decoder decoder) {
+      int elementCount = decoder.readLength();
+      if (elementCount == 0) {
+        return List.of();
+      }
+      var elements = new ArrayList<T>(Math.min(elementCount, MAX_INITIAL_CAPACITY));
+      for (int index = 0; index < elementCount; index++) {
+        int previousRemaining = decoder.getRemaining();
+        elements.add(elementCodec.decode(decoder));
+        if (decoder.getRemaining() == previousRemaining) {
+          decoder.readByte();
+        }
+      }
+      return Collections.unmodifiableList(elements);
+    }
+  }
+
+  /** Keys are distinct, so a false entry count fails at the end of the input or at a duplicate. */
+  record MapCodec<K, V>(Codec<K> keyCodec, Codec<V> valueCodec) implements Codec<Map<K, V>> {
+    @Override
+    public void encode(Map<K, V> map, Encoder encoder) {
+      var sortedEntries = new TreeMap<byte[], V>(Arrays::compareUnsigned);
+      map.forEach((key, value) -> sortedEntries.put(keyCodec.toByteArray(key), value));
+      if (sortedEntries.size() != map.size()) {
+        throw new IllegalArgumentException("distinct keys of a map have the same encoding");
+      }
+      encoder.writeVarLong(map.size());
+      sortedEntries.forEach(
+          (key, value) -> {
+            encoder.writeRaw(key, 0, key.length);
+            valueCodec.encode(value, encoder);
+          });
+    }
+
+    @Override
+    public Map<K, V> decode(Decoder decoder) {
+      int entryCount = Primitives.readTag(Integer.MAX_VALUE, "entry count of a map", decoder);
+      var map = new LinkedHashMap<K, V>();
+      for (int index = 0; index < entryCount; index++) {
+        K key = keyCodec.decode(decoder);
+        map.put(key, valueCodec.decode(decoder));
+        if (map.size() == index) {
+          throw new DecodingException("map has the duplicate key " + key);
+        }
+      }
+      return Collections.unmodifiableMap(map);
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package dev.ebb.api.codec;
+
+import java.lang.invoke.MethodType;
+
+/** The encodings of primitives. {@link #findHandles} looks the methods up by name and type. */
+final class Primitives {
+  private Primitives() {}
+
+  static <T> Codec<T> createBoxCodec(Class<T> box) {
+    return findHandles(MethodType.methodType(box).unwrap().returnType()).compile(box);
+  }
+
+  static CodecHandles findHandles(Class<?> primitive) {
+    String name = primitive.getName();
+    String suffix = Character.toUpperCase(name.charAt(0)) + name.substring(1);
+    return new CodecHandles(
+        CodecHandles.findStatic(
+            Primitives.class, "write" + suffix, void.class, primitive, Encoder.class),
+        CodecHandles.findStatic(Primitives.class, "read" + suffix, primitive, Decoder.class));
+  }
+
+  static void writeBoolean(boolean value, Encoder encoder) {
+    encoder.writeByte(value ? 1 : 0);
+  }
+
+  static boolean readBoolean(Decoder decoder) {
+    return checkRange(decoder.readByte(), 0, 1, "boolean") == 1;
+  }
+
+  static void writeByte(byte value, Encoder encoder) {
+    encoder.writeByte(value);
+  }
+
+  static byte readByte(Decoder decoder) {
+    return decoder.readByte();
+  }
+
+  static void writeChar(char value, Encoder encoder) {
+    encoder.writeVarLong(value);
+  }
+
+  static char readChar(Decoder decoder) {
+    return (char) checkRange(decoder.readVarLong(), 0, Character.MAX_VALUE, "char");
+  }
+
+  static void writeShort(short value, Encoder encoder) {
+    encoder.writeSignedVarLong(value);
+  }
+
+  static short readShort(Decoder decoder) {
+    return (short)
+        checkRange(decoder.readSignedVarLong(), Short.MIN_VALUE, Short.MAX_VALUE, "short");
+  }
+
+  static void writeInt(int value, Encoder encoder) {
+    encoder.writeSignedVarLong(value);
+  }
+
+  static int readInt(Decoder decoder) {
+    return checkRange(decoder.readSignedVarLong(), Integer.MIN_VALUE, Integer.MAX_VALUE, "int");
+  }
+
+  static void writeLong(long value, Encoder encoder) {
+    encoder.writeSignedVarLong(value);
+  }
+
+  static long readLong(Decoder decoder) {
+    return decoder.readSignedVarLong();
+  }
+
+  static void writeFloat(float value, Encoder encoder) {
+    encoder.writeInt(Float.floatToIntBits(value));
+  }
+
+  static float readFloat(Decoder decoder) {
+    return Float.intBitsToFloat(decoder.readInt());
+  }
+
+  static void writeDouble(double value, Encoder encoder) {
+    encoder.writeLong(Double.doubleToLongBits(value));
+  }
+
+  static double readDouble(Decoder decoder) {
+    return Double.longBitsToDouble(decoder.readLong());
+  }
+
+  /** Writes the ordinal of an enum constant, or the index of a subtype. */
+  static void writeTag(int tag, Encoder encoder) {
+    encoder.writeVarLong(tag);
+  }
+
+  static int readTag(int tagCount, String description, Decoder decoder) {
+    return checkRange(decoder.readVarLong(), 0, tagCount - 1, description);
+  }
+
+  private static int checkRange(long value, int minimum, int maximum, String description) {
+    if (value < minimum || value > maximum) {
+      throw new DecodingException(
+          description + " is " + value + ", outside the range " + minimum + " to " + maximum);
+    }
+    return (int) value;
+  }
+}
