@@ -7,7 +7,10 @@ import java.util.List;
 public sealed interface LogCommand {
   Incarnation writer();
 
-  /** Adds a spare segment. Rejected once the writer is fenced. */
+  /**
+   * Adds a spare segment, which all of {@code replicas} have created. Rejected once the writer is
+   * fenced, or a higher {@code number} is registered.
+   */
   record RegisterSegment(Incarnation writer, long number, List<Incarnation> replicas)
       implements LogCommand {}
 
@@ -23,4 +26,10 @@ public sealed interface LogCommand {
   /** Records the nodes that hold a closed segment after a repair. */
   record ReplaceReplicas(Incarnation writer, long number, List<Incarnation> replicas)
       implements LogCommand {}
+
+  /**
+   * Changes nothing, and is accepted only if the log no longer exists. Unlike an empty answer to a
+   * read, the outcome cannot predate the writer's join.
+   */
+  record ConfirmDeletion(Incarnation writer) implements LogCommand {}
 }

@@ -2,6 +2,7 @@ package dev.ebb.cluster.metadata;
 
 import dev.ebb.cluster.Incarnation;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The log that one incarnation writes. Its entries are numbered from 0, across segments.
@@ -18,5 +19,9 @@ public record LogMetadata(
     List<Segment> segments) {
   public boolean isSealed() {
     return endIndex != LogRange.OPEN;
+  }
+
+  public Optional<Segment> findSegment(long number) {
+    return segments.stream().filter(segment -> segment.number() == number).findFirst();
   }
 }

@@ -1,0 +1,190 @@
+package dev.ebb.dev.ebb.log;
+
+import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.metadata.LogCommand;
+import dev.ebb.cluster.metadata.LogMetadata;
+import dev.ebb.cluster.metadata.LogRange;
+import dev.ebb.cluster.metadata.Outcome;
+import dev.ebb.cluster.metadata.Segment;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/** The metadata of all logs: a deterministic part of the coordinators' state machine. */
+public final class LogDirectory {
+  private static final Outcome ACCEPTED = new Outcome.Accepted();
+
+  private final Map<Incarnation, LogMetadata> logs = new LinkedHashMap<>();
+
+  public LogDirectory() {}
+
+  /** Restores the directory whose {@link #getLogs} returned {@code snapshot}. */
+  public LogDirectory(List<LogMetadata> snapshot) {
+    snapshot.forEach(log -> logs.put(log.writer(), log));
+  }
+
+  /** Adds an empty log for {@code writer}, unless it has one. */
+  public void createLog(Incarnation writer) {
+    logs.putIfAbsent(writer, new LogMetadata(writer, 0, LogRange.OPEN, 0, List.of()));
+  }
+
+  public Optional<LogMetadata> getLog(Incarnation writer) {
+    return Optional.ofNullable(logs.get(writer));
+  }
+
+  /** Returns the logs in the order of their creation. */
+  public List<LogMetadata> getLogs() {
+    return List.copyOf(logs.values());
+  }
+
+  /** Returns whether any segment names an incarnation of {@code node}. */
+  public boolean hasReplicasOn(NodeId node) {
+    return logs.values().stream()
+        .flatMap(log -> log.segments().stream())
+        .flatMap(segment -> segment.replicas().stream())
+        .anyMatch(replica -> replica.node().equals(node));
+  }
+
+  /** Applies {@code command}. A repeated or delayed copy of a command has no second effect. */
+  public Outcome apply(LogCommand command, Predicate<Incarnation> isFenced) {
+    LogMetadata log = logs.get(command.writer());
+    if (log == null) {
+      return command instanceof LogCommand.ConfirmDeletion || command instanceof LogCommand.SealLog
+          ? ACCEPTED
+          : new Outcome.Rejected("the log of " + command.writer() + " does not exist");
+    }
+    boolean isWriterFenced = log.isSealed() || isFenced.test(log.writer());
+    return switch (command) {
+      case LogCommand.RegisterSegment register ->
+          isWriterFenced ? reject(log, "its writer is fenced") : registerSegment(log, register);
+      case LogCommand.CloseSegment close ->
+          isWriterFenced ? reject(log, "its writer is fenced") : closeSegment(log, close);
+      case LogCommand.SealLog seal ->
+          isWriterFenced ? sealLog(log, seal) : reject(log, "its writer is not fenced");
+      case LogCommand.ReplaceReplicas replace -> replaceReplicas(log, replace);
+      case LogCommand.ConfirmDeletion _ -> reject(log, "it still exists");
+    };
+  }
+
+  /**
+   * Drops the closed segments that end at or below {@code minNeededIndex}. With {@link
+   * LogRange#OPEN}, which means that no ownership record refers to the log, it deletes a sealed
+   * log.
+   */
+  public void truncate(Incarnation writer, long minNeededIndex) {
+    LogMetadata log = logs.get(writer);
+    if (log == null) {
+      return;
+    }
+    if (log.isSealed() && minNeededIndex == LogRange.OPEN) {
+      logs.remove(writer);
+      return;
+    }
+    long startIndex = log.startIndex();
+    for (Segment segment : log.segments()) {
+      Segment.Extent extent = segment.extent();
+      if (extent != null && extent.endIndex() <= minNeededIndex) {
+        startIndex = Math.max(startIndex, extent.endIndex());
+      }
+    }
+    if (startIndex > log.startIndex()) {
+      store(writer, startIndex, log.endIndex(), log.nextSegmentNumber(), log.segments());
+    }
+  }
+
+  private Outcome registerSegment(LogMetadata log, LogCommand.RegisterSegment command) {
+    long number = command.number();
+    if (log.findSegment(number).isPresent()) {
+      return ACCEPTED;
+    }
+    // An absent number below nextSegmentNumber stays absent, so replicas may delete its file.
+    if (number < log.nextSegmentNumber()) {
+      return reject(log, "segment " + number + " is below " + log.nextSegmentNumber());
+    }
+    var segments = new ArrayList<>(log.segments());
+    segments.add(new Segment(number, List.copyOf(command.replicas()), null));
+    store(log.writer(), log.startIndex(), log.endIndex(), number + 1, segments);
+    return ACCEPTED;
+  }
+
+  private Outcome closeSegment(LogMetadata log, LogCommand.CloseSegment command) {
+    if (command.number() >= log.nextSegmentNumber()) {
+      return reject(log, "segment " + command.number() + " is not registered");
+    }
+    log.findSegment(command.number())
+        .filter(Segment::isOpen)
+        .ifPresent(
+            open -> replace(log, new Segment(open.number(), open.replicas(), command.extent())));
+    return ACCEPTED;
+  }
+
+  private Outcome sealLog(LogMetadata log, LogCommand.SealLog command) {
+    if (log.isSealed()) {
+      return ACCEPTED;
+    }
+    var sealedSegments = new HashMap<Long, Segment>();
+    command.segments().forEach(segment -> sealedSegments.put(segment.number(), segment));
+    var segments = new ArrayList<Segment>();
+    for (Segment known : log.segments()) {
+      Segment segment = known.isOpen() ? sealedSegments.getOrDefault(known.number(), known) : known;
+      Segment.Extent extent = segment.extent();
+      if (extent == null) {
+        return reject(log, "the seal omits open segment " + segment.number());
+      }
+      if (!extent.isEmpty() && extent.endIndex() > command.endIndex()) {
+        return reject(log, "segment " + segment.number() + " ends after " + command.endIndex());
+      }
+      segments.add(segment);
+    }
+    if (command.endIndex() < log.startIndex()) {
+      return reject(log, "it starts after " + command.endIndex());
+    }
+    store(log.writer(), log.startIndex(), command.endIndex(), log.nextSegmentNumber(), segments);
+    return ACCEPTED;
+  }
+
+  private Outcome replaceReplicas(LogMetadata log, LogCommand.ReplaceReplicas command) {
+    Segment.Extent extent = log.findSegment(command.number()).map(Segment::extent).orElse(null);
+    if (extent == null) {
+      return reject(log, "segment " + command.number() + " is open or truncated");
+    }
+    replace(log, new Segment(command.number(), List.copyOf(command.replicas()), extent));
+    return ACCEPTED;
+  }
+
+  private void replace(LogMetadata log, Segment replacement) {
+    List<Segment> segments =
+        log.segments().stream()
+            .map(segment -> segment.number() == replacement.number() ? replacement : segment)
+            .toList();
+    store(log.writer(), log.startIndex(), log.endIndex(), log.nextSegmentNumber(), segments);
+  }
+
+  /** Stores a log without the closed segments that hold nothing from {@code startIndex} on. */
+  private void store(
+      Incarnation writer,
+      long startIndex,
+      long endIndex,
+      long nextSegmentNumber,
+      List<Segment> segments) {
+    var retained = new ArrayList<Segment>();
+    for (Segment segment : segments) {
+      Segment.Extent extent = segment.extent();
+      if (extent == null || (!extent.isEmpty() && extent.endIndex() > startIndex)) {
+        retained.add(segment);
+      }
+    }
+    logs.put(
+        writer,
+        new LogMetadata(writer, startIndex, endIndex, nextSegmentNumber, List.copyOf(retained)));
+  }
+
+  private static Outcome reject(LogMetadata log, String reason) {
+    return new Outcome.Rejected("the log of " + log.writer() + " is unchanged: " + reason);
+  }
+}
