@@ -1,4 +1,4 @@
-package dev.ebb.dev.ebb.log;
+package dev.ebb.log;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.control.MetadataClient;
