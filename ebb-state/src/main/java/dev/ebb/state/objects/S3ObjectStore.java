@@ -1,0 +1,243 @@
+package dev.ebb.state.objects;
+
+import dev.ebb.cluster.io.DiskFile;
+import dev.ebb.cluster.io.ObjectStore;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.ReadableByteChannel;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.RetryableException;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/**
+ * An object store under a key prefix of an S3 bucket. An upload is one request, which S3 limits to
+ * 5 GB. The SDK retries failed requests with backoff.
+ */
+public final class S3ObjectStore implements ObjectStore, AutoCloseable {
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(30);
+  private static final long MIN_UPLOAD_BYTES_PER_SECOND = 256 * 1024;
+  private static final int RANGE_NOT_SATISFIABLE = 416;
+  private static final String CONTENT_TYPE = "application/octet-stream";
+
+  private final S3Client client;
+  private final String bucket;
+  private final String keyPrefix;
+
+  private S3ObjectStore(S3Client client, String bucket, String keyPrefix) {
+    this.client = client;
+    this.bucket = bucket;
+    this.keyPrefix = keyPrefix;
+  }
+
+  /**
+   * Opens a store, and checks that its bucket exists and accepts {@code credentials}.
+   *
+   * @param location has the form {@code s3://bucket/prefix}, where the prefix is optional
+   * @param endpoint an S3-compatible server, addressed path-style, or null for AWS
+   */
+  public static S3ObjectStore open(
+      URI location, @Nullable URI endpoint, String region, AwsCredentialsProvider credentials)
+      throws IOException {
+    if (!"s3".equalsIgnoreCase(location.getScheme()) || location.getAuthority() == null) {
+      throw new IllegalArgumentException(
+          "location '" + location + "' is not of the form s3://bucket/prefix");
+    }
+    String path = location.getPath().replaceAll("^/+|/+$", "");
+    var store =
+        new S3ObjectStore(
+            createClient(endpoint, region, credentials),
+            location.getAuthority(),
+            path.isEmpty() ? "" : path + "/");
+    try {
+      store.checkAccess();
+    } catch (IOException e) {
+      store.close();
+      throw e;
+    }
+    return store;
+  }
+
+  @Override
+  public void put(String name, byte[] content) throws IOException {
+    putObject(name, RequestBody.fromBytes(content), content.length);
+  }
+
+  @Override
+  public void upload(String name, DiskFile file) throws IOException {
+    long size = file.getSize();
+    // Each attempt gets a new stream, so that a retry starts at position 0.
+    putObject(
+        name,
+        RequestBody.fromContentProvider(
+            () -> new DiskFileInputStream(file, size), size, CONTENT_TYPE),
+        size);
+  }
+
+  @Override
+  public byte[] get(String name) throws IOException {
+    try {
+      return client.getObjectAsBytes(createGetRequest(name).build()).asByteArrayUnsafe();
+    } catch (SdkException e) {
+      throw translateException("get", name, e);
+    }
+  }
+
+  @Override
+  public void read(String name, ByteBuffer target, long position) throws IOException {
+    int length = target.remaining();
+    if (length == 0) {
+      return;
+    }
+    String range = "bytes=" + position + "-" + (position + length - 1);
+    long availableLength;
+    try {
+      availableLength =
+          client.getObject(
+              createGetRequest(name).range(range).build(),
+              (response, body) -> {
+                if (response.contentLength() == length) {
+                  copyBody(body, target.slice());
+                }
+                return response.contentLength();
+              });
+    } catch (SdkException e) {
+      throw translateException("read " + range + " of", name, e);
+    }
+    if (availableLength != length) {
+      throw new EOFException(
+          formatLocation(name) + " returned " + availableLength + " bytes for " + range);
+    }
+    target.position(target.limit());
+  }
+
+  @Override
+  public List<String> listObjects(String prefix) throws IOException {
+    try {
+      return client
+          .listObjectsV2Paginator(request -> request.bucket(bucket).prefix(keyPrefix + prefix))
+          .contents()
+          .stream()
+          .map(object -> object.key().substring(keyPrefix.length()))
+          .sorted()
+          .toList();
+    } catch (SdkException e) {
+      throw translateException("list", prefix, e);
+    }
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    try {
+      client.deleteObject(request -> request.bucket(bucket).key(keyPrefix + name));
+    } catch (SdkException e) {
+      throw translateException("delete", name, e);
+    }
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  private static S3Client createClient(
+      @Nullable URI endpoint, String region, AwsCredentialsProvider credentials) {
+    S3ClientBuilder builder =
+        S3Client.builder()
+            .region(Region.of(region))
+            .credentialsProvider(credentials)
+            .defaultsMode(DefaultsMode.STANDARD)
+            // Many S3-compatible servers reject the optional trailing checksums.
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+            .httpClientBuilder(
+                UrlConnectionHttpClient.builder()
+                    .connectionTimeout(CONNECT_TIMEOUT)
+                    .socketTimeout(SOCKET_TIMEOUT));
+    if (endpoint != null) {
+      builder.endpointOverride(endpoint).forcePathStyle(true);
+    }
+    return builder.build();
+  }
+
+  /** Uses a listing, which needs no permission beyond those of the store's own operations. */
+  private void checkAccess() throws IOException {
+    try {
+      client.listObjectsV2(request -> request.bucket(bucket).prefix(keyPrefix).maxKeys(1));
+    } catch (SdkException e) {
+      throw translateException("open", "", e);
+    }
+  }
+
+  private void putObject(String name, RequestBody body, long size) throws IOException {
+    // The socket timeout covers only reads, so a stalled write needs a timeout of its own.
+    var timeout =
+        AwsRequestOverrideConfiguration.builder()
+            .apiCallAttemptTimeout(SOCKET_TIMEOUT.plusSeconds(size / MIN_UPLOAD_BYTES_PER_SECOND))
+            .build();
+    try {
+      client.putObject(
+          request -> request.bucket(bucket).key(keyPrefix + name).overrideConfiguration(timeout),
+          body);
+    } catch (SdkException | UncheckedIOException e) {
+      throw translateException("put", name, e);
+    }
+  }
+
+  private GetObjectRequest.Builder createGetRequest(String name) {
+    return GetObjectRequest.builder().bucket(bucket).key(keyPrefix + name);
+  }
+
+  private static void copyBody(InputStream body, ByteBuffer target) {
+    try (ReadableByteChannel channel = Channels.newChannel(body)) {
+      while (target.hasRemaining()) {
+        if (channel.read(target) < 0) {
+          throw new EOFException("the response lacks its last " + target.remaining() + " bytes");
+        }
+      }
+    } catch (IOException e) {
+      throw RetryableException.create("cannot read the response: " + e.getMessage(), e);
+    }
+  }
+
+  private IOException translateException(String operation, String name, RuntimeException cause) {
+    String summary = "cannot " + operation + " " + formatLocation(name) + ": ";
+    IOException exception =
+        switch (cause) {
+          case NoSuchKeyException _ -> new NoSuchFileException(formatLocation(name));
+          case NoSuchBucketException _ ->
+              new IOException(summary + "bucket '" + bucket + "' does not exist");
+          case S3Exception e when e.statusCode() == RANGE_NOT_SATISFIABLE ->
+              new EOFException(summary + "the range starts past the end of the object");
+          default -> new IOException(summary + cause.getMessage());
+        };
+    exception.initCause(cause);
+    return exception;
+  }
+
+  private String formatLocation(String name) {
+    return "s3://" + bucket + "/" + keyPrefix + name;
+  }
+}
