@@ -1,0 +1,135 @@
+package dev.ebb.simulation;
+
+import dev.ebb.cluster.io.Disk;
+import dev.ebb.cluster.io.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** An in-memory directory. A crash loses every unsynced write and directory change. */
+public final class SimulatedDisk implements Disk {
+  private Map<String, FileContent> files = new TreeMap<>();
+  private Map<String, FileContent> syncedFiles = Map.of();
+  private long capacityBytes = 100L << 30;
+
+  SimulatedDisk() {}
+
+  /** Sets the capacity from which {@link #getUsableBytes} subtracts the size of the files. */
+  public void setCapacityBytes(long newCapacityBytes) {
+    capacityBytes = newCapacityBytes;
+  }
+
+  @Override
+  public DiskFile open(String name) {
+    return new OpenFile(getOrCreateContent(name), 1);
+  }
+
+  @Override
+  public DiskFile openDirect(String name) {
+    return new OpenFile(getOrCreateContent(name), DiskFile.ALIGNMENT);
+  }
+
+  @Override
+  public List<String> listFiles() {
+    return List.copyOf(files.keySet());
+  }
+
+  @Override
+  public void rename(String oldName, String newName) throws NoSuchFileException {
+    FileContent content = files.remove(oldName);
+    if (content == null) {
+      throw new NoSuchFileException(oldName);
+    }
+    files.put(newName, content);
+  }
+
+  @Override
+  public void delete(String name) {
+    files.remove(name);
+  }
+
+  @Override
+  public void syncDirectory() {
+    syncedFiles = new TreeMap<>(files);
+  }
+
+  @Override
+  public long getUsableBytes() {
+    return Math.max(
+        0, capacityBytes - files.values().stream().mapToLong(FileContent::getSize).sum());
+  }
+
+  void crash() {
+    files = new TreeMap<>(syncedFiles);
+    files.values().forEach(FileContent::dropUnsyncedWrites);
+  }
+
+  void wipe() {
+    files.clear();
+    syncDirectory();
+  }
+
+  private FileContent getOrCreateContent(String name) {
+    return files.computeIfAbsent(name, _ -> new FileContent(new byte[0]));
+  }
+
+  private static final class OpenFile implements DiskFile {
+    private final FileContent content;
+    private final int alignment;
+    private boolean isClosed;
+
+    OpenFile(FileContent content, int alignment) {
+      this.content = content;
+      this.alignment = alignment;
+    }
+
+    @Override
+    public void read(ByteBuffer target, long position) throws IOException {
+      checkAlignment(target, position);
+      getContent().read(target, position);
+    }
+
+    @Override
+    public void write(ByteBuffer source, long position) throws IOException {
+      checkAlignment(source, position);
+      getContent().write(source, position);
+    }
+
+    @Override
+    public void sync() throws IOException {
+      getContent().sync();
+    }
+
+    @Override
+    public long getSize() throws IOException {
+      return getContent().getSize();
+    }
+
+    @Override
+    public void close() {
+      isClosed = true;
+    }
+
+    private FileContent getContent() throws ClosedChannelException {
+      if (isClosed) {
+        throw new ClosedChannelException();
+      }
+      return content;
+    }
+
+    private void checkAlignment(ByteBuffer buffer, long position) {
+      // The JDK copies a heap buffer through an aligned one, so only a direct one needs alignment.
+      int addressOffset =
+          buffer.isDirect() ? buffer.alignmentOffset(buffer.position(), alignment) : 0;
+      if (position % alignment != 0 || buffer.remaining() % alignment != 0 || addressOffset != 0) {
+        throw new AssertionError(
+            "direct I/O is not aligned: position %d, length %d, address offset %d"
+                .formatted(position, buffer.remaining(), addressOffset));
+      }
+    }
+  }
+}

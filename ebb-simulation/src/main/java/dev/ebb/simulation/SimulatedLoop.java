@@ -1,0 +1,157 @@
+package dev.ebb.simulation;
+
+import dev.ebb.cluster.io.Cancellable;
+import dev.ebb.cluster.io.EventLoop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+
+/** An event loop whose actions are events of the {@link Scheduler}. */
+final class SimulatedLoop implements EventLoop {
+  private static final long START_WALL_TIME_MS = 1_800_000_000_000L;
+
+  /** Reading the clock takes time, so that a loop that runs for a time slice ends. */
+  private static final long CLOCK_READ_NANOS = 1_000;
+
+  /** Timers take time, so that an action that keeps rescheduling itself lets the clock advance. */
+  private static final long MIN_TIMER_NANOS = 20_000;
+
+  private static final long OFFLOAD_NANOS = 100_000;
+  private static final long LOW_PRIORITY_OFFLOAD_NANOS = 500_000;
+
+  private final Scheduler scheduler;
+  private final RandomGenerator random;
+  private final Queue<Runnable> readyActions = new ArrayDeque<>();
+  private boolean isPaused;
+  private boolean isStopped;
+  private long busyNanos;
+
+  SimulatedLoop(Scheduler scheduler) {
+    this.scheduler = scheduler;
+    random = scheduler.getRandom().split();
+  }
+
+  @Override
+  public long getNanoTime() {
+    busyNanos += CLOCK_READ_NANOS;
+    return scheduler.advanceClock(CLOCK_READ_NANOS);
+  }
+
+  @Override
+  public long getWallTimeMs() {
+    return START_WALL_TIME_MS + TimeUnit.NANOSECONDS.toMillis(scheduler.getNowNanos());
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  @Override
+  public void execute(Runnable action) {
+    if (!isStopped) {
+      readyActions.add(action);
+      scheduler.schedule(0, this::runNext);
+    }
+  }
+
+  @Override
+  public Cancellable schedule(Duration delay, Runnable action) {
+    var timer = new Timer();
+    timer.start(delay, action);
+    return timer;
+  }
+
+  @Override
+  public Cancellable schedulePeriodically(Duration period, Runnable action) {
+    var timer = new Timer();
+    timer.startPeriodically(period, action);
+    return timer;
+  }
+
+  @Override
+  public <T> CompletableFuture<T> offload(Callable<T> work) {
+    return offload(work, OFFLOAD_NANOS);
+  }
+
+  private <T> CompletableFuture<T> offload(Callable<T> work, long minDelayNanos) {
+    var future = new CompletableFuture<T>();
+    // Two separate delays, so that a crash can come between the effect and its completion.
+    executeAfter(
+        scheduler.drawDelay(minDelayNanos),
+        () -> executeAfter(scheduler.drawDelay(minDelayNanos), runWork(work, future)));
+    return future;
+  }
+
+  @Override
+  public <T> CompletableFuture<T> offloadAtLowPriority(Callable<T> work) {
+    return offload(work, LOW_PRIORITY_OFFLOAD_NANOS);
+  }
+
+  @Override
+  public long getBusyNanos() {
+    return busyNanos;
+  }
+
+  void setPaused(boolean newValue) {
+    isPaused = newValue;
+    readyActions.forEach(_ -> scheduler.schedule(0, this::runNext));
+  }
+
+  void stop() {
+    isStopped = true;
+    readyActions.clear();
+  }
+
+  /** Runs {@code work}, and returns the action that completes {@code future} with its outcome. */
+  private static <T> Runnable runWork(Callable<T> work, CompletableFuture<T> future) {
+    try {
+      T result = work.call();
+      return () -> future.complete(result);
+    } catch (Exception failure) {
+      return () -> future.completeExceptionally(failure);
+    }
+  }
+
+  private void executeAfter(long delayNanos, Runnable action) {
+    scheduler.schedule(delayNanos, () -> execute(action));
+  }
+
+  private void runNext() {
+    if (!isPaused && !readyActions.isEmpty()) {
+      readyActions.remove().run();
+    }
+  }
+
+  private final class Timer implements Cancellable {
+    private boolean isCancelled;
+
+    void start(Duration delay, Runnable action) {
+      executeAfter(
+          Math.max(delay.toNanos(), MIN_TIMER_NANOS),
+          () -> {
+            if (!isCancelled) {
+              action.run();
+            }
+          });
+    }
+
+    void startPeriodically(Duration period, Runnable action) {
+      start(
+          period,
+          () -> {
+            action.run();
+            startPeriodically(period, action);
+          });
+    }
+
+    @Override
+    public void cancel() {
+      isCancelled = true;
+    }
+  }
+}
