@@ -1,0 +1,107 @@
+package dev.ebb.cluster.system;
+
+import dev.ebb.cluster.io.Disk;
+import dev.ebb.cluster.io.DiskFile;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+
+/**
+ * A directory of the local file system. Never interrupt a thread that uses it: an interrupt closes
+ * the file for every thread.
+ */
+public final class LocalDisk implements Disk {
+  private static final OpenOption DIRECT = loadDirectOption();
+
+  private final Path directory;
+
+  /** Creates {@code directory} durably if it is absent. */
+  public LocalDisk(Path directory) throws IOException {
+    this.directory = directory.toAbsolutePath();
+    createDurably(this.directory);
+  }
+
+  @Override
+  public DiskFile open(String name) throws IOException {
+    return openWith(name);
+  }
+
+  @Override
+  public DiskFile openDirect(String name) throws IOException {
+    return openWith(name, DIRECT);
+  }
+
+  @Override
+  public List<String> listFiles() throws IOException {
+    try (var files = Files.list(directory)) {
+      return files.map(file -> file.getFileName().toString()).sorted().toList();
+    }
+  }
+
+  @Override
+  public void rename(String oldName, String newName) throws IOException {
+    Files.move(resolve(oldName), resolve(newName), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    Files.deleteIfExists(resolve(name));
+  }
+
+  @Override
+  public void syncDirectory() throws IOException {
+    sync(directory);
+  }
+
+  @Override
+  public long getUsableBytes() {
+    return directory.toFile().getUsableSpace();
+  }
+
+  private DiskFile openWith(String name, OpenOption... extraOptions) throws IOException {
+    var options = new HashSet<>(List.of(extraOptions));
+    Collections.addAll(
+        options, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+    Path file = resolve(name);
+    return new LocalFile(file, FileChannel.open(file, options));
+  }
+
+  private Path resolve(String name) {
+    if (name.contains("/")) {
+      throw new IllegalArgumentException("file name '" + name + "' contains a slash");
+    }
+    return directory.resolve(name);
+  }
+
+  /** Uses reflection, since javac warns about this exported class and cannot be told not to. */
+  private static OpenOption loadDirectOption() {
+    try {
+      return (OpenOption)
+          Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+    } catch (ReflectiveOperationException failure) {
+      throw new LinkageError("this JDK has no direct I/O", failure);
+    }
+  }
+
+  private static void createDurably(Path directory) throws IOException {
+    Path parent = directory.getParent();
+    if (parent != null && !Files.isDirectory(directory)) {
+      createDurably(parent);
+      Files.createDirectories(directory);
+      sync(parent);
+    }
+  }
+
+  private static void sync(Path directory) throws IOException {
+    try (var channel = FileChannel.open(directory)) {
+      channel.force(true);
+    }
+  }
+}

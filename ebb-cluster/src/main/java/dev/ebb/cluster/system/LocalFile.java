@@ -1,0 +1,69 @@
+package dev.ebb.cluster.system;
+
+import dev.ebb.cluster.io.DiskFile;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+
+/** An open file of a {@link LocalDisk}. */
+final class LocalFile implements DiskFile {
+  /**
+   * The JDK copies a heap buffer through a native one of the same size, which it caches per thread.
+   * Transfers in slices keep that cache small.
+   */
+  private static final int MAX_HEAP_TRANSFER_BYTES = 1 << 20;
+
+  private final Path path;
+  private final FileChannel channel;
+
+  LocalFile(Path path, FileChannel channel) {
+    this.path = path;
+    this.channel = channel;
+  }
+
+  @Override
+  public void read(ByteBuffer target, long position) throws IOException {
+    long end = position + target.remaining();
+    while (target.hasRemaining()) {
+      ByteBuffer slice = sliceForTransfer(target);
+      int byteCount = channel.read(slice, end - target.remaining());
+      // Checked here, since a direct file would reject the unaligned read that follows a short one.
+      if (byteCount < 0 || (slice.hasRemaining() && end > channel.size())) {
+        throw new EOFException(
+            "read from %d to %d exceeds the size of %s".formatted(position, end, path));
+      }
+      target.position(target.position() + byteCount);
+    }
+  }
+
+  @Override
+  public void write(ByteBuffer source, long position) throws IOException {
+    long end = position + source.remaining();
+    while (source.hasRemaining()) {
+      int byteCount = channel.write(sliceForTransfer(source), end - source.remaining());
+      source.position(source.position() + byteCount);
+    }
+  }
+
+  @Override
+  public void sync() throws IOException {
+    channel.force(false);
+  }
+
+  @Override
+  public long getSize() throws IOException {
+    return channel.size();
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+
+  private static ByteBuffer sliceForTransfer(ByteBuffer buffer) {
+    int maxBytes = buffer.isDirect() ? Integer.MAX_VALUE : MAX_HEAP_TRANSFER_BYTES;
+    return buffer.slice(buffer.position(), Math.min(buffer.remaining(), maxBytes));
+  }
+}

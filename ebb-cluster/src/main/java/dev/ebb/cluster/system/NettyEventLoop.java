@@ -1,0 +1,219 @@
+package dev.ebb.cluster.system;
+
+import dev.ebb.cluster.io.Cancellable;
+import dev.ebb.cluster.io.EventLoop;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.socket.ServerSocketChannel;
+import io.netty.channel.socket.SocketChannel;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** An event loop on one thread, which also serves Netty channels through epoll. */
+public final class NettyEventLoop implements EventLoop, AutoCloseable {
+  /** The class of the listening channels that {@link #getNettyLoop} can serve. */
+  public static final Class<? extends ServerSocketChannel> SERVER_CHANNEL_CLASS =
+      EpollServerSocketChannel.class;
+
+  /** The class of the connecting channels that {@link #getNettyLoop} can serve. */
+  public static final Class<? extends SocketChannel> CHANNEL_CLASS = EpollSocketChannel.class;
+
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
+
+  private final MeteredIoLoop nettyLoop;
+  private final Consumer<Throwable> fatalHandler;
+  private final ExecutorService offloadPool;
+  private final ExecutorService lowPriorityPool;
+
+  /** Seeded by the operating system, since it draws tokens that no other run may repeat. */
+  private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+
+  /**
+   * Starts a loop on a daemon thread.
+   *
+   * @param fatalHandler receives every exception that escapes an action
+   */
+  public NettyEventLoop(String name, Consumer<Throwable> fatalHandler) {
+    this.fatalHandler = fatalHandler;
+    nettyLoop = new MeteredIoLoop(name);
+    offloadPool = Executors.newCachedThreadPool(createThreadFactory(name + "-io-"));
+    ThreadFactory lowPriorityFactory = createThreadFactory(name + "-low-");
+    lowPriorityPool =
+        Executors.newCachedThreadPool(
+            work ->
+                lowPriorityFactory.newThread(
+                    () -> {
+                      ThreadPriority.lowerCurrentThread();
+                      work.run();
+                    }));
+    // Netty starts the thread at the first action, and it would inherit a niced caller's priority.
+    nettyLoop.execute(() -> {});
+  }
+
+  public IoEventLoop getNettyLoop() {
+    return nettyLoop;
+  }
+
+  /**
+   * Runs {@code action} now, and passes its exception to the fatal handler. Channel handlers need
+   * this, since Netty only logs what they throw.
+   */
+  public void runGuarded(Runnable action) {
+    try {
+      action.run();
+    } catch (Throwable failure) {
+      fatalHandler.accept(failure);
+    }
+  }
+
+  @Override
+  public long getNanoTime() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long getWallTimeMs() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  @Override
+  public void execute(Runnable action) {
+    executeUnlessClosed(nettyLoop, () -> runGuarded(action));
+  }
+
+  @Override
+  public Cancellable schedule(Duration delay, Runnable action) {
+    var timer = new Timer(action);
+    if (delay.isPositive()) {
+      timer.start(() -> nettyLoop.schedule(timer, delay.toNanos(), TimeUnit.NANOSECONDS));
+    } else if (nettyLoop.inEventLoop()) {
+      nettyLoop.executeAfterPoll(timer);
+    } else {
+      execute(() -> nettyLoop.executeAfterPoll(timer));
+    }
+    return timer;
+  }
+
+  @Override
+  public Cancellable schedulePeriodically(Duration period, Runnable action) {
+    var timer = new Timer(action);
+    long nanos = period.toNanos();
+    timer.start(() -> nettyLoop.scheduleWithFixedDelay(timer, nanos, nanos, TimeUnit.NANOSECONDS));
+    return timer;
+  }
+
+  @Override
+  public <T> CompletableFuture<T> offload(Callable<T> work) {
+    return offloadTo(offloadPool, work);
+  }
+
+  @Override
+  public <T> CompletableFuture<T> offloadAtLowPriority(Callable<T> work) {
+    return offloadTo(lowPriorityPool, work);
+  }
+
+  @Override
+  public long getBusyNanos() {
+    return nettyLoop.getBusyNanos();
+  }
+
+  /** Closes the loop's channels and stops its thread. Later actions are discarded. */
+  @Override
+  public void close() {
+    // Offloaded work is never interrupted, because an interrupt closes the FileChannel in use.
+    offloadPool.shutdown();
+    lowPriorityPool.shutdown();
+    var termination =
+        nettyLoop.shutdownGracefully(0, CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    if (!nettyLoop.inEventLoop()) {
+      termination.awaitUninterruptibly(CLOSE_TIMEOUT.toMillis());
+    }
+  }
+
+  private <T> CompletableFuture<T> offloadTo(Executor pool, Callable<T> work) {
+    var future = new CompletableFuture<T>();
+    executeUnlessClosed(pool, () -> runGuarded(() -> runWork(work, future)));
+    return future;
+  }
+
+  private <T> void runWork(Callable<T> work, CompletableFuture<T> future) {
+    try {
+      T result = work.call();
+      execute(() -> future.complete(result));
+    } catch (Exception failure) {
+      execute(() -> future.completeExceptionally(failure));
+    }
+  }
+
+  private void executeUnlessClosed(Executor executor, Runnable action) {
+    try {
+      executor.execute(action);
+    } catch (RejectedExecutionException rejection) {
+      rethrowUnlessClosed(rejection);
+    }
+  }
+
+  private void rethrowUnlessClosed(RejectedExecutionException rejection) {
+    if (!offloadPool.isShutdown()) {
+      throw rejection;
+    }
+  }
+
+  private static ThreadFactory createThreadFactory(String namePrefix) {
+    return Thread.ofPlatform().name(namePrefix, 1).daemon().factory();
+  }
+
+  private final class Timer implements Runnable, Cancellable {
+    private final Runnable action;
+    private volatile @Nullable Future<?> registration;
+    private volatile boolean isCancelled;
+
+    Timer(Runnable action) {
+      this.action = action;
+    }
+
+    void start(Supplier<Future<?>> registrar) {
+      try {
+        registration = registrar.get();
+      } catch (RejectedExecutionException rejection) {
+        rethrowUnlessClosed(rejection);
+      }
+    }
+
+    @Override
+    public void run() {
+      if (!isCancelled) {
+        runGuarded(action);
+      }
+    }
+
+    @Override
+    public void cancel() {
+      isCancelled = true;
+      Future<?> current = registration;
+      if (current != null) {
+        current.cancel(false);
+      }
+    }
+  }
+}

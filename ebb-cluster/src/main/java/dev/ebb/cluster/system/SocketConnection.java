@@ -1,0 +1,149 @@
+package dev.ebb.cluster.system;
+
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.DecodingException;
+import dev.ebb.api.codec.Encoder;
+import dev.ebb.cluster.io.Network;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One end of a TCP connection to another node. */
+@SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in the channel's close future.
+final class SocketConnection<M> extends AbstractConnection<M> {
+  /** How long a closed connection keeps trying to write its last messages. */
+  private static final Duration LINGER_TIMEOUT = Duration.ofSeconds(1);
+
+  private static final int MAX_RETAINED_ENCODER_BYTES = 4 << 20;
+  private static final ThreadLocal<Encoder> ENCODER = ThreadLocal.withInitial(Encoder::new);
+
+  private final TrafficCounter traffic;
+  private final List<ByteBuf> unflushedFrames = new ArrayList<>();
+  private @Nullable Channel channel;
+  private boolean isEstablished;
+  private long queuedBytes;
+
+  SocketConnection(Endpoint<M> endpoint, TrafficCounter traffic) {
+    super(endpoint);
+    this.traffic = traffic;
+  }
+
+  /** Returns {@code content} with its length prefix. */
+  static ByteBuf createFrame(Bytes content) {
+    return ByteBufAllocator.DEFAULT
+        .directBuffer(Integer.BYTES + content.length())
+        .writeInt(content.length())
+        .writeBytes(content.array(), content.offset(), content.length());
+  }
+
+  /** Starts to read from {@code newChannel}, which is registered with this connection's loop. */
+  void attach(Channel newChannel) {
+    channel = newChannel;
+    newChannel.pipeline().addLast(new FrameDecoder(Network.MAX_MESSAGE_BYTES, this::onFrame));
+    newChannel.closeFuture().addListener(_ -> abort());
+  }
+
+  /** Ends the handshake, before which messages wait in memory. */
+  void establish() {
+    isEstablished = true;
+    flush();
+  }
+
+  /** Gives up on the peer, and on the messages that wait for it. */
+  void abort() {
+    reportBroken();
+    // After the report, so that it also covers what is sent until then.
+    endpoint.loop().execute(this::releaseUnflushedFrames);
+  }
+
+  @Override
+  public void send(M message) {
+    if (!isOpen()) {
+      return;
+    }
+    if (unflushedFrames.isEmpty()) {
+      endpoint.loop().execute(this::flush);
+    }
+    ByteBuf frame = encodeFrame(message);
+    unflushedFrames.add(frame);
+    queuedBytes += frame.readableBytes();
+    traffic.recordMessage(frame.readableBytes());
+  }
+
+  @Override
+  public long getQueuedBytes() {
+    return queuedBytes;
+  }
+
+  @Override
+  void closeTransport() {
+    flush();
+    endpoint.loop().schedule(LINGER_TIMEOUT, this::closeChannel);
+  }
+
+  private ByteBuf encodeFrame(M message) {
+    Encoder encoder = ENCODER.get();
+    encoder.clear();
+    endpoint.protocol().codec().encode(message, encoder);
+    if (encoder.getSize() > MAX_RETAINED_ENCODER_BYTES) {
+      ENCODER.remove();
+    }
+    if (encoder.getSize() > Network.MAX_MESSAGE_BYTES) {
+      throw new IllegalArgumentException(
+          "message of " + encoder.getSize() + " bytes exceeds " + Network.MAX_MESSAGE_BYTES);
+    }
+    return createFrame(encoder.asBytes());
+  }
+
+  private void flush() {
+    Channel target = channel;
+    if (target == null || !isEstablished) {
+      return;
+    }
+    for (ByteBuf frame : unflushedFrames) {
+      int byteCount = frame.readableBytes();
+      target.write(frame).addListener(_ -> queuedBytes -= byteCount);
+    }
+    unflushedFrames.clear();
+    if (!isOpen()) {
+      target.write(Unpooled.EMPTY_BUFFER).addListener(_ -> target.close());
+    }
+    target.flush();
+  }
+
+  private void onFrame(byte[] frame) {
+    if (!isEstablished) {
+      // The server's answer to the greeting.
+      establish();
+      return;
+    }
+    traffic.recordMessage(Integer.BYTES + frame.length);
+    var decoder = new Decoder(Bytes.wrap(frame));
+    M message = endpoint.protocol().codec().decode(decoder);
+    if (decoder.getRemaining() > 0) {
+      throw new DecodingException(decoder.getRemaining() + " bytes follow the message");
+    }
+    deliver(message);
+  }
+
+  private void closeChannel() {
+    releaseUnflushedFrames();
+    if (channel != null) {
+      channel.close();
+    }
+  }
+
+  private void releaseUnflushedFrames() {
+    for (ByteBuf frame : unflushedFrames) {
+      queuedBytes -= frame.readableBytes();
+      frame.release();
+    }
+    unflushedFrames.clear();
+  }
+}
