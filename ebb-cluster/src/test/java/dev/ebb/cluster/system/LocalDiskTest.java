@@ -1,0 +1,40 @@
+package dev.ebb.cluster.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ebb.cluster.io.DiskFile;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Random;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LocalDiskTest {
+  @TempDir private Path directory;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsWhatWasWrittenAndNotPastTheEnd(boolean isDirect) throws IOException {
+    var disk = new LocalDisk(directory.resolve("a/b"));
+    var content = new byte[3 << 20];
+    new Random(1).nextBytes(content);
+    try (DiskFile file = isDirect ? disk.openDirect("old") : disk.open("old")) {
+      file.write(ByteBuffer.wrap(content), DiskFile.ALIGNMENT);
+      file.sync();
+      disk.rename("old", "new");
+      disk.syncDirectory();
+      assertThat(disk.listFiles()).containsExactly("new");
+      disk.delete("new");
+
+      var actual = ByteBuffer.allocate(content.length);
+      file.read(actual, DiskFile.ALIGNMENT);
+      assertThat(actual.array()).isEqualTo(content);
+      assertThatThrownBy(() -> file.read(actual.clear(), 2 * DiskFile.ALIGNMENT))
+          .isInstanceOf(EOFException.class);
+    }
+  }
+}
