@@ -1,0 +1,16 @@
+package dev.ebb.api;
+
+import java.util.random.RandomGenerator;
+
+/** A function's outputs, and its only sources of time and randomness. Valid during one call. */
+public interface Context<O> {
+  void emit(O record);
+
+  <S> void emit(OutputTag<S> tag, S record);
+
+  /** Returns the wall-clock time at which the task logged the input. It never goes back. */
+  long getTimeMs();
+
+  /** Returns a generator that yields the same numbers in a replay. */
+  RandomGenerator getRandom();
+}

@@ -1,0 +1,27 @@
+package dev.ebb.api;
+
+import dev.ebb.api.state.BlobState;
+import dev.ebb.api.state.ListState;
+import dev.ebb.api.state.MapState;
+import dev.ebb.api.state.ValueState;
+
+/** A {@link Context} with the state and timers of the current key, in the current stage. */
+public interface KeyedContext<K, O> extends Context<O> {
+  K getKey();
+
+  <V> ValueState<V> getState(ValueState.Descriptor<V> descriptor);
+
+  <M, V> MapState<M, V> getState(MapState.Descriptor<M, V> descriptor);
+
+  <V> ListState<V> getState(ListState.Descriptor<V> descriptor);
+
+  <M> BlobState<M> getState(BlobState.Descriptor<M> descriptor);
+
+  /**
+   * Schedules {@link KeyedProcessFunction#onTimer} for when {@link #getTimeMs} reaches {@code
+   * timeMs}. A key has at most one timer for each time.
+   */
+  void setTimer(long timeMs);
+
+  void deleteTimer(long timeMs);
+}

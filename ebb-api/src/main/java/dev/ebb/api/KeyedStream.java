@@ -1,0 +1,63 @@
+package dev.ebb.api;
+
+import dev.ebb.api.codec.Codec;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * A stream whose records each have a key. A stage's outputs keep the key of the input that caused
+ * them, so consecutive stages run in one task, joined by method calls.
+ */
+public final class KeyedStream<K, T> extends Stream<T> {
+  private final KeyType<K> keyType;
+
+  KeyedStream(Pipeline pipeline, List<Stage.Input> inputs, KeyType<K> keyType) {
+    super(pipeline, inputs);
+    this.keyType = keyType;
+  }
+
+  /** Adds a stage that has state and timers for each key. */
+  public <O> KeyedStream<K, O> process(
+      String name, KeyedProcessFunction<K, T, O> function, Codec<O> codec) {
+    return new KeyedStream<>(
+        pipeline,
+        addStage(name, new Stage.KeyedProcess(Stage.eraseType(function)), codec),
+        keyType);
+  }
+
+  /** Returns the records of both streams, each under its own key. */
+  public KeyedStream<K, T> union(KeyedStream<K, T> other) {
+    return new KeyedStream<>(pipeline, concatenateInputs(other), keyType);
+  }
+
+  @Override
+  public <O> KeyedStream<K, O> flatMap(
+      String name, FlatMapFunction<T, O> function, Codec<O> codec) {
+    return keepKey(super.flatMap(name, function, codec));
+  }
+
+  @Override
+  public <O> KeyedStream<K, O> map(String name, Function<T, O> function, Codec<O> codec) {
+    return keepKey(super.map(name, function, codec));
+  }
+
+  @Override
+  public KeyedStream<K, T> filter(String name, Predicate<T> predicate) {
+    return keepKey(super.filter(name, predicate));
+  }
+
+  @Override
+  public KeyedStream<K, T> startNewChain() {
+    return keepKey(super.startNewChain());
+  }
+
+  @Override
+  KeyType<K> getKeyType() {
+    return keyType;
+  }
+
+  private <O> KeyedStream<K, O> keepKey(Stream<O> stream) {
+    return new KeyedStream<>(pipeline, stream.inputs, keyType);
+  }
+}

@@ -1,0 +1,70 @@
+package dev.ebb.api;
+
+import dev.ebb.api.codec.Codec;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node of a {@link Pipeline}, as the engine sees it. {@link Stream} has checked the record types,
+ * so they are erased here.
+ *
+ * @param name for a source or a sink, the name of its topic
+ * @param keyType null if the stage's input is not keyed
+ */
+public record Stage(
+    int index,
+    String name,
+    Operation operation,
+    List<Input> inputs,
+    @Nullable KeyType<Object> keyType) {
+  /** What a stage does with its records. */
+  public sealed interface Operation {}
+
+  /** See {@link Pipeline#readFrom}. */
+  public record Source() implements Operation {}
+
+  /** See {@link Stream#flatMap}. */
+  public record FlatMap(FlatMapFunction<Object, Object> function) implements Operation {}
+
+  /** See {@link KeyedStream#process}. */
+  public record KeyedProcess(KeyedProcessFunction<Object, Object, Object> function)
+      implements Operation {}
+
+  /** See {@link Stream#combine}. */
+  public record Combine(
+      Function<Object, Object> groupSelector, BinaryOperator<Object> merger, Duration maxDelay)
+      implements Operation {}
+
+  /** See {@link Stream#sinkTo}. */
+  public record Sink(Function<Object, Message> formatter) implements Operation {}
+
+  /**
+   * One output of an earlier stage, and how its records reach this one.
+   *
+   * @param tag null for the main output
+   * @param keySelector null if records keep their key
+   */
+  public record Input(
+      int upstreamIndex,
+      @Nullable OutputTag<?> tag,
+      Codec<Object> codec,
+      @Nullable Function<Object, Object> keySelector,
+      boolean startsNewChain) {
+    static Input of(Stage upstream, @Nullable OutputTag<?> tag, Codec<?> codec) {
+      return new Input(upstream.index(), tag, eraseType(codec), null, false);
+    }
+  }
+
+  /** Returns whether this stage is a source or a sink. */
+  public boolean isTopic() {
+    return operation instanceof Source || operation instanceof Sink;
+  }
+
+  @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals", "NullAway"}) // Null stays null.
+  static <T> T eraseType(@Nullable Object typed) {
+    return (T) typed;
+  }
+}

@@ -1,0 +1,22 @@
+package dev.ebb.api.state;
+
+import dev.ebb.api.codec.Codec;
+
+/**
+ * Byte arrays for each key, by name. Unlike a {@link MapState} it cannot list its names; in return
+ * a write reads nothing, and a read copies only the range that it needs.
+ */
+public interface BlobState<M> {
+  /** Declares a set of byte arrays. */
+  record Descriptor<M>(String name, Codec<M> nameCodec) {}
+
+  void put(M name, byte[] content);
+
+  /**
+   * Copies up to {@code length} bytes, from {@code offset} of the content, to the start of {@code
+   * target}. Returns the content's full length, or -1 if {@code name} is absent.
+   */
+  int read(M name, int offset, byte[] target, int length);
+
+  void remove(M name);
+}

@@ -1,0 +1,24 @@
+package dev.ebb.api.state;
+
+import dev.ebb.api.codec.Codec;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A map for each key. Entries are stored separately, so an operation's cost ignores the size. */
+public interface MapState<M, V> {
+  /** Declares a map. */
+  record Descriptor<M, V>(String name, Codec<M> keyCodec, Codec<V> valueCodec) {}
+
+  @Nullable V get(M mapKey);
+
+  void put(M mapKey, V value);
+
+  void remove(M mapKey);
+
+  int size();
+
+  /** Returns a copy of the map's keys, in an order that depends only on earlier operations. */
+  List<M> getKeys();
+
+  void clear();
+}
