@@ -1,0 +1,97 @@
+package dev.ebb.gateway.kafka;
+
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.DecodingException;
+import java.util.LinkedHashSet;
+import org.jspecify.annotations.Nullable;
+import dev.ebb.worker.topic.ProducerBatch;
+
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.record.internal.BaseRecords;
+import org.apache.kafka.common.errors.CorruptRecordException;
+import org.apache.kafka.common.InvalidRecordException;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.errors.NotEnoughReplicasException;
+import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+
+/** Checks a produced batch as far as is possible without decompressing it. */
+final class BatchValidator {
+  private static final int MAX_REMEMBERED_REJECTIONS = 4096;
+
+  private final LinkedHashSet<BatchHeader> rejectedOnce = new LinkedHashSet<>();
+
+  /**
+   * Returns the batch in {@code records}, copied out of the request's frame.
+   *
+   * @throws ApiException with the error for the client
+   */
+  ProducerBatch validateBatch(@Nullable BaseRecords records) {
+    if (!(records instanceof MemoryRecords memoryRecords)) {
+      throw new InvalidRecordException("the partition has no record batch");
+    }
+    byte[] array = new byte[memoryRecords.sizeInBytes()];
+    memoryRecords.buffer().get(array);
+    var payload = Bytes.wrap(array);
+    BatchHeader header = parseHeader(payload);
+    if (header.producerId() < 0) {
+      throw new PolicyViolationException(
+          "Ebb accepts only idempotent producers: set enable.idempotence=true and acks=all");
+    }
+    try {
+      checkHeader(header, payload.length());
+    } catch (ApiException e) {
+      throw deferFirstRejection(header, e);
+    }
+    return new ProducerBatch(
+        header.producerId(), header.producerEpoch(), header.baseSequence(), header.recordCount(), payload);
+  }
+
+  private static BatchHeader parseHeader(Bytes payload) {
+    try {
+      var header = BatchHeader.parse(payload);
+      if (header.checksum() != BatchHeader.computeChecksum(payload)) {
+        // Retriable: the client's own copy is probably intact.
+        throw new CorruptRecordException("the batch does not match its CRC");
+      }
+      var _ = header.getCompression();
+      return header;
+    } catch (DecodingException e) {
+      throw new InvalidRecordException(e.getMessage(), e);
+    }
+  }
+
+  private static void checkHeader(BatchHeader header, int size) {
+    if (header.isTransactional()) {
+      throw new InvalidRecordException("Ebb does not support transactional or control batches");
+    }
+    if (header.producerEpoch() < 0
+        || header.baseSequence() < 0
+        || header.recordCount() <= 0
+        || header.lastOffsetDelta() != header.recordCount() - 1) {
+      throw new InvalidRecordException("the batch header is inconsistent: " + header);
+    }
+    if (size > Limits.MAX_BATCH_BYTES || header.recordCount() > Limits.MAX_RECORDS_PER_BATCH) {
+      throw new RecordTooLargeException(
+          "the batch has %d bytes and %d records, but the limits are %d bytes and %d records"
+              .formatted(size, header.recordCount(), Limits.MAX_BATCH_BYTES, Limits.MAX_RECORDS_PER_BATCH));
+    }
+  }
+
+  /**
+   * Makes the first rejection of a batch retriable. After a permanent error, a producer renumbers
+   * the partition's unacknowledged batches under a new epoch, which would duplicate an earlier batch
+   * that is logged but awaits a retry. The Java client retries a batch only after all earlier ones
+   * have completed, so the permanent error is safe on the second attempt.
+   */
+  private ApiException deferFirstRejection(BatchHeader header, ApiException rejection) {
+    if (rejectedOnce.remove(header)) {
+      return rejection;
+    }
+    rejectedOnce.add(header);
+    if (rejectedOnce.size() > MAX_REMEMBERED_REJECTIONS) {
+      rejectedOnce.removeFirst();
+    }
+    return new NotEnoughReplicasException(rejection.getMessage());
+  }
+}

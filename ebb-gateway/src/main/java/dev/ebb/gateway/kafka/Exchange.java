@@ -1,0 +1,23 @@
+package dev.ebb.gateway.kafka;
+
+import org.apache.kafka.common.protocol.ApiMessage;
+
+/** A handler's view of one request on a connection. */
+interface Exchange {
+  short getVersion();
+
+  /** Describes the client, for log messages. */
+  String describeClient();
+
+  /** Returns false once the connection has closed. A handler then starts no further work. */
+  boolean isOpen();
+
+  /** Completes the exchange. A handler calls it once, even if the connection has closed. */
+  void sendResponse(ApiMessage response);
+
+  /**
+   * Sets an action that runs if, before the response, the connection closes or another request
+   * arrives on it. Responses are ordered, so a long poll would delay that request.
+   */
+  void setInterruptAction(Runnable action);
+}

@@ -1,0 +1,29 @@
+package dev.ebb.gateway.kafka;
+
+import dev.ebb.worker.topic.BatchDecoder;
+import dev.ebb.api.codec.Bytes;
+import java.util.List;
+import dev.ebb.api.Message;
+
+
+/**
+ * Decodes version 2 record batches. Keys and values are views of one array per batch: the payload
+ * itself if it is uncompressed. The gateway has verified the checksum before the batch was logged.
+ *
+ * <p>An instance reuses its buffers, so it belongs to one thread.
+ */
+public final class KafkaBatchDecoder implements BatchDecoder {
+  private final Decompressor decompressor = new Decompressor();
+
+  @Override
+  public List<Message> decodeBatch(Bytes payload) {
+    var header = BatchHeader.parse(payload);
+    var body =
+        new Bytes(
+            payload.array(),
+            payload.offset() + BatchHeader.SIZE_BYTES,
+            payload.length() - BatchHeader.SIZE_BYTES);
+    return new RecordParser(header, decompressor.decompress(header.getCompression(), body))
+        .parseRecords();
+  }
+}

@@ -1,0 +1,138 @@
+package dev.ebb.gateway.kafka;
+
+import dev.ebb.cluster.Address;
+import dev.ebb.cluster.io.Cancellable;
+import java.util.function.Consumer;
+import java.time.Duration;
+import java.util.function.Function;
+import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import dev.ebb.cluster.NodeId;
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import dev.ebb.worker.topic.TopicService;
+import java.io.UncheckedIOException;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import java.net.InetSocketAddress;
+import io.netty.bootstrap.ServerBootstrap;
+import dev.ebb.cluster.system.NettyEventLoop;
+import io.netty.channel.ChannelFuture;
+
+/**
+ * A worker's Kafka endpoint. It binds before the worker exists, so that the node can advertise the
+ * port when it joins, and disconnects clients until {@link #serve} is called. Any thread may call
+ * the instance methods.
+ */
+public final class KafkaGateway implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(KafkaGateway.class);
+  private static final Duration TIMEOUT_CHECK_INTERVAL = Duration.ofSeconds(5);
+
+  private final NettyEventLoop loop;
+  private final Set<ClientConnection> connections = new LinkedHashSet<>();
+  private final Channel listener;
+  private final int port;
+  private final Cancellable timeoutCheck;
+  private @Nullable Function<Channel, ClientConnection> connectionFactory;
+
+  private KafkaGateway(NettyEventLoop loop, String bindHost, int port) {
+    this.loop = loop;
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(loop.getNettyLoop())
+            .channel(NettyEventLoop.SERVER_CHANNEL_CLASS)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.TCP_NODELAY, true)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    acceptConnection(channel);
+                  }
+                })
+            .bind(bindHost, port)
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      String message = "cannot bind the Kafka port " + new Address(bindHost, port) + ": " + binding.cause();
+      throw new UncheckedIOException(message, new IOException(binding.cause()));
+    }
+    this.listener = binding.channel();
+    this.port = ((InetSocketAddress) listener.localAddress()).getPort();
+    this.timeoutCheck =
+        loop.schedulePeriodically(TIMEOUT_CHECK_INTERVAL, () -> forEachConnection(ClientConnection::closeIfTimedOut));
+  }
+
+  /**
+   * Listens on {@code port}, or on a free one if it is 0. It blocks, so the caller must not be on
+   * {@code loop}.
+   *
+   * @throws UncheckedIOException if the address is unavailable
+   */
+  public static KafkaGateway bind(NettyEventLoop loop, String bindHost, int port) {
+    return new KafkaGateway(loop, bindHost, port);
+  }
+
+  public int getPort() {
+    return port;
+  }
+
+  /**
+   * Serves the topics of a worker on this gateway's loop, and closes the connections of the
+   * previous one.
+   *
+   * @param localNode the id under which {@code service} lists this gateway as a broker
+   */
+  public void serve(TopicService service, NodeId localNode) {
+    runOnLoop(
+        () -> {
+          forEachConnection(ClientConnection::close);
+          // A new budget, because the previous worker may never complete its requests.
+          var budget = new MemoryBudget();
+          var parser = new RequestParser(loop, service, localNode, budget);
+          connectionFactory = channel -> new ClientConnection(loop, channel, parser, budget);
+        });
+  }
+
+  /** Closes the port and all connections. */
+  @Override
+  public void close() {
+    timeoutCheck.cancel();
+    runOnLoop(
+        () -> {
+          connectionFactory = null;
+          forEachConnection(ClientConnection::close);
+          var _ = listener.close();
+        });
+  }
+
+  private void acceptConnection(Channel channel) {
+    if (connectionFactory == null) {
+      var _ = channel.close(); // The client tries its next bootstrap address, or this one again.
+    } else if (connections.size() >= Limits.MAX_CONNECTIONS) {
+      LOGGER.warn("Refusing {}: {} connections are open", channel.remoteAddress(), connections.size());
+      var _ = channel.close();
+    } else {
+      ClientConnection connection = connectionFactory.apply(channel);
+      connections.add(connection);
+      channel.pipeline().addLast(connection);
+      var _ = channel.closeFuture().addListener(_ -> connections.remove(connection));
+    }
+  }
+
+  private void forEachConnection(Consumer<ClientConnection> action) {
+    List.copyOf(connections).forEach(action);
+  }
+
+  private void runOnLoop(Runnable action) {
+    if (loop.getNettyLoop().inEventLoop()) {
+      action.run();
+    } else {
+      loop.execute(action);
+    }
+  }
+}

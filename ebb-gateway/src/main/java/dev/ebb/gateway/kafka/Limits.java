@@ -1,0 +1,37 @@
+package dev.ebb.gateway.kafka;
+
+import java.time.Duration;
+
+
+/** The limits that clients can observe. {@code docs/clients.md} lists them. */
+final class Limits {
+  private static final int MIB = 1024 * 1024;
+
+  static final int MAX_CONNECTIONS = 4096;
+  static final int MAX_PRODUCE_REQUEST_BYTES = 16 * MIB;
+  static final int MAX_OTHER_REQUEST_BYTES = MIB;
+  static final int MAX_PARTITIONS_PER_PRODUCE_REQUEST = 65_536;
+
+  static final int MAX_BATCH_BYTES = 4 * MIB;
+  static final int MAX_EXPANDED_BATCH_BYTES = 64 * MIB;
+
+  // A decoded record or header takes far more memory than its smallest encoding.
+  static final int MAX_RECORDS_PER_BATCH = 250_000;
+  static final int MAX_HEADERS_PER_BATCH = 1_000_000;
+
+  static final int MAX_FETCH_BYTES = 4 * MIB;
+  static final Duration MAX_FETCH_WAIT = Duration.ofSeconds(30);
+
+  static final int MAX_REQUESTS_IN_FLIGHT_PER_CONNECTION = 16;
+  static final int MAX_BYTES_IN_FLIGHT_PER_CONNECTION = 16 * MIB;
+  static final int MAX_REQUEST_BYTES_IN_FLIGHT = 64 * MIB;
+  static final int MAX_RESPONSE_BYTES_IN_FLIGHT = 32 * MIB;
+
+  /** The request or response size that a connection can use even when the totals are exhausted. */
+  static final int GUARANTEED_BYTES_PER_CONNECTION = 16 * 1024;
+
+  static final Duration REQUEST_READ_TIMEOUT = Duration.ofSeconds(30);
+  static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
+
+  private Limits() {}
+}

@@ -1,0 +1,90 @@
+package dev.ebb.gateway.kafka;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+
+/** Bounds the memory of requests and responses in flight, over all connections. */
+final class MemoryBudget {
+  private final Deque<Reservation> waitingReservations = new ArrayDeque<>();
+  private long requestBytes;
+  private long responseBytes;
+
+  /**
+   * Reserves memory for a request. Requests wait in arrival order, so that a large one cannot
+   * starve. A small request on an idle connection never waits, so that overloading producers do not
+   * block metadata requests and consumers.
+   *
+   * @param onGranted runs if the reservation had to wait, when it is granted
+   */
+  Reservation reserveRequest(int size, boolean isConnectionIdle, Runnable onGranted) {
+    var reservation = new Reservation(size, onGranted);
+    if ((isConnectionIdle && size <= Limits.GUARANTEED_BYTES_PER_CONNECTION)
+        || (waitingReservations.isEmpty() && hasCapacity(size))) {
+      reservation.grant();
+    } else {
+      waitingReservations.add(reservation);
+    }
+    return reservation;
+  }
+
+  void addResponseBytes(int delta) {
+    responseBytes += delta;
+  }
+
+  /** Returns how large a fetch response may be now. Slow consumers never block producers. */
+  int getMaxFetchBytes() {
+    return Math.clamp(
+        Limits.MAX_RESPONSE_BYTES_IN_FLIGHT - responseBytes,
+        Limits.GUARANTEED_BYTES_PER_CONNECTION,
+        Limits.MAX_FETCH_BYTES);
+  }
+
+  private boolean hasCapacity(int size) {
+    return requestBytes + size <= Limits.MAX_REQUEST_BYTES_IN_FLIGHT;
+  }
+
+  private void grantWaitingReservations() {
+    while (!waitingReservations.isEmpty() && hasCapacity(waitingReservations.getFirst().size)) {
+      Reservation reservation = waitingReservations.removeFirst();
+      reservation.grant();
+      reservation.onGranted.run();
+    }
+  }
+
+  /** The memory of one request. */
+  final class Reservation {
+    private final int size;
+    private final Runnable onGranted;
+    private boolean isGranted;
+
+    private Reservation(int size, Runnable onGranted) {
+      this.size = size;
+      this.onGranted = onGranted;
+    }
+
+    int getSize() {
+      return size;
+    }
+
+    boolean isGranted() {
+      return isGranted;
+    }
+
+    /** Returns the memory, or stops waiting for it. Further calls have no effect. */
+    void release() {
+      if (isGranted) {
+        isGranted = false;
+        requestBytes -= size;
+      } else {
+        waitingReservations.remove(this);
+      }
+      grantWaitingReservations();
+    }
+
+    private void grant() {
+      isGranted = true;
+      requestBytes += size;
+    }
+  }
+}

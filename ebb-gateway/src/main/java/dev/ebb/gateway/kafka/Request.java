@@ -1,0 +1,13 @@
+package dev.ebb.gateway.kafka;
+
+import java.util.function.Consumer;
+
+import org.apache.kafka.common.requests.RequestHeader;
+
+/**
+ * A parsed request.
+ *
+ * @param version the version of the response
+ * @param handler must run while the request's frame is valid, because records are views of it
+ */
+record Request(RequestHeader header, short version, Consumer<Exchange> handler) {}

@@ -1,0 +1,94 @@
+package dev.ebb.gateway.kafka;
+
+import java.util.function.BiFunction;
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+import dev.ebb.cluster.io.EventLoop;
+import java.util.Map;
+import dev.ebb.cluster.NodeId;
+import dev.ebb.worker.topic.TopicService;
+import java.util.TreeMap;
+
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.requests.RequestHeader;
+import java.util.function.BiConsumer;
+
+/** Parses requests, and binds each to the handler of its API. */
+final class RequestParser {
+  private final Map<ApiKeys, Api<?>> apis = new TreeMap<>();
+  private final ApiVersionsHandler apiVersions = new ApiVersionsHandler();
+
+  RequestParser(EventLoop loop, TopicService service, NodeId localNode, MemoryBudget budget) {
+    var directory = new TopicDirectory(service, localNode);
+    var metadata = new MetadataHandler(service, directory);
+    var initProducerId = new InitProducerIdHandler(service);
+    var produce = new ProduceHandler(loop, service, directory);
+    var fetch = new FetchHandler(loop, service, directory, budget);
+    var listOffsets = new ListOffsetsHandler(service, directory);
+    var findCoordinator = new FindCoordinatorHandler();
+
+    // librdkafka enables a feature only if the ranges include certain old versions: compression
+    // needs Produce 0 and FindCoordinator 0, idempotence InitProducerId 0, and batches Fetch 4.
+    // No client that is offered version 3 of Produce sends an older one, and parsing rejects it.
+    addApi(ApiKeys.API_VERSIONS, 0, 4, ApiVersionsRequestData::new, apiVersions::handleRequest);
+    addApi(ApiKeys.METADATA, 0, 12, MetadataRequestData::new, metadata::handleRequest);
+    addApi(ApiKeys.INIT_PRODUCER_ID, 0, 4, InitProducerIdRequestData::new, initProducerId::handleRequest);
+    addApi(ApiKeys.PRODUCE, 0, 11, ProduceRequestData::new, produce::handleRequest);
+    addApi(ApiKeys.FETCH, 4, 16, FetchRequestData::new, fetch::handleRequest);
+    addApi(ApiKeys.LIST_OFFSETS, 1, 6, ListOffsetsRequestData::new, listOffsets::handleRequest);
+    addApi(ApiKeys.FIND_COORDINATOR, 0, 2, FindCoordinatorRequestData::new, findCoordinator::handleRequest);
+  }
+
+  /**
+   * Parses {@code frame}, which excludes the size prefix.
+   *
+   * @throws InvalidRequestException if it is malformed, or of an API or version not advertised
+   */
+  Request parseRequest(ByteBuffer frame) {
+    RequestHeader header = RequestHeader.parse(frame);
+    short version = header.apiVersion();
+    Api<?> api = apis.get(header.apiKey());
+    if (api != null && version >= api.minVersion() && version <= api.maxVersion()) {
+      return new Request(header, version, api.parseBody(frame, version));
+    }
+    if (header.apiKey() == ApiKeys.API_VERSIONS) {
+      return new Request(header, (short) 0, apiVersions::handleUnsupportedVersion);
+    }
+    throw new InvalidRequestException(
+        "version " + version + " of API " + header.apiKey().name + " is not supported");
+  }
+
+  private <T> void addApi(
+      ApiKeys key,
+      int minVersion,
+      int maxVersion,
+      BiFunction<ByteBufferAccessor, Short, T> parser,
+      BiConsumer<T, Exchange> handler) {
+    apis.put(key, new Api<>(minVersion, maxVersion, parser, handler));
+    apiVersions.advertiseApi(key, minVersion, maxVersion);
+  }
+
+  private record Api<T>(
+      int minVersion,
+      int maxVersion,
+      BiFunction<ByteBufferAccessor, Short, T> parser,
+      BiConsumer<T, Exchange> handler) {
+    Consumer<Exchange> parseBody(ByteBuffer frame, short version) {
+      try {
+        T body = parser.apply(new ByteBufferAccessor(frame), version);
+        return exchange -> handler.accept(body, exchange);
+      } catch (RuntimeException e) { // The generated parsers throw no more specific type.
+        throw new InvalidRequestException("the request body is malformed: " + e, e);
+      }
+    }
+  }
+}

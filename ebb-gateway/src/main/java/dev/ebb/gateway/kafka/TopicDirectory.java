@@ -1,0 +1,87 @@
+package dev.ebb.gateway.kafka;
+
+import java.util.HashMap;
+import java.util.Map;
+import dev.ebb.cluster.NodeId;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
+import java.nio.charset.StandardCharsets;
+import dev.ebb.worker.topic.TopicService;
+import java.util.UUID;
+
+import org.apache.kafka.common.protocol.Errors;
+import dev.ebb.worker.topic.TopicService.Leader;
+import dev.ebb.worker.topic.TopicService.TopicDescriptor;
+import org.apache.kafka.common.Uuid;
+
+/** Finds topics by name or id, and tells where their partitions are. */
+final class TopicDirectory {
+  private final TopicService service;
+  private final NodeId localNode;
+  private final Map<String, Uuid> topicIds = new HashMap<>();
+
+  TopicDirectory(TopicService service, NodeId localNode) {
+    this.service = service;
+    this.localNode = localNode;
+  }
+
+  @Nullable TopicDescriptor findTopic(String name) {
+    return findTopic(topic -> topic.name().equals(name));
+  }
+
+  @Nullable TopicDescriptor findTopic(Uuid id) {
+    return findTopic(topic -> getTopicId(topic).equals(id));
+  }
+
+  private @Nullable TopicDescriptor findTopic(Predicate<TopicDescriptor> predicate) {
+    for (TopicDescriptor topic : service.getTopics()) {
+      if (predicate.test(topic)) {
+        return topic;
+      }
+    }
+    return null;
+  }
+
+  /** Returns an id that depends on the name alone, so that all workers agree on it. */
+  Uuid getTopicId(TopicDescriptor topic) {
+    return topicIds.computeIfAbsent(
+        topic.name(),
+        name -> {
+          UUID id = UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8));
+          return new Uuid(id.getMostSignificantBits(), id.getLeastSignificantBits());
+        });
+  }
+
+  /** Returns the leader of a partition if it is another worker, else null. */
+  @Nullable Leader findRemoteLeader(TopicDescriptor topic, int partition) {
+    Leader leader = service.getLeader(topic, partition);
+    return leader == null || leader.broker().node().equals(localNode) ? null : leader;
+  }
+
+  /** Returns a number that changes when this worker gains or loses a partition of the topic. */
+  long sumLocalEpochs(TopicDescriptor topic) {
+    long sum = 0;
+    for (int partition = 0; partition < topic.partitionCount(); partition++) {
+      Leader leader = service.getLeader(topic, partition);
+      if (leader != null && leader.broker().node().equals(localNode)) {
+        sum += leader.epoch() + 1L;
+      }
+    }
+    return sum;
+  }
+
+  static boolean hasPartition(TopicDescriptor topic, int partition) {
+    return partition >= 0 && partition < topic.partitionCount();
+  }
+
+  /**
+   * Returns why a partition cannot be read, or {@link Errors#NONE}. Read responses carry no message,
+   * and the Java consumer retries every ListOffsets error except the authorization failure.
+   */
+  static Errors checkReadable(TopicDescriptor topic, int partition) {
+    if (topic.isInput()) {
+      return Errors.TOPIC_AUTHORIZATION_FAILED;
+    }
+    return hasPartition(topic, partition) ? Errors.NONE : Errors.UNKNOWN_TOPIC_OR_PARTITION;
+  }
+}
