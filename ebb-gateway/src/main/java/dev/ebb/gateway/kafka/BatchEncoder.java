@@ -1,18 +1,17 @@
 package dev.ebb.gateway.kafka;
 
-import java.nio.ByteBuffer;
-import dev.ebb.api.codec.Bytes;
-import java.util.List;
 import dev.ebb.api.Message;
-import org.jspecify.annotations.Nullable;
-
+import dev.ebb.api.codec.Bytes;
+import java.nio.ByteBuffer;
+import java.util.List;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.header.internals.RecordHeader;
-import org.apache.kafka.common.record.TimestampType;
-import org.apache.kafka.common.header.Header;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes output records as an uncompressed version 2 batch. */
 final class BatchEncoder {

@@ -1,10 +1,9 @@
 package dev.ebb.gateway.kafka;
 
-import java.nio.ByteBuffer;
 import dev.ebb.api.codec.Bytes;
-import java.util.zip.CRC32C;
 import dev.ebb.api.codec.DecodingException;
-
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.RecordBatch;
 

@@ -2,18 +2,17 @@ package dev.ebb.gateway.kafka;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.DecodingException;
-import java.util.LinkedHashSet;
-import org.jspecify.annotations.Nullable;
 import dev.ebb.worker.topic.ProducerBatch;
-
-import org.apache.kafka.common.errors.ApiException;
-import org.apache.kafka.common.record.internal.BaseRecords;
-import org.apache.kafka.common.errors.CorruptRecordException;
+import java.util.LinkedHashSet;
 import org.apache.kafka.common.InvalidRecordException;
-import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.record.internal.BaseRecords;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.jspecify.annotations.Nullable;
 
 /** Checks a produced batch as far as is possible without decompressing it. */
 final class BatchValidator {
@@ -44,7 +43,11 @@ final class BatchValidator {
       throw deferFirstRejection(header, e);
     }
     return new ProducerBatch(
-        header.producerId(), header.producerEpoch(), header.baseSequence(), header.recordCount(), payload);
+        header.producerId(),
+        header.producerEpoch(),
+        header.baseSequence(),
+        header.recordCount(),
+        payload);
   }
 
   private static BatchHeader parseHeader(Bytes payload) {
@@ -74,15 +77,19 @@ final class BatchValidator {
     if (size > Limits.MAX_BATCH_BYTES || header.recordCount() > Limits.MAX_RECORDS_PER_BATCH) {
       throw new RecordTooLargeException(
           "the batch has %d bytes and %d records, but the limits are %d bytes and %d records"
-              .formatted(size, header.recordCount(), Limits.MAX_BATCH_BYTES, Limits.MAX_RECORDS_PER_BATCH));
+              .formatted(
+                  size,
+                  header.recordCount(),
+                  Limits.MAX_BATCH_BYTES,
+                  Limits.MAX_RECORDS_PER_BATCH));
     }
   }
 
   /**
    * Makes the first rejection of a batch retriable. After a permanent error, a producer renumbers
-   * the partition's unacknowledged batches under a new epoch, which would duplicate an earlier batch
-   * that is logged but awaits a retry. The Java client retries a batch only after all earlier ones
-   * have completed, so the permanent error is safe on the second attempt.
+   * the partition's unacknowledged batches under a new epoch, which would duplicate an earlier
+   * batch that is logged but awaits a retry. The Java client retries a batch only after all earlier
+   * ones have completed, so the permanent error is safe on the second attempt.
    */
   private ApiException deferFirstRejection(BatchHeader header, ApiException rejection) {
     if (rejectedOnce.remove(header)) {

@@ -1,25 +1,24 @@
 package dev.ebb.gateway.kafka;
 
-import java.util.ArrayDeque;
-import java.nio.ByteBuffer;
-import java.util.Deque;
-import java.time.Duration;
 import dev.ebb.cluster.io.EventLoop;
-import java.io.IOException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-
-import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.protocol.ApiMessage;
 import io.netty.buffer.ByteBuf;
-import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.requests.RequestHeader;
-import io.netty.buffer.Unpooled;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Splits a client's stream into requests, runs them concurrently, and writes their responses in
@@ -60,7 +59,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    input = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), input, (ByteBuf) message);
+    input =
+        ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), input, (ByteBuf) message);
     readRequests();
   }
 
@@ -84,7 +84,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     boolean isReadingRequest = nextReservation != null && nextReservation.isGranted();
     Duration timeout = isReadingRequest ? Limits.REQUEST_READ_TIMEOUT : Limits.IDLE_TIMEOUT;
     if (loop.getNanoTime() - lastProgressNanos > timeout.toNanos()) {
-      LOGGER.info("Closing the connection from {}: no progress for {}", channel.remoteAddress(), timeout);
+      LOGGER.info(
+          "Closing the connection from {}: no progress for {}", channel.remoteAddress(), timeout);
       close();
     }
   }
@@ -113,7 +114,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
               () -> {
                 throw error; // Netty would only log it.
               });
-      default -> LOGGER.error("Closing the connection from {} after an internal error", client, cause);
+      default ->
+          LOGGER.error("Closing the connection from {} after an internal error", client, cause);
     }
     close();
   }
@@ -132,7 +134,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     } else {
       input.discardSomeReadBytes();
     }
-    channel.config().setAutoRead(nextReservation == null ? !isAtLimit() : nextReservation.isGranted());
+    channel
+        .config()
+        .setAutoRead(nextReservation == null ? !isAtLimit() : nextReservation.isGranted());
   }
 
   private boolean isAtLimit() {
@@ -146,7 +150,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       if (isAtLimit() || input.readableBytes() < SIZE_AND_API_KEY_BYTES) {
         return false;
       }
-      nextReservation = budget.reserveRequest(readRequestSize(), requestsInFlight == 0, this::scheduleResume);
+      nextReservation =
+          budget.reserveRequest(readRequestSize(), requestsInFlight == 0, this::scheduleResume);
       lastProgressNanos = loop.getNanoTime();
     }
     MemoryBudget.Reservation reservation = nextReservation;
@@ -172,7 +177,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     boolean isProduce = input.getShort(input.readerIndex()) == ApiKeys.PRODUCE.id;
     int maxSize = isProduce ? Limits.MAX_PRODUCE_REQUEST_BYTES : Limits.MAX_OTHER_REQUEST_BYTES;
     if (size <= 0 || size > maxSize) {
-      throw new InvalidRequestException("request size " + size + " is not between 1 and " + maxSize);
+      throw new InvalidRequestException(
+          "request size " + size + " is not between 1 and " + maxSize);
     }
     return size;
   }
@@ -183,8 +189,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   }
 
   /**
-   * Defers writing and further reading. The responses of one group commit then share a system
-   * call, and the worker is never called from inside its own callback.
+   * Defers writing and further reading. The responses of one group commit then share a system call,
+   * and the worker is never called from inside its own callback.
    */
   private void scheduleResume() {
     if (!isResumeScheduled) {
@@ -241,7 +247,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public String describeClient() {
-      return "'" + header.clientId().replaceAll("\\p{Cntrl}", "?") + "' at " + channel.remoteAddress();
+      return "'"
+          + header.clientId().replaceAll("\\p{Cntrl}", "?")
+          + "' at "
+          + channel.remoteAddress();
     }
 
     @Override

@@ -1,24 +1,23 @@
 package dev.ebb.gateway.kafka;
 
-import java.util.Arrays;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import dev.ebb.api.codec.Bytes;
-import dev.ebb.api.codec.DecodingException;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-
-import java.io.ByteArrayInputStream;
-import org.apache.kafka.common.record.internal.CompressionType;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.DecodingException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.lang.ref.Cleaner;
 import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.zip.GZIPInputStream;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
 import net.jpountz.lz4.LZ4SafeDecompressor;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.jspecify.annotations.Nullable;
 import org.xerial.snappy.Snappy;
 import org.xerial.snappy.SnappyCodec;
 

@@ -1,21 +1,20 @@
 package dev.ebb.gateway.kafka;
 
-import java.util.ArrayList;
-import java.time.Duration;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.worker.topic.TopicService;
-
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.FetchMetadata;
-import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
-import org.apache.kafka.common.message.FetchRequestData;
-import org.apache.kafka.common.requests.FetchResponse;
-import org.apache.kafka.common.message.FetchResponseData;
-import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
-import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import dev.ebb.worker.topic.TopicService.TopicDescriptor;
+import java.time.Duration;
+import java.util.ArrayList;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.requests.FetchMetadata;
+import org.apache.kafka.common.requests.FetchResponse;
 
 /**
  * Resolves the partitions of a Fetch request, and starts its long poll. It declines fetch sessions,
@@ -31,7 +30,8 @@ final class FetchHandler {
   private final MemoryBudget budget;
   private final LeadershipMonitor leadership;
 
-  FetchHandler(EventLoop loop, TopicService service, TopicDirectory directory, MemoryBudget budget) {
+  FetchHandler(
+      EventLoop loop, TopicService service, TopicDirectory directory, MemoryBudget budget) {
     this.loop = loop;
     this.service = service;
     this.directory = directory;
@@ -46,16 +46,25 @@ final class FetchHandler {
       return;
     }
     boolean usesTopicIds = exchange.getVersion() >= FIRST_VERSION_WITH_TOPIC_IDS;
-    Errors unknownTopicError = usesTopicIds ? Errors.UNKNOWN_TOPIC_ID : Errors.UNKNOWN_TOPIC_OR_PARTITION;
+    Errors unknownTopicError =
+        usesTopicIds ? Errors.UNKNOWN_TOPIC_ID : Errors.UNKNOWN_TOPIC_OR_PARTITION;
     var readers = new ArrayList<PartitionReader>();
     boolean hasError = false;
     for (FetchTopic requestedTopic : request.topics()) {
       TopicDescriptor topic =
-          usesTopicIds ? directory.findTopic(requestedTopic.topicId()) : directory.findTopic(requestedTopic.topic());
-      var topicResponse = new FetchableTopicResponse().setTopic(requestedTopic.topic()).setTopicId(requestedTopic.topicId());
+          usesTopicIds
+              ? directory.findTopic(requestedTopic.topicId())
+              : directory.findTopic(requestedTopic.topic());
+      var topicResponse =
+          new FetchableTopicResponse()
+              .setTopic(requestedTopic.topic())
+              .setTopicId(requestedTopic.topicId());
       response.responses().add(topicResponse);
       for (FetchPartition requested : requestedTopic.partitions()) {
-        Errors error = topic == null ? unknownTopicError : TopicDirectory.checkReadable(topic, requested.partition());
+        Errors error =
+            topic == null
+                ? unknownTopicError
+                : TopicDirectory.checkReadable(topic, requested.partition());
         var partition =
             new PartitionData()
                 .setPartitionIndex(requested.partition())
@@ -70,8 +79,11 @@ final class FetchHandler {
         }
       }
     }
-    long maxWaitMs = hasError ? 0 : Math.clamp(request.maxWaitMs(), 0, Limits.MAX_FETCH_WAIT.toMillis());
-    var bounds = new PendingFetch.Bounds(request.minBytes(), request.maxBytes(), Duration.ofMillis(maxWaitMs));
+    long maxWaitMs =
+        hasError ? 0 : Math.clamp(request.maxWaitMs(), 0, Limits.MAX_FETCH_WAIT.toMillis());
+    var bounds =
+        new PendingFetch.Bounds(
+            request.minBytes(), request.maxBytes(), Duration.ofMillis(maxWaitMs));
     new PendingFetch(loop, budget, leadership, exchange, bounds, readers, response).start();
   }
 }

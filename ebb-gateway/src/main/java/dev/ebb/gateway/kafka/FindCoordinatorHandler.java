@@ -1,9 +1,9 @@
 package dev.ebb.gateway.kafka;
 
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.FindCoordinatorRequest;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FindCoordinatorRequest;
 
 /** Rejects consumer groups and transactions. librdkafka needs the API advertised to enable lz4. */
 final class FindCoordinatorHandler {

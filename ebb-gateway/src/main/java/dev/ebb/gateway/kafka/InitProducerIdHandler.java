@@ -1,10 +1,9 @@
 package dev.ebb.gateway.kafka;
 
 import dev.ebb.worker.topic.TopicService;
-
-import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
 
 /** Gives an idempotent producer a new id, also when it asks for a new epoch of its old one. */

@@ -1,10 +1,9 @@
 package dev.ebb.gateway.kafka;
 
-import dev.ebb.worker.topic.BatchDecoder;
-import dev.ebb.api.codec.Bytes;
-import java.util.List;
 import dev.ebb.api.Message;
-
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.worker.topic.BatchDecoder;
+import java.util.List;
 
 /**
  * Decodes version 2 record batches. Keys and values are views of one array per batch: the payload

@@ -1,28 +1,27 @@
 package dev.ebb.gateway.kafka;
 
 import dev.ebb.cluster.Address;
-import dev.ebb.cluster.io.Cancellable;
-import java.util.function.Consumer;
-import java.time.Duration;
-import java.util.function.Function;
-import java.io.IOException;
-import java.util.LinkedHashSet;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import dev.ebb.cluster.NodeId;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
+import dev.ebb.cluster.io.Cancellable;
+import dev.ebb.cluster.system.NettyEventLoop;
 import dev.ebb.worker.topic.TopicService;
-import java.io.UncheckedIOException;
-
+import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
-import io.netty.bootstrap.ServerBootstrap;
-import dev.ebb.cluster.system.NettyEventLoop;
-import io.netty.channel.ChannelFuture;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A worker's Kafka endpoint. It binds before the worker exists, so that the node can advertise the
@@ -58,13 +57,15 @@ public final class KafkaGateway implements AutoCloseable {
             .bind(bindHost, port)
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
-      String message = "cannot bind the Kafka port " + new Address(bindHost, port) + ": " + binding.cause();
+      String message =
+          "cannot bind the Kafka port " + new Address(bindHost, port) + ": " + binding.cause();
       throw new UncheckedIOException(message, new IOException(binding.cause()));
     }
     this.listener = binding.channel();
     this.port = ((InetSocketAddress) listener.localAddress()).getPort();
     this.timeoutCheck =
-        loop.schedulePeriodically(TIMEOUT_CHECK_INTERVAL, () -> forEachConnection(ClientConnection::closeIfTimedOut));
+        loop.schedulePeriodically(
+            TIMEOUT_CHECK_INTERVAL, () -> forEachConnection(ClientConnection::closeIfTimedOut));
   }
 
   /**
@@ -114,7 +115,8 @@ public final class KafkaGateway implements AutoCloseable {
     if (connectionFactory == null) {
       var _ = channel.close(); // The client tries its next bootstrap address, or this one again.
     } else if (connections.size() >= Limits.MAX_CONNECTIONS) {
-      LOGGER.warn("Refusing {}: {} connections are open", channel.remoteAddress(), connections.size());
+      LOGGER.warn(
+          "Refusing {}: {} connections are open", channel.remoteAddress(), connections.size());
       var _ = channel.close();
     } else {
       ClientConnection connection = connectionFactory.apply(channel);

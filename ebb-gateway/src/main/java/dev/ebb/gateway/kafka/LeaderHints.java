@@ -1,12 +1,11 @@
 package dev.ebb.gateway.kafka;
 
 import dev.ebb.cluster.Address;
-
-import org.apache.kafka.common.message.FetchResponseData;
 import dev.ebb.worker.topic.TopicService.Leader;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
-import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 
 /** Names a partition's new leader in an error response (KIP-951), in versions that can carry it. */
 final class LeaderHints {
@@ -15,7 +14,11 @@ final class LeaderHints {
 
   private LeaderHints() {}
 
-  static void addHint(Leader leader, PartitionProduceResponse partition, ProduceResponseData response, short version) {
+  static void addHint(
+      Leader leader,
+      PartitionProduceResponse partition,
+      ProduceResponseData response,
+      short version) {
     if (version < FIRST_PRODUCE_VERSION) {
       return;
     }
@@ -23,12 +26,18 @@ final class LeaderHints {
     Address address = leader.broker().address();
     partition.currentLeader().setLeaderId(nodeId).setLeaderEpoch(leader.epoch());
     if (response.nodeEndpoints().find(nodeId) == null) {
-      response.nodeEndpoints().add(
-          new ProduceResponseData.NodeEndpoint().setNodeId(nodeId).setHost(address.host()).setPort(address.port()));
+      response
+          .nodeEndpoints()
+          .add(
+              new ProduceResponseData.NodeEndpoint()
+                  .setNodeId(nodeId)
+                  .setHost(address.host())
+                  .setPort(address.port()));
     }
   }
 
-  static void addHint(Leader leader, PartitionData partition, FetchResponseData response, short version) {
+  static void addHint(
+      Leader leader, PartitionData partition, FetchResponseData response, short version) {
     if (version < FIRST_FETCH_VERSION) {
       return;
     }
@@ -36,8 +45,13 @@ final class LeaderHints {
     Address address = leader.broker().address();
     partition.currentLeader().setLeaderId(nodeId).setLeaderEpoch(leader.epoch());
     if (response.nodeEndpoints().find(nodeId) == null) {
-      response.nodeEndpoints().add(
-          new FetchResponseData.NodeEndpoint().setNodeId(nodeId).setHost(address.host()).setPort(address.port()));
+      response
+          .nodeEndpoints()
+          .add(
+              new FetchResponseData.NodeEndpoint()
+                  .setNodeId(nodeId)
+                  .setHost(address.host())
+                  .setPort(address.port()));
     }
   }
 }

@@ -1,9 +1,8 @@
 package dev.ebb.gateway.kafka;
 
-import java.time.Duration;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.worker.topic.TopicService;
-
+import java.time.Duration;
 
 /**
  * Detects that this worker's set of output partitions has just changed. A consumer has one fetch in

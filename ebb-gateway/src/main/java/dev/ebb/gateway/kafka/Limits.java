@@ -2,7 +2,6 @@ package dev.ebb.gateway.kafka;
 
 import java.time.Duration;
 
-
 /** The limits that clients can observe. {@code docs/clients.md} lists them. */
 final class Limits {
   private static final int MIB = 1024 * 1024;

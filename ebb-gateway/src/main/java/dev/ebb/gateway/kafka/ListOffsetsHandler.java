@@ -1,18 +1,17 @@
 package dev.ebb.gateway.kafka;
 
-import java.util.function.Consumer;
 import dev.ebb.worker.topic.FetchResult;
 import dev.ebb.worker.topic.TopicService;
-
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
-import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
-import org.apache.kafka.common.requests.ListOffsetsRequest;
-import org.apache.kafka.common.message.ListOffsetsRequestData;
-import org.apache.kafka.common.message.ListOffsetsResponseData;
-import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
-import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
 import dev.ebb.worker.topic.TopicService.TopicDescriptor;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 
 /** Finds the earliest offset of output partitions, the latest, or the first at a timestamp. */
 final class ListOffsetsHandler {
@@ -31,9 +30,11 @@ final class ListOffsetsHandler {
       var topicResponse = new ListOffsetsTopicResponse().setName(requestedTopic.name());
       lookup.response.topics().add(topicResponse);
       for (ListOffsetsPartition requested : requestedTopic.partitions()) {
-        var partition = new ListOffsetsPartitionResponse().setPartitionIndex(requested.partitionIndex());
+        var partition =
+            new ListOffsetsPartitionResponse().setPartitionIndex(requested.partitionIndex());
         topicResponse.partitions().add(partition);
-        Errors error = topic == null ? Errors.UNKNOWN_TOPIC_OR_PARTITION : checkQuery(topic, requested);
+        Errors error =
+            topic == null ? Errors.UNKNOWN_TOPIC_OR_PARTITION : checkQuery(topic, requested);
         partition.setErrorCode(error.code());
         if (topic != null && error == Errors.NONE) {
           lookup.findOffset(topic, requested.timestamp(), partition);
@@ -62,7 +63,8 @@ final class ListOffsetsHandler {
       this.exchange = exchange;
     }
 
-    void findOffset(TopicDescriptor topic, long timestampMs, ListOffsetsPartitionResponse partition) {
+    void findOffset(
+        TopicDescriptor topic, long timestampMs, ListOffsetsPartitionResponse partition) {
       service.findOffset(
           topic,
           partition.partitionIndex(),
@@ -86,7 +88,8 @@ final class ListOffsetsHandler {
       }
     }
 
-    private void readTimestamp(TopicDescriptor topic, long offset, ListOffsetsPartitionResponse partition) {
+    private void readTimestamp(
+        TopicDescriptor topic, long offset, ListOffsetsPartitionResponse partition) {
       service.fetch(
           topic,
           partition.partitionIndex(),
@@ -96,7 +99,9 @@ final class ListOffsetsHandler {
               partition,
               read -> {
                 if (read.baseOffset() == offset && !read.messages().isEmpty()) {
-                  partition.setOffset(offset).setTimestamp(read.messages().getFirst().timestampMs());
+                  partition
+                      .setOffset(offset)
+                      .setTimestamp(read.messages().getFirst().timestampMs());
                 } else { // Retention has just removed the record, so the client must ask again.
                   partition.setErrorCode(Errors.LEADER_NOT_AVAILABLE.code());
                 }
@@ -109,7 +114,8 @@ final class ListOffsetsHandler {
       return result -> {
         switch (result) {
           case FetchResult.Records records -> onRecords.accept(records);
-          case FetchResult.NotLeader() -> partition.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
+          case FetchResult.NotLeader() ->
+              partition.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
         }
         completeStep();
       };

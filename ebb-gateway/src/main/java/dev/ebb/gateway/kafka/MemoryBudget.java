@@ -3,7 +3,6 @@ package dev.ebb.gateway.kafka;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
-
 /** Bounds the memory of requests and responses in flight, over all connections. */
 final class MemoryBudget {
   private final Deque<Reservation> waitingReservations = new ArrayDeque<>();

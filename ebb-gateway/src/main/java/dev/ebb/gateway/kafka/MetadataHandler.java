@@ -1,21 +1,20 @@
 package dev.ebb.gateway.kafka;
 
+import dev.ebb.worker.topic.TopicService;
+import dev.ebb.worker.topic.TopicService.Broker;
+import dev.ebb.worker.topic.TopicService.Leader;
+import dev.ebb.worker.topic.TopicService.TopicDescriptor;
 import java.util.List;
 import java.util.Objects;
-import dev.ebb.worker.topic.TopicService;
-
-import dev.ebb.worker.topic.TopicService.Broker;
-import org.apache.kafka.common.protocol.Errors;
-import dev.ebb.worker.topic.TopicService.Leader;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
-import org.apache.kafka.common.requests.MetadataResponse;
-import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
-import dev.ebb.worker.topic.TopicService.TopicDescriptor;
-import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.MetadataResponse;
 
 /** Describes the workers, the topics and their leaders. It never creates a topic. */
 final class MetadataHandler {
@@ -58,14 +57,20 @@ final class MetadataHandler {
     if (topic != null) {
       addTopic(topic, response);
     } else if (isLookupById) {
-      response.topics().add(
-          new MetadataResponseTopic()
-              .setName(null)
-              .setTopicId(requested.topicId())
-              .setErrorCode(Errors.UNKNOWN_TOPIC_ID.code()));
+      response
+          .topics()
+          .add(
+              new MetadataResponseTopic()
+                  .setName(null)
+                  .setTopicId(requested.topicId())
+                  .setErrorCode(Errors.UNKNOWN_TOPIC_ID.code()));
     } else if (response.topics().find(name) == null) {
-      response.topics().add(
-          new MetadataResponseTopic().setName(name).setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code()));
+      response
+          .topics()
+          .add(
+              new MetadataResponseTopic()
+                  .setName(name)
+                  .setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code()));
     }
   }
 
@@ -73,12 +78,15 @@ final class MetadataHandler {
     if (response.topics().find(topic.name()) != null) {
       return;
     }
-    var description = new MetadataResponseTopic().setName(topic.name()).setTopicId(directory.getTopicId(topic));
+    var description =
+        new MetadataResponseTopic().setName(topic.name()).setTopicId(directory.getTopicId(topic));
     for (int index = 0; index < topic.partitionCount(); index++) {
       var partition = new MetadataResponsePartition().setPartitionIndex(index);
       Leader leader = service.getLeader(topic, index);
       if (leader == null) {
-        partition.setErrorCode(Errors.LEADER_NOT_AVAILABLE.code()).setLeaderId(MetadataResponse.NO_LEADER_ID);
+        partition
+            .setErrorCode(Errors.LEADER_NOT_AVAILABLE.code())
+            .setLeaderId(MetadataResponse.NO_LEADER_ID);
       } else {
         int nodeId = leader.broker().node().value();
         partition
@@ -95,11 +103,13 @@ final class MetadataHandler {
 
   private static void addBroker(Broker broker, MetadataResponseData response) {
     if (response.brokers().find(broker.node().value()) == null) {
-      response.brokers().add(
-          new MetadataResponseBroker()
-              .setNodeId(broker.node().value())
-              .setHost(broker.address().host())
-              .setPort(broker.address().port()));
+      response
+          .brokers()
+          .add(
+              new MetadataResponseBroker()
+                  .setNodeId(broker.node().value())
+                  .setHost(broker.address().host())
+                  .setPort(broker.address().port()));
     }
   }
 }

@@ -1,20 +1,19 @@
 package dev.ebb.gateway.kafka;
 
-import java.util.function.IntConsumer;
-import java.util.ArrayList;
+import dev.ebb.api.Message;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.worker.topic.FetchResult;
-import java.util.List;
-import dev.ebb.api.Message;
-import org.jspecify.annotations.Nullable;
 import dev.ebb.worker.topic.TopicService;
-
-import org.apache.kafka.common.protocol.Errors;
+import dev.ebb.worker.topic.TopicService.Leader;
+import dev.ebb.worker.topic.TopicService.TopicDescriptor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntConsumer;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchResponseData;
-import dev.ebb.worker.topic.TopicService.Leader;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
-import dev.ebb.worker.topic.TopicService.TopicDescriptor;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the records of one partition for one Fetch request, over one or more reads. */
 final class PartitionReader {
@@ -44,7 +43,11 @@ final class PartitionReader {
   private int size;
 
   PartitionReader(
-      TopicService service, TopicDirectory directory, TopicDescriptor topic, FetchPartition request, PartitionData response) {
+      TopicService service,
+      TopicDirectory directory,
+      TopicDescriptor topic,
+      FetchPartition request,
+      PartitionData response) {
     this.service = service;
     this.directory = directory;
     this.topic = topic;
@@ -87,7 +90,8 @@ final class PartitionReader {
         result -> {
           int previousSize = size;
           switch (result) {
-            case FetchResult.Records records -> addRecords(records, size + readLimit, isResponseEmpty);
+            case FetchResult.Records records ->
+                addRecords(records, size + readLimit, isResponseEmpty);
             case FetchResult.NotLeader() -> findNewLeader();
           }
           onRead.accept(size - previousSize);

@@ -1,14 +1,13 @@
 package dev.ebb.gateway.kafka;
 
 import dev.ebb.cluster.io.Cancellable;
-import java.util.Collections;
-import java.time.Duration;
 import dev.ebb.cluster.io.EventLoop;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-
-import org.apache.kafka.common.message.FetchResponseData;
 import dev.ebb.gateway.kafka.PartitionReader.State;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The long poll of one Fetch request. It makes passes over the partitions that may have changed,
@@ -93,12 +92,18 @@ final class PendingFetch {
 
   private void finishPass() {
     Duration remainingWait = getRemainingWait();
-    if (size >= bounds.minBytes() || isFull() || remainingWait.isZero() || hasReader(State.FINISHED)) {
+    if (size >= bounds.minBytes()
+        || isFull()
+        || remainingWait.isZero()
+        || hasReader(State.FINISHED)) {
       sendResponse();
     } else if (hasReader(State.READABLE)) {
       schedulePass(Duration.ZERO, 0);
     } else {
-      Duration interval = hasReader(State.UNAVAILABLE) ? UNAVAILABLE_POLL_INTERVAL : LeadershipMonitor.SCAN_INTERVAL;
+      Duration interval =
+          hasReader(State.UNAVAILABLE)
+              ? UNAVAILABLE_POLL_INTERVAL
+              : LeadershipMonitor.SCAN_INTERVAL;
       schedulePass(Collections.min(List.of(interval, remainingWait)), 0);
     }
   }

@@ -1,18 +1,17 @@
 package dev.ebb.gateway.kafka;
 
-import java.util.ArrayList;
-import java.util.function.Consumer;
-import java.time.Duration;
 import dev.ebb.cluster.io.EventLoop;
-import java.util.List;
 import dev.ebb.worker.topic.ProduceResult;
-
-import org.apache.kafka.common.protocol.Errors;
 import dev.ebb.worker.topic.TopicService.Leader;
-import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
-import org.apache.kafka.common.message.ProduceResponseData;
 import dev.ebb.worker.topic.TopicService.TopicDescriptor;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
+import org.apache.kafka.common.protocol.Errors;
 
 /**
  * Collects the results of one Produce request, and responds when all are known.
@@ -63,10 +62,12 @@ final class PendingProduce {
           // A sequence error would make the client renumber its batches, and duplicate some.
           partition
               .setErrorCode(Errors.NOT_ENOUGH_REPLICAS.code())
-              .setErrorMessage("backpressure: the partition has no capacity, or awaits an earlier batch");
+              .setErrorMessage(
+                  "backpressure: the partition has no capacity, or awaits an earlier batch");
           response.setThrottleTimeMs(THROTTLE_TIME_MS);
         }
-        case ProduceResult.StaleEpoch() -> partition.setErrorCode(Errors.INVALID_PRODUCER_EPOCH.code());
+        case ProduceResult.StaleEpoch() ->
+            partition.setErrorCode(Errors.INVALID_PRODUCER_EPOCH.code());
       }
       completeStep();
     };

@@ -1,24 +1,23 @@
 package dev.ebb.gateway.kafka;
 
-import java.time.Duration;
 import dev.ebb.cluster.io.EventLoop;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
 import dev.ebb.worker.topic.ProducerBatch;
 import dev.ebb.worker.topic.TopicService;
-
+import dev.ebb.worker.topic.TopicService.TopicDescriptor;
+import java.time.Duration;
+import java.util.List;
 import org.apache.kafka.common.errors.ApiException;
-import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.errors.InvalidTopicException;
-import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
-import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
-import org.apache.kafka.common.message.ProduceRequestData;
-import dev.ebb.worker.topic.TopicService.TopicDescriptor;
-import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Validates the batches of a request, and offers them to the worker. */
 final class ProduceHandler {
@@ -62,7 +61,8 @@ final class ProduceHandler {
 
   private static void checkRequest(ProduceRequestData request) {
     if (request.acks() == 0) { // The client reads no response, so only a disconnect can tell it.
-      throw new InvalidRequestException("acks=0 is not supported: set enable.idempotence=true and acks=all");
+      throw new InvalidRequestException(
+          "acks=0 is not supported: set enable.idempotence=true and acks=all");
     }
     int partitionCount = 0;
     for (TopicProduceData topic : request.topicData()) {
@@ -80,7 +80,8 @@ final class ProduceHandler {
       throw new UnknownTopicOrPartitionException("the pipeline has no such topic or partition");
     }
     if (!topic.isInput()) {
-      throw new InvalidTopicException("topic '" + topic.name() + "' is an output of the pipeline, and is read-only");
+      throw new InvalidTopicException(
+          "topic '" + topic.name() + "' is an output of the pipeline, and is read-only");
     }
     return topic;
   }
@@ -90,7 +91,8 @@ final class ProduceHandler {
     long nowNanos = loop.getNanoTime();
     if (nowNanos - nextWarningNanos >= 0) {
       nextWarningNanos = nowNanos + WARNING_INTERVAL.toNanos();
-      LOGGER.warn("Rejected a batch from {}: {}", exchange.describeClient(), rejection.getMessage());
+      LOGGER.warn(
+          "Rejected a batch from {}: {}", exchange.describeClient(), rejection.getMessage());
     }
   }
 }

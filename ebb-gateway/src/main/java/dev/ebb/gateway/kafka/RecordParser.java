@@ -1,12 +1,11 @@
 package dev.ebb.gateway.kafka;
 
-import java.util.Arrays;
+import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.DecodingException;
+import java.util.Arrays;
 import java.util.List;
-import dev.ebb.api.Message;
 import org.jspecify.annotations.Nullable;
-
 
 /** Parses the uncompressed records of one batch, without copying keys and values. */
 final class RecordParser {

@@ -1,7 +1,6 @@
 package dev.ebb.gateway.kafka;
 
 import java.util.function.Consumer;
-
 import org.apache.kafka.common.requests.RequestHeader;
 
 /**

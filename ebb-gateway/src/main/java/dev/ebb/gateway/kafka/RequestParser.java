@@ -1,26 +1,25 @@
 package dev.ebb.gateway.kafka;
 
-import java.util.function.BiFunction;
-import java.nio.ByteBuffer;
-import java.util.function.Consumer;
-import dev.ebb.cluster.io.EventLoop;
-import java.util.Map;
 import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.worker.topic.TopicService;
+import java.nio.ByteBuffer;
+import java.util.Map;
 import java.util.TreeMap;
-
-import org.apache.kafka.common.protocol.ApiKeys;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
-import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
-import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.requests.RequestHeader;
-import java.util.function.BiConsumer;
 
 /** Parses requests, and binds each to the handler of its API. */
 final class RequestParser {
@@ -41,11 +40,21 @@ final class RequestParser {
     // No client that is offered version 3 of Produce sends an older one, and parsing rejects it.
     addApi(ApiKeys.API_VERSIONS, 0, 4, ApiVersionsRequestData::new, apiVersions::handleRequest);
     addApi(ApiKeys.METADATA, 0, 12, MetadataRequestData::new, metadata::handleRequest);
-    addApi(ApiKeys.INIT_PRODUCER_ID, 0, 4, InitProducerIdRequestData::new, initProducerId::handleRequest);
+    addApi(
+        ApiKeys.INIT_PRODUCER_ID,
+        0,
+        4,
+        InitProducerIdRequestData::new,
+        initProducerId::handleRequest);
     addApi(ApiKeys.PRODUCE, 0, 11, ProduceRequestData::new, produce::handleRequest);
     addApi(ApiKeys.FETCH, 4, 16, FetchRequestData::new, fetch::handleRequest);
     addApi(ApiKeys.LIST_OFFSETS, 1, 6, ListOffsetsRequestData::new, listOffsets::handleRequest);
-    addApi(ApiKeys.FIND_COORDINATOR, 0, 2, FindCoordinatorRequestData::new, findCoordinator::handleRequest);
+    addApi(
+        ApiKeys.FIND_COORDINATOR,
+        0,
+        2,
+        FindCoordinatorRequestData::new,
+        findCoordinator::handleRequest);
   }
 
   /**

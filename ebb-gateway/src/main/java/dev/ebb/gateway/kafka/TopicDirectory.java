@@ -1,18 +1,17 @@
 package dev.ebb.gateway.kafka;
 
-import java.util.HashMap;
-import java.util.Map;
 import dev.ebb.cluster.NodeId;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
-import java.nio.charset.StandardCharsets;
 import dev.ebb.worker.topic.TopicService;
-import java.util.UUID;
-
-import org.apache.kafka.common.protocol.Errors;
 import dev.ebb.worker.topic.TopicService.Leader;
 import dev.ebb.worker.topic.TopicService.TopicDescriptor;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Predicate;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /** Finds topics by name or id, and tells where their partitions are. */
 final class TopicDirectory {
@@ -75,8 +74,9 @@ final class TopicDirectory {
   }
 
   /**
-   * Returns why a partition cannot be read, or {@link Errors#NONE}. Read responses carry no message,
-   * and the Java consumer retries every ListOffsets error except the authorization failure.
+   * Returns why a partition cannot be read, or {@link Errors#NONE}. Read responses carry no
+   * message, and the Java consumer retries every ListOffsets error except the authorization
+   * failure.
    */
   static Errors checkReadable(TopicDescriptor topic, int partition) {
     if (topic.isInput()) {

@@ -1,0 +1,216 @@
+package dev.ebb.gateway.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ebb.api.Message;
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.cluster.Address;
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.io.Cancellable;
+import dev.ebb.cluster.system.NettyEventLoop;
+import dev.ebb.worker.topic.FetchResult;
+import dev.ebb.worker.topic.ProduceResult;
+import dev.ebb.worker.topic.ProducerBatch;
+import dev.ebb.worker.topic.TopicService;
+import dev.ebb.worker.topic.TopicService.Broker;
+import dev.ebb.worker.topic.TopicService.Leader;
+import dev.ebb.worker.topic.TopicService.TopicDescriptor;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.extension.AfterEachCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
+
+/**
+ * Two gateways on loopback, over in-memory partitions. Each partition of the output topic serves
+ * what was written to the same partition of the input topic. Node 0 leads all at first.
+ */
+final class FakeCluster implements AfterEachCallback {
+  static final int PARTITION_COUNT = 4;
+  static final String INPUT = "input";
+  static final String OUTPUT = "output";
+
+  private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+  private final NettyEventLoop loop = new NettyEventLoop("fake-cluster", failures::add);
+  private final List<KafkaGateway> gateways = new ArrayList<>();
+  private final List<Broker> brokers = new ArrayList<>();
+  private final List<FakePartition> partitions = new ArrayList<>();
+  private long nextProducerId;
+
+  FakeCluster() {
+    for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+      partitions.add(new FakePartition(loop));
+    }
+    for (int node = 0; node < 2; node++) {
+      gateways.add(KafkaGateway.bind(loop, "127.0.0.1", 0));
+      brokers.add(new Broker(new NodeId(node), new Address("127.0.0.1", getPort(node))));
+    }
+    restartWorker(0);
+    restartWorker(1);
+  }
+
+  int getPort(int node) {
+    return gateways.get(node).getPort();
+  }
+
+  void restartWorker(int node) {
+    runOnLoop(() -> gateways.get(node).serve(new Worker(node), new NodeId(node)));
+  }
+
+  /** Closes the node's gateway, and moves all partitions to the other node. */
+  void removeWorker(int node) {
+    runOnLoop(
+        () -> {
+          gateways.get(node).close();
+          brokers.removeIf(broker -> broker.node().value() == node);
+          partitions.forEach(partition -> partition.resumeOn(1 - node));
+        });
+  }
+
+  /** Starts a migration to the other node, with a pause in which neither serves the partition. */
+  void migratePartition(int index, Duration pause) {
+    updatePartition(
+        index,
+        partition -> {
+          partition.pause();
+          loop.schedule(pause, () -> partition.resumeOn(1 - partition.leaderNode));
+        });
+  }
+
+  void updatePartition(int index, Consumer<FakePartition> action) {
+    runOnLoop(() -> action.accept(partitions.get(index)));
+  }
+
+  <T> T queryPartition(int index, Function<FakePartition, T> query) {
+    return CompletableFuture.supplyAsync(() -> query.apply(partitions.get(index)), loop).join();
+  }
+
+  /** Appends records whose timestamps are 1000 times their offsets. */
+  void appendValues(int index, List<String> values) {
+    updatePartition(
+        index,
+        partition -> {
+          for (String value : values) {
+            long timestampMs = 1000L * partition.messages.size();
+            partition.append(
+                List.of(new Message(null, Bytes.encodeUtf8(value), List.of(), timestampMs)));
+          }
+        });
+  }
+
+  List<String> getValues(int index) {
+    return queryPartition(
+        index,
+        partition ->
+            partition.messages.stream().map(message -> message.value().decodeUtf8()).toList());
+  }
+
+  KafkaProducer<String, String> createProducer(Map<String, ?> settings) {
+    return new KafkaProducer<>(
+        addDefaults(settings), new StringSerializer(), new StringSerializer());
+  }
+
+  KafkaConsumer<String, String> createConsumer(Map<String, ?> settings) {
+    var config = addDefaults(settings);
+    config.putIfAbsent("auto.offset.reset", "none");
+    config.putIfAbsent("fetch.max.wait.ms", 50); // Closing a consumer waits for its long poll.
+    return new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer());
+  }
+
+  @Override
+  public void afterEach(ExtensionContext context) {
+    runOnLoop(() -> gateways.forEach(KafkaGateway::close));
+    loop.close();
+    assertThat(failures).isEmpty();
+  }
+
+  private Map<String, Object> addDefaults(Map<String, ?> settings) {
+    var config = new HashMap<String, Object>(settings);
+    config.putIfAbsent("bootstrap.servers", "127.0.0.1:" + getPort(0));
+    config.putIfAbsent("retry.backoff.ms", 10);
+    return config;
+  }
+
+  private void runOnLoop(Runnable action) {
+    CompletableFuture.runAsync(action, loop).join();
+  }
+
+  private final class Worker implements TopicService {
+    private final int node;
+
+    Worker(int node) {
+      this.node = node;
+    }
+
+    @Override
+    public List<TopicDescriptor> getTopics() {
+      return List.of(
+          new TopicDescriptor(INPUT, true, PARTITION_COUNT),
+          new TopicDescriptor(OUTPUT, false, PARTITION_COUNT));
+    }
+
+    @Override
+    public List<Broker> getBrokers() {
+      return brokers;
+    }
+
+    @Override
+    public Leader getLeader(TopicDescriptor topic, int index) {
+      FakePartition partition = partitions.get(index);
+      return brokers.stream()
+          .filter(broker -> broker.node().value() == partition.leaderNode)
+          .map(broker -> new Leader(broker, partition.leaderEpoch))
+          .findAny()
+          .orElse(null);
+    }
+
+    @Override
+    public long allocateProducerId() {
+      return nextProducerId++;
+    }
+
+    @Override
+    public void produce(
+        TopicDescriptor topic, int index, ProducerBatch batch, Consumer<ProduceResult> callback) {
+      partitions.get(index).produce(node, batch, callback);
+    }
+
+    @Override
+    public void fetch(
+        TopicDescriptor topic,
+        int index,
+        long offset,
+        int maxBytes,
+        Consumer<FetchResult> callback) {
+      FetchResult result = partitions.get(index).fetch(node, offset, maxBytes);
+      if (index % 2 == 0) { // The contract allows both.
+        callback.accept(result);
+      } else {
+        loop.schedule(Duration.ofMillis(1), () -> callback.accept(result));
+      }
+    }
+
+    @Override
+    public void findOffset(
+        TopicDescriptor topic, int index, long timestampMs, Consumer<FetchResult> callback) {
+      callback.accept(partitions.get(index).findOffset(node, timestampMs));
+    }
+
+    @Override
+    public Cancellable watchPartition(TopicDescriptor topic, int index, Runnable callback) {
+      List<Runnable> watchers = partitions.get(index).watchers;
+      watchers.add(callback);
+      return () -> watchers.remove(callback);
+    }
+  }
+}

@@ -1,0 +1,128 @@
+package dev.ebb.gateway.kafka;
+
+import dev.ebb.api.Message;
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.worker.topic.FetchResult;
+import dev.ebb.worker.topic.ProduceResult;
+import dev.ebb.worker.topic.ProducerBatch;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** An in-memory partition with the sequence rules of a worker. It belongs to one loop. */
+final class FakePartition {
+  final List<Message> messages = new ArrayList<>();
+  final List<Runnable> watchers = new ArrayList<>();
+  final List<Runnable> withheldAcknowledgements = new ArrayList<>();
+  int leaderNode;
+  int leaderEpoch;
+  int startOffset;
+  int remainingRefusalCount;
+  int readCount;
+  boolean withholdsAcknowledgements;
+
+  private final EventLoop loop;
+  private final KafkaBatchDecoder decoder = new KafkaBatchDecoder();
+  private final Map<Long, Producer> producers = new HashMap<>();
+  private boolean isPaused;
+
+  FakePartition(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  void pause() {
+    isPaused = true;
+    notifyWatchers();
+  }
+
+  void resumeOn(int node) {
+    isPaused = false;
+    leaderNode = node;
+    leaderEpoch++;
+  }
+
+  void append(List<Message> newMessages) {
+    messages.addAll(newMessages);
+    notifyWatchers();
+  }
+
+  void releaseAcknowledgements() {
+    withholdsAcknowledgements = false;
+    withheldAcknowledgements.forEach(Runnable::run);
+    withheldAcknowledgements.clear();
+  }
+
+  void produce(int node, ProducerBatch batch, Consumer<ProduceResult> callback) {
+    ProduceResult result = isServedBy(node) ? admitBatch(batch) : new ProduceResult.NotLeader();
+    if (!(result instanceof ProduceResult.Acknowledged)) {
+      callback.accept(result);
+    } else if (withholdsAcknowledgements) {
+      withheldAcknowledgements.add(() -> callback.accept(result));
+    } else { // A batch that is logged just before a migration must be deduplicated after it.
+      loop.schedule(
+          Duration.ofMillis(2),
+          () -> callback.accept(isServedBy(node) ? result : new ProduceResult.NotLeader()));
+    }
+  }
+
+  FetchResult fetch(int node, long offset, int maxBytes) {
+    readCount++;
+    if (!isServedBy(node) || offset > messages.size()) {
+      return new FetchResult.NotLeader();
+    }
+    int start = Math.max((int) offset, startOffset);
+    int end = start;
+    for (int size = 0; end < messages.size() && size < maxBytes; end++) {
+      Bytes value = messages.get(end).value();
+      size += value == null ? 0 : value.length();
+    }
+    return new FetchResult.Records(
+        start, List.copyOf(messages.subList(start, end)), startOffset, messages.size());
+  }
+
+  FetchResult findOffset(int node, long timestampMs) {
+    int offset = startOffset;
+    while (offset < messages.size() && messages.get(offset).timestampMs() < timestampMs) {
+      offset++;
+    }
+    return isServedBy(node)
+        ? new FetchResult.Records(offset, List.of(), startOffset, messages.size())
+        : new FetchResult.NotLeader();
+  }
+
+  private ProduceResult admitBatch(ProducerBatch batch) {
+    Producer producer = producers.getOrDefault(batch.producerId(), new Producer(0, 0));
+    if (batch.producerEpoch() < producer.epoch()) {
+      return new ProduceResult.StaleEpoch();
+    }
+    int expectedSequence = batch.producerEpoch() == producer.epoch() ? producer.nextSequence() : 0;
+    if (batch.baseSequence() < expectedSequence) {
+      return new ProduceResult.Acknowledged(-1);
+    }
+    if (batch.baseSequence() > expectedSequence || remainingRefusalCount-- > 0) {
+      return new ProduceResult.Refused();
+    }
+    producers.put(
+        batch.producerId(),
+        new Producer(batch.producerEpoch(), expectedSequence + batch.recordCount()));
+    long baseOffset = messages.size();
+    append(decoder.decodeBatch(batch.payload()));
+    return new ProduceResult.Acknowledged(baseOffset);
+  }
+
+  private boolean isServedBy(int node) {
+    return !isPaused && leaderNode == node;
+  }
+
+  private void notifyWatchers() {
+    List<Runnable> notified = List.copyOf(watchers);
+    watchers.clear();
+    notified.forEach(Runnable::run);
+  }
+
+  private record Producer(int epoch, int nextSequence) {}
+}

@@ -1,0 +1,119 @@
+package dev.ebb.gateway.kafka;
+
+import static dev.ebb.gateway.kafka.Batches.createProduceRequest;
+import static dev.ebb.gateway.kafka.Batches.editBatch;
+import static dev.ebb.gateway.kafka.Batches.encodeValue;
+import static dev.ebb.gateway.kafka.Batches.getOnlyPartition;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ProduceProtocolTest {
+  @RegisterExtension final FakeCluster cluster = new FakeCluster();
+  @AutoClose private RawClient client;
+
+  @BeforeEach
+  void connectClient() throws IOException {
+    client = new RawClient(cluster.getPort(0));
+  }
+
+  @Test
+  void mapsRefusalToThrottledRetriableError() throws IOException {
+    ProduceResponseData response = produceBatch(0, encodeValue(1, "after a gap"));
+    assertThat(getOnlyPartition(response).errorCode()).isEqualTo(Errors.NOT_ENOUGH_REPLICAS.code());
+    assertThat(getOnlyPartition(response).baseOffset()).isEqualTo(-1);
+    assertThat(response.throttleTimeMs()).isPositive();
+  }
+
+  @Test
+  void rejectsStaleEpoch() throws IOException {
+    byte[] batch = encodeValue(0, "value");
+    assertThat(getError(editBatch(batch, buffer -> buffer.putShort(51, (short) 1))))
+        .isEqualTo(Errors.NONE);
+    assertThat(getError(batch)).isEqualTo(Errors.INVALID_PRODUCER_EPOCH);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 7, 9, 10, 11})
+  void redirectsWithHintInVersionsThatCarryIt(int version) throws IOException {
+    cluster.updatePartition(0, partition -> partition.resumeOn(1));
+    var response =
+        client.call(
+            createProduceRequest(0, encodeValue(0, "value")), version, ProduceResponseData.class);
+    assertThat(getOnlyPartition(response).errorCode())
+        .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+    if (version >= 10) {
+      assertThat(getOnlyPartition(response).currentLeader().leaderEpoch()).isEqualTo(1);
+      assertThat(response.nodeEndpoints().find(1).port()).isEqualTo(cluster.getPort(1));
+    }
+  }
+
+  @Test
+  void respondsWithoutHintIfNoNewLeaderAppears() throws IOException {
+    cluster.updatePartition(0, FakePartition::pause);
+    var partition = getOnlyPartition(produceBatch(0, encodeValue(0, "value")));
+    assertThat(partition.errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+    assertThat(partition.currentLeader().leaderId()).isEqualTo(-1);
+  }
+
+  @Test
+  void rejectsMalformedBatches() throws IOException {
+    byte[] valid = encodeValue(0, "value");
+    byte[] corrupt = valid.clone();
+    corrupt[corrupt.length - 2]++;
+    assertThat(getError(corrupt)).isEqualTo(Errors.CORRUPT_MESSAGE);
+    assertThat(getError(new byte[0])).isEqualTo(Errors.INVALID_RECORD);
+    assertThat(getError(Arrays.copyOf(valid, valid.length + 1))).isEqualTo(Errors.INVALID_RECORD);
+    assertThat(getError(editBatch(valid, buffer -> buffer.put(16, (byte) 1))))
+        .isEqualTo(Errors.INVALID_RECORD);
+    assertThat(getError(editBatch(valid, buffer -> buffer.putShort(21, (short) 7))))
+        .isEqualTo(Errors.INVALID_RECORD);
+    assertThat(getOnlyPartition(produceBatch(FakeCluster.PARTITION_COUNT, valid)).errorCode())
+        .isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
+    assertThat(getError(valid)).isEqualTo(Errors.NONE);
+    assertThat(cluster.getValues(0)).containsExactly("value");
+  }
+
+  @Test
+  void rejectsInvalidHeaderPermanentlyOnSecondAttempt() throws IOException {
+    List<Consumer<ByteBuffer>> edits =
+        List.of(
+            buffer -> buffer.putInt(DefaultRecordBatch.RECORDS_COUNT_OFFSET, 2),
+            buffer -> buffer.putShort(21, (short) 0x10), // The transactional flag.
+            buffer -> buffer.putInt(53, -1)); // The base sequence.
+    for (Consumer<ByteBuffer> edit : edits) {
+      byte[] batch = editBatch(encodeValue(0, "value"), edit);
+      assertThat(getError(batch)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+      assertThat(getError(batch)).isEqualTo(Errors.INVALID_RECORD);
+    }
+    assertThat(cluster.getValues(0)).isEmpty();
+  }
+
+  @Test
+  void disconnectsProducerWithoutAcknowledgements() throws IOException {
+    client.sendRequest(createProduceRequest(0, encodeValue(0, "value")).setAcks((short) 0), 11);
+    client.assertDisconnected();
+    assertThat(cluster.getValues(0)).isEmpty();
+  }
+
+  private ProduceResponseData produceBatch(int partition, byte[] batch) throws IOException {
+    return client.call(createProduceRequest(partition, batch), 11, ProduceResponseData.class);
+  }
+
+  private Errors getError(byte[] batch) throws IOException {
+    return Errors.forCode(getOnlyPartition(produceBatch(0, batch)).errorCode());
+  }
+}
