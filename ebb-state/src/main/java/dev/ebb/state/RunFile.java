@@ -1,5 +1,10 @@
 package dev.ebb.state;
 
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.state.format.RunIndex;
+import dev.ebb.state.storage.LocalFile;
+import java.io.IOException;
+
 /**
  * An immutable, sorted file of one task's entries.
  *
@@ -7,4 +12,21 @@ package dev.ebb.state;
  * @param indexBytes the length of the index and filter, which end the file
  * @param indexChecksum their CRC32C, which also identifies the file's content
  */
-public record RunFile(String name, long sizeBytes, int indexBytes, int indexChecksum) {}
+public record RunFile(String name, long sizeBytes, int indexBytes, int indexChecksum) {
+  long getIndexPosition() {
+    return sizeBytes - indexBytes;
+  }
+
+  boolean matchesIndex(Bytes index) {
+    return index.length() == indexBytes && RunIndex.computeChecksum(index) == indexChecksum;
+  }
+
+  /** Reads and verifies the index in a local copy. It blocks. */
+  Bytes readIndex(LocalFile copy) throws IOException {
+    Bytes index = copy.read(getIndexPosition(), new byte[indexBytes], indexBytes);
+    if (!matchesIndex(index)) {
+      throw new IOException("checksum mismatch in the index of " + name);
+    }
+    return index;
+  }
+}

@@ -9,9 +9,9 @@ public interface StateExport extends AutoCloseable {
   List<RunFile> getRuns();
 
   /**
-   * Returns the next entries: first the dirty and the recently used ones, then those modified since
-   * they were exported. The chunk is empty if nothing is left for now, and exceeds {@code maxBytes}
-   * by at most one entry.
+   * Returns the next entries: the recently used clean ones, the dirty ones, then those modified
+   * since they were exported. The chunk is empty if nothing is left for now, and exceeds {@code
+   * maxBytes} by at most one entry.
    */
   Bytes readChunk(int maxBytes);
 

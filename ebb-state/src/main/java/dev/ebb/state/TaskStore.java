@@ -2,6 +2,7 @@ package dev.ebb.state;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.state.cache.CacheEntry;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -9,9 +10,15 @@ import java.util.concurrent.CompletableFuture;
  * One task's state: a map from byte strings to byte strings, used only from the engine's loop.
  *
  * <p>The writes since the last {@link #commit} form a transaction. It must end before the caller
- * returns to the loop, uses another store of the engine, checkpoints, exports or imports.
+ * returns to the loop, checkpoints, exports or imports.
  */
 public interface TaskStore extends AutoCloseable {
+  /** The longest key. A longer one causes an {@link IllegalArgumentException}. */
+  int MAX_KEY_BYTES = CacheEntry.MAX_KEY_BYTES;
+
+  /** The longest value. A longer one causes an {@link IllegalArgumentException}. */
+  int MAX_VALUE_BYTES = 32 << 20;
+
   /**
    * Replaces the content of {@code value} with the stored value, and returns whether there is one.
    *
@@ -57,7 +64,7 @@ public interface TaskStore extends AutoCloseable {
    */
   CompletableFuture<List<RunFile>> checkpoint();
 
-  /** Returns whether a checkpoint would differ from the last one, or from the opened runs. */
+  /** Returns whether a checkpoint would differ from the last one, or none has been taken. */
   boolean hasChanges();
 
   /**

@@ -74,6 +74,13 @@ public final class Encoder {
     size += length;
   }
 
+  /** Appends {@code length} bytes for the caller to fill, and returns their offset in the array. */
+  public int extend(int length) {
+    reserve(length);
+    size += length;
+    return size - length;
+  }
+
   public int getSize() {
     return size;
   }

@@ -1,0 +1,338 @@
+package dev.ebb.state;
+
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Encoder;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.state.cache.CacheEntry;
+import dev.ebb.state.cache.CacheExport;
+import dev.ebb.state.cache.TaskCache;
+import dev.ebb.state.format.EntryCursor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A task's cache over its runs. */
+final class CachedTaskStore implements TaskStore {
+  private enum Phase {
+    INACTIVE,
+    ACTIVE,
+    CHECKPOINTING,
+    PREPARING_EXPORT,
+    EXPORTING,
+    CLOSED
+  }
+
+  private final EventLoop loop;
+  private final MemoryManager memory;
+  private final Downloader downloader;
+  private final TaskCache cache;
+  private final RunSet runSet;
+  private final RunReader reader;
+  private final Flusher flusher;
+  private final Merger merger;
+  private final Uploader uploader;
+  private final List<Runnable> blockedWriters = new ArrayList<>();
+  private Phase phase = Phase.INACTIVE;
+  private @Nullable List<RunFile> checkpointFiles;
+
+  CachedTaskStore(
+      StateServices services,
+      MemoryManager memory,
+      Downloader downloader,
+      TaskCache cache,
+      RunSet runSet) {
+    this.memory = memory;
+    this.downloader = downloader;
+    this.cache = cache;
+    this.runSet = runSet;
+    loop = services.loop();
+    reader = new RunReader(services, runSet);
+    merger = new Merger(services, runSet, memory::areMergesBehind);
+    flusher = new Flusher(services, cache, runSet, memory::isOverLimit, this::onFlushed);
+    uploader = new Uploader(services);
+  }
+
+  @Override
+  public boolean get(Encoder key, Encoder value) {
+    long entry = findEntry(key);
+    value.clear();
+    CacheEntry.appendValue(entry, value);
+    return CacheEntry.getValueLength(entry) != EntryCursor.TOMBSTONE;
+  }
+
+  @Override
+  public int read(Encoder key, int offset, byte[] target, int length) {
+    Objects.checkIndex(offset, Integer.MAX_VALUE);
+    long entry = findEntry(key);
+    CacheEntry.readValue(entry, offset, target, length);
+    return CacheEntry.getValueLength(entry);
+  }
+
+  @Override
+  public void put(Encoder key, byte[] value, int offset, int length) {
+    Objects.checkFromIndexSize(offset, length, value.length);
+    if (length > MAX_VALUE_BYTES) {
+      throw new IllegalArgumentException(
+          "state value has " + length + " bytes, the limit is " + MAX_VALUE_BYTES);
+    }
+    cache.write(key, value, offset, length);
+  }
+
+  @Override
+  public void remove(Encoder key) {
+    cache.write(key, Bytes.EMPTY.array(), 0, EntryCursor.TOMBSTONE);
+  }
+
+  @Override
+  public void commit() {
+    cache.commit();
+    reader.onCommit();
+    memory.enforceBudgetIfGrown();
+  }
+
+  @Override
+  public void rollback() {
+    cache.rollback();
+    memory.enforceBudgetIfGrown();
+  }
+
+  @Override
+  public void whenReadsComplete(Runnable action) {
+    reader.whenIdle(() -> runLater(action));
+  }
+
+  @Override
+  public boolean isWritable() {
+    return memory.isWritable(this);
+  }
+
+  @Override
+  public void whenWritable(Runnable action) {
+    blockedWriters.add(action);
+    wakeWriters();
+  }
+
+  @Override
+  public CompletableFuture<List<RunFile>> checkpoint() {
+    changePhase(Phase.ACTIVE, Phase.CHECKPOINTING);
+    var result = new CompletableFuture<List<RunFile>>();
+    flusher.flush();
+    flusher.whenFlushed(
+        () -> {
+          List<Run> runs = runSet.getRuns();
+          uploader.upload(
+              runs,
+              () -> {
+                phase = Phase.ACTIVE;
+                checkpointFiles = Run.listFiles(runs);
+                result.complete(checkpointFiles);
+              });
+        });
+    return result;
+  }
+
+  @Override
+  public boolean hasChanges() {
+    return getPinnedBytes() > 0 || !Run.listFiles(runSet.getRuns()).equals(checkpointFiles);
+  }
+
+  @Override
+  public CompletableFuture<StateExport> startExport() {
+    changePhase(Phase.ACTIVE, Phase.PREPARING_EXPORT);
+    merger.disable();
+    var result = new CompletableFuture<StateExport>();
+    prepareExport(result);
+    return result;
+  }
+
+  @Override
+  public void importChunk(Bytes chunk) {
+    requirePhase(Phase.INACTIVE);
+    if (chunk.length() > 0) {
+      cache.importChunk(chunk);
+      memory.enforceBudget();
+    }
+  }
+
+  @Override
+  public void activate() {
+    changePhase(Phase.INACTIVE, Phase.ACTIVE);
+    downloader.addTask(runSet, merger::mergeIfNeeded);
+    resumeBackgroundWork();
+  }
+
+  @Override
+  public void setEpoch(int epoch) {
+    runSet.setEpoch(epoch);
+  }
+
+  @Override
+  public long getStateBytes() {
+    return runSet.getSizeBytes() + flusher.getPendingBytes() + cache.getDirtyBytes();
+  }
+
+  @Override
+  public long getCachedBytes() {
+    return cache.getAllocatedBytes();
+  }
+
+  @Override
+  public void close() {
+    if (phase == Phase.CLOSED) {
+      return;
+    }
+    phase = Phase.CLOSED;
+    merger.disable();
+    flusher.close();
+    uploader.close();
+    downloader.removeTask(runSet);
+    runSet.close();
+    cache.free();
+    memory.removeStore(this);
+  }
+
+  long getDirtyBytes() {
+    return cache.getDirtyBytes();
+  }
+
+  /** Returns the memory that only a flush can release. A snapshot also pins the originals. */
+  long getPinnedBytes() {
+    return cache.getDirtyBytes() + 2 * flusher.getPendingBytes();
+  }
+
+  /** An export that waits for an unavailable object store does not stop the task. */
+  boolean canSpill() {
+    return !cache.isInTransaction()
+        && switch (phase) {
+          case ACTIVE, CHECKPOINTING -> true;
+          case PREPARING_EXPORT -> uploader.isFailing();
+          case INACTIVE, EXPORTING, CLOSED -> false;
+        };
+  }
+
+  void spill() {
+    flusher.flush();
+  }
+
+  boolean areMergesBehind() {
+    return merger.isBehind();
+  }
+
+  void wakeWriters() {
+    if (!blockedWriters.isEmpty() && isWritable()) {
+      blockedWriters.forEach(this::runLater);
+      blockedWriters.clear();
+    }
+  }
+
+  void setMaxFetchedBytes(long byteCount) {
+    reader.setMaxFetchedBytes(byteCount);
+  }
+
+  void releaseIdleBuffers() {
+    reader.dropIdleBlocks();
+    cache.trimBuffers();
+  }
+
+  private long findEntry(Encoder key) {
+    long entry = cache.find(key);
+    return entry != CacheEntry.NONE ? entry : loadEntry(key);
+  }
+
+  private long loadEntry(Encoder key) {
+    memory.enforceBudgetIfGrown();
+    EntryCursor stored = reader.find(key);
+    return stored == null
+        ? cache.insertClean(key, Bytes.EMPTY.array(), 0, EntryCursor.TOMBSTONE)
+        : cache.insertClean(
+            key, stored.getArray(), stored.getValueOffset(), stored.getValueLength());
+  }
+
+  private void prepareExport(CompletableFuture<StateExport> result) {
+    if (flusher.isIdle() && runSet.getRuns().stream().allMatch(run -> run.isUploaded)) {
+      phase = Phase.EXPORTING;
+      var export = new Export(Run.listFiles(runSet.getRuns()), cache.startExport());
+      if (!result.complete(export)) {
+        export.close();
+      }
+    } else {
+      flusher.whenFlushed(() -> uploader.upload(runSet.getRuns(), () -> prepareExport(result)));
+    }
+  }
+
+  private void resumeBackgroundWork() {
+    merger.enable();
+    runLater(memory::enforceBudget);
+  }
+
+  private void onFlushed() {
+    merger.mergeIfNeeded();
+    memory.enforceBudget();
+  }
+
+  private void runLater(Runnable action) {
+    loop.execute(
+        () -> {
+          if (phase != Phase.CLOSED) {
+            action.run();
+          }
+        });
+  }
+
+  private void changePhase(Phase expected, Phase next) {
+    requirePhase(expected);
+    phase = next;
+  }
+
+  private void requirePhase(Phase expected) {
+    if (phase != expected) {
+      throw new IllegalStateException(
+          "store of " + runSet + " is " + phase + ", expected " + expected);
+    }
+    if (cache.isInTransaction()) {
+      throw new IllegalStateException("store of " + runSet + " has uncommitted writes");
+    }
+  }
+
+  private final class Export implements StateExport {
+    private final List<RunFile> runs;
+    private final CacheExport entries;
+    private boolean isClosed;
+
+    Export(List<RunFile> runs, CacheExport entries) {
+      this.runs = runs;
+      this.entries = entries;
+    }
+
+    @Override
+    public List<RunFile> getRuns() {
+      return runs;
+    }
+
+    @Override
+    public Bytes readChunk(int maxBytes) {
+      if (isClosed) {
+        throw new IllegalStateException("export of " + runSet + " is closed");
+      }
+      requirePhase(Phase.EXPORTING);
+      return entries.readChunk(maxBytes);
+    }
+
+    @Override
+    public long getRemainingBytes() {
+      return entries.getRemainingBytes();
+    }
+
+    @Override
+    public void close() {
+      if (!isClosed && phase == Phase.EXPORTING) {
+        entries.close();
+        phase = Phase.ACTIVE;
+        resumeBackgroundWork();
+      }
+      isClosed = true;
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package dev.ebb.state;
+
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.state.format.RunIndex;
+import dev.ebb.state.storage.LocalFile;
+import dev.ebb.state.storage.PeerClient;
+import dev.ebb.state.storage.RemoteReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** An open run. Only {@link #readBlocks} and the immutable fields may be used off the loop. */
+final class Run {
+  private static final Logger LOG = LoggerFactory.getLogger(Run.class);
+
+  final RunFile file;
+  final RunIndex index;
+  final LocalFile localFile;
+
+  /** The length of the local file's prefix, in blocks, that is not known to be damaged. */
+  int localBlockCount;
+
+  boolean isUploaded;
+
+  /** Whether a merge replaced this run, or its store was closed. */
+  boolean isReleased;
+
+  Run(RunFile file, RunIndex index, LocalFile localFile) {
+    this.file = file;
+    this.index = index;
+    this.localFile = localFile;
+  }
+
+  static List<RunFile> listFiles(List<Run> runs) {
+    return runs.stream().map(run -> run.file).toList();
+  }
+
+  boolean isLocal() {
+    return localBlockCount == index.getBlockCount();
+  }
+
+  /** Reads and verifies a half-open range of local blocks, into {@code buffer} if they fit. */
+  Bytes readBlocks(int firstBlock, int endBlock, byte[] buffer) throws DamagedRunException {
+    int position = index.getPosition(firstBlock);
+    int length = index.getPosition(endBlock) - position;
+    try {
+      Bytes blocks =
+          localFile.read(position, length <= buffer.length ? buffer : new byte[length], length);
+      if (!index.verifyBlocks(firstBlock, endBlock, blocks)) {
+        throw new IOException("checksum mismatch");
+      }
+      return blocks;
+    } catch (IOException e) {
+      throw new DamagedRunException(this, firstBlock, e);
+    }
+  }
+
+  /** Returns a request for a half-open range of blocks, which ends once they are local. */
+  RemoteReader.Request createRequest(int firstBlock, int endBlock, @Nullable PeerClient peer) {
+    int position = index.getPosition(firstBlock);
+    return new RemoteReader.Request(
+        file.name(),
+        position,
+        index.getPosition(endBlock) - position,
+        peer,
+        blocks -> index.verifyBlocks(firstBlock, endBlock, blocks),
+        () -> !isReleased && localBlockCount < endBlock);
+  }
+
+  /** The local copy of a run is unreadable from some block on. */
+  static final class DamagedRunException extends IOException {
+    private final Run run;
+    private final int block;
+
+    DamagedRunException(Run run, int block, IOException cause) {
+      super("local copy of " + run.file.name() + " is damaged at block " + block, cause);
+      this.run = run;
+      this.block = block;
+    }
+
+    /**
+     * Has the run downloaded again. If no other copy exists, stops the node, so that its tasks
+     * recover from their checkpoints and logs. The exception bypasses the caller, which may be user
+     * code.
+     */
+    void recover(EventLoop loop) {
+      if (run.isUploaded) {
+        LOG.warn("The {}, downloading it again: {}", getMessage(), String.valueOf(getCause()));
+        run.localBlockCount = Math.min(run.localBlockCount, block);
+      } else {
+        loop.execute(
+            () -> {
+              throw new UncheckedIOException(getMessage() + ", and no other copy exists", this);
+            });
+      }
+    }
+  }
+}

@@ -1,0 +1,176 @@
+package dev.ebb.state.cache;
+
+import dev.ebb.api.codec.Encoder;
+import dev.ebb.state.format.EntryCursor;
+import dev.ebb.state.format.KeyHash;
+
+/**
+ * Accessors for the cached entry at an address, which is a multiple of 8.
+ *
+ * <pre>
+ *  0  size of the whole entry, with spare room for the value
+ *  4  value length, or -1 for a key without a value
+ *  8  state: the index in the dirty list, DEAD, or the complement of the flush that cleaned it
+ * 12  access time (13 bits), access count (2 bits), key length (17 bits)
+ * 16  key, then value
+ * </pre>
+ */
+public final class CacheEntry {
+  /** The address of no entry. */
+  public static final long NONE = 0;
+
+  public static final int MAX_KEY_BYTES = (1 << 17) - 1;
+
+  /** The state of an entry that the index no longer refers to. */
+  static final int DEAD = Integer.MIN_VALUE;
+
+  static final int TIME_MASK = (1 << 13) - 1;
+  static final int MAX_ACCESS_COUNT = 3;
+
+  private static final int VALUE_LENGTH_OFFSET = 4;
+  private static final int STATE_OFFSET = 8;
+  private static final int USAGE_OFFSET = 12;
+  private static final int KEY_OFFSET = 16;
+  private static final int COUNT_SHIFT = 17;
+  private static final int TIME_SHIFT = 19;
+  private static final int MAX_FREE_SPARE_BYTES = 64;
+
+  private CacheEntry() {}
+
+  /** Returns the value's length, or {@link EntryCursor#TOMBSTONE}. */
+  public static int getValueLength(long entry) {
+    return NativeMemory.getInt(entry + VALUE_LENGTH_OFFSET);
+  }
+
+  /** Appends the value, if any, to {@code target}. */
+  public static void appendValue(long entry, Encoder target) {
+    append(getValueAddress(entry), Math.max(getValueLength(entry), 0), target);
+  }
+
+  /** Copies up to {@code length} bytes from {@code offset} of the value. */
+  public static void readValue(long entry, int offset, byte[] target, int length) {
+    if (offset < getValueLength(entry)) {
+      int byteCount = Math.min(length, getValueLength(entry) - offset);
+      NativeMemory.read(getValueAddress(entry) + offset, target, 0, byteCount);
+    }
+  }
+
+  static int computeSize(int keyLength, int valueLength) {
+    return (KEY_OFFSET + keyLength + Math.max(valueLength, 0) + Long.BYTES - 1) & -Long.BYTES;
+  }
+
+  /** Writes the header and the key of a clean entry. The caller sets the value. */
+  static void initialize(long entry, int size, Encoder key, int time) {
+    NativeMemory.setInt(entry, size);
+    setState(entry, ~0);
+    NativeMemory.setInt(entry + USAGE_OFFSET, (time << TIME_SHIFT) | key.getSize());
+    NativeMemory.write(entry + KEY_OFFSET, key.getArray(), 0, key.getSize());
+  }
+
+  static int getSize(long entry) {
+    return NativeMemory.getInt(entry);
+  }
+
+  static int getState(long entry) {
+    return NativeMemory.getInt(entry + STATE_OFFSET);
+  }
+
+  static void setState(long entry, int state) {
+    NativeMemory.setInt(entry + STATE_OFFSET, state);
+  }
+
+  static boolean isDirty(long entry) {
+    return getState(entry) >= 0;
+  }
+
+  static boolean isDead(long entry) {
+    return getState(entry) == DEAD;
+  }
+
+  static boolean hasKey(long entry, Encoder key) {
+    int length = key.getSize();
+    if (getKeyLength(entry) != length) {
+      return false;
+    }
+    for (int index = 0; index < length; index += Long.BYTES) {
+      long word = NativeMemory.getLong(entry + KEY_OFFSET + index);
+      if (KeyHash.truncateWord(word, length - index)
+          != KeyHash.readWord(key.getArray(), index, length - index)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns whether a value of {@code valueLength} fits without wasting half of the entry. */
+  static boolean canHold(long entry, int valueLength) {
+    int requiredSize = computeSize(getKeyLength(entry), valueLength);
+    int spareBytes = getSize(entry) - requiredSize;
+    return spareBytes >= 0 && spareBytes <= Math.max(requiredSize, MAX_FREE_SPARE_BYTES);
+  }
+
+  static void setValue(long entry, byte[] value, int offset, int length) {
+    NativeMemory.setInt(entry + VALUE_LENGTH_OFFSET, length);
+    if (length > 0) {
+      NativeMemory.write(getValueAddress(entry), value, offset, length);
+    }
+  }
+
+  /** Hashes the key, with {@code scratch} as a temporary buffer. */
+  static long computeHash(long entry, long seed, Encoder scratch) {
+    scratch.clear();
+    append(entry + KEY_OFFSET, getKeyLength(entry), scratch);
+    return KeyHash.compute(scratch.getArray(), 0, scratch.getSize(), seed);
+  }
+
+  /** Appends the entry in the form that {@link EntryCursor} reads. */
+  static void encode(long entry, Encoder target) {
+    int keyLength = getKeyLength(entry);
+    int valueLength = getValueLength(entry);
+    EntryCursor.writeHeader(target, keyLength, valueLength);
+    append(entry + KEY_OFFSET, keyLength + Math.max(valueLength, 0), target);
+  }
+
+  static void recordAccess(long entry, int time) {
+    int count = Math.min(getAccessCount(entry) + 1, MAX_ACCESS_COUNT);
+    NativeMemory.setInt(
+        entry + USAGE_OFFSET, (time << TIME_SHIFT) | (count << COUNT_SHIFT) | getKeyLength(entry));
+  }
+
+  static void decrementAccessCount(long entry) {
+    if (getAccessCount(entry) > 0) {
+      NativeMemory.setInt(entry + USAGE_OFFSET, getUsage(entry) - (1 << COUNT_SHIFT));
+    }
+  }
+
+  /** Gives {@code target} the access time and count of {@code source}, which has the same key. */
+  static void copyUsage(long source, long target) {
+    NativeMemory.setInt(target + USAGE_OFFSET, getUsage(source));
+  }
+
+  static int getAccessCount(long entry) {
+    return (getUsage(entry) >>> COUNT_SHIFT) & MAX_ACCESS_COUNT;
+  }
+
+  /** Returns the time since the last access, modulo the range of access times. */
+  static int getIdleTime(long entry, int time) {
+    return (time - (getUsage(entry) >>> TIME_SHIFT)) & TIME_MASK;
+  }
+
+  private static int getUsage(long entry) {
+    return NativeMemory.getInt(entry + USAGE_OFFSET);
+  }
+
+  private static int getKeyLength(long entry) {
+    return getUsage(entry) & MAX_KEY_BYTES;
+  }
+
+  private static long getValueAddress(long entry) {
+    return entry + KEY_OFFSET + getKeyLength(entry);
+  }
+
+  private static void append(long address, int length, Encoder target) {
+    int offset = target.extend(length);
+    NativeMemory.read(address, target.getArray(), offset, length);
+  }
+}

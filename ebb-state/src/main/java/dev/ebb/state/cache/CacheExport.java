@@ -1,0 +1,108 @@
+package dev.ebb.state.cache;
+
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.DecodingException;
+import dev.ebb.api.codec.Encoder;
+import dev.ebb.state.format.EntryCursor;
+import java.util.List;
+
+/**
+ * Encodes a task's cache while the task runs: one scan for hot clean entries, then passes over the
+ * dirty list. A dirty entry stays dirty during an export, so it always supersedes its clean copy.
+ *
+ * <p>A chunk is a version byte, a byte that says whether its entries are dirty, and the entries.
+ */
+public final class CacheExport {
+  /** An entry is hot if it was used within this many {@link SharedCache#TIME_UNIT}s. */
+  static final int HOT_TIME_UNITS = 8;
+
+  private static final int VERSION = 1;
+  private static final int HEADER_BYTES = 2;
+  private static final long MAX_CLEAN_BYTES = 64 << 20;
+  private static final int MAX_SCANNED_BYTES_PER_CHUNK = 8 << 20;
+
+  private final SharedCache shared;
+  private final List<Page> unscannedPages;
+  private final DirtyList dirty;
+  private long unscannedBytes;
+  private int scanOffset;
+  private long cleanBytes;
+
+  CacheExport(SharedCache shared, List<Page> pages, DirtyList dirty) {
+    this.shared = shared;
+    this.dirty = dirty;
+    unscannedPages = pages;
+    unscannedBytes = pages.stream().mapToLong(page -> page.capacity).sum();
+  }
+
+  /** Points {@code cursor} at the entries of {@code chunk}, and returns whether they are dirty. */
+  static boolean openChunk(Bytes chunk, EntryCursor cursor) {
+    var decoder = new Decoder(chunk);
+    int version = decoder.readByte();
+    if (version != VERSION) {
+      throw new DecodingException("state chunk version is " + version + ", expected " + VERSION);
+    }
+    boolean isDirty = decoder.readByte() != 0;
+    cursor.reset(chunk.array(), chunk.offset() + HEADER_BYTES, decoder.getRemaining());
+    return isDirty;
+  }
+
+  /** Returns the next chunk, or an empty one if nothing is left for now. */
+  public Bytes readChunk(int maxBytes) {
+    if (getRemainingBytes() == 0) {
+      return Bytes.EMPTY;
+    }
+    int limit = Math.max(maxBytes, HEADER_BYTES + 1);
+    var chunk = new Encoder();
+    boolean isDirty = unscannedPages.isEmpty();
+    chunk.writeByte(VERSION);
+    chunk.writeByte(isDirty ? 1 : 0);
+    if (isDirty) {
+      while (chunk.getSize() < limit && dirty.getUnexportedBytes() > 0) {
+        CacheEntry.encode(dirty.takeUnexported(), chunk);
+      }
+    } else {
+      appendHotEntries(chunk, limit);
+    }
+    return chunk.asBytes();
+  }
+
+  /** Returns an upper bound, which counts all of each page that has not been scanned. */
+  public long getRemainingBytes() {
+    return unscannedBytes + dirty.getUnexportedBytes();
+  }
+
+  public void close() {
+    dirty.resetExport();
+  }
+
+  /** Scans the newest pages first. An entry that a sweep moves meanwhile is merely not exported. */
+  private void appendHotEntries(Encoder chunk, int limit) {
+    long scanEnd = Math.max(unscannedBytes - MAX_SCANNED_BYTES_PER_CHUNK, 0);
+    while (chunk.getSize() < limit && unscannedBytes > scanEnd) {
+      Page page = unscannedPages.getLast();
+      long entry = page.address + scanOffset;
+      if (entry < page.end) {
+        scanOffset += CacheEntry.getSize(entry);
+        if (isHotAndClean(entry)) {
+          CacheEntry.encode(entry, chunk);
+        }
+      } else {
+        unscannedBytes -= unscannedPages.removeLast().capacity;
+        scanOffset = 0;
+      }
+    }
+    cleanBytes += chunk.getSize();
+    if (cleanBytes >= MAX_CLEAN_BYTES) {
+      unscannedPages.clear();
+      unscannedBytes = 0;
+    }
+  }
+
+  private boolean isHotAndClean(long entry) {
+    return !CacheEntry.isDead(entry)
+        && !CacheEntry.isDirty(entry)
+        && CacheEntry.getIdleTime(entry, shared.getTime()) < HOT_TIME_UNITS;
+  }
+}

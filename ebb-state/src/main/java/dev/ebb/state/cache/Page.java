@@ -1,0 +1,27 @@
+package dev.ebb.state.cache;
+
+/** One allocation, filled from its start with the entries of one task. */
+final class Page {
+  final TaskCache owner;
+  final long address;
+  final int capacity;
+
+  /** The address after the last entry. A freed page has no entries. */
+  long end;
+
+  Page(TaskCache owner, long address, int capacity) {
+    this.owner = owner;
+    this.address = address;
+    this.capacity = capacity;
+    end = address;
+  }
+
+  boolean hasRoom(int size) {
+    return end + size <= address + capacity;
+  }
+
+  long allocateEntry(int size) {
+    end += size;
+    return end - size;
+  }
+}

@@ -1,0 +1,84 @@
+package dev.ebb.state.cache;
+
+import java.time.Duration;
+import java.util.LinkedHashSet;
+
+/** The memory budget of a worker's task caches, and the CLOCK sweep over all their pages. */
+public final class SharedCache {
+  /** The unit of access times. */
+  static final Duration TIME_UNIT = Duration.ofSeconds(4);
+
+  private static final int MIN_PAGE_BYTES = 1 << 10;
+  private static final int MAX_PAGE_BYTES = 32 << 10;
+  private static final int MIN_PAGE_COUNT = 1024;
+  private static final int MAX_PAGES_PER_SWEEP = 256;
+
+  final NativeMemory memory = new NativeMemory();
+  final int pageBytes;
+  final long hashSeed;
+
+  private final long capacityBytes;
+  private final LinkedHashSet<Page> sweepQueue = new LinkedHashSet<>();
+  private long growthBytes;
+  private int time;
+
+  /** Creates a cache. A random {@code hashSeed} keeps chosen keys from colliding in its index. */
+  public SharedCache(long capacityBytes, long hashSeed) {
+    this.capacityBytes = capacityBytes;
+    this.hashSeed = hashSeed;
+    pageBytes =
+        Integer.highestOneBit(
+            Math.clamp(capacityBytes / MIN_PAGE_COUNT, MIN_PAGE_BYTES, MAX_PAGE_BYTES));
+  }
+
+  /** Advances the coarse clock that records when an entry was last used. */
+  public void setNanoTime(long nanoTime) {
+    time = (int) Math.floorDiv(nanoTime, TIME_UNIT.toNanos()) & CacheEntry.TIME_MASK;
+  }
+
+  /** Returns whether about a page has been allocated or made dirty since {@link #evictEntries}. */
+  public boolean hasGrown() {
+    return growthBytes >= pageBytes;
+  }
+
+  /** Sweeps a bounded number of pages while the cache exceeds its capacity. Entries may move. */
+  public void evictEntries() {
+    long initialBytes = getAllocatedBytes();
+    int pageCount =
+        Math.min(MAX_PAGES_PER_SWEEP, (CacheEntry.MAX_ACCESS_COUNT + 1) * sweepQueue.size());
+    while (getAllocatedBytes() > capacityBytes && pageCount-- > 0 && !sweepQueue.isEmpty()) {
+      Page page = sweepQueue.getFirst();
+      sweepQueue.addLast(page);
+      page.owner.sweepPage(page);
+    }
+    // A sweep that made progress and stopped at its limit continues at the next opportunity.
+    boolean isUnfinished =
+        getAllocatedBytes() > capacityBytes && getAllocatedBytes() < initialBytes;
+    growthBytes = isUnfinished ? pageBytes : 0;
+  }
+
+  /** Returns the size of all pages, indexes and snapshots. */
+  public long getAllocatedBytes() {
+    return memory.getAllocatedBytes();
+  }
+
+  int getTime() {
+    return time;
+  }
+
+  void recordGrowth(int byteCount) {
+    growthBytes += byteCount;
+  }
+
+  Page allocatePage(TaskCache owner, int capacity) {
+    var page = new Page(owner, memory.allocate(capacity), capacity);
+    sweepQueue.add(page);
+    return page;
+  }
+
+  void freePage(Page page) {
+    sweepQueue.remove(page);
+    memory.free(page.address);
+    page.end = page.address;
+  }
+}

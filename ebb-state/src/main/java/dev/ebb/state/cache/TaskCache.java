@@ -1,0 +1,218 @@
+package dev.ebb.state.cache;
+
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Encoder;
+import dev.ebb.state.format.EntryCursor;
+
+/**
+ * The cached entries of one task. An entry is evicted only once the task's runs hold its value, so
+ * a key that is not cached can be read from them.
+ *
+ * <p>A returned address is valid until the next write or {@link SharedCache#evictEntries}.
+ */
+public final class TaskCache {
+  private final SharedCache shared;
+  private final PageAllocator pages;
+  private final HashIndex index;
+  private final DirtyList dirty;
+  private final UndoLog undoLog;
+  private int startedFlushCount;
+  private int finishedFlushCount;
+
+  public TaskCache(SharedCache shared) {
+    this.shared = shared;
+    pages = new PageAllocator(shared, this);
+    index = new HashIndex(shared.memory, shared.pageBytes, shared.hashSeed);
+    dirty = new DirtyList(shared);
+    undoLog = new UndoLog(index, dirty);
+  }
+
+  /** Returns the entry of {@code key} and counts the access, or returns {@link CacheEntry#NONE}. */
+  public long find(Encoder key) {
+    long entry = index.find(key);
+    if (entry != CacheEntry.NONE) {
+      CacheEntry.recordAccess(entry, shared.getTime());
+    }
+    return entry;
+  }
+
+  /** Caches what the runs hold for {@code key}, which is not cached, and returns the entry. */
+  public long insertClean(Encoder key, byte[] value, int offset, int length) {
+    long entry = createEntry(key, length, shared.getTime());
+    CacheEntry.setValue(entry, value, offset, length);
+    index.insert(key, entry);
+    return entry;
+  }
+
+  /** Sets the value of {@code key} within the transaction. A length of -1 removes it. */
+  public void write(Encoder key, byte[] value, int offset, int length) {
+    long entry = find(key);
+    if (entry == CacheEntry.NONE) {
+      entry = insertDirty(key, length);
+    } else if (CacheEntry.canHold(entry, length)) {
+      undoLog.recordOverwrite(entry);
+      dirty.markModified(entry);
+    } else {
+      entry = resizeEntry(entry, key, length);
+    }
+    CacheEntry.setValue(entry, value, offset, length);
+  }
+
+  public void commit() {
+    undoLog.clear();
+  }
+
+  public void rollback() {
+    undoLog.undoWrites();
+  }
+
+  public boolean isInTransaction() {
+    return !undoLog.isEmpty();
+  }
+
+  /**
+   * Copies the dirty entries, of which there must be some, and makes them clean. They stay cached
+   * until the matching {@link #finishFlush}.
+   */
+  public Snapshot startFlush() {
+    var snapshot = new Snapshot(shared.memory, dirty.getByteCount());
+    startedFlushCount++;
+    for (int position = 0; position < dirty.getEntryCount(); position++) {
+      long entry = dirty.getEntry(position);
+      snapshot.addEntry(entry);
+      CacheEntry.setState(entry, ~startedFlushCount);
+    }
+    dirty.clear();
+    return snapshot;
+  }
+
+  /** Records that the runs hold the oldest unfinished snapshot. */
+  public void finishFlush() {
+    finishedFlushCount++;
+  }
+
+  /** Starts an export. No flush may be in progress, or start before it is closed. */
+  public CacheExport startExport() {
+    return new CacheExport(shared, pages.listPages(), dirty);
+  }
+
+  /** Applies a non-empty chunk from {@link CacheExport#readChunk}. */
+  public void importChunk(Bytes chunk) {
+    var key = new Encoder();
+    var cursor = new EntryCursor();
+    boolean isDirty = CacheExport.openChunk(chunk, cursor);
+    while (cursor.advance()) {
+      byte[] array = cursor.getArray();
+      key.clear();
+      key.writeRaw(array, cursor.getKeyOffset(), cursor.getKeyLength());
+      if (isDirty) {
+        write(key, array, cursor.getValueOffset(), cursor.getValueLength());
+        commit();
+      } else if (index.find(key) == CacheEntry.NONE) {
+        insertClean(key, array, cursor.getValueOffset(), cursor.getValueLength());
+      }
+      CacheEntry.recordAccess(index.find(key), shared.getTime());
+    }
+  }
+
+  public long getDirtyBytes() {
+    return dirty.getByteCount();
+  }
+
+  public long getAllocatedBytes() {
+    return pages.getAllocatedBytes() + index.getAllocatedBytes();
+  }
+
+  public void trimBuffers() {
+    undoLog.trimBuffers();
+  }
+
+  /** Frees all entries. */
+  public void free() {
+    undoLog.clear();
+    dirty.clear();
+    pages.listPages().forEach(pages::free);
+    index.free();
+  }
+
+  /**
+   * Ages the entries of {@code page}. Unless most of it survives, moves the survivors to another
+   * page, evicts the rest and frees it.
+   */
+  void sweepPage(Page page) {
+    if (isInTransaction()) {
+      return;
+    }
+    int survivorBytes = 0;
+    for (long entry = page.address; entry < page.end; entry += CacheEntry.getSize(entry)) {
+      survivorBytes += isSurvivor(entry) ? CacheEntry.getSize(entry) : 0;
+    }
+    if (survivorBytes >= page.capacity / 4 * 3) {
+      for (long entry = page.address; entry < page.end; entry += CacheEntry.getSize(entry)) {
+        CacheEntry.decrementAccessCount(entry);
+      }
+      return;
+    }
+    pages.seal(page);
+    for (long entry = page.address; entry < page.end; entry += CacheEntry.getSize(entry)) {
+      if (isSurvivor(entry)) {
+        CacheEntry.decrementAccessCount(entry);
+        moveEntry(entry);
+      } else if (!CacheEntry.isDead(entry)) {
+        index.remove(entry);
+      }
+    }
+    pages.free(page);
+  }
+
+  private boolean isSurvivor(long entry) {
+    return !CacheEntry.isDead(entry)
+        && (CacheEntry.getAccessCount(entry) > 0
+            || CacheEntry.isDirty(entry)
+            || ~CacheEntry.getState(entry) > finishedFlushCount);
+  }
+
+  private void moveEntry(long entry) {
+    int size = CacheEntry.getSize(entry);
+    long copy = pages.allocateSurvivor(size);
+    NativeMemory.copy(entry, copy, size);
+    index.replace(entry, copy);
+    if (CacheEntry.isDirty(entry)) {
+      dirty.replace(entry, copy);
+    }
+  }
+
+  private long insertDirty(Encoder key, int valueLength) {
+    // A blind write is not a use, so an export skips the clean entries of a bulk load.
+    long entry = createEntry(key, valueLength, shared.getTime() - CacheExport.HOT_TIME_UNITS);
+    index.insert(key, entry);
+    undoLog.recordInsert(entry);
+    dirty.markModified(entry);
+    return entry;
+  }
+
+  private long resizeEntry(long previous, Encoder key, int valueLength) {
+    // The spare room lets a value that keeps growing stay in place most of the time.
+    int oldLength = CacheEntry.getValueLength(previous);
+    int spareBytes = oldLength > 0 && valueLength > oldLength ? valueLength / 8 : 0;
+    long entry = createEntry(key, valueLength + spareBytes, 0);
+    CacheEntry.copyUsage(previous, entry);
+    undoLog.recordReplace(entry, previous);
+    dirty.markModified(previous);
+    dirty.replace(previous, entry);
+    index.replace(previous, entry);
+    CacheEntry.setState(previous, CacheEntry.DEAD);
+    return entry;
+  }
+
+  private long createEntry(Encoder key, int valueCapacity, int accessTime) {
+    if (key.getSize() > CacheEntry.MAX_KEY_BYTES) {
+      throw new IllegalArgumentException(
+          "state key has " + key.getSize() + " bytes, the limit is " + CacheEntry.MAX_KEY_BYTES);
+    }
+    int size = CacheEntry.computeSize(key.getSize(), valueCapacity);
+    long entry = pages.allocateEntry(size);
+    CacheEntry.initialize(entry, size, key, accessTime);
+    return entry;
+  }
+}

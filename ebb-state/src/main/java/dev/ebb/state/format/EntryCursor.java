@@ -1,0 +1,97 @@
+package dev.ebb.state.format;
+
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.Encoder;
+import java.util.Arrays;
+import java.util.Objects;
+
+/**
+ * Iterates over encoded entries. An entry is the key's length and the value's length plus one, both
+ * as variable-length integers, then the key and the value.
+ */
+public final class EntryCursor {
+  /** The value length of a key without a value. */
+  public static final int TOMBSTONE = -1;
+
+  private final Decoder decoder = new Decoder(Bytes.EMPTY);
+  private byte[] array = Bytes.EMPTY.array();
+  private int start;
+  private int end;
+  private int limit;
+  private int keyOffset;
+  private int keyLength;
+  private int valueLength;
+
+  /** Appends the start of an entry. The caller appends the key and the value. */
+  public static void writeHeader(Encoder target, int keyLength, int valueLength) {
+    target.writeVarLong(keyLength);
+    target.writeVarLong(valueLength + 1L);
+  }
+
+  /** Positions this cursor before the first entry in a range of {@code source}. */
+  public void reset(byte[] source, int offset, int length) {
+    array = source;
+    end = offset;
+    limit = offset + length;
+  }
+
+  /** Moves to the next entry, and returns whether there is one. */
+  public boolean advance() {
+    if (end == limit) {
+      return false;
+    }
+    start = end;
+    decoder.reset(array, start, limit - start);
+    keyLength = decoder.readLength();
+    valueLength = Math.toIntExact(decoder.readVarLong() - 1);
+    keyOffset = limit - decoder.getRemaining();
+    end = getValueOffset() + Math.max(valueLength, 0);
+    Objects.checkFromToIndex(keyOffset, end, limit);
+    return true;
+  }
+
+  /** Advances to the entry of the given key, and returns whether there is one. */
+  public boolean seekKey(byte[] key, int offset, int length) {
+    while (advance()) {
+      if (Arrays.equals(array, keyOffset, getValueOffset(), key, offset, offset + length)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Appends the current entry to {@code target}. */
+  public void copyEntry(Encoder target) {
+    target.writeRaw(array, start, getEntryBytes());
+  }
+
+  public long computeHash() {
+    return KeyHash.computeForRun(array, keyOffset, keyLength);
+  }
+
+  public byte[] getArray() {
+    return array;
+  }
+
+  public int getEntryBytes() {
+    return end - start;
+  }
+
+  public int getKeyOffset() {
+    return keyOffset;
+  }
+
+  public int getKeyLength() {
+    return keyLength;
+  }
+
+  public int getValueOffset() {
+    return keyOffset + keyLength;
+  }
+
+  /** Returns the value's length, or {@link #TOMBSTONE}. */
+  public int getValueLength() {
+    return valueLength;
+  }
+}

@@ -1,0 +1,52 @@
+package dev.ebb.state.format;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/** A 64-bit hash of keys. Runs are sorted by it, so it is part of the stored format. */
+public final class KeyHash {
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  /** The seed of the hash by which runs are sorted. */
+  public static final long RUN_SEED = 0x243F6A8885A308D3L;
+
+  private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+  private KeyHash() {}
+
+  /** Returns the hash by which runs are sorted, as signed numbers. */
+  public static long computeForRun(byte[] array, int offset, int length) {
+    return compute(array, offset, length, RUN_SEED);
+  }
+
+  public static long compute(byte[] array, int offset, int length, long seed) {
+    long hash = seed;
+    for (int index = 0; index < length; index += Long.BYTES) {
+      hash = mix(hash ^ readWord(array, offset + index, length - index));
+    }
+    return mix(hash + length);
+  }
+
+  /** Reads a little-endian word, whose bytes from {@code length} on are zero. */
+  public static long readWord(byte[] array, int offset, int length) {
+    if (offset + Long.BYTES <= array.length) {
+      return truncateWord((long) LONG.get(array, offset), length);
+    }
+    long word = 0;
+    for (int index = 0; index < length; index++) {
+      word |= (array[offset + index] & 0xFFL) << (index * Byte.SIZE);
+    }
+    return word;
+  }
+
+  /** Keeps the low {@code length} bytes of {@code word}. */
+  public static long truncateWord(long word, int length) {
+    return length >= Long.BYTES ? word : word & ~(-1L << (length * Byte.SIZE));
+  }
+
+  static long mix(long value) {
+    return (value * MULTIPLIER) ^ Math.unsignedMultiplyHigh(value, MULTIPLIER);
+  }
+}

@@ -1,0 +1,132 @@
+package dev.ebb.state.format;
+
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.DecodingException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+
+/** The immutable index and filter of a run. A block is entries followed by their CRC32C. */
+public final class RunIndex {
+  public static final int CHECKSUM_BYTES = Integer.BYTES;
+
+  private static final int VERSION = 1;
+  private static final int HEADER_BYTES = 5 * Integer.BYTES;
+
+  private final int entryCount;
+  private final int contentChecksum;
+  private final long[] lastHashes;
+  private final int[] blockEnds;
+  private final BloomFilter filter;
+
+  RunIndex(
+      int entryCount, int contentChecksum, long[] lastHashes, int[] blockEnds, BloomFilter filter) {
+    this.entryCount = entryCount;
+    this.contentChecksum = contentChecksum;
+    this.lastHashes = lastHashes;
+    this.blockEnds = blockEnds;
+    this.filter = filter;
+  }
+
+  /** Reads what {@link #encode} wrote. */
+  public static RunIndex decode(Bytes bytes) {
+    ByteBuffer buffer = bytes.toByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
+    int version = buffer.getInt();
+    if (version != VERSION) {
+      throw new DecodingException("run format version is " + version + ", expected " + VERSION);
+    }
+    int entryCount = buffer.getInt();
+    int contentChecksum = buffer.getInt();
+    long[] lastHashes = new long[buffer.getInt()];
+    long[] filterWords = new long[buffer.getInt()];
+    int[] blockEnds = new int[lastHashes.length];
+    buffer.asLongBuffer().get(lastHashes).get(filterWords);
+    buffer.position(buffer.limit() - blockEnds.length * Integer.BYTES).asIntBuffer().get(blockEnds);
+    return new RunIndex(
+        entryCount, contentChecksum, lastHashes, blockEnds, new BloomFilter(filterWords));
+  }
+
+  public Bytes encode() {
+    int blockEndsOffset = HEADER_BYTES + (lastHashes.length + filter.words().length) * Long.BYTES;
+    var buffer =
+        ByteBuffer.allocate(blockEndsOffset + blockEnds.length * Integer.BYTES)
+            .order(ByteOrder.LITTLE_ENDIAN);
+    buffer.putInt(VERSION).putInt(entryCount).putInt(contentChecksum);
+    buffer.putInt(lastHashes.length).putInt(filter.words().length);
+    buffer.asLongBuffer().put(lastHashes).put(filter.words());
+    buffer.position(blockEndsOffset).asIntBuffer().put(blockEnds);
+    return Bytes.wrap(buffer.array());
+  }
+
+  public static int computeChecksum(Bytes bytes) {
+    var checksum = new CRC32C();
+    checksum.update(bytes.array(), bytes.offset(), bytes.length());
+    return (int) checksum.getValue();
+  }
+
+  /** Returns false only if no key of the run has {@code hash}. */
+  public boolean mayContain(long hash) {
+    return filter.mayContain(hash) && hash <= lastHashes[lastHashes.length - 1];
+  }
+
+  /** Returns the only block that can hold {@code hash}, for which {@link #mayContain} is true. */
+  public int findBlock(long hash) {
+    int index = Arrays.binarySearch(lastHashes, hash);
+    return index >= 0 ? index : -index - 1;
+  }
+
+  /** Returns the block that covers {@code position}, or the block count beyond the last one. */
+  public int findBlockAt(int position) {
+    int index = Arrays.binarySearch(blockEnds, position);
+    return index >= 0 ? index + 1 : -index - 1;
+  }
+
+  /** Returns the end of the longest non-empty range from {@code firstBlock} within the limit. */
+  public int findEndBlock(int firstBlock, int maxBytes) {
+    return Math.max(firstBlock + 1, findBlockAt(getPosition(firstBlock) + maxBytes));
+  }
+
+  /** Returns whether {@code blocks} is an intact copy of the blocks in the half-open range. */
+  public boolean verifyBlocks(int firstBlock, int endBlock, Bytes blocks) {
+    if (blocks.length() != getPosition(endBlock) - getPosition(firstBlock)) {
+      return false;
+    }
+    int offset = blocks.offset();
+    for (int block = firstBlock; block < endBlock; block++) {
+      int length = getBlockBytes(block) - CHECKSUM_BYTES;
+      int expected = (int) KeyHash.readWord(blocks.array(), offset + length, CHECKSUM_BYTES);
+      if (computeChecksum(new Bytes(blocks.array(), offset, length)) != expected) {
+        return false;
+      }
+      offset += getBlockBytes(block);
+    }
+    return true;
+  }
+
+  /** Returns where {@code block} starts. For the block count, that is where the index starts. */
+  public int getPosition(int block) {
+    return block == 0 ? 0 : blockEnds[block - 1];
+  }
+
+  public int getBlockBytes(int block) {
+    return blockEnds[block] - getPosition(block);
+  }
+
+  /** Returns the total length of the blocks. */
+  public int getDataBytes() {
+    return getPosition(getBlockCount());
+  }
+
+  public long getLastHash(int block) {
+    return lastHashes[block];
+  }
+
+  public int getBlockCount() {
+    return blockEnds.length;
+  }
+
+  public int getEntryCount() {
+    return entryCount;
+  }
+}

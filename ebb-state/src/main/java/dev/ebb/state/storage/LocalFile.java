@@ -1,0 +1,82 @@
+package dev.ebb.state.storage;
+
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.cluster.io.Disk;
+import dev.ebb.cluster.io.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import org.jspecify.annotations.Nullable;
+
+/** The local copy of an object, which may be absent, partial or corrupt. Any thread may use it. */
+public final class LocalFile {
+  private final Disk disk;
+  private final String fileName;
+  private @Nullable DiskFile file;
+  private boolean exists;
+  private boolean isObsolete;
+  private int referenceCount;
+  private int idleTickCount;
+
+  LocalFile(Disk disk, String fileName, boolean exists) {
+    this.disk = disk;
+    this.fileName = fileName;
+    this.exists = exists;
+  }
+
+  /** Returns the open file, and creates it if it is absent. The caller must not close it. */
+  public synchronized DiskFile open() throws IOException {
+    if (file == null) {
+      file = disk.open(fileName);
+      exists = true;
+    }
+    return file;
+  }
+
+  /** Fills {@code length} bytes of {@code target} from {@code position}, and returns them. */
+  public Bytes read(long position, byte[] target, int length) throws IOException {
+    if (!exists()) {
+      throw new NoSuchFileException(fileName);
+    }
+    open().read(ByteBuffer.wrap(target, 0, length), position);
+    return new Bytes(target, 0, length);
+  }
+
+  public synchronized boolean exists() {
+    return exists;
+  }
+
+  /** Keeps the file until the matching {@link #release}. */
+  public synchronized void retain() {
+    referenceCount++;
+    idleTickCount = 0;
+  }
+
+  public synchronized void release() {
+    referenceCount--;
+  }
+
+  /** Like {@link #release}, for a file that no peer and no later owner will need. */
+  public synchronized void discard() {
+    isObsolete = true;
+    release();
+  }
+
+  /** Counts one tick, and returns whether the file is now due for deletion. */
+  synchronized boolean countTick(int maxIdleTickCount) {
+    return referenceCount == 0 && (isObsolete || !exists || ++idleTickCount > maxIdleTickCount);
+  }
+
+  synchronized void close() throws IOException {
+    if (file != null) {
+      file.close();
+    }
+  }
+
+  synchronized void delete() throws IOException {
+    close();
+    if (exists) {
+      disk.delete(fileName);
+    }
+  }
+}

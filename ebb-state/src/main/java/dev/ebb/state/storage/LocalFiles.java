@@ -1,0 +1,81 @@
+package dev.ebb.state.storage;
+
+import dev.ebb.cluster.io.Disk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The run files on a disk, by object name. Unreferenced ones are deleted after a while. */
+public final class LocalFiles {
+  /** Ends the name of every run. Other files on the disk are left alone. */
+  public static final String SUFFIX = ".run";
+
+  private static final Logger LOG = LoggerFactory.getLogger(LocalFiles.class);
+
+  private final Disk disk;
+  private final Background background;
+  private final Map<String, LocalFile> files = new LinkedHashMap<>();
+
+  /** Adopts the files that an earlier process left. */
+  public LocalFiles(Disk disk, Background background) {
+    this.disk = disk;
+    this.background = background;
+    try {
+      disk.listFiles().stream()
+          .filter(fileName -> fileName.endsWith(SUFFIX))
+          .sorted()
+          .forEach(fileName -> files.put(fileName, new LocalFile(disk, fileName, true)));
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot list the state files", e);
+    }
+  }
+
+  /** Returns the retained copy of {@code objectName}. Any thread may call it. */
+  public synchronized LocalFile acquire(String objectName) {
+    LocalFile file =
+        files.computeIfAbsent(
+            objectName.replace('/', '_'), fileName -> new LocalFile(disk, fileName, false));
+    file.retain();
+    return file;
+  }
+
+  /** Throws unless the disk has {@code byteCount} usable bytes. It blocks. */
+  public void requireSpace(long byteCount) throws IOException {
+    long usableBytes = disk.getUsableBytes();
+    if (usableBytes < byteCount) {
+      throw new IOException("disk has " + usableBytes + " usable bytes, needs " + byteCount);
+    }
+  }
+
+  /** Deletes discarded files, and those unreferenced for {@code maxIdleTickCount} calls. */
+  public synchronized void deleteUnusedFiles(int maxIdleTickCount) {
+    var unused = new ArrayList<LocalFile>();
+    files.values().removeIf(file -> file.countTick(maxIdleTickCount) && unused.add(file));
+    if (unused.isEmpty()) {
+      return;
+    }
+    background.run(
+        () -> {
+          for (LocalFile file : unused) {
+            file.delete();
+          }
+          return unused;
+        },
+        _ -> {},
+        failure -> LOG.warn("Cannot delete unused state files: {}", failure.toString()));
+  }
+
+  public synchronized void close() {
+    for (LocalFile file : files.values()) {
+      try {
+        file.close();
+      } catch (IOException e) {
+        LOG.warn("Cannot close a state file: {}", e.toString());
+      }
+    }
+  }
+}

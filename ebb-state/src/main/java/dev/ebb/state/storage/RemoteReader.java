@@ -1,0 +1,131 @@
+package dev.ebb.state.storage;
+
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.cluster.Address;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.io.Network;
+import dev.ebb.cluster.io.ObjectStore;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads ranges of objects from a peer or the object store, until a copy passes verification. */
+public final class RemoteReader {
+  private static final Logger LOG = LoggerFactory.getLogger(RemoteReader.class);
+  private static final int MAX_OBJECT_READ_COUNT = 32;
+
+  private final EventLoop loop;
+  private final Network network;
+  private final ObjectStore objectStore;
+  private final Background background;
+  private final AsyncSemaphore objectPermits = new AsyncSemaphore(MAX_OBJECT_READ_COUNT);
+  private final Map<Address, PeerClient> peers = new LinkedHashMap<>();
+  private int consecutiveFailureCount;
+
+  public RemoteReader(
+      EventLoop loop, Network network, ObjectStore objectStore, Background background) {
+    this.loop = loop;
+    this.network = network;
+    this.objectStore = objectStore;
+    this.background = background;
+  }
+
+  /**
+   * A range to read.
+   *
+   * @param peer the preferred source
+   * @param isIntact verifies a copy of the range
+   * @param isNeeded ends the retries once it is false
+   */
+  public record Request(
+      String name,
+      long position,
+      int length,
+      @Nullable PeerClient peer,
+      Predicate<Bytes> isIntact,
+      BooleanSupplier isNeeded) {}
+
+  /** Returns the client for {@code address}, which the caller has reason to think reachable. */
+  public PeerClient getPeer(Address address) {
+    PeerClient peer = peers.computeIfAbsent(address, _ -> new PeerClient(loop, network, address));
+    peer.clearSuspicion();
+    return peer;
+  }
+
+  /** Later calls {@code callback} with the range, or with nothing once it is no longer needed. */
+  public void read(Request request, Consumer<Optional<Bytes>> callback) {
+    background.schedule(Duration.ZERO, new Read(request, callback)::start);
+  }
+
+  public void close() {
+    peers.values().forEach(PeerClient::disconnect);
+  }
+
+  private final class Read {
+    private final Request request;
+    private final Consumer<Optional<Bytes>> callback;
+    private int failureCount;
+
+    Read(Request request, Consumer<Optional<Bytes>> callback) {
+      this.request = request;
+      this.callback = callback;
+    }
+
+    /** A suspected peer is asked only after the object store has failed too. */
+    void start() {
+      PeerClient peer = request.peer();
+      if (!request.isNeeded().getAsBoolean()) {
+        callback.accept(Optional.empty());
+      } else if (peer != null && (failureCount > 0 || !peer.isSuspected())) {
+        peer.read(request.name(), request.position(), request.length(), this::onPeerResponse);
+      } else {
+        objectPermits.acquire(this::readObject);
+      }
+    }
+
+    private void onPeerResponse(Bytes content) {
+      if (request.isIntact().test(content)) {
+        callback.accept(Optional.of(content));
+      } else {
+        objectPermits.acquire(this::readObject);
+      }
+    }
+
+    private void readObject() {
+      background.run(
+          () -> {
+            byte[] content = new byte[request.length()];
+            objectStore.read(request.name(), ByteBuffer.wrap(content), request.position());
+            return Bytes.wrap(content);
+          },
+          this::onObjectRead,
+          failure -> retry(failure.toString()));
+    }
+
+    private void onObjectRead(Bytes content) {
+      if (request.isIntact().test(content)) {
+        consecutiveFailureCount = 0;
+        objectPermits.release();
+        callback.accept(Optional.of(content));
+      } else {
+        retry("checksum mismatch");
+      }
+    }
+
+    private void retry(String cause) {
+      objectPermits.release();
+      if (Background.shouldLog(++consecutiveFailureCount)) {
+        LOG.warn("Cannot read {} at {}, retrying: {}", request.name(), request.position(), cause);
+      }
+      background.scheduleRetry(++failureCount, this::start);
+    }
+  }
+}
