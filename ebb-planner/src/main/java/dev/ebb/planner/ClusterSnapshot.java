@@ -16,4 +16,8 @@ public record ClusterSnapshot(
     List<WorkerSlot> workers,
     int startingWorkerCount,
     Map<TaskId, NodeId> placement,
-    int migrationsInProgress) {}
+    int migrationsInProgress) {
+  List<WorkerSlot> listActiveWorkers() {
+    return workers.stream().filter(worker -> !worker.isDraining()).toList();
+  }
+}

@@ -1,0 +1,152 @@
+package dev.ebb.planner;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** Packs all tasks onto identical, hypothetical workers, regardless of the present placement. */
+final class Packer {
+  private static final int MAX_FAN_IN_ITERATIONS = 6;
+  private static final int MAX_DOUBLINGS = 12;
+  private static final int BISECTION_STEPS = 5;
+
+  /** Beyond this fraction of the load limit, more workers add more messaging than capacity. */
+  private static final double MAX_OVERHEAD_FRACTION = 0.8;
+
+  private final LoadModel model;
+  private final Bin.Capacity capacity;
+  private final List<List<TaskProfile>> tasksByChain;
+  private final List<List<Integer>> chainOrders;
+
+  /** Creates a packer for workers of speed 1 with the least memory and disk of {@code workers}. */
+  Packer(LoadModel model, List<TaskProfile> tasks, List<WorkerSlot> workers) {
+    this.model = model;
+    capacity =
+        new Bin.Capacity(
+            1,
+            0,
+            true,
+            workers.stream().mapToLong(WorkerSlot::memoryBytes).min().orElse(Long.MAX_VALUE),
+            workers.stream().mapToLong(WorkerSlot::diskBytes).min().orElse(Long.MAX_VALUE));
+    List<Integer> chains = IntStream.range(0, model.getChainCount()).boxed().toList();
+    tasksByChain =
+        chains.stream()
+            .map(
+                chain ->
+                    tasks.stream()
+                        .filter(task -> task.getChain() == chain)
+                        .sorted(TaskProfile.DESCENDING_SHARE)
+                        .toList())
+            .toList();
+    // Sinks first minimizes peers. Largest first wins when a worker fits only a few of the largest
+    // tasks, since the small ones then fill the gaps.
+    Comparator<Integer> byTaskLoad =
+        Comparator.comparingDouble(
+            chain -> model.getProcessingLoad(tasksByChain.get(chain).getFirst()));
+    chainOrders =
+        List.of(chains.reversed(), chains.stream().sorted(byTaskLoad.reversed()).toList());
+  }
+
+  /**
+   * Returns the fewest bins under the lowest load limit, from {@code minLoadLimit} upward, that at
+   * most {@code maxBinCount} bins can meet. A task that exceeds the limit gets a bin of its own.
+   */
+  Optional<List<Bin>> findPacking(double minLoadLimit, int maxBinCount) {
+    double lowLimit = minLoadLimit;
+    double highLimit = minLoadLimit;
+    Optional<List<Bin>> packing = packInBestOrder(highLimit, maxBinCount);
+    for (int step = 0; packing.isEmpty() && step < MAX_DOUBLINGS; step++) {
+      lowLimit = highLimit;
+      highLimit *= 2;
+      packing = packInBestOrder(highLimit, maxBinCount);
+    }
+    for (int step = 0;
+        packing.isPresent() && lowLimit < highLimit && step < BISECTION_STEPS;
+        step++) {
+      double limit = (lowLimit + highLimit) / 2;
+      Optional<List<Bin>> candidate = packInBestOrder(limit, maxBinCount);
+      if (candidate.isPresent()) {
+        highLimit = limit;
+        packing = candidate;
+      } else {
+        lowLimit = limit;
+      }
+    }
+    return packing;
+  }
+
+  private Optional<List<Bin>> packInBestOrder(double loadLimit, int maxBinCount) {
+    return chainOrders.stream()
+        .flatMap(order -> packUntilStable(order, loadLimit, maxBinCount).stream())
+        .min(Comparator.comparingInt(List::size));
+  }
+
+  /** A bin's peers depend on chains that are packed later, so each pass assumes the last one's. */
+  private Optional<List<Bin>> packUntilStable(
+      List<Integer> order, double loadLimit, int maxBinCount) {
+    var pass = new Pass(loadLimit);
+    for (int iteration = 1; ; iteration++) {
+      int[] assumedHostCounts = pass.hostCounts.clone();
+      pass.bins.clear();
+      for (int chain : order) {
+        if (!pass.packChain(chain) || pass.bins.size() > maxBinCount) {
+          return Optional.empty();
+        }
+      }
+      if (iteration == MAX_FAN_IN_ITERATIONS || Arrays.equals(assumedHostCounts, pass.hostCounts)) {
+        return Optional.of(pass.bins);
+      }
+    }
+  }
+
+  /** The bins of one pass, and the host counts, which only grow from pass to pass. */
+  private final class Pass {
+    private final double loadLimit;
+    private final List<Bin> bins = new ArrayList<>();
+    private final int[] hostCounts = new int[model.getChainCount()];
+    private int workerCount = 1;
+
+    Pass(double loadLimit) {
+      this.loadLimit = loadLimit;
+    }
+
+    /** Fills the open bins and then new ones. Returns false if messaging leaves too little room. */
+    boolean packChain(int chain) {
+      var remaining = new ArrayDeque<>(tasksByChain.get(chain));
+      int hostCount = 0;
+      for (int index = 0; !remaining.isEmpty(); index++) {
+        if (index == bins.size()) {
+          var newBin = new Bin(capacity, hostCounts.length);
+          newBin.addTask(remaining.removeFirst());
+          bins.add(newBin);
+          workerCount = Math.max(workerCount, bins.size());
+          if (model.predictOverhead(newBin, hostCounts, workerCount)
+              > MAX_OVERHEAD_FRACTION * loadLimit) {
+            return false;
+          }
+        }
+        Bin bin = bins.get(index);
+        while (!remaining.isEmpty() && canAdd(bin, remaining.getFirst())) {
+          bin.addTask(remaining.removeFirst());
+        }
+        while (!remaining.isEmpty() && canAdd(bin, remaining.getLast())) {
+          bin.addTask(remaining.removeLast());
+        }
+        hostCount += bin.hostsChain(chain) ? 1 : 0;
+      }
+      hostCounts[chain] = Math.max(hostCounts[chain], hostCount);
+      return true;
+    }
+
+    private boolean canAdd(Bin bin, TaskProfile task) {
+      return bin.hasSpaceFor(task)
+          && bin.evaluateChange(
+                  task, 1, changed -> model.predictLoad(changed, hostCounts, workerCount))
+              <= loadLimit;
+    }
+  }
+}

@@ -1,0 +1,34 @@
+package dev.ebb.planner;
+
+import java.time.Duration;
+
+/** Arithmetic on rates and exponentially weighted averages. */
+final class Rates {
+  static final double NANOS_PER_SECOND = 1e9;
+
+  private Rates() {}
+
+  static double toSeconds(long nanos) {
+    return nanos / NANOS_PER_SECOND;
+  }
+
+  static double toSeconds(Duration duration) {
+    return toSeconds(duration.toNanos());
+  }
+
+  /** Returns the ratio of two non-negative values, or 0 if {@code denominator} is negligible. */
+  static double divideOrZero(double numerator, double denominator) {
+    return denominator > 1e-9 ? numerator / denominator : 0;
+  }
+
+  /** Returns the weight that a sample retains after {@code elapsedSeconds}. */
+  static double computeDecay(double elapsedSeconds, double halfLifeSeconds) {
+    return StrictMath.pow(0.5, elapsedSeconds / halfLifeSeconds);
+  }
+
+  /** Returns {@code average} updated with a {@code sample} that covers {@code elapsedSeconds}. */
+  static double updateAverage(
+      double average, double sample, double elapsedSeconds, double halfLifeSeconds) {
+    return sample + (average - sample) * computeDecay(elapsedSeconds, halfLifeSeconds);
+  }
+}
