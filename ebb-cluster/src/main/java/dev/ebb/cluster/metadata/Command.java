@@ -1,6 +1,7 @@
 package dev.ebb.cluster.metadata;
 
 import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
 import org.jspecify.annotations.Nullable;
 
@@ -57,4 +58,19 @@ public sealed interface Command {
       @Nullable String checkpoint,
       long startIndex)
       implements Command {}
+
+  /** Counts {@code node} as a worker that is paid for, before it is asked to start. */
+  record AllocateWorker(NodeId node) implements Command {}
+
+  /**
+   * Ends an allocation and fences the node, which can rejoin only as a standby. Rejected while the
+   * node is active, or has a task or log entries that are needed.
+   */
+  record ReleaseWorker(NodeId node) implements Command {}
+
+  /** Fixes the number of workers, or leaves it to the planner if {@code workerCount} is null. */
+  record SetWorkerCount(@Nullable Integer workerCount) implements Command {}
+
+  /** Stores the leader's totals, so that they survive an election. */
+  record RecordUsage(long workerMillis, int maxMigrationPauseMs) implements Command {}
 }

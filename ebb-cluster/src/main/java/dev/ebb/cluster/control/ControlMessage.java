@@ -1,0 +1,61 @@
+package dev.ebb.cluster.control;
+
+import dev.ebb.cluster.metadata.Command;
+import dev.ebb.cluster.metadata.Deployment;
+import java.time.Duration;
+import dev.ebb.cluster.Incarnation;
+import java.util.List;
+import dev.ebb.cluster.metadata.Member;
+import org.jspecify.annotations.Nullable;
+import dev.ebb.cluster.io.Protocol;
+import dev.ebb.cluster.TaskId;
+
+/**
+ * The protocol between a node and the coordinators. A node subscribes at any coordinator, which
+ * stays silent until it leads. The leader sends a {@link View}, then {@link Update}s.
+ */
+public sealed interface ControlMessage {
+  Protocol<ControlMessage> PROTOCOL =
+      new Protocol<>("control", 1, Codecs.ofSealed(ControlMessage.class));
+
+  /** The period of a node's {@link Heartbeat}s. */
+  Duration HEARTBEAT_INTERVAL = Duration.ofMillis(500);
+
+  /**
+   * Opens a session.
+   *
+   * @param incarnation null for a client that only reads
+   */
+  record Subscribe(@Nullable Incarnation incarnation) implements ControlMessage {}
+
+  /** Shows that the node is alive. The leader answers with an {@link Update}. */
+  record Heartbeat() implements ControlMessage {}
+
+  record Report(WorkerReport report) implements ControlMessage {}
+
+  record Submit(long requestId, Command command) implements ControlMessage {}
+
+  record DescribeTask(long requestId, TaskId task) implements ControlMessage {}
+
+  record DescribeLog(long requestId, Incarnation writer) implements ControlMessage {}
+
+  /** The leader's first message, whose {@code content} has every member and route. */
+  record View(Deployment deployment, Update content) implements ControlMessage {}
+
+  /**
+   * The members and routes that changed since the previous message, and answers that are based on
+   * no later state.
+   *
+   * @param version the number of commands that the leader has applied
+   */
+  record Update(
+      long version,
+      List<Member> members,
+      List<Route> routes,
+      long flushIntervalNanos,
+      List<Response> responses)
+      implements ControlMessage {}
+
+  /** Asks the owner of {@code task} in {@code epoch} to migrate it. */
+  record Migrate(TaskId task, int epoch, Incarnation target) implements ControlMessage {}
+}

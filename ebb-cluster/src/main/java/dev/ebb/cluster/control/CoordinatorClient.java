@@ -1,0 +1,287 @@
+package dev.ebb.cluster.control;
+
+import dev.ebb.cluster.Address;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import dev.ebb.cluster.metadata.Command;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import dev.ebb.cluster.metadata.Deployment;
+import java.time.Duration;
+import dev.ebb.cluster.io.EventLoop;
+import java.util.HashMap;
+import dev.ebb.cluster.Incarnation;
+import java.util.LinkedHashMap;
+import java.util.List;
+import dev.ebb.cluster.metadata.LogMetadata;
+import java.util.Map;
+import dev.ebb.cluster.metadata.Member;
+import dev.ebb.cluster.io.Network;
+import dev.ebb.cluster.metadata.NodeDescriptor;
+import dev.ebb.cluster.NodeId;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Optional;
+import dev.ebb.cluster.metadata.Outcome;
+import dev.ebb.cluster.metadata.Ownership;
+import java.util.SortedMap;
+import dev.ebb.cluster.TaskId;
+import java.util.TreeMap;
+
+import dev.ebb.cluster.control.ControlMessage.DescribeLog;
+import dev.ebb.cluster.control.ControlMessage.DescribeTask;
+import dev.ebb.cluster.control.ControlMessage.Migrate;
+import dev.ebb.cluster.control.ControlMessage.Report;
+import dev.ebb.cluster.control.ControlMessage.Submit;
+import dev.ebb.cluster.control.ControlMessage.Update;
+import dev.ebb.cluster.control.ControlMessage.View;
+import dev.ebb.cluster.control.Response.CommandResponse;
+import dev.ebb.cluster.control.Response.LogResponse;
+import dev.ebb.cluster.control.Response.TaskResponse;
+import java.util.function.LongFunction;
+
+/** A node's membership in the cluster, and its copy of the members and routes. */
+public final class CoordinatorClient implements ControlPlane, AutoCloseable {
+  private final NodeDescriptor descriptor;
+  private final LeaderConnection leader;
+  private final SortedMap<NodeId, Member> members = new TreeMap<>();
+  private final Map<TaskId, Route> routes = new HashMap<>();
+  private final Map<Long, Request> requests = new LinkedHashMap<>();
+  private final List<Listener> listeners = new ArrayList<>();
+  private final CompletableFuture<Deployment> deployment = new CompletableFuture<>();
+  private Duration flushInterval = Duration.ZERO;
+  private long nextRequestId;
+  private @Nullable Member self;
+  private boolean isClosed;
+
+  private record Request(ControlMessage message, Consumer<Response> onResponse) {}
+
+  private CoordinatorClient(
+      EventLoop loop, Network network, List<Address> coordinators, NodeDescriptor descriptor) {
+    this.descriptor = descriptor;
+    this.leader =
+        new LeaderConnection(
+            loop, network, coordinators, descriptor.incarnation(), this::handleMessage);
+  }
+
+  /**
+   * Joins the cluster, waiting for as long as it has no leader. Any thread may call it. The future
+   * completes on {@code loop}, and fails if the incarnation is fenced before it learns of its join.
+   *
+   * @param isStandby whether the node stays unallocated until the leader needs another worker
+   */
+  public static CompletableFuture<CoordinatorClient> join(
+      EventLoop loop,
+      Network network,
+      List<Address> coordinators,
+      NodeDescriptor descriptor,
+      boolean isStandby) {
+    var joined = new CompletableFuture<CoordinatorClient>();
+    loop.execute(
+        () -> {
+          var client = new CoordinatorClient(loop, network, coordinators, descriptor);
+          loop.whenSucceeded(client.deployment, _ -> client.submitJoin(isStandby, joined));
+        });
+    return joined;
+  }
+
+  /** Reads the cluster's deployment without joining, waiting for as long as it has no leader. */
+  public static CompletableFuture<Deployment> fetchDeployment(
+      EventLoop loop, Network network, List<Address> coordinators) {
+    var deployment = new CompletableFuture<Deployment>();
+    Consumer<ControlMessage> consumer =
+        message -> {
+          if (message instanceof View view) {
+            deployment.complete(view.deployment());
+          }
+        };
+    loop.execute(
+        () -> {
+          var leader = new LeaderConnection(loop, network, coordinators, null, consumer);
+          loop.whenComplete(deployment, _ -> leader.close(), _ -> leader.close());
+        });
+    return deployment;
+  }
+
+  @Override
+  public Member getSelf() {
+    return Objects.requireNonNull(self);
+  }
+
+  @Override
+  public Deployment getDeployment() {
+    return deployment.resultNow();
+  }
+
+  @Override
+  public Collection<Member> getMembers() {
+    return Collections.unmodifiableCollection(members.values());
+  }
+
+  @Override
+  public @Nullable Member getMember(NodeId node) {
+    return members.get(node);
+  }
+
+  @Override
+  public @Nullable Route getRoute(TaskId task) {
+    return routes.get(task);
+  }
+
+  @Override
+  public Duration getFlushInterval() {
+    return flushInterval;
+  }
+
+  @Override
+  public CompletableFuture<Outcome> submit(Command command) {
+    var outcome = new CompletableFuture<Outcome>();
+    sendCommand(command, outcome::complete);
+    return outcome;
+  }
+
+  @Override
+  public CompletableFuture<Ownership> describeTask(TaskId task) {
+    var ownership = new CompletableFuture<Ownership>();
+    sendRequest(
+        id -> new DescribeTask(id, task),
+        response -> ownership.complete(((TaskResponse) response).ownership()));
+    return ownership;
+  }
+
+  @Override
+  public CompletableFuture<Optional<LogMetadata>> describeLog(Incarnation writer) {
+    var log = new CompletableFuture<Optional<LogMetadata>>();
+    sendRequest(
+        id -> new DescribeLog(id, writer),
+        response -> log.complete(Optional.ofNullable(((LogResponse) response).log())));
+    return log;
+  }
+
+  @Override
+  public void sendReport(WorkerReport report) {
+    if (leader.isLeaderResponsive()) {
+      leader.send(new Report(report));
+    }
+  }
+
+  @Override
+  public void addListener(Listener listener) {
+    listeners.add(listener);
+  }
+
+  /** Ends the session, so that the leader fences this incarnation. Open requests never complete. */
+  @Override
+  public void close() {
+    isClosed = true;
+    leader.close();
+    requests.clear();
+  }
+
+  private void submitJoin(boolean isStandby, CompletableFuture<CoordinatorClient> joined) {
+    int previousGeneration = getLatestGeneration();
+    sendCommand(
+        new Command.Join(descriptor, previousGeneration, isStandby),
+        outcome -> {
+          if (self != null && !isFenced()) {
+            joined.complete(this);
+          } else if (self == null && getLatestGeneration() != previousGeneration) {
+            // A delayed join of an earlier incarnation came first.
+            submitJoin(isStandby, joined);
+          } else {
+            close();
+            joined.completeExceptionally(
+                new IllegalStateException(
+                    descriptor.incarnation() + " was fenced while joining: " + outcome));
+          }
+        });
+  }
+
+  private int getLatestGeneration() {
+    Member member = members.get(descriptor.incarnation().node());
+    return member == null ? 0 : member.generation();
+  }
+
+  private boolean isFenced() {
+    return self != null && self.status() == Member.Status.FENCED;
+  }
+
+  private void sendCommand(Command command, Consumer<Outcome> onOutcome) {
+    sendRequest(
+        id -> new Submit(id, command),
+        response -> onOutcome.accept(((CommandResponse) response).outcome()));
+  }
+
+  private void sendRequest(LongFunction<ControlMessage> factory, Consumer<Response> onResponse) {
+    if (!isClosed) {
+      long requestId = nextRequestId++;
+      var request = new Request(factory.apply(requestId), onResponse);
+      requests.put(requestId, request);
+      leader.send(request.message());
+    }
+  }
+
+  private void handleMessage(ControlMessage message) {
+    switch (message) {
+      case View view -> {
+        requests.values().forEach(request -> leader.send(request.message()));
+        applyUpdate(view.content());
+        deployment.complete(view.deployment());
+      }
+      case Update update -> applyUpdate(update);
+      case Migrate(TaskId task, int epoch, Incarnation target) ->
+          notifyListeners(listener -> listener.onMigrationRequested(task, epoch, target));
+      default -> throw new IllegalStateException("the leader sent the node's message " + message);
+    }
+  }
+
+  private void applyUpdate(Update update) {
+    boolean wasFenced = isFenced();
+    flushInterval = Duration.ofNanos(update.flushIntervalNanos());
+    boolean haveMembersChanged = false;
+    for (Member member : update.members()) {
+      haveMembersChanged |= !member.equals(members.put(member.getNodeId(), member));
+    }
+    var changedRoutes = new ArrayList<Route>();
+    for (Route route : update.routes()) {
+      if (!route.equals(routes.put(route.task(), route))) {
+        changedRoutes.add(route);
+      }
+    }
+    updateSelf();
+
+    if (isFenced() && !wasFenced) {
+      notifyListeners(Listener::onFenced);
+    }
+    if (haveMembersChanged) {
+      notifyListeners(Listener::onMembersChanged);
+    }
+    if (!changedRoutes.isEmpty()) {
+      notifyListeners(listener -> listener.onRoutesChanged(changedRoutes));
+    }
+    for (Response response : update.responses()) {
+      Request request = requests.remove(response.requestId());
+      if (request != null) {
+        request.onResponse().accept(response);
+      }
+    }
+  }
+
+  private void updateSelf() {
+    Member latest = members.get(descriptor.incarnation().node());
+    if (latest != null && latest.getIncarnation().equals(descriptor.incarnation())) {
+      self = latest;
+    } else if (self != null) {
+      self = new Member(descriptor, self.generation(), Member.Status.FENCED);
+    }
+  }
+
+  private void notifyListeners(Consumer<Listener> notification) {
+    for (Listener listener : List.copyOf(listeners)) {
+      if (!isClosed) {
+        notification.accept(listener);
+      }
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package dev.ebb.coordinator.provision;
+
+import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import dev.ebb.cluster.metadata.Member;
+import dev.ebb.cluster.NodeId;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Starts and releases workers. Calls come from the leader's loop and must not block; any thread may
+ * complete the futures.
+ *
+ * <p>The leader records each decision in the replicated state before it calls, and repeats calls
+ * after a failure or an election. Starting a running node and releasing a stopped one must
+ * therefore succeed without an effect.
+ */
+public interface Provisioner {
+  /**
+   * Returns the node to start next, or nothing if no capacity is left. It has no side effect.
+   *
+   * @param excludedNodes the nodes that are allocated, are being released or run a coordinator
+   * @param members the latest incarnation of every node that ever joined
+   */
+  Optional<NodeId> selectNode(Set<NodeId> excludedNodes, Collection<Member> members);
+
+  /**
+   * Makes {@code node} run as a worker. If it is a standby member, the leader activates it when the
+   * future completes.
+   */
+  CompletableFuture<Void> startWorker(NodeId node);
+
+  /** Gives up {@code node}, which holds nothing that the cluster needs. */
+  CompletableFuture<Void> releaseWorker(NodeId node);
+
+  /** Returns the usual time from {@link #startWorker} until the worker can take tasks. */
+  Duration getExpectedDelay();
+}

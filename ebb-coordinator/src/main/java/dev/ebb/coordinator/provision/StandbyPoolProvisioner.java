@@ -1,0 +1,52 @@
+package dev.ebb.coordinator.provision;
+
+import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.metadata.Member;
+import dev.ebb.cluster.NodeId;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Takes workers from the members that run as standbys. A released worker is fenced, and is back in
+ * the pool as soon as it joins as a new incarnation.
+ */
+public final class StandbyPoolProvisioner implements Provisioner {
+  private final EventLoop loop;
+  private final Duration activationDelay;
+
+  /** Creates a pool that waits for {@code activationDelay}, to model the start of a machine. */
+  public StandbyPoolProvisioner(EventLoop loop, Duration activationDelay) {
+    this.loop = loop;
+    this.activationDelay = activationDelay;
+  }
+
+  @Override
+  public Optional<NodeId> selectNode(Set<NodeId> excludedNodes, Collection<Member> members) {
+    return members.stream()
+        .filter(member -> member.status() == Member.Status.STANDBY)
+        .filter(member -> member.descriptor().isWorker())
+        .map(Member::getNodeId)
+        .filter(node -> !excludedNodes.contains(node))
+        .findFirst();
+  }
+
+  @Override
+  public CompletableFuture<Void> startWorker(NodeId node) {
+    var started = new CompletableFuture<Void>();
+    loop.schedule(activationDelay, () -> started.complete(null));
+    return started;
+  }
+
+  @Override
+  public CompletableFuture<Void> releaseWorker(NodeId node) {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public Duration getExpectedDelay() {
+    return activationDelay;
+  }
+}

@@ -1,0 +1,5 @@
+/** Starting and releasing workers. */
+@NullMarked
+package dev.ebb.coordinator.provision;
+
+import org.jspecify.annotations.NullMarked;
