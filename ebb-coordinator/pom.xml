@@ -10,6 +10,10 @@
   <artifactId>ebb-coordinator</artifactId>
   <description>Ownership records, membership, failover and plan execution.</description>
 
+  <properties>
+    <ratis.version>3.2.1</ratis.version>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.ebb</groupId>
@@ -20,6 +24,21 @@
       <groupId>dev.ebb</groupId>
       <artifactId>ebb-planner</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.ratis</groupId>
+      <artifactId>ratis-server</artifactId>
+      <version>${ratis.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.ratis</groupId>
+      <artifactId>ratis-netty</artifactId>
+      <version>${ratis.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.ratis</groupId>
+      <artifactId>ratis-metrics-default</artifactId>
+      <version>${ratis.version}</version>
     </dependency>
     <dependency>
       <groupId>dev.ebb</groupId>

@@ -1,14 +1,15 @@
 package dev.ebb.cluster.control;
 
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.io.Protocol;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Deployment;
-import java.time.Duration;
-import dev.ebb.cluster.Incarnation;
-import java.util.List;
 import dev.ebb.cluster.metadata.Member;
+import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
-import dev.ebb.cluster.io.Protocol;
-import dev.ebb.cluster.TaskId;
 
 /**
  * The protocol between a node and the coordinators. A node subscribes at any coordinator, which

@@ -1,34 +1,9 @@
 package dev.ebb.cluster.control;
 
 import dev.ebb.cluster.Address;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
-import dev.ebb.cluster.metadata.Command;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import dev.ebb.cluster.metadata.Deployment;
-import java.time.Duration;
-import dev.ebb.cluster.io.EventLoop;
-import java.util.HashMap;
 import dev.ebb.cluster.Incarnation;
-import java.util.LinkedHashMap;
-import java.util.List;
-import dev.ebb.cluster.metadata.LogMetadata;
-import java.util.Map;
-import dev.ebb.cluster.metadata.Member;
-import dev.ebb.cluster.io.Network;
-import dev.ebb.cluster.metadata.NodeDescriptor;
 import dev.ebb.cluster.NodeId;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Optional;
-import dev.ebb.cluster.metadata.Outcome;
-import dev.ebb.cluster.metadata.Ownership;
-import java.util.SortedMap;
 import dev.ebb.cluster.TaskId;
-import java.util.TreeMap;
-
 import dev.ebb.cluster.control.ControlMessage.DescribeLog;
 import dev.ebb.cluster.control.ControlMessage.DescribeTask;
 import dev.ebb.cluster.control.ControlMessage.Migrate;
@@ -39,7 +14,31 @@ import dev.ebb.cluster.control.ControlMessage.View;
 import dev.ebb.cluster.control.Response.CommandResponse;
 import dev.ebb.cluster.control.Response.LogResponse;
 import dev.ebb.cluster.control.Response.TaskResponse;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.io.Network;
+import dev.ebb.cluster.metadata.Command;
+import dev.ebb.cluster.metadata.Deployment;
+import dev.ebb.cluster.metadata.LogMetadata;
+import dev.ebb.cluster.metadata.Member;
+import dev.ebb.cluster.metadata.NodeDescriptor;
+import dev.ebb.cluster.metadata.Outcome;
+import dev.ebb.cluster.metadata.Ownership;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** A node's membership in the cluster, and its copy of the members and routes. */
 public final class CoordinatorClient implements ControlPlane, AutoCloseable {

@@ -1,23 +1,22 @@
 package dev.ebb.cluster.control;
 
 import dev.ebb.cluster.Address;
-import dev.ebb.cluster.io.Cancellable;
-import dev.ebb.cluster.io.Connection;
-import java.util.function.Consumer;
-import java.time.Duration;
-import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.Incarnation;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import dev.ebb.cluster.io.Network;
-import org.jspecify.annotations.Nullable;
-import dev.ebb.cluster.io.Receiver;
-
 import dev.ebb.cluster.control.ControlMessage.Heartbeat;
 import dev.ebb.cluster.control.ControlMessage.Subscribe;
 import dev.ebb.cluster.control.ControlMessage.Update;
 import dev.ebb.cluster.control.ControlMessage.View;
+import dev.ebb.cluster.io.Cancellable;
+import dev.ebb.cluster.io.Connection;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.io.Network;
+import dev.ebb.cluster.io.Receiver;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a session with the leading coordinator, and never delivers an older state than before.

@@ -1,9 +1,9 @@
 package dev.ebb.cluster.control;
 
 import dev.ebb.cluster.metadata.LogMetadata;
-import org.jspecify.annotations.Nullable;
 import dev.ebb.cluster.metadata.Outcome;
 import dev.ebb.cluster.metadata.Ownership;
+import org.jspecify.annotations.Nullable;
 
 /** The leader's answer to one request of a {@link ControlMessage} session. */
 public sealed interface Response {

@@ -1,12 +1,12 @@
 package dev.ebb.coordinator.provision;
 
-import java.util.Collection;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import dev.ebb.cluster.metadata.Member;
 import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.metadata.Member;
+import java.time.Duration;
+import java.util.Collection;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Starts and releases workers. Calls come from the leader's loop and must not block; any thread may
@@ -20,7 +20,8 @@ public interface Provisioner {
   /**
    * Returns the node to start next, or nothing if no capacity is left. It has no side effect.
    *
-   * @param excludedNodes the nodes that are allocated, are being released or run a coordinator
+   * @param excludedNodes the nodes that are allocated, are being released or are active
+   *     coordinators
    * @param members the latest incarnation of every node that ever joined
    */
   Optional<NodeId> selectNode(Set<NodeId> excludedNodes, Collection<Member> members);

@@ -1,13 +1,13 @@
 package dev.ebb.coordinator.provision;
 
-import java.util.Collection;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
+import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.metadata.Member;
-import dev.ebb.cluster.NodeId;
+import java.time.Duration;
+import java.util.Collection;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Takes workers from the members that run as standbys. A released worker is fenced, and is back in

@@ -1,0 +1,65 @@
+package dev.ebb.coordinator;
+
+import dev.ebb.planner.CostModel;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cluster as one coordinator sees it. Only the leader has measurements, waits and a plan.
+ *
+ * @param leaderId null during an election
+ * @param isLeader whether the coordinator that answered is the leader
+ * @param isReady whether every task is running or migrating
+ * @param workers the workers that are allocated now, from their request until their release
+ * @param fixedWorkerCount the operator's worker count, or null if the planner chooses it
+ * @param inputRate the records admitted per second
+ * @param latencyP99Ms the highest of the workers' latest p99 latencies
+ * @param throttledBatches the batches that were throttled since this leader's election
+ * @param waits why tasks, seals or releases are waiting
+ */
+public record ClusterStatus(
+    @Nullable Integer leaderId,
+    boolean isLeader,
+    boolean isReady,
+    int workers,
+    double workerSeconds,
+    @Nullable Integer fixedWorkerCount,
+    Migrations migrations,
+    List<Node> nodes,
+    double inputRate,
+    int latencyP99Ms,
+    long throttledBatches,
+    long stateBytes,
+    Tasks tasks,
+    List<String> waits,
+    @Nullable PlanSummary plan) {
+
+  /** The live migrations in the cluster's history. */
+  public record Migrations(long completed, int maxPauseMs, int inProgress) {}
+
+  /**
+   * One member. Nodes that were released and have stopped are left out.
+   *
+   * @param roles "coordinator", "worker" or both
+   * @param state "standby", "active", "draining" or "fenced"
+   * @param load the fraction of the time that the worker's loop was busy
+   */
+  public record Node(
+      int id,
+      long pid,
+      List<String> roles,
+      String state,
+      int tasks,
+      String dataDirectory,
+      String address,
+      boolean isLeader,
+      double load) {}
+
+  /** The number of tasks in each phase. */
+  public record Tasks(
+      int total, int unassigned, int recovering, int running, int migrating, int stopped) {}
+
+  /** The planner's latest decision. */
+  public record PlanSummary(
+      int workerCount, String reason, double flushIntervalMs, CostModel costs) {}
+}

@@ -1,0 +1,81 @@
+package dev.ebb.coordinator;
+
+import dev.ebb.cluster.control.ControlMessage;
+import dev.ebb.cluster.io.Cancellable;
+import dev.ebb.cluster.io.Connection;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.io.Network;
+import dev.ebb.cluster.io.Receiver;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Accepts subscriptions. It holds them while this coordinator does not lead, so that the nodes hear
+ * from the winner of an election at once.
+ */
+final class ControlServer implements Receiver<ControlMessage>, AutoCloseable {
+  /** A node renews its subscription well before this, so an older one has no node behind it. */
+  private static final Duration SUBSCRIPTION_TIMEOUT = Duration.ofSeconds(10);
+
+  private final EventLoop loop;
+  private final Map<Connection<ControlMessage>, Subscription> waiting = new LinkedHashMap<>();
+  private final Cancellable listener;
+  private final Cancellable timer;
+  private @Nullable Sessions sessions;
+
+  private record Subscription(ControlMessage.Subscribe message, long expiryNanos) {}
+
+  ControlServer(EventLoop loop, Network network) {
+    this.loop = loop;
+    this.listener = network.listen(ControlMessage.PROTOCOL, loop, this);
+    this.timer = loop.schedulePeriodically(SUBSCRIPTION_TIMEOUT, this::expireSubscriptions);
+  }
+
+  /** Passes the waiting subscriptions and all later messages to {@code leaderSessions}. */
+  void startServing(Sessions leaderSessions) {
+    sessions = leaderSessions;
+    waiting.forEach(
+        (connection, subscription) -> leaderSessions.onMessage(connection, subscription.message()));
+    waiting.clear();
+  }
+
+  void stopServing() {
+    sessions = null;
+  }
+
+  @Override
+  public void onMessage(Connection<ControlMessage> connection, ControlMessage message) {
+    if (sessions != null) {
+      sessions.onMessage(connection, message);
+    } else if (message instanceof ControlMessage.Subscribe subscribe) {
+      long expiryNanos = loop.getNanoTime() + SUBSCRIPTION_TIMEOUT.toNanos();
+      waiting.put(connection, new Subscription(subscribe, expiryNanos));
+    }
+  }
+
+  @Override
+  public void onClose(Connection<ControlMessage> connection) {
+    waiting.remove(connection);
+    if (sessions != null) {
+      sessions.onClose(connection);
+    }
+  }
+
+  @Override
+  public void close() {
+    timer.cancel();
+    listener.cancel();
+  }
+
+  private void expireSubscriptions() {
+    for (var iterator = waiting.entrySet().iterator(); iterator.hasNext(); ) {
+      var entry = iterator.next();
+      if (entry.getValue().expiryNanos() - loop.getNanoTime() < 0) {
+        entry.getKey().close();
+        iterator.remove();
+      }
+    }
+  }
+}

@@ -1,0 +1,229 @@
+package dev.ebb.coordinator;
+
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.io.Network;
+import dev.ebb.cluster.metadata.Command;
+import dev.ebb.cluster.metadata.Deployment;
+import dev.ebb.cluster.metadata.Outcome;
+import dev.ebb.coordinator.consensus.Consensus;
+import dev.ebb.coordinator.consensus.Consensus.Leadership;
+import dev.ebb.coordinator.provision.Provisioner;
+import dev.ebb.coordinator.state.ClusterState;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One coordinator: a replica of the cluster's metadata, which runs the cluster while it leads. Any
+ * thread may call its public methods, and their futures complete on its loop.
+ */
+public final class Coordinator implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
+
+  private final EventLoop loop;
+  private final Network network;
+  private final Consensus consensus;
+  private final Supplier<Deployment> initialDeployment;
+  private final Provisioner provisioner;
+  private final CoordinatorConfig config;
+  private final ControlServer server;
+  private final UsageMeter usage;
+  private final CompletableFuture<Deployment> deployment = new CompletableFuture<>();
+  private final Queue<CompletableFuture<Void>> scaleRequests = new ArrayDeque<>();
+  private ClusterState state = new ClusterState();
+  private Leadership leadership = Leadership.UNKNOWN;
+  private @Nullable NodeId previousLeader;
+  private @Nullable Proposer proposer;
+  private @Nullable Leader leader;
+  private boolean isClosed;
+
+  private Coordinator(
+      EventLoop loop,
+      Network network,
+      Consensus consensus,
+      Supplier<Deployment> initialDeployment,
+      Provisioner provisioner,
+      CoordinatorConfig config) {
+    this.loop = loop;
+    this.network = network;
+    this.consensus = consensus;
+    this.initialDeployment = initialDeployment;
+    this.provisioner = provisioner;
+    this.config = config;
+    this.server = new ControlServer(loop, network);
+    this.usage = new UsageMeter(loop);
+  }
+
+  /**
+   * Starts a coordinator, which owns {@code consensus}. The future does not wait for an election.
+   * The node also joins through a {@code CoordinatorClient}, like any other.
+   *
+   * @param initialDeployment called only if the cluster has no deployment; it may block
+   */
+  public static CompletableFuture<Coordinator> start(
+      EventLoop loop,
+      Network network,
+      Consensus consensus,
+      Supplier<Deployment> initialDeployment,
+      Provisioner provisioner,
+      CoordinatorConfig config) {
+    var started = new CompletableFuture<Coordinator>();
+    loop.execute(
+        () -> {
+          var coordinator =
+              new Coordinator(loop, network, consensus, initialDeployment, provisioner, config);
+          loop.whenComplete(
+              consensus.start(coordinator.new StateReplica()),
+              _ -> started.complete(coordinator),
+              failure -> {
+                coordinator.close();
+                started.completeExceptionally(failure);
+              });
+        });
+    return started;
+  }
+
+  /** Returns the stored deployment, as soon as this coordinator knows of one. */
+  public CompletableFuture<Deployment> getDeployment() {
+    return deployment.copy();
+  }
+
+  public CompletableFuture<ClusterStatus> getStatus() {
+    return CompletableFuture.supplyAsync(
+        () ->
+            StatusBuilder.buildStatus(
+                state,
+                usage.getTotals(),
+                leadership.leader(),
+                leader == null ? null : leader.createView()),
+        loop);
+  }
+
+  /**
+   * Fixes the number of workers, or leaves it to the planner if {@code workerCount} is empty. The
+   * future completes when the choice is stored, and fails with {@link NotLeaderException} or {@link
+   * IllegalArgumentException}.
+   */
+  public CompletableFuture<Void> scale(OptionalInt workerCount) {
+    var stored = new CompletableFuture<Void>();
+    loop.execute(
+        () -> proposeWorkerCount(workerCount.isEmpty() ? null : workerCount.getAsInt(), stored));
+    return stored;
+  }
+
+  /** Stops the coordinator and its consensus, which may block. */
+  @Override
+  public void close() {
+    loop.execute(
+        () -> {
+          isClosed = true;
+          stopLeading();
+          server.close();
+        });
+    consensus.close();
+  }
+
+  private void proposeWorkerCount(@Nullable Integer workerCount, CompletableFuture<Void> stored) {
+    // Workers beyond the number of tasks would have nothing to do.
+    int limit = Math.max(config.maxWorkers(), state.getOwnerships().getRecords().size());
+    if (leader == null || proposer == null) {
+      stored.completeExceptionally(new NotLeaderException(leadership.leader()));
+    } else if (workerCount != null && (workerCount < 1 || workerCount > limit)) {
+      stored.completeExceptionally(
+          new IllegalArgumentException(
+              "the worker count must be from 1 to " + limit + ", but is " + workerCount));
+    } else {
+      scaleRequests.add(stored);
+      proposer.propose(
+          new Command.SetWorkerCount(workerCount), _ -> scaleRequests.remove().complete(null));
+    }
+  }
+
+  private void startLeading() {
+    var termProposer = new Proposer(loop, consensus, state);
+    proposer = termProposer;
+    if (state.getDeployment() == null) {
+      loop.whenSucceeded(
+          loop.offload(initialDeployment::get),
+          proposed -> termProposer.propose(new Command.Deploy(proposed)));
+    }
+    serveIfDeployed();
+  }
+
+  private void serveIfDeployed() {
+    if (state.getDeployment() != null) {
+      deployment.complete(state.getDeployment());
+      if (proposer != null && leader == null) {
+        leader =
+            new Leader(loop, network, state, proposer, usage, provisioner, config, previousLeader);
+        server.startServing(leader.getSessions());
+      }
+    }
+  }
+
+  private void stopLeading() {
+    server.stopServing();
+    if (leader != null) {
+      leader.close();
+      leader = null;
+    }
+    if (proposer != null) {
+      proposer.close();
+      proposer = null;
+    }
+    for (CompletableFuture<Void> request : scaleRequests) {
+      request.completeExceptionally(new NotLeaderException(null));
+    }
+    scaleRequests.clear();
+  }
+
+  private final class StateReplica implements Consensus.Replica {
+    @Override
+    public byte[] apply(byte[] entry) {
+      List<Command> commands = Proposer.ENTRY_CODEC.fromByteArray(entry);
+      var outcomes = new ArrayList<Outcome>();
+      commands.forEach(command -> outcomes.add(state.apply(command)));
+      ClusterState.Changes changes = state.drainChanges();
+      usage.update(state, leader != null);
+      if (leader != null) {
+        leader.onApplied(commands, changes);
+      }
+      serveIfDeployed();
+      return Proposer.RESULT_CODEC.toByteArray(outcomes);
+    }
+
+    @Override
+    public byte[] createSnapshot() {
+      return state.createSnapshot();
+    }
+
+    @Override
+    public void restoreSnapshot(byte[] snapshot) {
+      stopLeading(); // Only a follower gets a snapshot, whether or not it knows that it is one.
+      state = ClusterState.fromSnapshot(snapshot);
+      usage.update(state, false);
+      serveIfDeployed();
+    }
+
+    @Override
+    public void onLeadershipChanged(Leadership current) {
+      if (leadership.leader() != null && !leadership.leader().equals(current.leader())) {
+        previousLeader = leadership.leader();
+      }
+      leadership = current;
+      stopLeading();
+      if (current.isLocal() && !isClosed) {
+        LOG.info("{} leads the coordinators in term {}", current.leader(), current.term());
+        startLeading();
+      }
+    }
+  }
+}

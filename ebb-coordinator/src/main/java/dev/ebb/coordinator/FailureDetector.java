@@ -1,0 +1,112 @@
+package dev.ebb.coordinator;
+
+import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.io.Cancellable;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.metadata.Command;
+import dev.ebb.cluster.metadata.Member;
+import dev.ebb.coordinator.state.Membership;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Fences the members that have disconnected or fallen silent. Its clock counts its own ticks, so
+ * time during which the leader could not listen is not held against a member.
+ */
+final class FailureDetector implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
+  private static final long TICK_MS = 100;
+  private static final long DISCONNECTION_TIMEOUT_MS = 300;
+  private static final long SILENCE_TIMEOUT_MS = 3000;
+
+  /** The previous leader has already been silent for an election timeout. */
+  private static final long PREVIOUS_LEADER_TIMEOUT_MS = 1500;
+
+  /** A new JVM on one core can stall its loop while it loads and compiles classes. */
+  private static final long WARM_UP_TIMEOUT_MS = 6000;
+
+  private static final long WARM_UP_DURATION_MS = 20_000;
+
+  private final Membership membership;
+  private final Proposer proposer;
+  private final Cancellable timer;
+  private final Map<Incarnation, Liveness> nodes = new LinkedHashMap<>();
+  private long clockMs;
+
+  private static final class Liveness {
+    final long warmUpEndMs;
+    long deadlineMs;
+    boolean isDisconnected;
+
+    Liveness(long warmUpEndMs, long deadlineMs) {
+      this.warmUpEndMs = warmUpEndMs;
+      this.deadlineMs = deadlineMs;
+    }
+  }
+
+  FailureDetector(
+      EventLoop loop, Membership membership, Proposer proposer, @Nullable NodeId previousLeader) {
+    this.membership = membership;
+    this.proposer = proposer;
+    for (Member member : membership.getMembers()) {
+      boolean wasLeader = member.getNodeId().equals(previousLeader);
+      nodes.put(
+          member.getIncarnation(),
+          new Liveness(0, wasLeader ? PREVIOUS_LEADER_TIMEOUT_MS : SILENCE_TIMEOUT_MS));
+    }
+    this.timer = loop.schedulePeriodically(Duration.ofMillis(TICK_MS), this::fenceExpiredNodes);
+  }
+
+  void recordMessage(Incarnation incarnation) {
+    Liveness node = getLiveness(incarnation);
+    node.isDisconnected = false;
+    node.deadlineMs =
+        clockMs + (clockMs < node.warmUpEndMs ? WARM_UP_TIMEOUT_MS : SILENCE_TIMEOUT_MS);
+  }
+
+  void recordDisconnection(Incarnation incarnation) {
+    Liveness node = getLiveness(incarnation);
+    node.isDisconnected = true;
+    node.deadlineMs = Math.min(node.deadlineMs, clockMs + DISCONNECTION_TIMEOUT_MS);
+  }
+
+  /** Watches a member even if its join was committed after its last message had expired. */
+  void watch(Member member) {
+    getLiveness(member.getIncarnation());
+  }
+
+  @Override
+  public void close() {
+    timer.cancel();
+  }
+
+  private Liveness getLiveness(Incarnation incarnation) {
+    return nodes.computeIfAbsent(
+        incarnation,
+        _ -> new Liveness(clockMs + WARM_UP_DURATION_MS, clockMs + WARM_UP_TIMEOUT_MS));
+  }
+
+  private void fenceExpiredNodes() {
+    clockMs += TICK_MS;
+    for (var iterator = nodes.entrySet().iterator(); iterator.hasNext(); ) {
+      var entry = iterator.next();
+      Incarnation incarnation = entry.getKey();
+      Liveness node = entry.getValue();
+      if (clockMs > node.deadlineMs) {
+        iterator.remove();
+        if (!membership.isFenced(incarnation)) {
+          LOG.warn(
+              "Fencing {}: {}",
+              incarnation,
+              node.isDisconnected ? "its connection closed" : "its heartbeats timed out");
+          proposer.propose(new Command.SetStatus(incarnation, Member.Status.FENCED));
+        }
+      }
+    }
+  }
+}

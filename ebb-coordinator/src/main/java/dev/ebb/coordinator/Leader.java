@@ -1,0 +1,193 @@
+package dev.ebb.coordinator;
+
+import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.control.Route;
+import dev.ebb.cluster.control.WorkerReport;
+import dev.ebb.cluster.io.Cancellable;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.io.Network;
+import dev.ebb.cluster.metadata.Command;
+import dev.ebb.cluster.metadata.LogCommand;
+import dev.ebb.cluster.metadata.Member;
+import dev.ebb.cluster.metadata.NodeDescriptor;
+import dev.ebb.cluster.metadata.Ownership;
+import dev.ebb.coordinator.provision.Provisioner;
+import dev.ebb.coordinator.state.ClusterState;
+import dev.ebb.coordinator.state.Membership;
+import dev.ebb.log.LogMaintenance;
+import dev.ebb.planner.ClusterSnapshot;
+import dev.ebb.planner.Plan;
+import dev.ebb.planner.Planner;
+import dev.ebb.planner.ScalingPolicy;
+import dev.ebb.planner.WorkerSlot;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** All that a coordinator does only while it leads. An instance lasts for one term. */
+final class Leader implements AutoCloseable {
+  private static final Duration PLAN_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(250);
+  private static final Duration USAGE_INTERVAL = Duration.ofSeconds(2);
+
+  private final EventLoop loop;
+  private final ClusterState state;
+  private final UsageMeter usage;
+  private final CoordinatorConfig config;
+  private final Planner planner;
+  private final Reports reports = new Reports();
+  private final FailureDetector detector;
+  private final Sessions sessions;
+  private final LogMaintenance logMaintenance;
+  private final Recovery recovery;
+  private final MigrationScheduler migrations;
+  private final Provisioning provisioning;
+  private final Scaler scaler;
+  private final List<Cancellable> timers;
+  private Plan plan;
+
+  Leader(
+      EventLoop loop,
+      Network network,
+      ClusterState state,
+      Proposer proposer,
+      UsageMeter usage,
+      Provisioner provisioner,
+      CoordinatorConfig config,
+      @Nullable NodeId previousLeader) {
+    this.loop = loop;
+    this.state = state;
+    this.usage = usage;
+    this.config = config;
+    Membership membership = state.getMembership();
+    planner = new Planner(Objects.requireNonNull(state.getDeployment()));
+    detector = new FailureDetector(loop, membership, proposer, previousLeader);
+    sessions =
+        new Sessions(loop, state, proposer, detector, this::recordReport, this::getFlushInterval);
+    logMaintenance = new LogMaintenance(loop, network, proposer, state::listLogs);
+    recovery = new Recovery(loop, state, proposer, sessions::isConnected);
+    migrations = new MigrationScheduler(loop, state, reports, sessions::send);
+    provisioning = new Provisioning(loop, membership, proposer, provisioner, sessions::isConnected);
+    scaler = new Scaler(loop, state, proposer, provisioning);
+    plan = createPlan();
+    timers =
+        List.of(
+            loop.schedulePeriodically(PLAN_INTERVAL, this::executeNextPlan),
+            loop.schedulePeriodically(MAINTENANCE_INTERVAL, this::runMaintenance),
+            loop.schedulePeriodically(USAGE_INTERVAL, () -> proposer.propose(usage.getTotals())));
+  }
+
+  Sessions getSessions() {
+    return sessions;
+  }
+
+  /** Reacts to an entry that has just been applied. */
+  void onApplied(List<Command> commands, ClusterState.Changes changes) {
+    sessions.broadcast(changes);
+    boolean haveMembersChanged = !changes.members().isEmpty();
+    if (haveMembersChanged) {
+      changes.members().forEach(detector::watch);
+      reports.removeIf(state.getMembership()::isFenced);
+      logMaintenance.reconcile();
+    }
+    if (haveMembersChanged || commands.stream().anyMatch(Leader::isSeal)) {
+      assignTasks();
+    }
+    if (haveMembersChanged || !changes.routes().isEmpty()) {
+      migrations.startMigrations();
+    }
+  }
+
+  StatusBuilder.LeaderView createView() {
+    var waits = new ArrayList<String>();
+    recovery.findStartupWait(createPolicy().minWorkers()).ifPresent(waits::add);
+    waits.addAll(logMaintenance.describeWaits());
+    waits.addAll(scaler.describeWaits());
+    return new StatusBuilder.LeaderView(reports, migrations.getMigrationCount(), waits, plan);
+  }
+
+  @Override
+  public void close() {
+    timers.forEach(Cancellable::cancel);
+    sessions.close();
+    detector.close();
+    logMaintenance.close();
+    provisioning.close();
+  }
+
+  private static boolean isSeal(Command command) {
+    return command instanceof Command.ChangeLog(LogCommand.SealLog _);
+  }
+
+  private Duration getFlushInterval() {
+    return plan.flushInterval();
+  }
+
+  private void recordReport(Incarnation worker, WorkerReport report) {
+    report.migrationPausesMs().forEach(usage::recordMigrationPause);
+    Member.Status status = state.getMembership().getStatus(worker);
+    if (status == Member.Status.ACTIVE || status == Member.Status.DRAINING) {
+      reports.add(worker, report);
+      planner.observe(worker.node(), loop.getNanoTime(), report);
+    }
+  }
+
+  private void executeNextPlan() {
+    replacePlan();
+    provisioning.reconcile();
+    migrations.repeatRequests();
+    migrations.startMigrations();
+  }
+
+  private void runMaintenance() {
+    logMaintenance.reconcile();
+    assignTasks();
+    scaler.releaseWorkers();
+  }
+
+  private void assignTasks() {
+    List<Ownership> tasks = recovery.listAssignableTasks(createPolicy().minWorkers());
+    if (!tasks.isEmpty() && !state.getMembership().listRunningWorkers().isEmpty()) {
+      replacePlan();
+      tasks.forEach(task -> recovery.assignTask(task, plan));
+    }
+  }
+
+  private void replacePlan() {
+    plan = createPlan();
+    scaler.adoptPlan(plan);
+    migrations.adoptPlacement(plan.placement());
+  }
+
+  private Plan createPlan() {
+    List<WorkerSlot> workers =
+        state.getMembership().listRunningWorkers().stream().map(Leader::toWorkerSlot).toList();
+    var placement = new TreeMap<TaskId, NodeId>();
+    for (Route route : state.getOwnerships().listLiveRoutes()) {
+      placement.put(route.task(), route.owner().node());
+    }
+    var snapshot =
+        new ClusterSnapshot(
+            workers, scaler.countStartingWorkers(), placement, migrations.getMigrationCount());
+    return planner.plan(loop.getNanoTime(), snapshot, createPolicy());
+  }
+
+  private ScalingPolicy createPolicy() {
+    return config.createPolicy(state.getFixedWorkerCount(), provisioning.getExpectedDelay());
+  }
+
+  private static WorkerSlot toWorkerSlot(Member worker) {
+    NodeDescriptor descriptor = worker.descriptor();
+    return new WorkerSlot(
+        worker.getNodeId(),
+        descriptor.memoryBytes(),
+        descriptor.diskBytes(),
+        !descriptor.isCoordinator(),
+        worker.status() == Member.Status.DRAINING);
+  }
+}

@@ -1,0 +1,133 @@
+package dev.ebb.coordinator;
+
+import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.control.ControlMessage;
+import dev.ebb.cluster.control.ControlMessage.Migrate;
+import dev.ebb.cluster.control.Route;
+import dev.ebb.cluster.control.TaskReport;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.metadata.Member;
+import dev.ebb.coordinator.state.ClusterState;
+import dev.ebb.coordinator.state.Membership;
+import dev.ebb.coordinator.state.OwnershipTable;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves tasks toward the planned placement, a few per worker at a time. A migration has ended when
+ * the task's epoch changes: to the target on success, and under the same owner on an abort.
+ */
+final class MigrationScheduler {
+  static final int MAX_MIGRATIONS_PER_WORKER = 3;
+
+  private static final Logger LOG = LoggerFactory.getLogger(MigrationScheduler.class);
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  private final EventLoop loop;
+  private final Membership membership;
+  private final OwnershipTable ownerships;
+  private final Reports reports;
+  private final BiConsumer<Incarnation, ControlMessage> sender;
+  private final List<Move> plannedMoves = new ArrayList<>();
+  private final SortedMap<TaskId, Migration> migrations = new TreeMap<>();
+
+  private record Move(Route source, Incarnation target) {}
+
+  private record Migration(Move move, long deadlineNanos) {}
+
+  MigrationScheduler(
+      EventLoop loop,
+      ClusterState state,
+      Reports reports,
+      BiConsumer<Incarnation, ControlMessage> sender) {
+    this.loop = loop;
+    this.membership = state.getMembership();
+    this.ownerships = state.getOwnerships();
+    this.reports = reports;
+    this.sender = sender;
+  }
+
+  int getMigrationCount() {
+    return migrations.size();
+  }
+
+  /** Replaces the moves that have not started. */
+  void adoptPlacement(Map<TaskId, NodeId> placement) {
+    plannedMoves.clear();
+    for (Route route : ownerships.listLiveRoutes()) {
+      NodeId node = placement.get(route.task());
+      Incarnation target = node == null ? null : membership.getActiveWorker(node);
+      if (target != null && !target.equals(route.owner())) {
+        plannedMoves.add(new Move(route, target));
+      }
+    }
+  }
+
+  /** Asks again, since a source ignores a request that it cannot serve at the time. */
+  void repeatRequests() {
+    migrations.values().removeIf(this::hasEnded);
+    migrations.values().forEach(migration -> sendRequest(migration.move()));
+  }
+
+  /** Retires the migrations that have ended, and starts those that have room. */
+  void startMigrations() {
+    migrations.values().removeIf(this::hasEnded);
+    plannedMoves.removeIf(this::isObsolete);
+    var counts = new HashMap<Incarnation, Integer>();
+    migrations.values().forEach(migration -> countMove(migration.move(), counts));
+    for (Move move : plannedMoves) {
+      Route source = move.source();
+      if (!migrations.containsKey(source.task())
+          && counts.getOrDefault(source.owner(), 0) < MAX_MIGRATIONS_PER_WORKER
+          && counts.getOrDefault(move.target(), 0) < MAX_MIGRATIONS_PER_WORKER
+          && isMovable(source)) {
+        countMove(move, counts);
+        migrations.put(source.task(), new Migration(move, loop.getNanoTime() + TIMEOUT.toNanos()));
+        sendRequest(move);
+      }
+    }
+  }
+
+  private static void countMove(Move move, Map<Incarnation, Integer> counts) {
+    counts.merge(move.source().owner(), 1, Integer::sum);
+    counts.merge(move.target(), 1, Integer::sum);
+  }
+
+  private boolean isMovable(Route route) {
+    TaskReport report = reports.getTaskReport(route);
+    return report != null
+        && (report.phase() == TaskReport.Phase.RUNNING
+            || report.phase() == TaskReport.Phase.MIGRATING);
+  }
+
+  private boolean isObsolete(Move move) {
+    Route source = move.source();
+    return Objects.requireNonNull(ownerships.getRecord(source.task())).epoch() != source.epoch()
+        || membership.isFenced(source.owner())
+        || membership.getStatus(move.target()) != Member.Status.ACTIVE;
+  }
+
+  private boolean hasEnded(Migration migration) {
+    if (loop.getNanoTime() - migration.deadlineNanos() >= 0) {
+      LOG.warn("{} has not ended within {}", migration.move(), TIMEOUT);
+      return true;
+    }
+    return isObsolete(migration.move());
+  }
+
+  private void sendRequest(Move move) {
+    Route source = move.source();
+    sender.accept(source.owner(), new Migrate(source.task(), source.epoch(), move.target()));
+  }
+}

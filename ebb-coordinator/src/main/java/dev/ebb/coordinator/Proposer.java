@@ -1,0 +1,132 @@
+package dev.ebb.coordinator;
+
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.control.MetadataClient;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.metadata.Command;
+import dev.ebb.cluster.metadata.LogMetadata;
+import dev.ebb.cluster.metadata.Member;
+import dev.ebb.cluster.metadata.Outcome;
+import dev.ebb.coordinator.consensus.Consensus;
+import dev.ebb.coordinator.state.ClusterState;
+import dev.ebb.coordinator.state.VersionedCodec;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Commits one leader's commands in the order of submission. Those that arrive while an entry is in
+ * flight share the next entry.
+ */
+final class Proposer implements MetadataClient, AutoCloseable {
+  static final Codec<List<Command>> ENTRY_CODEC =
+      new VersionedCodec<>(
+          "coordinator log entry", 1, Codecs.ofList(Codecs.ofSealed(Command.class)));
+  static final Codec<List<Outcome>> RESULT_CODEC = Codecs.ofList(Codecs.ofSealed(Outcome.class));
+
+  private static final Logger LOG = LoggerFactory.getLogger(Proposer.class);
+  private static final int MAX_BATCH_SIZE = 512;
+  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+
+  private final EventLoop loop;
+  private final Consensus consensus;
+  private final ClusterState state;
+  private final Queue<Proposal> queue = new ArrayDeque<>();
+  private boolean isCommitting;
+  private boolean isClosed;
+
+  private record Proposal(Command command, Consumer<Outcome> onOutcome) {}
+
+  Proposer(EventLoop loop, Consensus consensus, ClusterState state) {
+    this.loop = loop;
+    this.consensus = consensus;
+    this.state = state;
+  }
+
+  /** Calls {@code onOutcome} after the command is applied, unless this leadership ends first. */
+  void propose(Command command, Consumer<Outcome> onOutcome) {
+    queue.add(new Proposal(command, onOutcome));
+    if (!isCommitting) {
+      isCommitting = true;
+      loop.execute(this::commitNextBatch);
+    }
+  }
+
+  /** Proposes a command whose caller learns of its effect from the state. */
+  void propose(Command command) {
+    propose(command, outcome -> LOG.debug("{}: {}", command, outcome));
+  }
+
+  int getQueueLength() {
+    return queue.size();
+  }
+
+  @Override
+  public CompletableFuture<Outcome> submit(Command command) {
+    var outcome = new CompletableFuture<Outcome>();
+    propose(command, outcome::complete);
+    return outcome;
+  }
+
+  @Override
+  public Collection<Member> getMembers() {
+    return state.getMembership().getMembers();
+  }
+
+  @Override
+  public @Nullable Member getMember(NodeId node) {
+    return state.getMembership().getMember(node);
+  }
+
+  @Override
+  public CompletableFuture<Optional<LogMetadata>> describeLog(Incarnation writer) {
+    return CompletableFuture.completedFuture(Optional.ofNullable(state.getLog(writer)));
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+  }
+
+  private void commitNextBatch() {
+    var batch = new ArrayList<Proposal>();
+    while (!queue.isEmpty() && batch.size() < MAX_BATCH_SIZE) {
+      batch.add(queue.remove());
+    }
+    isCommitting = !batch.isEmpty();
+    if (isCommitting) {
+      commit(batch);
+    }
+  }
+
+  private void commit(List<Proposal> batch) {
+    if (isClosed) {
+      return;
+    }
+    loop.whenComplete(
+        consensus.propose(ENTRY_CODEC.toByteArray(batch.stream().map(Proposal::command).toList())),
+        result -> {
+          List<Outcome> outcomes = RESULT_CODEC.fromByteArray(result);
+          for (int i = 0; i < batch.size() && !isClosed; i++) {
+            batch.get(i).onOutcome().accept(outcomes.get(i));
+          }
+          commitNextBatch();
+        },
+        failure -> {
+          LOG.debug("Retrying {} commands", batch.size(), failure);
+          loop.schedule(RETRY_DELAY, () -> commit(batch));
+        });
+  }
+}

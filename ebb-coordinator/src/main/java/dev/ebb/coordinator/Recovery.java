@@ -1,0 +1,97 @@
+package dev.ebb.coordinator;
+
+import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.metadata.Command;
+import dev.ebb.cluster.metadata.Member;
+import dev.ebb.cluster.metadata.Ownership;
+import dev.ebb.coordinator.state.ClusterState;
+import dev.ebb.coordinator.state.Membership;
+import dev.ebb.coordinator.state.OwnershipTable;
+import dev.ebb.planner.Plan;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Gives an owner to each task that has none, as soon as its previous owner's log is sealed. */
+final class Recovery {
+  private static final Duration RESTART_TIMEOUT = Duration.ofSeconds(10);
+
+  private final EventLoop loop;
+  private final Membership membership;
+  private final OwnershipTable ownerships;
+  private final Proposer proposer;
+  private final Predicate<Incarnation> isConnected;
+  private final List<Incarnation> workersAtElection;
+  private final long restartDeadlineNanos;
+  private final Set<TaskId> tasksBeingAssigned = new HashSet<>();
+  private boolean isClusterRunning;
+
+  Recovery(
+      EventLoop loop, ClusterState state, Proposer proposer, Predicate<Incarnation> isConnected) {
+    this.loop = loop;
+    this.membership = state.getMembership();
+    this.ownerships = state.getOwnerships();
+    this.proposer = proposer;
+    this.isConnected = isConnected;
+    this.workersAtElection =
+        membership.listRunningWorkers().stream().map(Member::getIncarnation).toList();
+    this.restartDeadlineNanos = loop.getNanoTime() + RESTART_TIMEOUT.toNanos();
+  }
+
+  /** Returns the tasks that can be assigned now. */
+  List<Ownership> listAssignableTasks(int minWorkers) {
+    if (findStartupWait(minWorkers).isPresent()) {
+      return List.of();
+    }
+    return ownerships.getRecords().stream()
+        .filter(record -> ownerships.isAssignable(record))
+        .filter(record -> !tasksBeingAssigned.contains(record.task()))
+        .toList();
+  }
+
+  /** Assigns a task to its previous node, which has its files, or else as {@code plan} says. */
+  void assignTask(Ownership record, Plan plan) {
+    TaskId task = record.task();
+    NodeId plannedNode = plan.placement().get(task);
+    Incarnation owner =
+        record.owner() == null ? null : membership.getActiveWorker(record.owner().node());
+    if (owner == null && plannedNode != null) {
+      owner = membership.getActiveWorker(plannedNode);
+    }
+    if (owner != null) {
+      tasksBeingAssigned.add(task);
+      proposer.propose(
+          new Command.AssignTask(task, record.epoch(), owner),
+          _ -> tasksBeingAssigned.remove(task));
+    }
+  }
+
+  /**
+   * Returns why no task is assigned yet. Without this wait, the first worker of a new or restarted
+   * cluster would get all of them.
+   */
+  Optional<String> findStartupWait(int minWorkers) {
+    if (isClusterRunning) {
+      return Optional.empty();
+    }
+    boolean isFirstStart = ownerships.listRoutes().isEmpty();
+    int expectedCount = isFirstStart ? minWorkers : membership.getAllocatedNodes().size();
+    long workerCount =
+        membership.listRunningWorkers().stream()
+            .filter(member -> isConnected.test(member.getIncarnation()))
+            .count();
+    boolean isRestartOver =
+        workersAtElection.stream().anyMatch(isConnected)
+            || loop.getNanoTime() - restartDeadlineNanos >= 0;
+    isClusterRunning = workerCount >= expectedCount || (!isFirstStart && isRestartOver);
+    return isClusterRunning
+        ? Optional.empty()
+        : Optional.of("%d of %d workers have joined".formatted(workerCount, expectedCount));
+  }
+}

@@ -1,0 +1,57 @@
+package dev.ebb.coordinator;
+
+import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.control.Route;
+import dev.ebb.cluster.control.TaskReport;
+import dev.ebb.cluster.control.WorkerReport;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The latest report of each worker. */
+final class Reports {
+  private final Map<Incarnation, WorkerReport> workers = new LinkedHashMap<>();
+  private final Map<Placement, TaskReport> tasks = new HashMap<>();
+  private long throttledBatches;
+
+  private record Placement(TaskId task, Incarnation worker) {}
+
+  void add(Incarnation worker, WorkerReport report) {
+    remove(worker);
+    workers.put(worker, report);
+    report.tasks().forEach(task -> tasks.put(new Placement(task.task(), worker), task));
+    throttledBatches += report.throttledBatches();
+  }
+
+  void removeIf(Predicate<Incarnation> isObsolete) {
+    workers.keySet().stream().filter(isObsolete).toList().forEach(this::remove);
+  }
+
+  Collection<WorkerReport> getWorkerReports() {
+    return workers.values();
+  }
+
+  @Nullable WorkerReport getWorkerReport(Incarnation worker) {
+    return workers.get(worker);
+  }
+
+  /** Returns what the route's owner said about the task, or null if it has not reported it yet. */
+  @Nullable TaskReport getTaskReport(Route route) {
+    return tasks.get(new Placement(route.task(), route.owner()));
+  }
+
+  long getThrottledBatches() {
+    return throttledBatches;
+  }
+
+  private void remove(Incarnation worker) {
+    WorkerReport report = workers.remove(worker);
+    if (report != null) {
+      report.tasks().forEach(task -> tasks.remove(new Placement(task.task(), worker)));
+    }
+  }
+}

@@ -1,0 +1,247 @@
+package dev.ebb.coordinator;
+
+import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.control.ControlMessage;
+import dev.ebb.cluster.control.ControlMessage.DescribeLog;
+import dev.ebb.cluster.control.ControlMessage.DescribeTask;
+import dev.ebb.cluster.control.ControlMessage.Heartbeat;
+import dev.ebb.cluster.control.ControlMessage.Report;
+import dev.ebb.cluster.control.ControlMessage.Submit;
+import dev.ebb.cluster.control.ControlMessage.Subscribe;
+import dev.ebb.cluster.control.ControlMessage.Update;
+import dev.ebb.cluster.control.ControlMessage.View;
+import dev.ebb.cluster.control.Response;
+import dev.ebb.cluster.control.Route;
+import dev.ebb.cluster.control.WorkerReport;
+import dev.ebb.cluster.io.Cancellable;
+import dev.ebb.cluster.io.Connection;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.io.Receiver;
+import dev.ebb.cluster.metadata.Command;
+import dev.ebb.cluster.metadata.Member;
+import dev.ebb.cluster.metadata.Ownership;
+import dev.ebb.coordinator.state.ClusterState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The leader's side of the control protocol. A node gets one update per loop iteration at most, and
+ * an answer never precedes the changes that it reflects.
+ */
+final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Sessions.class);
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
+  private static final long MAX_QUEUED_BYTES = 16 << 20;
+  private static final int MAX_QUEUED_COMMANDS = 100_000;
+
+  private final EventLoop loop;
+  private final ClusterState state;
+  private final Proposer proposer;
+  private final FailureDetector detector;
+  private final BiConsumer<Incarnation, WorkerReport> onReport;
+  private final Supplier<Duration> flushInterval;
+  private final Cancellable timer;
+  private final Map<Connection<ControlMessage>, Session> sessions = new LinkedHashMap<>();
+
+  /** A node has two sessions while it replaces one that seems dead. */
+  private final Map<Incarnation, List<Session>> sessionsByNode = new HashMap<>();
+
+  private final Set<Session> sessionsToAnswer = new LinkedHashSet<>();
+  private final SortedMap<NodeId, Member> changedMembers = new TreeMap<>();
+  private final SortedMap<TaskId, Route> changedRoutes = new TreeMap<>();
+  private boolean isFlushScheduled;
+
+  private static final class Session {
+    final Connection<ControlMessage> connection;
+    final @Nullable Incarnation incarnation;
+    final List<Response> responses = new ArrayList<>();
+    boolean isIdle;
+
+    Session(Connection<ControlMessage> connection, @Nullable Incarnation incarnation) {
+      this.connection = connection;
+      this.incarnation = incarnation;
+    }
+  }
+
+  Sessions(
+      EventLoop loop,
+      ClusterState state,
+      Proposer proposer,
+      FailureDetector detector,
+      BiConsumer<Incarnation, WorkerReport> onReport,
+      Supplier<Duration> flushInterval) {
+    this.loop = loop;
+    this.state = state;
+    this.proposer = proposer;
+    this.detector = detector;
+    this.onReport = onReport;
+    this.flushInterval = flushInterval;
+    this.timer = loop.schedulePeriodically(IDLE_TIMEOUT, this::closeIdleSessions);
+  }
+
+  boolean isConnected(Incarnation incarnation) {
+    return sessionsByNode.containsKey(incarnation);
+  }
+
+  /** Sends {@code message} after all changes so far, or discards it if there is no session. */
+  void send(Incarnation recipient, ControlMessage message) {
+    flush();
+    for (Session session : sessionsByNode.getOrDefault(recipient, List.of())) {
+      session.connection.send(message);
+    }
+  }
+
+  void broadcast(ClusterState.Changes changes) {
+    changes.members().forEach(member -> changedMembers.put(member.getNodeId(), member));
+    changes.routes().forEach(route -> changedRoutes.put(route.task(), route));
+    scheduleFlush();
+  }
+
+  @Override
+  public void onMessage(Connection<ControlMessage> connection, ControlMessage message) {
+    Session session = sessions.get(connection);
+    if (session == null) {
+      if (message instanceof Subscribe subscribe) {
+        openSession(new Session(connection, subscribe.incarnation()));
+      } else {
+        connection.close();
+      }
+      return;
+    }
+    session.isIdle = false;
+    if (session.incarnation != null) {
+      detector.recordMessage(session.incarnation);
+    }
+    handleRequest(session, message);
+  }
+
+  @Override
+  public void onClose(Connection<ControlMessage> connection) {
+    Session session = sessions.remove(connection);
+    if (session != null && session.incarnation != null) {
+      List<Session> nodeSessions = Objects.requireNonNull(sessionsByNode.get(session.incarnation));
+      nodeSessions.remove(session);
+      if (nodeSessions.isEmpty()) {
+        sessionsByNode.remove(session.incarnation);
+        detector.recordDisconnection(session.incarnation);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    timer.cancel();
+    List.copyOf(sessions.values()).forEach(this::closeSession);
+  }
+
+  private void openSession(Session session) {
+    sessions.put(session.connection, session);
+    if (session.incarnation != null) {
+      sessionsByNode.computeIfAbsent(session.incarnation, _ -> new ArrayList<>()).add(session);
+      detector.recordMessage(session.incarnation);
+    }
+    List<Member> members = List.copyOf(state.getMembership().getMembers());
+    session.connection.send(
+        new View(
+            Objects.requireNonNull(state.getDeployment()),
+            createUpdate(members, state.getOwnerships().listRoutes(), List.of())));
+  }
+
+  private void handleRequest(Session session, ControlMessage message) {
+    switch (message) {
+      case Heartbeat _ -> scheduleAnswer(session);
+      case Report(WorkerReport report) when session.incarnation != null ->
+          onReport.accept(session.incarnation, report);
+      case Submit(long id, Command command) when proposer.getQueueLength() < MAX_QUEUED_COMMANDS ->
+          proposer.propose(
+              command, outcome -> respond(session, new Response.CommandResponse(id, outcome)));
+      case DescribeLog(long id, Incarnation writer) ->
+          respond(session, new Response.LogResponse(id, state.getLog(writer)));
+      case DescribeTask(long id, TaskId task) -> {
+        Ownership ownership = state.getOwnerships().getRecord(task);
+        if (ownership == null) {
+          refuseRequest(session, message);
+        } else {
+          respond(session, new Response.TaskResponse(id, ownership));
+        }
+      }
+      default -> refuseRequest(session, message);
+    }
+  }
+
+  private void refuseRequest(Session session, ControlMessage message) {
+    LOG.warn("Closing the session of {}: cannot serve {}", session.incarnation, message);
+    closeSession(session);
+  }
+
+  private void respond(Session session, Response response) {
+    session.responses.add(response);
+    scheduleAnswer(session);
+  }
+
+  private void scheduleAnswer(Session session) {
+    sessionsToAnswer.add(session);
+    scheduleFlush();
+  }
+
+  private void scheduleFlush() {
+    if (!isFlushScheduled) {
+      isFlushScheduled = true;
+      loop.execute(this::flush);
+    }
+  }
+
+  private void flush() {
+    isFlushScheduled = false;
+    List<Member> members = List.copyOf(changedMembers.values());
+    List<Route> routes = List.copyOf(changedRoutes.values());
+    changedMembers.clear();
+    changedRoutes.clear();
+    if (!members.isEmpty() || !routes.isEmpty()) {
+      sessionsToAnswer.addAll(sessions.values());
+    }
+    for (Session session : sessionsToAnswer) {
+      session.connection.send(createUpdate(members, routes, List.copyOf(session.responses)));
+      session.responses.clear();
+      if (session.connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
+        closeSession(session);
+      }
+    }
+    sessionsToAnswer.clear();
+  }
+
+  private Update createUpdate(List<Member> members, List<Route> routes, List<Response> responses) {
+    return new Update(
+        state.getVersion(), members, routes, flushInterval.get().toNanos(), responses);
+  }
+
+  private void closeIdleSessions() {
+    for (Session session : List.copyOf(sessions.values())) {
+      if (session.isIdle) {
+        closeSession(session);
+      }
+      session.isIdle = true;
+    }
+  }
+
+  private void closeSession(Session session) {
+    session.connection.close();
+    onClose(session.connection);
+  }
+}

@@ -1,0 +1,142 @@
+package dev.ebb.coordinator;
+
+import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.control.Route;
+import dev.ebb.cluster.control.TaskReport;
+import dev.ebb.cluster.control.TaskReport.Phase;
+import dev.ebb.cluster.control.WorkerReport;
+import dev.ebb.cluster.metadata.Command.RecordUsage;
+import dev.ebb.cluster.metadata.Member;
+import dev.ebb.cluster.metadata.NodeDescriptor;
+import dev.ebb.coordinator.state.ClusterState;
+import dev.ebb.planner.Plan;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Summarizes the replicated state and the leader's knowledge as one {@link ClusterStatus}. */
+final class StatusBuilder {
+  private static final int MAX_WAIT_COUNT = 50;
+
+  private final ClusterState state;
+  private final @Nullable NodeId leader;
+  private final @Nullable LeaderView view;
+  private final Reports reports;
+  private final Map<Phase, Integer> phaseCounts = new EnumMap<>(Phase.class);
+  private final Map<Incarnation, Integer> taskCounts = new HashMap<>();
+  private final List<String> waits = new ArrayList<>();
+  private long stateBytes;
+
+  /** What only the leader knows. */
+  record LeaderView(Reports reports, int migrationCount, List<String> waits, Plan plan) {}
+
+  private StatusBuilder(ClusterState state, @Nullable NodeId leader, @Nullable LeaderView view) {
+    this.state = state;
+    this.leader = leader;
+    this.view = view;
+    this.reports = view == null ? new Reports() : view.reports();
+  }
+
+  /** Builds the status of a follower if {@code view} is null. */
+  static ClusterStatus buildStatus(
+      ClusterState state, RecordUsage usage, @Nullable NodeId leader, @Nullable LeaderView view) {
+    return new StatusBuilder(state, leader, view).build(usage);
+  }
+
+  private ClusterStatus build(RecordUsage usage) {
+    if (view != null) {
+      waits.addAll(view.waits());
+    }
+    ClusterStatus.Tasks tasks = summarizeTasks();
+    Collection<WorkerReport> workerReports = reports.getWorkerReports();
+    return new ClusterStatus(
+        leader == null ? null : leader.value(),
+        view != null,
+        tasks.total() > 0 && tasks.running() + tasks.migrating() == tasks.total(),
+        state.getMembership().getAllocatedNodes().size(),
+        usage.workerMillis() / 1e3,
+        state.getFixedWorkerCount(),
+        new ClusterStatus.Migrations(
+            state.getOwnerships().getTransferCount(),
+            usage.maxMigrationPauseMs(),
+            view == null ? 0 : view.migrationCount()),
+        state.getMembership().getMembers().stream()
+            .filter(this::isListed)
+            .map(this::summarizeNode)
+            .toList(),
+        workerReports.stream().mapToDouble(StatusBuilder::computeInputRate).sum(),
+        workerReports.stream().mapToInt(WorkerReport::latencyP99Ms).max().orElse(0),
+        reports.getThrottledBatches(),
+        stateBytes,
+        tasks,
+        waits.stream().limit(MAX_WAIT_COUNT).toList(),
+        view == null ? null : summarizePlan(view.plan()));
+  }
+
+  private ClusterStatus.Tasks summarizeTasks() {
+    List<Route> routes = state.getOwnerships().listLiveRoutes();
+    for (Route route : routes) {
+      TaskReport report = reports.getTaskReport(route);
+      taskCounts.merge(route.owner(), 1, Integer::sum);
+      phaseCounts.merge(report == null ? Phase.RECOVERING : report.phase(), 1, Integer::sum);
+      if (report != null) {
+        stateBytes += report.stateBytes();
+        if (!report.detail().isEmpty()) {
+          waits.add(route.task() + " on " + route.owner().node() + ": " + report.detail());
+        }
+      }
+    }
+    int taskCount = state.getOwnerships().getRecords().size();
+    return new ClusterStatus.Tasks(
+        taskCount,
+        taskCount - routes.size(),
+        phaseCounts.getOrDefault(Phase.RECOVERING, 0),
+        phaseCounts.getOrDefault(Phase.RUNNING, 0),
+        phaseCounts.getOrDefault(Phase.MIGRATING, 0),
+        phaseCounts.getOrDefault(Phase.STOPPED, 0));
+  }
+
+  private boolean isListed(Member member) {
+    return member.status() != Member.Status.FENCED
+        || member.descriptor().isCoordinator()
+        || !state.getMembership().getReleasedNodes().contains(member.getNodeId());
+  }
+
+  private ClusterStatus.Node summarizeNode(Member member) {
+    NodeDescriptor descriptor = member.descriptor();
+    var roles = new ArrayList<String>();
+    if (descriptor.isCoordinator()) {
+      roles.add("coordinator");
+    }
+    if (descriptor.isWorker()) {
+      roles.add("worker");
+    }
+    WorkerReport report = reports.getWorkerReport(member.getIncarnation());
+    return new ClusterStatus.Node(
+        member.getNodeId().value(),
+        descriptor.processId(),
+        roles,
+        member.status().name().toLowerCase(Locale.ROOT),
+        taskCounts.getOrDefault(member.getIncarnation(), 0),
+        descriptor.dataDirectory(),
+        descriptor.address().toString(),
+        member.getNodeId().equals(leader),
+        report == null ? 0 : (double) report.busyNanos() / Math.max(1, report.intervalNanos()));
+  }
+
+  private static double computeInputRate(WorkerReport report) {
+    long recordCount = report.tasks().stream().mapToLong(TaskReport::ingressRecords).sum();
+    return recordCount * 1e9 / Math.max(1, report.intervalNanos());
+  }
+
+  private static ClusterStatus.PlanSummary summarizePlan(Plan plan) {
+    return new ClusterStatus.PlanSummary(
+        plan.workerCount(), plan.reason(), plan.flushInterval().toNanos() / 1e6, plan.costs());
+  }
+}

@@ -1,0 +1,41 @@
+package dev.ebb.coordinator.consensus;
+
+import dev.ebb.cluster.NodeId;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One coordinator's part in a replicated log. Every call to its replica is on its event loop. */
+public interface Consensus extends AutoCloseable {
+  /** Restores {@code replica} from storage, and keeps it up to date from then on. */
+  CompletableFuture<Void> start(Replica replica);
+
+  /**
+   * Commits {@code entry}, and completes with the result of applying it locally. After a failure,
+   * the entry may still be committed. The caller has one proposal outstanding at most.
+   */
+  CompletableFuture<byte[]> propose(byte[] entry);
+
+  @Override
+  void close();
+
+  /** The state that the entries build. */
+  interface Replica {
+    /** Applies the next committed entry, and returns the result for its proposer. */
+    byte[] apply(byte[] entry);
+
+    byte[] createSnapshot();
+
+    void restoreSnapshot(byte[] snapshot);
+
+    void onLeadershipChanged(Leadership leadership);
+  }
+
+  /**
+   * Who leads, as far as this coordinator knows.
+   *
+   * @param isLocal whether this coordinator leads and has applied the entries of all earlier terms
+   */
+  record Leadership(@Nullable NodeId leader, long term, boolean isLocal) {
+    public static final Leadership UNKNOWN = new Leadership(null, 0, false);
+  }
+}

@@ -1,0 +1,128 @@
+package dev.ebb.coordinator.consensus;
+
+import dev.ebb.cluster.Address;
+import dev.ebb.cluster.NodeId;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.client.RaftClientConfigKeys;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.netty.NettyConfigKeys;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.SupportedRpcType;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.RaftServerConfigKeys.Log;
+import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
+import org.apache.ratis.server.RaftServerConfigKeys.Snapshot;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+
+/**
+ * The settings of one Raft member.
+ *
+ * @param peers the Raft address of every coordinator, {@code self} included; Raft has its own port
+ * @param snapshotIntervalEntries the number of log entries between two snapshots
+ */
+public record RatisConfig(
+    NodeId self, Map<NodeId, Address> peers, Path directory, int snapshotIntervalEntries) {
+  static final RaftGroupId GROUP_ID =
+      RaftGroupId.valueOf(UUID.fromString("ebb00000-0000-4000-8000-000000000001"));
+
+  public RatisConfig {
+    if (!peers.containsKey(self)) {
+      throw new IllegalArgumentException("peers " + peers + " does not contain " + self);
+    }
+    peers = Map.copyOf(peers);
+  }
+
+  public RatisConfig(NodeId self, Map<NodeId, Address> peers, Path directory) {
+    this(self, peers, directory, 2048);
+  }
+
+  static RaftPeerId toPeerId(NodeId node) {
+    return RaftPeerId.valueOf(Integer.toString(node.value()));
+  }
+
+  static NodeId toNodeId(RaftPeerId peer) {
+    return new NodeId(Integer.parseInt(peer.toString()));
+  }
+
+  RaftGroup createGroup() {
+    var group = new ArrayList<RaftPeer>();
+    new TreeMap<>(peers)
+        .forEach(
+            (node, address) ->
+                group.add(
+                    RaftPeer.newBuilder()
+                        .setId(toPeerId(node))
+                        .setAddress(address.toString())
+                        .build()));
+    return RaftGroup.valueOf(GROUP_ID, group);
+  }
+
+  RaftProperties createProperties() {
+    var properties = new RaftProperties();
+    Address address = Objects.requireNonNull(peers.get(self));
+    RaftConfigKeys.Rpc.setType(properties, SupportedRpcType.NETTY);
+    NettyConfigKeys.Server.setHost(properties, address.host());
+    NettyConfigKeys.Server.setPort(properties, address.port());
+    // NIO needs no native library, which the shaded Netty would unpack at every start.
+    NettyConfigKeys.Server.setUseEpoll(properties, false);
+    NettyConfigKeys.Client.setUseEpoll(properties, false);
+    RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
+    configureTimeouts(properties);
+    configureLog(properties);
+    configureSnapshots(properties);
+    return properties;
+  }
+
+  private static void configureTimeouts(RaftProperties properties) {
+    // The leader shares a busy core with a worker, so short timeouts would depose it needlessly.
+    Rpc.setTimeoutMin(properties, toMillis(1000));
+    Rpc.setTimeoutMax(properties, toMillis(1600));
+    // Pre-vote keeps a restarted member's early candidacy from disturbing a live leader.
+    Rpc.setFirstElectionTimeoutMin(properties, toMillis(150));
+    Rpc.setFirstElectionTimeoutMax(properties, toMillis(450));
+    Rpc.setSleepTime(properties, toMillis(100));
+    RaftClientConfigKeys.Rpc.setRequestTimeout(properties, toMillis(2000));
+    // By default, a deposed leader is no candidate for 10 s, and a pause of 60 s stops the server.
+    RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, toMillis(2000));
+    RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(365, TimeUnit.DAYS));
+    RaftServerConfigKeys.RetryCache.setExpiryTime(properties, toMillis(5000));
+  }
+
+  private static void configureLog(RaftProperties properties) {
+    Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf("2MB"));
+    Log.setWriteBufferSize(properties, SizeInBytes.valueOf((2 << 20) + 8));
+    Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("2MB"));
+    Log.setPreallocatedSize(properties, SizeInBytes.valueOf("2MB"));
+    Log.setSegmentCacheNumMax(properties, 2);
+    Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf("8MB"));
+    // Logging the commit index would double the syncs. A leader commits its log anyway.
+    Log.setLogMetadataEnabled(properties, false);
+  }
+
+  private void configureSnapshots(RaftProperties properties) {
+    Snapshot.setAutoTriggerEnabled(properties, true);
+    Snapshot.setAutoTriggerThreshold(properties, snapshotIntervalEntries);
+    Snapshot.setTriggerWhenStopEnabled(properties, false);
+    Snapshot.setRetentionFileNum(properties, 2);
+    Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("1MB"));
+    // A member that is down must not pin the log: it gets the snapshot when it returns.
+    Log.setPurgeUptoSnapshotIndex(properties, true);
+    Log.setPurgeGap(properties, 1);
+  }
+
+  private static TimeDuration toMillis(long millis) {
+    return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
+  }
+}

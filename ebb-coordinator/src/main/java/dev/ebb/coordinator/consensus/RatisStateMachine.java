@@ -1,0 +1,157 @@
+package dev.ebb.coordinator.consensus;
+
+import dev.ebb.cluster.io.EventLoop;
+import java.io.File;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.apache.ratis.io.MD5Hash;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.AtomicFileOutputStream;
+import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.MD5FileUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hands Ratis's calls to the replica on its loop. Ratis's thread waits for each, so what Ratis
+ * takes for applied is applied.
+ */
+final class RatisStateMachine extends BaseStateMachine {
+  private final EventLoop loop;
+  private final Consensus.Replica replica;
+  private final Runnable onRoleChanged;
+  private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+  private final CompletableFuture<Void> detached = new CompletableFuture<>();
+
+  RatisStateMachine(EventLoop loop, Consensus.Replica replica, Runnable onRoleChanged) {
+    this.loop = loop;
+    this.replica = replica;
+    this.onRoleChanged = onRoleChanged;
+  }
+
+  /** Stops calling the replica, so that Ratis can shut down without the loop. */
+  void detach() {
+    detached.complete(null);
+  }
+
+  @Override
+  public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage)
+      throws IOException {
+    super.initialize(server, groupId, raftStorage);
+    storage.init(raftStorage);
+    restoreLatestSnapshot();
+  }
+
+  /** Ratis calls this for every chunk of a snapshot that it installs. */
+  @Override
+  public void pause() {
+    if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
+      getLifeCycle().transition(LifeCycle.State.PAUSED);
+    }
+  }
+
+  @Override
+  public void reinitialize() throws IOException {
+    restoreLatestSnapshot();
+  }
+
+  @Override
+  public StateMachineStorage getStateMachineStorage() {
+    return storage;
+  }
+
+  @Override
+  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto logEntry = transaction.getLogEntry();
+    byte[] entry = logEntry.getStateMachineLogEntry().getLogData().toByteArray();
+    Optional<byte[]> result = callOnLoop(() -> replica.apply(entry));
+    updateLastAppliedTermIndex(logEntry.getTerm(), logEntry.getIndex());
+    return CompletableFuture.completedFuture(
+        result.map(bytes -> Message.valueOf(ByteString.copyFrom(bytes))).orElse(Message.EMPTY));
+  }
+
+  @Override
+  public long takeSnapshot() throws IOException {
+    TermIndex position = getLastAppliedTermIndex();
+    Optional<byte[]> snapshot = callOnLoop(replica::createSnapshot);
+    if (snapshot.isEmpty()) {
+      return RaftLog.INVALID_LOG_INDEX;
+    }
+    File file = storage.getSnapshotFile(position.getTerm(), position.getIndex());
+    try (var output = new AtomicFileOutputStream(file)) {
+      output.write(snapshot.get());
+    }
+    MD5Hash checksum = MD5FileUtil.computeAndSaveMd5ForFile(file);
+    // Ratis purges the log next, so the file's name must be durable too.
+    try (var directory = FileChannel.open(file.getParentFile().toPath())) {
+      directory.force(true);
+    }
+    storage.updateLatestSnapshot(
+        new SingleFileSnapshotInfo(new FileInfo(file.toPath(), checksum), position));
+    return position.getIndex();
+  }
+
+  @Override
+  public void notifyLeaderChanged(RaftGroupMemberId member, @Nullable RaftPeerId leader) {
+    onRoleChanged.run();
+  }
+
+  @Override
+  public void notifyLeaderReady() {
+    onRoleChanged.run();
+  }
+
+  private void restoreLatestSnapshot() throws IOException {
+    getLifeCycle().transition(LifeCycle.State.STARTING);
+    SingleFileSnapshotInfo latest = storage.loadLatestSnapshot();
+    if (latest != null) {
+      Path path = latest.getFile().getPath();
+      MD5Hash checksum = latest.getFile().getFileDigest();
+      if (checksum != null && !checksum.equals(MD5FileUtil.computeMd5ForFile(path.toFile()))) {
+        throw new IOException("snapshot " + path + " does not match its checksum " + checksum);
+      }
+      byte[] snapshot = Files.readAllBytes(path);
+      callOnLoop(
+          () -> {
+            replica.restoreSnapshot(snapshot);
+            return snapshot;
+          });
+      setLastAppliedTermIndex(latest.getTermIndex());
+    }
+    getLifeCycle().transition(LifeCycle.State.RUNNING);
+  }
+
+  /** Returns the result of {@code call}, or nothing once detached. */
+  private Optional<byte[]> callOnLoop(Supplier<byte[]> call) {
+    var result = new CompletableFuture<byte[]>();
+    if (!detached.isDone()) {
+      loop.execute(
+          () -> {
+            if (!detached.isDone()) {
+              result.complete(call.get());
+            }
+          });
+      CompletableFuture.anyOf(result, detached).join();
+    }
+    return result.isDone() ? Optional.of(result.join()) : Optional.empty();
+  }
+}

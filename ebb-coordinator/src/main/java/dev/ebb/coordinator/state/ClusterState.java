@@ -1,0 +1,224 @@
+package dev.ebb.coordinator.state;
+
+import static dev.ebb.coordinator.state.Outcomes.ACCEPTED;
+import static dev.ebb.coordinator.state.Outcomes.reject;
+
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.control.Route;
+import dev.ebb.cluster.metadata.Command;
+import dev.ebb.cluster.metadata.Command.RecordUsage;
+import dev.ebb.cluster.metadata.Deployment;
+import dev.ebb.cluster.metadata.LogCommand;
+import dev.ebb.cluster.metadata.LogMetadata;
+import dev.ebb.cluster.metadata.Member;
+import dev.ebb.cluster.metadata.Outcome;
+import dev.ebb.log.LogDirectory;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster's metadata. The same commands in the same order give the same state. */
+public final class ClusterState {
+  private static final VersionedCodec<Snapshot> SNAPSHOT_CODEC =
+      new VersionedCodec<>("coordinator snapshot", 1, Codecs.ofRecord(Snapshot.class));
+
+  private final Membership membership;
+  private final LogDirectory logs;
+  private final OwnershipTable ownerships;
+  private long version;
+  private @Nullable Deployment deployment;
+  private @Nullable Integer fixedWorkerCount;
+  private RecordUsage usage;
+
+  /** The latest value of each member and route that has changed. */
+  public record Changes(List<Member> members, List<Route> routes) {}
+
+  record Snapshot(
+      long version,
+      @Nullable Deployment deployment,
+      Membership.Snapshot membership,
+      List<LogMetadata> logs,
+      OwnershipTable.Snapshot ownerships,
+      @Nullable Integer fixedWorkerCount,
+      RecordUsage usage) {}
+
+  /** Creates the state of a new cluster. */
+  public ClusterState() {
+    this(
+        new Snapshot(
+            0,
+            null,
+            Membership.Snapshot.EMPTY,
+            List.of(),
+            OwnershipTable.Snapshot.EMPTY,
+            null,
+            new RecordUsage(0, 0)));
+  }
+
+  private ClusterState(Snapshot snapshot) {
+    version = snapshot.version();
+    deployment = snapshot.deployment();
+    membership = new Membership(snapshot.membership());
+    logs = new LogDirectory(snapshot.logs());
+    ownerships = new OwnershipTable(snapshot.ownerships(), membership, logs);
+    fixedWorkerCount = snapshot.fixedWorkerCount();
+    usage = snapshot.usage();
+  }
+
+  /** Restores the result of {@link #createSnapshot}. */
+  public static ClusterState fromSnapshot(byte[] snapshot) {
+    return new ClusterState(SNAPSHOT_CODEC.fromByteArray(snapshot));
+  }
+
+  public byte[] createSnapshot() {
+    return SNAPSHOT_CODEC.toByteArray(
+        new Snapshot(
+            version,
+            deployment,
+            membership.createSnapshot(),
+            listLogs(),
+            ownerships.createSnapshot(),
+            fixedWorkerCount,
+            usage));
+  }
+
+  public Outcome apply(Command command) {
+    version++;
+    return switch (command) {
+      case Command.Deploy deploy -> deploy(deploy.deployment());
+      case Command.Join join -> join(join);
+      case Command.SetStatus change -> membership.setStatus(change.member(), change.status());
+      case Command.ChangeLog change -> changeLog(change.change());
+      case Command.AssignTask assign -> ownerships.assign(assign);
+      case Command.TransferTask transfer -> ownerships.transfer(transfer);
+      case Command.RetainTask retain -> ownerships.retain(retain);
+      case Command.CommitCheckpoint commit -> ownerships.commitCheckpoint(commit);
+      case Command.AllocateWorker allocate -> membership.allocate(allocate.node());
+      case Command.ReleaseWorker release -> releaseWorker(release.node());
+      case Command.SetWorkerCount change -> setWorkerCount(change.workerCount());
+      case RecordUsage totals -> recordUsage(totals);
+    };
+  }
+
+  /** Returns what changed since the previous call. */
+  public Changes drainChanges() {
+    return new Changes(membership.drainChanges(), ownerships.drainChanges());
+  }
+
+  /** Returns the number of commands that were applied, rejected ones too. */
+  public long getVersion() {
+    return version;
+  }
+
+  public @Nullable Deployment getDeployment() {
+    return deployment;
+  }
+
+  public Membership getMembership() {
+    return membership;
+  }
+
+  public OwnershipTable getOwnerships() {
+    return ownerships;
+  }
+
+  public @Nullable LogMetadata getLog(Incarnation writer) {
+    return logs.getLog(writer).orElse(null);
+  }
+
+  public List<LogMetadata> listLogs() {
+    return logs.getLogs();
+  }
+
+  /** Returns the operator's worker count, or null if the planner chooses it. */
+  public @Nullable Integer getFixedWorkerCount() {
+    return fixedWorkerCount;
+  }
+
+  public RecordUsage getUsage() {
+    return usage;
+  }
+
+  /** Returns why {@code node} cannot be released yet, or nothing if it can. */
+  public Optional<String> findReleaseBlocker(NodeId node) {
+    Member member = membership.getMember(node);
+    if (member == null) {
+      return Optional.empty();
+    }
+    if (member.status() == Member.Status.ACTIVE) {
+      return Optional.of(node + " is active");
+    }
+    // A running node stays until its own log is obsolete. That log's copies then do not matter.
+    Incarnation runningWriter =
+        member.status() == Member.Status.FENCED ? null : member.getIncarnation();
+    if (runningWriter != null && ownerships.isLogNeeded(runningWriter)) {
+      return Optional.of(node + " has tasks, or tasks that left it have not checkpointed yet");
+    }
+    return logs.getLogs().stream()
+        .filter(log -> !log.writer().equals(runningWriter) && hasReplicaOn(log, node))
+        .findFirst()
+        .map(log -> node + " has replicas of the log of " + log.writer());
+  }
+
+  private static boolean hasReplicaOn(LogMetadata log, NodeId node) {
+    return log.segments().stream()
+        .flatMap(segment -> segment.replicas().stream())
+        .anyMatch(replica -> replica.node().equals(node));
+  }
+
+  private Outcome deploy(Deployment proposed) {
+    if (deployment == null) {
+      deployment = proposed;
+      proposed.listTasks().forEach(ownerships::createTask);
+    }
+    return deployment.equals(proposed)
+        ? ACCEPTED
+        : reject("the cluster already has a deployment, of " + deployment.pipelineName());
+  }
+
+  private Outcome join(Command.Join join) {
+    Incarnation incarnation = join.descriptor().incarnation();
+    boolean hasLog = logs.getLog(incarnation).isPresent();
+    if (hasLog && membership.isFenced(incarnation)) {
+      return reject(incarnation + " is fenced");
+    }
+    Outcome outcome = membership.join(join);
+    if (outcome.isAccepted() && join.descriptor().isWorker() && !hasLog) {
+      logs.createLog(incarnation);
+    }
+    return outcome;
+  }
+
+  private Outcome changeLog(LogCommand change) {
+    Outcome outcome = logs.apply(change, membership::isFenced);
+    ownerships.truncateLog(change.writer());
+    return outcome;
+  }
+
+  private Outcome releaseWorker(NodeId node) {
+    Optional<String> blocker = findReleaseBlocker(node);
+    if (blocker.isPresent()) {
+      return reject(blocker.get());
+    }
+    membership.release(node);
+    return ACCEPTED;
+  }
+
+  private Outcome setWorkerCount(@Nullable Integer workerCount) {
+    if (workerCount != null && workerCount < 1) {
+      return reject("workerCount must be positive, but is " + workerCount);
+    }
+    fixedWorkerCount = workerCount;
+    return ACCEPTED;
+  }
+
+  private Outcome recordUsage(RecordUsage totals) {
+    usage =
+        new RecordUsage(
+            Math.max(usage.workerMillis(), totals.workerMillis()),
+            Math.max(usage.maxMigrationPauseMs(), totals.maxMigrationPauseMs()));
+    return ACCEPTED;
+  }
+}

@@ -1,0 +1,168 @@
+package dev.ebb.coordinator.state;
+
+import static dev.ebb.coordinator.state.Outcomes.ACCEPTED;
+import static dev.ebb.coordinator.state.Outcomes.reject;
+
+import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.metadata.Command;
+import dev.ebb.cluster.metadata.Member;
+import dev.ebb.cluster.metadata.Member.Status;
+import dev.ebb.cluster.metadata.NodeDescriptor;
+import dev.ebb.cluster.metadata.Outcome;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The latest incarnation of every node, and which nodes are allocated as workers. */
+public final class Membership {
+  private final SortedMap<NodeId, Member> members = new TreeMap<>();
+  private final Set<NodeId> allocatedNodes = new TreeSet<>();
+  private final Set<NodeId> releasedNodes = new TreeSet<>();
+  private final SortedMap<NodeId, Member> changedMembers = new TreeMap<>();
+  private int lastGeneration;
+
+  record Snapshot(List<Member> members, List<NodeId> allocatedNodes, List<NodeId> releasedNodes) {
+    static final Snapshot EMPTY = new Snapshot(List.of(), List.of(), List.of());
+  }
+
+  Membership(Snapshot snapshot) {
+    for (Member member : snapshot.members()) {
+      members.put(member.getNodeId(), member);
+      lastGeneration = Math.max(lastGeneration, member.generation());
+    }
+    allocatedNodes.addAll(snapshot.allocatedNodes());
+    releasedNodes.addAll(snapshot.releasedNodes());
+  }
+
+  /** Returns every member, fenced ones too, by ascending id. */
+  public Collection<Member> getMembers() {
+    return Collections.unmodifiableCollection(members.values());
+  }
+
+  public @Nullable Member getMember(NodeId node) {
+    return members.get(node);
+  }
+
+  /** Returns the status of {@code incarnation}, which is fenced unless it is a member. */
+  public Status getStatus(Incarnation incarnation) {
+    Member member = members.get(incarnation.node());
+    return member != null && member.getIncarnation().equals(incarnation)
+        ? member.status()
+        : Status.FENCED;
+  }
+
+  public boolean isFenced(Incarnation incarnation) {
+    return getStatus(incarnation) == Status.FENCED;
+  }
+
+  /** Returns the incarnation of {@code node} if it is an active worker, and otherwise null. */
+  public @Nullable Incarnation getActiveWorker(NodeId node) {
+    Member member = members.get(node);
+    return member != null && member.descriptor().isWorker() && member.status() == Status.ACTIVE
+        ? member.getIncarnation()
+        : null;
+  }
+
+  /** Returns the workers that are active or draining, by ascending id. */
+  public List<Member> listRunningWorkers() {
+    return members.values().stream()
+        .filter(member -> member.descriptor().isWorker())
+        .filter(member -> member.status() == Status.ACTIVE || member.status() == Status.DRAINING)
+        .toList();
+  }
+
+  /** Returns the workers that are paid for: starting, running, or expected to restart. */
+  public Set<NodeId> getAllocatedNodes() {
+    return Collections.unmodifiableSet(allocatedNodes);
+  }
+
+  /** Returns the nodes that were released and not allocated again. */
+  public Set<NodeId> getReleasedNodes() {
+    return Collections.unmodifiableSet(releasedNodes);
+  }
+
+  Outcome join(Command.Join join) {
+    NodeDescriptor descriptor = join.descriptor();
+    NodeId node = descriptor.incarnation().node();
+    Member previous = members.get(node);
+    if (previous != null && previous.getIncarnation().equals(descriptor.incarnation())) {
+      return previous.status() == Status.FENCED
+          ? reject(descriptor.incarnation() + " is fenced")
+          : ACCEPTED;
+    }
+    int generation = previous == null ? 0 : previous.generation();
+    if (generation != join.previousGeneration()) {
+      return reject(node + " has generation " + generation + ", not " + join.previousGeneration());
+    }
+    // A coordinator's process is not the provisioner's to stop, so its release does not last.
+    boolean isReleased = releasedNodes.contains(node) && !descriptor.isCoordinator();
+    boolean isStandby = !allocatedNodes.contains(node) && (join.isStandby() || isReleased);
+    if (!descriptor.isWorker()) {
+      allocatedNodes.remove(node);
+    } else if (!isStandby) {
+      allocate(node);
+    }
+    put(new Member(descriptor, ++lastGeneration, isStandby ? Status.STANDBY : Status.ACTIVE));
+    return ACCEPTED;
+  }
+
+  Outcome setStatus(Incarnation incarnation, Status status) {
+    Status currentStatus = getStatus(incarnation);
+    if (currentStatus == status) {
+      return ACCEPTED;
+    }
+    if (currentStatus == Status.FENCED) {
+      return reject(incarnation + " is fenced");
+    }
+    if (status == Status.STANDBY) {
+      return reject(incarnation + " can become a standby only by joining");
+    }
+    Member member = Objects.requireNonNull(members.get(incarnation.node()));
+    if (status != Status.FENCED
+        && member.descriptor().isWorker()
+        && !allocatedNodes.contains(incarnation.node())) {
+      return reject(incarnation.node() + " is not allocated");
+    }
+    put(new Member(member.descriptor(), member.generation(), status));
+    return ACCEPTED;
+  }
+
+  Outcome allocate(NodeId node) {
+    allocatedNodes.add(node);
+    releasedNodes.remove(node);
+    return ACCEPTED;
+  }
+
+  void release(NodeId node) {
+    if (allocatedNodes.remove(node)) {
+      releasedNodes.add(node);
+      Member member = members.get(node);
+      if (member != null) {
+        setStatus(member.getIncarnation(), Status.FENCED);
+      }
+    }
+  }
+
+  List<Member> drainChanges() {
+    List<Member> changes = List.copyOf(changedMembers.values());
+    changedMembers.clear();
+    return changes;
+  }
+
+  Snapshot createSnapshot() {
+    return new Snapshot(
+        List.copyOf(members.values()), List.copyOf(allocatedNodes), List.copyOf(releasedNodes));
+  }
+
+  private void put(Member member) {
+    members.put(member.getNodeId(), member);
+    changedMembers.put(member.getNodeId(), member);
+  }
+}
