@@ -19,6 +19,16 @@ public interface MetadataClient {
   /** Returns the latest known incarnation of {@code node}, or null if it never joined. */
   @Nullable Member getMember(NodeId node);
 
+  /** Returns the member that is {@code incarnation}, or null if it is unknown or fenced. */
+  default @Nullable Member findLiveMember(Incarnation incarnation) {
+    Member member = getMember(incarnation.node());
+    return member != null
+            && member.getIncarnation().equals(incarnation)
+            && member.status() != Member.Status.FENCED
+        ? member
+        : null;
+  }
+
   /** Submits {@code command}, and retries until its outcome is known. The future never fails. */
   CompletableFuture<Outcome> submit(Command command);
 

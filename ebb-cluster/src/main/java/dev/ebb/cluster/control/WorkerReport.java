@@ -16,7 +16,7 @@ import java.util.List;
  * @param peerCount the workers that this one sent handoffs to
  * @param throttledBatches the producer batches that were delayed or refused for lack of capacity
  * @param latencyP99Ms from ingress to the end of processing, in the tasks of this worker
- * @param migrationPausesMs the pause of each migration to this worker that completed
+ * @param migrationPausesMs the pause of each migration from this worker that ended
  */
 public record WorkerReport(
     long intervalNanos,

@@ -1,0 +1,143 @@
+package dev.ebb.worker;
+
+import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.control.ControlPlane;
+import dev.ebb.cluster.control.Route;
+import dev.ebb.cluster.io.Cancellable;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.io.Network;
+import dev.ebb.state.StateEngine;
+import dev.ebb.worker.deploy.Topology;
+import dev.ebb.worker.handoff.HandoffReceiver;
+import dev.ebb.worker.handoff.HandoffSender;
+import dev.ebb.worker.migration.Migrations;
+import dev.ebb.worker.ownership.CheckpointStore;
+import dev.ebb.worker.ownership.TaskTable;
+import dev.ebb.worker.ownership.WorkerServices;
+import dev.ebb.worker.task.BufferLimits;
+import dev.ebb.worker.task.GroupCommit;
+import dev.ebb.worker.task.TaskScheduler;
+import dev.ebb.worker.task.TaskServices;
+import dev.ebb.worker.task.WorkerMetrics;
+import dev.ebb.worker.topic.TopicService;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * One incarnation of a worker, on one event loop. Once per flush interval it logs what its tasks
+ * have admitted; the tasks process each entry when it is durable, and their handoffs go out when
+ * they are done.
+ */
+public final class Worker implements AutoCloseable {
+  private static final Duration REPORT_INTERVAL = Duration.ofSeconds(1);
+
+  private final EventLoop loop;
+  private final ControlPlane control;
+  private final WorkerServices services;
+  private final GroupCommit groupCommit;
+  private final HandoffSender sender;
+  private final HandoffReceiver receiver;
+  private final TaskTable table;
+  private final Migrations migrations;
+  private final TopicService topicService;
+  private final Cancellable reporting;
+  private Cancellable nextTick;
+  private boolean isClosed;
+
+  /** Starts the worker. Call it on the environment's loop, which is also {@code control}'s. */
+  public Worker(WorkerEnvironment environment, ControlPlane control, Topology topology) {
+    this.control = control;
+    loop = environment.loop();
+    Network network = environment.network();
+    var metrics = new WorkerMetrics(loop, network, environment.cpuNanos());
+    groupCommit = new GroupCommit(loop, network, control, control.getSelf().getIncarnation());
+    sender = new HandoffSender(loop, network, control, metrics);
+    var scheduler = new TaskScheduler(loop, metrics, control::getFlushInterval, sender::onIdle);
+    var taskServices =
+        new TaskServices(
+            loop,
+            topology,
+            environment.batchDecoder(),
+            groupCommit,
+            scheduler,
+            new BufferLimits(),
+            metrics,
+            sender::addReadyChannel);
+    var stateEngine =
+        new StateEngine(
+            loop,
+            network,
+            environment.stateDisk(),
+            environment.objectStore(),
+            environment.cacheBytes());
+    services =
+        new WorkerServices(
+            taskServices,
+            network,
+            control,
+            stateEngine,
+            new CheckpointStore(loop, environment.objectStore()));
+    table = new TaskTable(services);
+    receiver =
+        new HandoffReceiver(taskServices, network, control.getSelf().getNodeId(), table::getTask);
+    migrations = new Migrations(services, table);
+    topicService = new WorkerTopicService(loop, control, topology, table);
+    reporting =
+        loop.schedulePeriodically(
+            REPORT_INTERVAL, () -> control.sendReport(metrics.takeReport(table.takeReports())));
+    nextTick = loop.schedule(control.getFlushInterval(), this::tick);
+    control.addListener(new ControlListener());
+    control.getDeployment().listTasks().forEach(table::reconcile);
+  }
+
+  public TopicService getTopicService() {
+    return topicService;
+  }
+
+  @Override
+  public void close() {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
+    nextTick.cancel();
+    reporting.cancel();
+    receiver.close();
+    table.close();
+    migrations.close();
+    sender.close();
+    groupCommit.close();
+    services.checkpointStore().close();
+    services.stateEngine().close();
+  }
+
+  private void tick() {
+    nextTick = loop.schedule(control.getFlushInterval(), this::tick);
+    table.tick();
+    groupCommit.commit();
+    sender.tick();
+  }
+
+  private final class ControlListener implements ControlPlane.Listener {
+    @Override
+    public void onRoutesChanged(List<Route> routes) {
+      for (Route route : routes) {
+        migrations.onRouteChanged(route);
+        table.reconcile(route.task());
+      }
+    }
+
+    @Override
+    public void onMembersChanged() {
+      if (!isClosed) {
+        groupCommit.onMembersChanged();
+      }
+    }
+
+    @Override
+    public void onMigrationRequested(TaskId task, int epoch, Incarnation target) {
+      migrations.startMigration(task, epoch, target);
+    }
+  }
+}

@@ -1,0 +1,182 @@
+package dev.ebb.worker;
+
+import dev.ebb.api.Pipeline;
+import dev.ebb.api.Stage;
+import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.control.ControlPlane;
+import dev.ebb.cluster.control.Route;
+import dev.ebb.cluster.io.Cancellable;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.metadata.Member;
+import dev.ebb.state.StateUnavailableException;
+import dev.ebb.worker.deploy.Chain;
+import dev.ebb.worker.deploy.Topology;
+import dev.ebb.worker.ownership.TaskTable;
+import dev.ebb.worker.task.OutputPartition;
+import dev.ebb.worker.task.Task;
+import dev.ebb.worker.topic.FetchResult;
+import dev.ebb.worker.topic.ProduceResult;
+import dev.ebb.worker.topic.ProducerBatch;
+import dev.ebb.worker.topic.TopicService;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Maps partitions to tasks. A topic's partitions are the shards of the chain that reads or writes
+ * it, and the dead-letter topic has one partition for every task.
+ */
+final class WorkerTopicService implements TopicService {
+  private static final Duration REMOTE_READ_RETRY_DELAY = Duration.ofMillis(5);
+
+  private final EventLoop loop;
+  private final ControlPlane control;
+  private final TaskTable table;
+  private final List<TopicDescriptor> topics = new ArrayList<>();
+  private final Map<String, List<TaskId>> partitionsByTopic = new HashMap<>();
+  private int producerCount;
+
+  WorkerTopicService(EventLoop loop, ControlPlane control, Topology topology, TaskTable table) {
+    this.loop = loop;
+    this.control = control;
+    this.table = table;
+    List<TaskId> tasks = control.getDeployment().listTasks();
+    for (Chain chain : topology.graph().getChains()) {
+      List<TaskId> shards = tasks.stream().filter(task -> task.chain() == chain.index()).toList();
+      chain.stages().stream()
+          .filter(Stage::isTopic)
+          .forEach(
+              stage -> addTopic(stage.name(), stage.operation() instanceof Stage.Source, shards));
+    }
+    addTopic(Pipeline.DEAD_LETTER_TOPIC, false, tasks);
+  }
+
+  @Override
+  public List<TopicDescriptor> getTopics() {
+    return Collections.unmodifiableList(topics);
+  }
+
+  @Override
+  public List<Broker> getBrokers() {
+    return control.getMembers().stream()
+        .filter(
+            member ->
+                member.status() == Member.Status.ACTIVE
+                    || member.status() == Member.Status.DRAINING)
+        .filter(member -> member.descriptor().isWorker())
+        .map(WorkerTopicService::toBroker)
+        .toList();
+  }
+
+  @Override
+  public @Nullable Leader getLeader(TopicDescriptor topic, int partition) {
+    Route route = control.getRoute(getTaskId(topic, partition));
+    Member owner = route == null ? null : control.findLiveMember(route.owner());
+    return route == null || owner == null ? null : new Leader(toBroker(owner), route.epoch());
+  }
+
+  /** No other incarnation has this generation, so ids are unique without asking a coordinator. */
+  @Override
+  public long allocateProducerId() {
+    producerCount = Math.incrementExact(producerCount);
+    return ((long) control.getSelf().generation() << Integer.SIZE) | producerCount;
+  }
+
+  @Override
+  public void produce(
+      TopicDescriptor topic, int partition, ProducerBatch batch, Consumer<ProduceResult> callback) {
+    Task task = findServingTask(topic, partition);
+    if (task == null) {
+      callback.accept(new ProduceResult.NotLeader());
+    } else {
+      task.offerBatch(batch, callback);
+    }
+  }
+
+  @Override
+  public void fetch(
+      TopicDescriptor topic,
+      int partition,
+      long offset,
+      int maxBytes,
+      Consumer<FetchResult> callback) {
+    // An offset past the end may come from a later owner, of which this worker has not heard yet.
+    readPartition(
+        topic,
+        partition,
+        callback,
+        output ->
+            offset > output.getEndOffset()
+                ? new FetchResult.NotLeader()
+                : new FetchResult.Records(
+                    offset, output.read(offset, maxBytes), 0, output.getEndOffset()));
+  }
+
+  @Override
+  public void findOffset(
+      TopicDescriptor topic, int partition, long timestampMs, Consumer<FetchResult> callback) {
+    readPartition(
+        topic,
+        partition,
+        callback,
+        output ->
+            new FetchResult.Records(
+                output.findOffset(timestampMs), List.of(), 0, output.getEndOffset()));
+  }
+
+  @Override
+  public Cancellable watchPartition(TopicDescriptor topic, int partition, Runnable callback) {
+    Task task = findServingTask(topic, partition);
+    if (task != null) {
+      return task.getOutputPartition(topic.name()).watch(callback);
+    }
+    return loop.schedule(Duration.ZERO, callback);
+  }
+
+  private void readPartition(
+      TopicDescriptor topic,
+      int partition,
+      Consumer<FetchResult> callback,
+      Function<OutputPartition, FetchResult> read) {
+    Task task = findServingTask(topic, partition);
+    if (task == null) {
+      callback.accept(new FetchResult.NotLeader());
+      return;
+    }
+    FetchResult result;
+    try {
+      result = read.apply(task.getOutputPartition(topic.name()));
+    } catch (StateUnavailableException e) {
+      // Polling, unlike waiting for the store, also ends if the task leaves meanwhile.
+      loop.schedule(REMOTE_READ_RETRY_DELAY, () -> readPartition(topic, partition, callback, read));
+      return;
+    }
+    callback.accept(result);
+  }
+
+  private @Nullable Task findServingTask(TopicDescriptor topic, int partition) {
+    Task task = table.getTask(getTaskId(topic, partition));
+    return task != null && task.isServing() ? task : null;
+  }
+
+  private TaskId getTaskId(TopicDescriptor topic, int partition) {
+    return Objects.requireNonNull(partitionsByTopic.get(topic.name())).get(partition);
+  }
+
+  private void addTopic(String name, boolean isInput, List<TaskId> partitions) {
+    topics.add(new TopicDescriptor(name, isInput, partitions.size()));
+    partitionsByTopic.put(name, partitions);
+  }
+
+  private static Broker toBroker(Member worker) {
+    return new Broker(
+        worker.getNodeId(), Objects.requireNonNull(worker.descriptor().kafkaAddress()));
+  }
+}

@@ -1,0 +1,64 @@
+package dev.ebb.worker.deploy;
+
+import dev.ebb.api.Parameters;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** Parameters that remember which of them the pipeline read, and which as files. */
+final class RecordingParameters implements Parameters {
+  /** Loads the file of a parameter. */
+  @FunctionalInterface
+  interface FileLoader {
+    byte[] loadFile(String name, String value) throws IOException;
+  }
+
+  private final Map<String, String> values;
+  private final FileLoader fileLoader;
+  private final Set<String> readNames = new TreeSet<>();
+  private final Map<String, byte[]> readFiles = new TreeMap<>();
+
+  RecordingParameters(Map<String, String> values, FileLoader fileLoader) {
+    this.values = values;
+    this.fileLoader = fileLoader;
+  }
+
+  @Override
+  public Optional<String> getString(String name) {
+    readNames.add(name);
+    return Optional.ofNullable(values.get(name));
+  }
+
+  @Override
+  public Optional<byte[]> getFile(String name) {
+    return getString(name)
+        .map(value -> readFiles.computeIfAbsent(name, _ -> loadFile(name, value)).clone());
+  }
+
+  Map<String, byte[]> getReadFiles() {
+    return readFiles;
+  }
+
+  /** Rejects a parameter that the pipeline never read, which is most likely misspelled. */
+  void requireAllRead() {
+    for (String name : values.keySet()) {
+      if (!readNames.contains(name)) {
+        throw new IllegalArgumentException(
+            "unknown parameter '" + name + "'; the pipeline reads " + readNames);
+      }
+    }
+  }
+
+  private byte[] loadFile(String name, String value) {
+    try {
+      return fileLoader.loadFile(name, value);
+    } catch (IOException e) {
+      throw new UncheckedIOException(
+          "cannot read file '" + value + "' of parameter '" + name + "'", e);
+    }
+  }
+}

@@ -1,0 +1,23 @@
+package dev.ebb.worker.handoff;
+
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.io.Protocol;
+import dev.ebb.worker.task.Input;
+import java.util.List;
+
+/** The messages of one connection, whose frames both sides number from 0. */
+sealed interface HandoffMessage {
+  Protocol<HandoffMessage> PROTOCOL =
+      new Protocol<>("handoff", 1, Codecs.ofSealed(HandoffMessage.class));
+
+  /** The slices of all channels between two workers, for one flush. */
+  record Frame(NodeId sender, List<Input.Slice> slices, boolean needsPromptReceipt)
+      implements HandoffMessage {}
+
+  /** Names the slices of a frame that were not admitted. It precedes that frame's receipt. */
+  record Refusal(long frameNumber, List<Integer> sliceIndexes) implements HandoffMessage {}
+
+  /** Says that the log holds every slice of the first {@code frameCount} frames, unless refused. */
+  record Receipt(long frameCount) implements HandoffMessage {}
+}

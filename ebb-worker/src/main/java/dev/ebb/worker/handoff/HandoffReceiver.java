@@ -1,0 +1,106 @@
+package dev.ebb.worker.handoff;
+
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.io.Cancellable;
+import dev.ebb.cluster.io.Connection;
+import dev.ebb.cluster.io.Network;
+import dev.ebb.cluster.io.Receiver;
+import dev.ebb.worker.task.Input;
+import dev.ebb.worker.task.Task;
+import dev.ebb.worker.task.TaskServices;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Offers incoming slices to their tasks, and acknowledges whole frames once they are durable. */
+public final class HandoffReceiver implements AutoCloseable {
+  /** A receipt only frees the sender's memory, so one can wait to cover several frames. */
+  private static final Duration RECEIPT_DELAY = Duration.ofMillis(200);
+
+  private final TaskServices services;
+  private final NodeId self;
+  private final Function<TaskId, @Nullable Task> tasks;
+  private final Map<Connection<HandoffMessage>, Session> sessions = new HashMap<>();
+  private final Cancellable listener;
+
+  public HandoffReceiver(
+      TaskServices services, Network network, NodeId self, Function<TaskId, @Nullable Task> tasks) {
+    this.services = services;
+    this.self = self;
+    this.tasks = tasks;
+    listener =
+        network.listen(
+            HandoffMessage.PROTOCOL,
+            services.loop(),
+            new Receiver<>() {
+              @Override
+              public void onMessage(Connection<HandoffMessage> connection, HandoffMessage message) {
+                if (message instanceof HandoffMessage.Frame frame) {
+                  sessions.computeIfAbsent(connection, Session::new).receiveFrame(frame);
+                }
+              }
+
+              @Override
+              public void onClose(Connection<HandoffMessage> connection) {
+                sessions.remove(connection);
+              }
+            });
+  }
+
+  @Override
+  public void close() {
+    listener.cancel();
+  }
+
+  private final class Session {
+    private final Connection<HandoffMessage> connection;
+    private long frameCount;
+    private long durableFrameCount;
+    private long acknowledgedFrameCount;
+
+    Session(Connection<HandoffMessage> connection) {
+      this.connection = connection;
+    }
+
+    void receiveFrame(HandoffMessage.Frame frame) {
+      var refusedIndexes = new ArrayList<Integer>();
+      for (int index = 0; index < frame.slices().size(); index++) {
+        Input.Slice slice = frame.slices().get(index);
+        Task task = tasks.apply(slice.target());
+        if (task == null || !task.offerSlice(slice)) {
+          refusedIndexes.add(index);
+        } else if (!frame.sender().equals(self)) {
+          services.metrics().addRemoteRecords(slice.recordCount());
+        }
+      }
+      if (!refusedIndexes.isEmpty()) {
+        connection.send(new HandoffMessage.Refusal(frameCount, refusedIndexes));
+      }
+      long newFrameCount = ++frameCount;
+      services
+          .groupCommit()
+          .whenDurable(() -> onDurable(newFrameCount, frame.needsPromptReceipt()));
+    }
+
+    private void onDurable(long newDurableFrameCount, boolean needsPromptReceipt) {
+      boolean isReceiptScheduled = durableFrameCount > acknowledgedFrameCount;
+      durableFrameCount = newDurableFrameCount;
+      if (needsPromptReceipt) {
+        sendReceipt();
+      } else if (!isReceiptScheduled) {
+        services.loop().schedule(RECEIPT_DELAY, this::sendReceipt);
+      }
+    }
+
+    private void sendReceipt() {
+      if (durableFrameCount > acknowledgedFrameCount) {
+        acknowledgedFrameCount = durableFrameCount;
+        connection.send(new HandoffMessage.Receipt(acknowledgedFrameCount));
+      }
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package dev.ebb.worker.handoff;
+
+import dev.ebb.cluster.Address;
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.io.Connection;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.io.Network;
+import dev.ebb.cluster.io.Receiver;
+import dev.ebb.worker.task.Channel;
+import dev.ebb.worker.task.Input;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The connection on which this worker sends slices to one peer, and the frames in flight on it. */
+final class PeerLink implements Receiver<HandoffMessage> {
+  private static final int MAX_FRAME_BYTES = 1 << 20;
+  private static final int MAX_QUEUED_BYTES = 4 << 20;
+  private static final long RECEIPT_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private record SentSlice(Channel channel, long sequence, int attempt) {}
+
+  /** A refused slice is replaced by null. */
+  private record SentFrame(long sendNanos, List<@Nullable SentSlice> slices) {}
+
+  private final EventLoop loop;
+  private final NodeId self;
+  private final Connection<HandoffMessage> connection;
+  private final List<SentFrame> framesInFlight = new ArrayList<>();
+  private long receivedFrameCount;
+  private List<Input.Slice> openSlices = new ArrayList<>();
+  private List<@Nullable SentSlice> openReferences = new ArrayList<>();
+  private int openBytes;
+  private boolean needsPromptReceipt;
+
+  PeerLink(EventLoop loop, Network network, NodeId self, Address peer) {
+    this.loop = loop;
+    this.self = self;
+    connection = network.connect(peer, HandoffMessage.PROTOCOL, loop, this);
+  }
+
+  boolean isWritable() {
+    return connection.getQueuedBytes() < MAX_QUEUED_BYTES;
+  }
+
+  boolean isHealthy(long nowNanos) {
+    return connection.isOpen()
+        && (framesInFlight.isEmpty()
+            || nowNanos - framesInFlight.getFirst().sendNanos < RECEIPT_TIMEOUT_NANOS);
+  }
+
+  void add(Channel channel, Input.Slice slice) {
+    openSlices.add(slice);
+    openReferences.add(new SentSlice(channel, slice.sequence(), channel.getAttempt()));
+    openBytes += slice.payload().length();
+    needsPromptReceipt |= channel.needsPromptAcknowledgement();
+    if (openBytes >= MAX_FRAME_BYTES) {
+      flush();
+    }
+  }
+
+  void flush() {
+    if (openSlices.isEmpty()) {
+      return;
+    }
+    connection.send(new HandoffMessage.Frame(self, openSlices, needsPromptReceipt));
+    framesInFlight.add(new SentFrame(loop.getNanoTime(), openReferences));
+    openSlices = new ArrayList<>();
+    openReferences = new ArrayList<>();
+    openBytes = 0;
+    needsPromptReceipt = false;
+  }
+
+  /** Closes the connection, and has the channels send again what was in flight. */
+  void close() {
+    connection.close();
+    framesInFlight.forEach(frame -> frame.slices.forEach(this::reportFailure));
+    framesInFlight.clear();
+  }
+
+  @Override
+  public void onMessage(Connection<HandoffMessage> source, HandoffMessage message) {
+    switch (message) {
+      case HandoffMessage.Refusal refusal -> {
+        SentFrame frame = framesInFlight.get((int) (refusal.frameNumber() - receivedFrameCount));
+        refusal.sliceIndexes().forEach(index -> reportFailure(frame.slices.set(index, null)));
+      }
+      case HandoffMessage.Receipt receipt -> {
+        for (; receivedFrameCount < receipt.frameCount(); receivedFrameCount++) {
+          acknowledgeFrame(framesInFlight.removeFirst());
+        }
+      }
+      case HandoffMessage.Frame _ -> close();
+    }
+  }
+
+  @Override
+  public void onClose(Connection<HandoffMessage> source) {
+    close();
+  }
+
+  private static void acknowledgeFrame(SentFrame frame) {
+    for (SentSlice slice : frame.slices) {
+      if (slice != null) {
+        slice.channel.onAcknowledged(slice.sequence);
+      }
+    }
+  }
+
+  private void reportFailure(@Nullable SentSlice slice) {
+    if (slice != null) {
+      slice.channel.onFailed(slice.sequence, slice.attempt, loop.getNanoTime());
+    }
+  }
+}

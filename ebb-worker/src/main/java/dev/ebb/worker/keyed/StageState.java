@@ -1,0 +1,97 @@
+package dev.ebb.worker.keyed;
+
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.state.BlobState;
+import dev.ebb.api.state.ListState;
+import dev.ebb.api.state.MapState;
+import dev.ebb.api.state.ValueState;
+import org.jspecify.annotations.Nullable;
+
+/** The state of one stage in one task, as seen by the current key. */
+public final class StageState {
+  private final TaskState state;
+  private final String stageName;
+  private final Codec<Object> keyCodec;
+  private final Encoder encodedKey = new Encoder();
+
+  /** Descriptors and their handles, alternating. A stage has few, so a scan beats hashing. */
+  private final Object[] recentHandles = new Object[16];
+
+  private int recentHandleCount;
+
+  public StageState(TaskState state, String stageName, Codec<Object> keyCodec) {
+    this.state = state;
+    this.stageName = stageName;
+    this.keyCodec = keyCodec;
+  }
+
+  public void setCurrentKey(Object key) {
+    encodedKey.clear();
+    keyCodec.encode(key, encodedKey);
+  }
+
+  /** Returns the encoding of the current key, valid until the key changes. */
+  public Bytes getEncodedKey() {
+    return encodedKey.asBytes();
+  }
+
+  public <V> ValueState<V> getHandle(ValueState.Descriptor<V> descriptor) {
+    ValueState<V> handle = findHandle(descriptor);
+    return handle != null
+        ? handle
+        : addHandle(
+            descriptor, new StoredValue<>(openTable("value", descriptor.name()), descriptor));
+  }
+
+  public <M, V> MapState<M, V> getHandle(MapState.Descriptor<M, V> descriptor) {
+    MapState<M, V> handle = findHandle(descriptor);
+    return handle != null
+        ? handle
+        : addHandle(descriptor, new StoredMap<>(openTable("map", descriptor.name()), descriptor));
+  }
+
+  public <V> ListState<V> getHandle(ListState.Descriptor<V> descriptor) {
+    ListState<V> handle = findHandle(descriptor);
+    return handle != null
+        ? handle
+        : addHandle(
+            descriptor, new StoredList<>(openTable("list", descriptor.name()), descriptor.codec()));
+  }
+
+  public <M> BlobState<M> getHandle(BlobState.Descriptor<M> descriptor) {
+    BlobState<M> handle = findHandle(descriptor);
+    return handle != null
+        ? handle
+        : addHandle(
+            descriptor,
+            new StoredBlobs<>(openTable("blob", descriptor.name()), descriptor.nameCodec()));
+  }
+
+  private KeyedTable openTable(String kind, String stateName) {
+    return new KeyedTable(
+        state, state.openTable(kind + "/" + stageName + "/" + stateName), encodedKey);
+  }
+
+  // A descriptor fixes its handle's type, and a miss on an equal descriptor only costs time.
+  @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals", "ReferenceEquality"})
+  private <H> @Nullable H findHandle(Object descriptor) {
+    for (int index = 0; index < recentHandleCount; index += 2) {
+      if (recentHandles[index] == descriptor) {
+        return (H) recentHandles[index + 1];
+      }
+    }
+    return null;
+  }
+
+  /** A handle has no state of its own, so one that does not fit is simply created again. */
+  private <H> H addHandle(Object descriptor, H handle) {
+    if (recentHandleCount == recentHandles.length) {
+      recentHandleCount = 0;
+    }
+    recentHandles[recentHandleCount++] = descriptor;
+    recentHandles[recentHandleCount++] = handle;
+    return handle;
+  }
+}

@@ -1,0 +1,31 @@
+package dev.ebb.worker.keyed;
+
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.state.BlobState;
+import java.util.Objects;
+
+/** Byte arrays, each in one entry. */
+record StoredBlobs<M>(KeyedTable table, Codec<M> nameCodec) implements BlobState<M> {
+  @Override
+  public void put(M name, byte[] content) {
+    select(name).putRaw(content, content.length);
+  }
+
+  @Override
+  public int read(M name, int offset, byte[] target, int length) {
+    Objects.checkFromIndexSize(0, length, target.length);
+    if (offset < 0) {
+      throw new IllegalArgumentException("offset must not be negative, but is " + offset);
+    }
+    return select(name).read(offset, target, length);
+  }
+
+  @Override
+  public void remove(M name) {
+    select(name).remove();
+  }
+
+  private TaskState select(M name) {
+    return table.select(0, nameCodec, name);
+  }
+}

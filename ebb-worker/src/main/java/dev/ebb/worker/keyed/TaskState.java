@@ -1,0 +1,89 @@
+package dev.ebb.worker.keyed;
+
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Encoder;
+import dev.ebb.state.TaskStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A task's store, divided into named tables. Every key starts with its table's number.
+ *
+ * <p>An access takes two steps, so that it allocates no key: {@link #beginKey} and writes to the
+ * returned encoder build the current key, which the other methods then use.
+ */
+public final class TaskState {
+  private final TaskStore store;
+  private final List<String> tableNames;
+  private final Encoder key = new Encoder();
+  private final Encoder value = new Encoder();
+
+  public TaskState(TaskStore store, List<String> tableNames) {
+    this.store = store;
+    this.tableNames = new ArrayList<>(tableNames);
+  }
+
+  public TaskStore getStore() {
+    return store;
+  }
+
+  /** Returns the names by table number, which a snapshot must keep with the store's content. */
+  public List<String> getTableNames() {
+    return List.copyOf(tableNames);
+  }
+
+  /** Returns the number of the table {@code name}, and creates the table at its first use. */
+  public int openTable(String name) {
+    if (!tableNames.contains(name)) {
+      tableNames.add(name);
+    }
+    return tableNames.indexOf(name);
+  }
+
+  public Encoder beginKey(int table) {
+    key.clear();
+    key.writeVarLong(table);
+    return key;
+  }
+
+  public <V> @Nullable V get(Codec<V> codec) {
+    byte[] content = getRaw();
+    return content == null ? null : codec.fromByteArray(content);
+  }
+
+  /** Returns a copy of the stored bytes, so that a decoded value may be a view of them. */
+  public byte @Nullable [] getRaw() {
+    return store.get(key, value) ? value.toByteArray() : null;
+  }
+
+  public <V> V getOrDefault(Codec<V> codec, V defaultValue) {
+    V stored = get(codec);
+    return stored == null ? defaultValue : stored;
+  }
+
+  /** Reads an entry that another entry refers to. */
+  public <V> V getExisting(Codec<V> codec) {
+    return Objects.requireNonNull(get(codec), "a referenced state entry is absent");
+  }
+
+  /** See {@link TaskStore#read}. */
+  public int read(int offset, byte[] target, int length) {
+    return store.read(key, offset, target, length);
+  }
+
+  public <V> void put(Codec<V> codec, V newValue) {
+    value.clear();
+    codec.encode(newValue, value);
+    putRaw(value.getArray(), value.getSize());
+  }
+
+  public void putRaw(byte[] content, int length) {
+    store.put(key, content, 0, length);
+  }
+
+  public void remove() {
+    store.remove(key);
+  }
+}

@@ -1,0 +1,106 @@
+package dev.ebb.worker.migration;
+
+import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.io.Connection;
+import dev.ebb.cluster.metadata.Command;
+import dev.ebb.state.TaskStore;
+import dev.ebb.worker.ownership.OwnedTask;
+import dev.ebb.worker.ownership.TaskTable;
+import dev.ebb.worker.ownership.WorkerServices;
+import dev.ebb.worker.task.Task;
+import org.jspecify.annotations.Nullable;
+
+/** The target's side of a migration. It builds the task's store, then commits the next epoch. */
+final class InboundMigration {
+  private final WorkerServices worker;
+  private final TaskTable table;
+  private final Connection<MigrationMessage> connection;
+  private final MigrationMessage.Offer offer;
+  private @Nullable TaskStore store;
+  private boolean isEnded;
+
+  InboundMigration(
+      WorkerServices worker,
+      TaskTable table,
+      Connection<MigrationMessage> connection,
+      MigrationMessage.Offer offer) {
+    this.worker = worker;
+    this.table = table;
+    this.connection = connection;
+    this.offer = offer;
+  }
+
+  TaskId getTask() {
+    return offer.task();
+  }
+
+  int getSourceEpoch() {
+    return offer.epoch();
+  }
+
+  void start() {
+    worker
+        .loop()
+        .whenSucceeded(
+            worker
+                .stateEngine()
+                .open(offer.task(), offer.epoch() + 1, offer.runs(), offer.source()),
+            opened -> {
+              if (isEnded) {
+                opened.close();
+              } else {
+                store = opened;
+                connection.send(new MigrationMessage.Ready());
+              }
+            });
+  }
+
+  void importChunk(MigrationMessage.Chunk chunk) {
+    if (store != null) {
+      store.importChunk(chunk.entries());
+      if (!chunk.isLastDelta()) {
+        connection.send(new MigrationMessage.Ready());
+      }
+    }
+  }
+
+  /** From here on only the command's outcome decides, so {@link #cancel} must not follow. */
+  void commit(MigrationMessage.Handover handover) {
+    TaskStore filledStore = store;
+    if (filledStore == null || !table.isAbsent(offer.task())) {
+      cancel();
+      return;
+    }
+    var command =
+        new Command.TransferTask(
+            offer.task(),
+            offer.epoch(),
+            worker.getIncarnation(),
+            handover.logEndIndex(),
+            worker.taskServices().groupCommit().getNextIndex());
+    table.claimNextEpoch(
+        offer.task(),
+        command,
+        outcome -> {
+          if (!outcome.isAccepted()) {
+            cancel();
+            return;
+          }
+          filledStore.activate();
+          var task =
+              new Task(offer.task(), worker.taskServices(), filledStore, handover.snapshot());
+          table.add(new OwnedTask(task, offer.epoch() + 1, handover.checkpoint()));
+          task.resume();
+          connection.send(new MigrationMessage.Resumed());
+        });
+  }
+
+  void cancel() {
+    isEnded = true;
+    connection.close();
+    if (store != null) {
+      store.close();
+      store = null;
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package dev.ebb.worker.migration;
+
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.cluster.Address;
+import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.io.Protocol;
+import dev.ebb.state.RunFile;
+import dev.ebb.worker.task.TaskSnapshot;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The messages of one migration, which has a connection of its own. Closing it aborts. */
+sealed interface MigrationMessage {
+  Protocol<MigrationMessage> PROTOCOL =
+      new Protocol<>("migration", 1, Codecs.ofSealed(MigrationMessage.class));
+
+  /** Asks the target to open the task's store. It can fetch the runs from {@code source}. */
+  record Offer(TaskId task, int epoch, Incarnation target, Address source, List<RunFile> runs)
+      implements MigrationMessage {}
+
+  /** Asks the source for more. */
+  record Ready() implements MigrationMessage {}
+
+  /** Cached entries. Those of the last delta are not answered. */
+  record Chunk(Bytes entries, boolean isLastDelta) implements MigrationMessage {}
+
+  /**
+   * The rest of the frozen task. The source's log holds all its blocks below {@code logEndIndex}.
+   */
+  record Handover(TaskSnapshot snapshot, @Nullable String checkpoint, long logEndIndex)
+      implements MigrationMessage {}
+
+  /** Says that the task runs on the target. */
+  record Resumed() implements MigrationMessage {}
+}

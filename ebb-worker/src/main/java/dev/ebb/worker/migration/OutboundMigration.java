@@ -1,0 +1,237 @@
+package dev.ebb.worker.migration;
+
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.cluster.io.Cancellable;
+import dev.ebb.cluster.io.Connection;
+import dev.ebb.cluster.io.Receiver;
+import dev.ebb.cluster.metadata.Command;
+import dev.ebb.cluster.metadata.Member;
+import dev.ebb.state.StateExport;
+import dev.ebb.worker.ownership.OwnedTask;
+import dev.ebb.worker.ownership.TaskTable;
+import dev.ebb.worker.ownership.WorkerServices;
+import dev.ebb.worker.task.GroupCommit;
+import dev.ebb.worker.task.Task;
+import dev.ebb.worker.task.TaskSnapshot;
+import java.time.Duration;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The source's side of a migration. It copies the task's hot entries while the task runs, then
+ * freezes it and sends the last delta and the queues.
+ *
+ * <p>Until the handover is sent, the source may simply resume. After that the target may commit at
+ * any time, so the source resumes only by advancing the epoch itself, and exactly one side wins.
+ */
+final class OutboundMigration implements Receiver<MigrationMessage> {
+  private static final Logger LOGGER = LoggerFactory.getLogger(OutboundMigration.class);
+  private static final int CHUNK_BYTES = 256 << 10;
+
+  /** With one chunk in flight, this leaves most of both cores to their tasks. */
+  private static final Duration CHUNK_INTERVAL = Duration.ofMillis(4);
+
+  private static final Duration COPY_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration PAUSE_TIMEOUT = Duration.ofMillis(800);
+
+  private enum Step {
+    COPYING,
+    FROZEN,
+    HANDED_OVER,
+    ENDED
+  }
+
+  private final WorkerServices worker;
+  private final TaskTable table;
+  private final OwnedTask owned;
+  private final Task task;
+  private final Member target;
+  private final Runnable onEnd;
+  private Step step = Step.COPYING;
+  private boolean holdsLock;
+  private @Nullable StateExport export;
+  private @Nullable Connection<MigrationMessage> connection;
+  private Cancellable timeout = () -> {};
+  private long copyBudgetBytes;
+  private long freezeNanos;
+
+  OutboundMigration(
+      WorkerServices worker, TaskTable table, OwnedTask owned, Member target, Runnable onEnd) {
+    this.worker = worker;
+    this.table = table;
+    this.owned = owned;
+    this.target = target;
+    this.onEnd = onEnd;
+    task = owned.getTask();
+  }
+
+  void start() {
+    owned.lock(
+        () -> {
+          holdsLock = true;
+          if (step == Step.ENDED || !task.isRunning()) {
+            end();
+          } else {
+            worker.loop().whenSucceeded(task.getStore().startExport(), this::offer);
+          }
+        });
+  }
+
+  @Override
+  public void onMessage(Connection<MigrationMessage> source, MigrationMessage message) {
+    if (message instanceof MigrationMessage.Ready && step == Step.COPYING) {
+      worker.loop().schedule(CHUNK_INTERVAL, this::continueCopy);
+    } else if (message instanceof MigrationMessage.Resumed && step == Step.HANDED_OVER) {
+      recordPause();
+      end();
+    }
+  }
+
+  @Override
+  public void onClose(Connection<MigrationMessage> source) {
+    abort("the connection closed");
+  }
+
+  /** Releases what the migration holds. It leaves a frozen task frozen. */
+  void end() {
+    step = Step.ENDED;
+    timeout.cancel();
+    if (connection != null) {
+      connection.close();
+    }
+    if (export != null && !owned.isClosed()) {
+      export.close();
+    }
+    export = null;
+    if (holdsLock) {
+      holdsLock = false;
+      owned.unlock();
+    }
+    onEnd.run();
+  }
+
+  private void offer(StateExport startedExport) {
+    export = startedExport;
+    owned.addUploadedRuns(export.getRuns());
+    if (step == Step.ENDED) {
+      end();
+      return;
+    }
+    // A task that writes faster than the copy runs would never get down to a small delta.
+    copyBudgetBytes = 3 * export.getRemainingBytes();
+    connection =
+        worker
+            .network()
+            .connect(target.descriptor().address(), MigrationMessage.PROTOCOL, worker.loop(), this);
+    send(
+        new MigrationMessage.Offer(
+            task.getId(),
+            owned.getEpoch(),
+            target.getIncarnation(),
+            worker.network().getAddress(),
+            export.getRuns()));
+    setTimeout(COPY_TIMEOUT);
+  }
+
+  private void continueCopy() {
+    if (step != Step.COPYING || export == null || owned.isClosed()) {
+      return;
+    }
+    setTimeout(COPY_TIMEOUT);
+    if (export.getRemainingBytes() <= CHUNK_BYTES || copyBudgetBytes <= 0) {
+      task.runBetweenBlocks(this::freeze);
+      return;
+    }
+    copyBudgetBytes -= CHUNK_BYTES;
+    send(new MigrationMessage.Chunk(export.readChunk(CHUNK_BYTES), false));
+  }
+
+  private void freeze() {
+    if (step != Step.COPYING || export == null || !task.isRunning()) {
+      return;
+    }
+    step = Step.FROZEN;
+    freezeNanos = worker.loop().getNanoTime();
+    setTimeout(PAUSE_TIMEOUT);
+    task.freeze();
+    TaskSnapshot snapshot = task.takeSnapshot();
+    for (Bytes entries = export.readChunk(CHUNK_BYTES);
+        entries.length() > 0;
+        entries = export.readChunk(CHUNK_BYTES)) {
+      send(new MigrationMessage.Chunk(entries, true));
+    }
+    GroupCommit groupCommit = worker.taskServices().groupCommit();
+    groupCommit.commitNow(
+        logEndIndex -> {
+          if (step == Step.FROZEN) {
+            step = Step.HANDED_OVER;
+            send(new MigrationMessage.Handover(snapshot, owned.getCheckpoint(), logEndIndex));
+          }
+        });
+  }
+
+  private void abort(String reason) {
+    if (step == Step.ENDED) {
+      return;
+    }
+    Step abortedStep = step;
+    step = Step.ENDED;
+    if (owned.isClosed()) {
+      if (abortedStep == Step.HANDED_OVER) {
+        recordPause();
+      }
+      end();
+      return;
+    }
+    LOGGER.warn(
+        "Aborting the migration of {} to {} while {}: {}",
+        task.getId(),
+        target.getNodeId(),
+        abortedStep,
+        reason);
+    if (abortedStep == Step.HANDED_OVER) {
+      retainTask();
+      return;
+    }
+    if (abortedStep == Step.FROZEN) {
+      recordPause();
+      task.resume();
+    }
+    end();
+  }
+
+  private void retainTask() {
+    table.claimNextEpoch(
+        task.getId(),
+        new Command.RetainTask(task.getId(), owned.getEpoch(), worker.getIncarnation()),
+        outcome -> {
+          if (outcome.isAccepted()) {
+            owned.advanceEpoch();
+            task.resume();
+          }
+          recordPause();
+          end();
+        });
+  }
+
+  private void recordPause() {
+    worker
+        .taskServices()
+        .metrics()
+        .addMigrationPause(Duration.ofNanos(worker.loop().getNanoTime() - freezeNanos));
+  }
+
+  private void setTimeout(Duration duration) {
+    timeout.cancel();
+    timeout =
+        worker
+            .loop()
+            .schedule(duration, () -> abort("no progress for " + duration.toMillis() + " ms"));
+  }
+
+  private void send(MigrationMessage message) {
+    Objects.requireNonNull(connection).send(message);
+  }
+}

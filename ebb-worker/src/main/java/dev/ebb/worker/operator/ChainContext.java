@@ -1,0 +1,108 @@
+package dev.ebb.worker.operator;
+
+import dev.ebb.api.KeyType;
+import dev.ebb.api.Message;
+import dev.ebb.api.Pipeline;
+import dev.ebb.api.Stage;
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Encoder;
+import dev.ebb.cluster.TaskId;
+import dev.ebb.worker.deploy.Edge;
+import dev.ebb.worker.deploy.Topology;
+import dev.ebb.worker.keyed.TaskState;
+import java.util.Objects;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** What the operators of one task share: the current block, and the exits from the chain. */
+final class ChainContext {
+  /** Keeps any record within a network message, with room for others beside it. */
+  private static final int MAX_RECORD_BYTES = 16 << 20;
+
+  final TaskId task;
+  final Topology topology;
+  final TaskState state;
+  final ShardSelector shardSelector = new ShardSelector();
+  long blockNumber;
+  long timeMs;
+
+  private final ChainOutput output;
+  private final Encoder scratch = new Encoder();
+
+  ChainContext(TaskId task, Topology topology, TaskState state, ChainOutput output) {
+    this.task = task;
+    this.topology = topology;
+    this.state = state;
+    this.output = output;
+  }
+
+  void sendHandoff(
+      Edge edge,
+      int targetChain,
+      int targetShard,
+      @Nullable Object key,
+      Object record,
+      CRC32C checksum) {
+    scratch.clear();
+    scratch.writeVarLong(edge.id());
+    KeyType<Object> keyType = edge.target().keyType();
+    if (keyType != null) {
+      keyType.codec().encode(Objects.requireNonNull(key), scratch);
+    }
+    edge.input().codec().encode(record, scratch);
+    acceptScratch(checksum);
+    output.appendHandoff(targetChain, targetShard, scratch);
+  }
+
+  void sendMessage(String topic, Message message, CRC32C checksum) {
+    long timestampMs = encodeMessage(message);
+    acceptScratch(checksum);
+    output.appendMessage(topic, timestampMs, scratch);
+  }
+
+  /** Writes {@code original} to the dead-letter topic. No checksum covers an exception's text. */
+  void sendDeadLetter(Stage stage, Message original, Throwable cause) {
+    long timestampMs =
+        encodeMessage(
+            original.withHeader("stage", stage.name()).withHeader("error", cause.toString()));
+    output.appendMessage(Pipeline.DEAD_LETTER_TOPIC, timestampMs, scratch);
+  }
+
+  /** Writes a record that failed in {@code stage} to the dead-letter topic, in its codec's form. */
+  void sendDeadLetter(
+      Stage stage, @Nullable Object key, Object record, Codec<Object> codec, Throwable cause) {
+    Message original =
+        record instanceof Message message
+            ? message
+            : new Message(
+                key == null ? null : Bytes.encodeUtf8(key.toString()),
+                encodeOrDescribe(record, codec));
+    sendDeadLetter(stage, original, cause);
+  }
+
+  private static Bytes encodeOrDescribe(Object record, Codec<Object> codec) {
+    try {
+      return Bytes.wrap(codec.toByteArray(record));
+    } catch (RuntimeException e) {
+      // The codec may be what failed, and the record must still be kept.
+      return Bytes.encodeUtf8(record.toString());
+    }
+  }
+
+  private long encodeMessage(Message message) {
+    long timestampMs = message.timestampMs() < 0 ? timeMs : message.timestampMs();
+    scratch.clear();
+    Message.CODEC.encode(
+        new Message(message.key(), message.value(), message.headers(), timestampMs), scratch);
+    return timestampMs;
+  }
+
+  private void acceptScratch(CRC32C checksum) {
+    if (scratch.getSize() > MAX_RECORD_BYTES) {
+      throw new IllegalArgumentException(
+          "record of " + scratch.getSize() + " bytes exceeds the limit of " + MAX_RECORD_BYTES);
+    }
+    checksum.update(scratch.getArray(), 0, scratch.getSize());
+  }
+}

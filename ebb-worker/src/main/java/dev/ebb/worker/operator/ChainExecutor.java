@@ -1,0 +1,163 @@
+package dev.ebb.worker.operator;
+
+import dev.ebb.api.KeyType;
+import dev.ebb.api.Message;
+import dev.ebb.api.Stage;
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.DecodingException;
+import dev.ebb.cluster.TaskId;
+import dev.ebb.worker.deploy.Edge;
+import dev.ebb.worker.deploy.Topology;
+import dev.ebb.worker.keyed.TaskState;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The operators of one task. The caller offers a batch of inputs, and {@link #drain} runs it stage
+ * by stage. Draining can stop and resume anywhere without changing the result, so the outputs
+ * depend only on the blocks, and on how the caller divides them into batches.
+ */
+public final class ChainExecutor {
+  private final ChainContext chain;
+  private final Operator[] operators;
+  private final Map<Integer, Operator> operatorsByStage = new HashMap<>();
+  private final @Nullable Operator[] targetsByEdge;
+  private final List<Edge> edges;
+  private final Decoder decoder = new Decoder(Bytes.EMPTY);
+
+  public ChainExecutor(
+      TaskId task,
+      Topology topology,
+      TaskState state,
+      ChainOutput output,
+      List<CombineBuffer> combineBuffers) {
+    chain = new ChainContext(task, topology, state, output);
+    operators =
+        topology.getChain(task).stages().stream()
+            .map(stage -> createOperator(chain, stage))
+            .toArray(Operator[]::new);
+    for (Operator operator : operators) {
+      operatorsByStage.put(operator.stage.index(), operator);
+    }
+    edges = topology.graph().getEdges();
+    targetsByEdge = new Operator[edges.size()];
+    for (Edge edge : edges) {
+      Operator upstream = operatorsByStage.get(edge.upstream().index());
+      targetsByEdge[edge.id()] = operatorsByStage.get(edge.target().index());
+      if (upstream != null) {
+        upstream.addRouter(
+            edge.input().tag(),
+            new Router(chain, edge, targetsByEdge[edge.id()], upstream.checksum));
+      }
+    }
+    for (CombineBuffer buffer : combineBuffers) {
+      ((CombineOperator) Objects.requireNonNull(operatorsByStage.get(buffer.stageIndex())))
+          .restore(buffer);
+    }
+  }
+
+  public void beginBlock(long blockNumber, long timeMs) {
+    chain.blockNumber = blockNumber;
+    chain.timeMs = timeMs;
+    for (Operator operator : operators) {
+      operator.beginBlock();
+    }
+  }
+
+  /** Offers a record of the input topic of a source chain. */
+  public void offerMessage(Message message) {
+    operators[0].emit(message);
+    operators[0].finishCall(null);
+  }
+
+  /** Offers a record that another task's {@link ChainOutput#appendHandoff} received. */
+  public void offerHandoff(Bytes encoded) {
+    decoder.reset(encoded.array(), encoded.offset(), encoded.length());
+    Edge edge = edges.get((int) decoder.readVarLong());
+    Operator target = Objects.requireNonNull(targetsByEdge[edge.id()]);
+    KeyType<Object> keyType = edge.target().keyType();
+    try {
+      Object key = keyType == null ? null : keyType.codec().decode(decoder);
+      target.enqueue(key, Objects.requireNonNull(edge.input().codec().decode(decoder)), edge);
+    } catch (Exception | AssertionError e) {
+      chain.sendDeadLetter(edge.target(), new Message(null, encoded), e);
+    }
+  }
+
+  /** Keeps a producer's batch that cannot be decoded, as one dead letter. */
+  public void rejectBatch(Bytes payload, DecodingException cause) {
+    chain.sendDeadLetter(operators[0].stage, new Message(null, payload), cause);
+  }
+
+  /**
+   * Processes what was offered, then the timers that are due. Returns false if {@code shouldYield}
+   * cut that short. Nothing more may be offered until it has returned true.
+   *
+   * @throws dev.ebb.state.StateUnavailableException if it must wait for a remote read
+   */
+  public boolean drain(BooleanSupplier shouldYield) {
+    while (true) {
+      for (Operator operator : operators) {
+        if (!operator.drainInputs(shouldYield)) {
+          return false;
+        }
+      }
+      if (!fireTimer()) {
+        return true;
+      }
+      if (shouldYield.getAsBoolean()) {
+        return false;
+      }
+    }
+  }
+
+  /** Returns a time before which no timer is due. */
+  public long getWakeupTimeMs() {
+    long earliest = Long.MAX_VALUE;
+    for (Operator operator : operators) {
+      earliest = Math.min(earliest, operator.getWakeupTimeMs());
+    }
+    return earliest;
+  }
+
+  /** Returns, for each of the chain's stages, a checksum of what it sent in the current block. */
+  public int[] getChecksums() {
+    int[] checksums = new int[operators.length];
+    Arrays.setAll(checksums, index -> (int) operators[index].checksum.getValue());
+    return checksums;
+  }
+
+  /** Returns what the operators hold outside the store. Call it between blocks. */
+  public List<CombineBuffer> takeSnapshot() {
+    return Arrays.stream(operators)
+        .filter(CombineOperator.class::isInstance)
+        .map(operator -> ((CombineOperator) operator).takeSnapshot())
+        .toList();
+  }
+
+  private boolean fireTimer() {
+    for (Operator operator : operators) {
+      if (operator.fireTimer()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static Operator createOperator(ChainContext chain, Stage stage) {
+    return switch (stage.operation()) {
+      case Stage.Source _ ->
+          new StatelessOperator(chain, stage, (message, context) -> context.emit(message));
+      case Stage.FlatMap flatMap -> new StatelessOperator(chain, stage, flatMap.function());
+      case Stage.KeyedProcess process -> new KeyedOperator(chain, stage, process);
+      case Stage.Combine combine -> new CombineOperator(chain, stage, combine);
+      case Stage.Sink sink -> new SinkOperator(chain, stage, sink);
+    };
+  }
+}

@@ -1,0 +1,12 @@
+package dev.ebb.worker.operator;
+
+import dev.ebb.api.codec.Encoder;
+
+/** Takes the encoded records that leave a chain. The encoders are reused after each call. */
+public interface ChainOutput {
+  /** Hands {@code record} to another task, whose {@link ChainExecutor#offerHandoff} reads it. */
+  void appendHandoff(int targetChain, int targetShard, Encoder record);
+
+  /** Appends a {@link Message}, in its codec's form, to the task's partition of {@code topic}. */
+  void appendMessage(String topic, long timestampMs, Encoder message);
+}

@@ -1,0 +1,78 @@
+package dev.ebb.worker.operator;
+
+import dev.ebb.api.Stage;
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Decoder;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Merges the records of each group, and emits all groups after a delay in logged time. */
+final class CombineOperator extends Operator {
+  private static final int MAX_GROUP_COUNT = 4096;
+
+  private final Stage.Combine combine;
+  private final Codec<Object> codec;
+  private final Map<Object, Object> groups = new LinkedHashMap<>();
+  private long flushTimeMs = Long.MAX_VALUE;
+
+  CombineOperator(ChainContext chain, Stage stage, Stage.Combine combine) {
+    super(chain, stage);
+    this.combine = combine;
+    codec = stage.inputs().getFirst().codec();
+  }
+
+  @Override
+  void process(@Nullable Object key, Object record) {
+    groups.merge(combine.groupSelector().apply(record), record, this::mergeRecords);
+    if (groups.size() >= MAX_GROUP_COUNT) {
+      flushGroups();
+    } else if (flushTimeMs == Long.MAX_VALUE) {
+      flushTimeMs = chain.timeMs + combine.maxDelay().toMillis();
+    }
+  }
+
+  @Override
+  long getWakeupTimeMs() {
+    return flushTimeMs;
+  }
+
+  @Override
+  boolean fireTimer() {
+    if (flushTimeMs > chain.timeMs) {
+      return false;
+    }
+    flushGroups();
+    finishCall(null);
+    return true;
+  }
+
+  CombineBuffer takeSnapshot() {
+    return new CombineBuffer(
+        stage.index(),
+        flushTimeMs,
+        groups.values().stream().map(record -> Bytes.wrap(codec.toByteArray(record))).toList());
+  }
+
+  void restore(CombineBuffer buffer) {
+    flushTimeMs = buffer.flushTimeMs();
+    for (Bytes encoded : buffer.records()) {
+      Object record = codec.decode(new Decoder(encoded));
+      groups.put(combine.groupSelector().apply(record), record);
+    }
+  }
+
+  /** A null result would make {@link Map#merge} drop the group. */
+  private Object mergeRecords(Object earlier, Object later) {
+    return Objects.requireNonNull(
+        combine.merger().apply(earlier, later), "the merged record is null");
+  }
+
+  private void flushGroups() {
+    groups.values().forEach(this::emit);
+    groups.clear();
+    flushTimeMs = Long.MAX_VALUE;
+  }
+}

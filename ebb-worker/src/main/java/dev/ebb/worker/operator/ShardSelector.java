@@ -1,0 +1,41 @@
+package dev.ebb.worker.operator;
+
+import dev.ebb.api.KeyType;
+import dev.ebb.api.codec.Encoder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/** Maps keys to shards as Kafka's default partitioner maps their text form to partitions. */
+public final class ShardSelector {
+  private static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final int SEED = 0x9747b28c;
+  private static final int MULTIPLIER = 0x5bd1e995;
+
+  private final Encoder text = new Encoder();
+
+  public <K> int selectShard(KeyType<K> keyType, K key, int shardCount) {
+    text.clear();
+    keyType.textWriter().accept(key, text);
+    return (computeMurmur2(text.getArray(), text.getSize()) & Integer.MAX_VALUE) % shardCount;
+  }
+
+  /** Kafka's own function takes only a whole array, which would cost an allocation per record. */
+  private static int computeMurmur2(byte[] data, int length) {
+    int hash = SEED ^ length;
+    int index = 0;
+    for (; index + Integer.BYTES <= length; index += Integer.BYTES) {
+      int word = (int) INT.get(data, index) * MULTIPLIER;
+      hash = (hash * MULTIPLIER) ^ ((word ^ (word >>> 24)) * MULTIPLIER);
+    }
+    if (index < length) {
+      for (int shift = 0; index < length; index++, shift += Byte.SIZE) {
+        hash ^= (data[index] & 0xFF) << shift;
+      }
+      hash *= MULTIPLIER;
+    }
+    hash = (hash ^ (hash >>> 13)) * MULTIPLIER;
+    return hash ^ (hash >>> 15);
+  }
+}

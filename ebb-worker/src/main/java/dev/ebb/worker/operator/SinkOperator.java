@@ -1,0 +1,21 @@
+package dev.ebb.worker.operator;
+
+import dev.ebb.api.Message;
+import dev.ebb.api.Stage;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Formats records as the messages of an output topic. */
+final class SinkOperator extends Operator {
+  private final Function<Object, Message> formatter;
+
+  SinkOperator(ChainContext chain, Stage stage, Stage.Sink sink) {
+    super(chain, stage);
+    formatter = sink.formatter();
+  }
+
+  @Override
+  void process(@Nullable Object key, Object record) {
+    chain.sendMessage(stage.name(), formatter.apply(record), checksum);
+  }
+}

@@ -1,0 +1,20 @@
+package dev.ebb.worker.operator;
+
+import dev.ebb.api.FlatMapFunction;
+import dev.ebb.api.Stage;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a {@link FlatMapFunction}. */
+final class StatelessOperator extends Operator {
+  private final FlatMapFunction<Object, Object> function;
+
+  StatelessOperator(ChainContext chain, Stage stage, FlatMapFunction<Object, Object> function) {
+    super(chain, stage);
+    this.function = function;
+  }
+
+  @Override
+  void process(@Nullable Object key, Object record) {
+    function.process(record, this);
+  }
+}

@@ -1,0 +1,115 @@
+package dev.ebb.worker.ownership;
+
+import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.io.ObjectStore;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The tasks' objects, which are named {@code tasks/<task>/<epoch>-<number>.<kind>}. Every operation
+ * is retried until it succeeds or the store is closed.
+ */
+public final class CheckpointStore implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointStore.class);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+  private final EventLoop loop;
+  private final ObjectStore objectStore;
+  private boolean isFailing;
+  private boolean isClosed;
+
+  public CheckpointStore(EventLoop loop, ObjectStore objectStore) {
+    this.loop = loop;
+    this.objectStore = objectStore;
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+  }
+
+  static String getManifestName(TaskId task, int epoch, long number) {
+    return getPrefix(task) + epoch + "-" + number + ".manifest";
+  }
+
+  void readManifest(@Nullable String name, Consumer<Manifest> callback) {
+    runWithRetries(
+        "read " + name,
+        () -> name == null ? Manifest.EMPTY : Manifest.decode(objectStore.get(name)),
+        callback);
+  }
+
+  void writeManifest(String name, Manifest manifest, Runnable callback) {
+    runWithRetries(
+        "write " + name,
+        () -> {
+          objectStore.put(name, manifest.encode());
+          return name;
+        },
+        _ -> callback.run());
+  }
+
+  void deleteObjects(List<String> names) {
+    runWithRetries("delete " + names, () -> deleteAll(names), _ -> {});
+  }
+
+  /**
+   * Deletes what earlier epochs wrote, except {@code retained}, the objects of a checkpoint that
+   * was committed in {@code epoch}. Every later checkpoint descends from that one, so this is safe
+   * even if the caller has lost the task since.
+   */
+  void deleteEarlierEpochs(TaskId task, int epoch, Set<String> retained) {
+    String prefix = getPrefix(task);
+    Predicate<String> isGarbage =
+        name ->
+            !retained.contains(name)
+                && Integer.parseInt(name, prefix.length(), name.indexOf('-', prefix.length()), 10)
+                    < epoch;
+    runWithRetries(
+        "collect " + prefix,
+        () -> deleteAll(objectStore.listObjects(prefix).stream().filter(isGarbage).toList()),
+        _ -> {});
+  }
+
+  private int deleteAll(List<String> names) throws IOException {
+    for (String name : names) {
+      objectStore.delete(name);
+    }
+    return names.size();
+  }
+
+  private <T> void runWithRetries(String description, Callable<T> operation, Consumer<T> callback) {
+    if (isClosed) {
+      return;
+    }
+    loop.whenComplete(
+        loop.offload(operation),
+        result -> {
+          isFailing = false;
+          if (!isClosed) {
+            callback.accept(result);
+          }
+        },
+        failure -> {
+          if (!isFailing) {
+            LOGGER.warn(
+                "Cannot {} in the object store; retrying: {}", description, failure.toString());
+          }
+          isFailing = true;
+          loop.schedule(RETRY_DELAY, () -> runWithRetries(description, operation, callback));
+        });
+  }
+
+  private static String getPrefix(TaskId task) {
+    return "tasks/" + task + "/";
+  }
+}

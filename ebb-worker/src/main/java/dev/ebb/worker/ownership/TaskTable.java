@@ -1,0 +1,166 @@
+package dev.ebb.worker.ownership;
+
+import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.control.Route;
+import dev.ebb.cluster.control.TaskReport;
+import dev.ebb.cluster.metadata.Command;
+import dev.ebb.cluster.metadata.Outcome;
+import dev.ebb.worker.task.Task;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tasks of one worker. It follows the routes: it drops a task whose epoch has passed, and
+ * recovers one that is routed here and absent.
+ */
+public final class TaskTable implements AutoCloseable {
+  private final WorkerServices worker;
+  private final Map<TaskId, OwnedTask> tasks = new LinkedHashMap<>();
+  private final Map<TaskId, TaskRecovery> recoveries = new LinkedHashMap<>();
+  private final Set<TaskId> tasksAwaitingOutcome = new HashSet<>();
+  private final CheckpointScheduler checkpoints = new CheckpointScheduler();
+  private boolean isClosed;
+
+  public TaskTable(WorkerServices worker) {
+    this.worker = worker;
+  }
+
+  public @Nullable OwnedTask getOwnedTask(TaskId id) {
+    return tasks.get(id);
+  }
+
+  public @Nullable Task getTask(TaskId id) {
+    OwnedTask owned = tasks.get(id);
+    return owned == null ? null : owned.getTask();
+  }
+
+  /** Returns whether this worker neither has the task nor is in the course of acquiring it. */
+  public boolean isAbsent(TaskId id) {
+    return !tasks.containsKey(id)
+        && !recoveries.containsKey(id)
+        && !tasksAwaitingOutcome.contains(id);
+  }
+
+  public void add(OwnedTask owned) {
+    tasks.put(owned.getTask().getId(), owned);
+    checkpoints.add(
+        new TaskCheckpointer(
+            owned, worker.taskServices(), worker.control(), worker.checkpointStore()));
+  }
+
+  /**
+   * Submits a command that gives this worker the task's next epoch. The new route arrives before
+   * the outcome, so routes are ignored until {@code callback} has acted on the outcome.
+   */
+  public void claimNextEpoch(TaskId id, Command command, Consumer<Outcome> callback) {
+    tasksAwaitingOutcome.add(id);
+    worker
+        .loop()
+        .whenSucceeded(
+            worker.control().submit(command),
+            outcome -> {
+              tasksAwaitingOutcome.remove(id);
+              if (!isClosed) {
+                callback.accept(outcome);
+                reconcile(id);
+              }
+            });
+  }
+
+  /** Brings one task in line with its route. */
+  public void reconcile(TaskId id) {
+    Route route = worker.control().getRoute(id);
+    if (isClosed || route == null || tasksAwaitingOutcome.contains(id)) {
+      return;
+    }
+    OwnedTask owned = tasks.get(id);
+    if (owned != null && owned.getEpoch() < route.epoch()) {
+      tasks.remove(id);
+      endRecovery(id);
+      owned.close();
+    }
+    if (route.owner().equals(worker.getIncarnation()) && isAbsent(id)) {
+      startRecovery(route);
+    }
+  }
+
+  /** Prepares the tasks for a group commit, and starts a checkpoint if one is due. */
+  public void tick() {
+    worker.taskServices().limits().setTaskCount(tasks.size());
+    long nowMs = worker.loop().getWallTimeMs();
+    for (OwnedTask owned : tasks.values()) {
+      owned.getTask().tick(nowMs);
+    }
+    checkpoints.tick(worker.loop().getNanoTime());
+  }
+
+  public List<TaskReport> takeReports() {
+    var reports = new LinkedHashMap<TaskId, TaskReport>();
+    tasks.forEach((id, owned) -> reports.put(id, owned.getTask().takeReport()));
+    List<Long> noRecords =
+        Collections.nCopies(worker.taskServices().topology().shardCounts().size(), 0L);
+    recoveries.forEach(
+        (id, recovery) -> {
+          TaskReport report = reports.get(id);
+          if (report == null || report.phase() == TaskReport.Phase.RECOVERING) {
+            long stateBytes = report == null ? 0 : report.stateBytes();
+            reports.put(
+                id,
+                new TaskReport(
+                    id,
+                    TaskReport.Phase.RECOVERING,
+                    recovery.describeProgress(),
+                    0,
+                    0,
+                    0,
+                    noRecords,
+                    0,
+                    stateBytes,
+                    0));
+          }
+        });
+    return List.copyOf(reports.values());
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    recoveries.values().forEach(TaskRecovery::close);
+    List<OwnedTask> closing = List.copyOf(tasks.values());
+    tasks.clear();
+    closing.forEach(OwnedTask::close);
+  }
+
+  private void startRecovery(Route route) {
+    var recovery =
+        new TaskRecovery(
+            route,
+            worker,
+            new TaskRecovery.Listener() {
+              @Override
+              public void onLoaded(OwnedTask task) {
+                add(task);
+              }
+
+              @Override
+              public void onLogRead(TaskId task) {
+                endRecovery(task);
+              }
+            });
+    recoveries.put(route.task(), recovery);
+    recovery.start();
+  }
+
+  private void endRecovery(TaskId id) {
+    TaskRecovery recovery = recoveries.remove(id);
+    if (recovery != null) {
+      recovery.close();
+    }
+  }
+}

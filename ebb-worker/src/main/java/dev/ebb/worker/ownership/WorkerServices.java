@@ -1,0 +1,24 @@
+package dev.ebb.worker.ownership;
+
+import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.control.ControlPlane;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.io.Network;
+import dev.ebb.state.StateEngine;
+import dev.ebb.worker.task.TaskServices;
+
+/** What acquiring a task or giving one up needs, beyond what running it needs. */
+public record WorkerServices(
+    TaskServices taskServices,
+    Network network,
+    ControlPlane control,
+    StateEngine stateEngine,
+    CheckpointStore checkpointStore) {
+  public EventLoop loop() {
+    return taskServices.loop();
+  }
+
+  public Incarnation getIncarnation() {
+    return control.getSelf().getIncarnation();
+  }
+}

@@ -1,0 +1,65 @@
+package dev.ebb.worker.task;
+
+import dev.ebb.api.Message;
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.DecodingException;
+import dev.ebb.worker.operator.ChainExecutor;
+import dev.ebb.worker.topic.BatchDecoder;
+import java.util.Collections;
+import java.util.Iterator;
+
+/**
+ * Offers the records of one block to a chain, in batches whose bounds depend on the block alone.
+ */
+final class BlockReader {
+  /** Enough records to overlap many remote reads, and few enough to stay in the CPU's cache. */
+  private static final int BATCH_SIZE = 256;
+
+  private final Block block;
+  private final BatchDecoder batchDecoder;
+  private final Decoder handoffs = new Decoder(Bytes.EMPTY);
+  private Iterator<Message> messages = Collections.emptyIterator();
+  private int nextInputIndex;
+
+  BlockReader(Block block, BatchDecoder batchDecoder) {
+    this.block = block;
+    this.batchDecoder = batchDecoder;
+  }
+
+  Block getBlock() {
+    return block;
+  }
+
+  /** Offers the next batch, and returns its size, which is 0 at the end of the block. */
+  int offerBatch(ChainExecutor executor) {
+    int count = 0;
+    while (count < BATCH_SIZE) {
+      if (messages.hasNext()) {
+        executor.offerMessage(messages.next());
+        count++;
+      } else if (handoffs.getRemaining() > 0) {
+        executor.offerHandoff(handoffs.readBytes());
+        count++;
+      } else if (nextInputIndex < block.inputs().size()) {
+        openInput(block.inputs().get(nextInputIndex++), executor);
+      } else {
+        break;
+      }
+    }
+    return count;
+  }
+
+  private void openInput(Input input, ChainExecutor executor) {
+    Bytes payload = input.payload();
+    if (input instanceof Input.Slice) {
+      handoffs.reset(payload.array(), payload.offset(), payload.length());
+      return;
+    }
+    try {
+      messages = batchDecoder.decodeBatch(payload).iterator();
+    } catch (DecodingException e) {
+      executor.rejectBatch(payload, e);
+    }
+  }
+}

@@ -1,0 +1,30 @@
+package dev.ebb.worker.task;
+
+/** Divides a worker's heap budget for queued records among its tasks. */
+public final class BufferLimits {
+  private static final long WORKER_INBOX_BYTES = 32 << 20;
+  private static final long WORKER_OUTBOX_BYTES = 48 << 20;
+  private static final long MIN_TASK_BYTES = 256 << 10;
+
+  /** A migration sends both queues during its pause, so they must stay small. */
+  private static final long MAX_INBOX_BYTES = 1 << 20;
+
+  private static final long MAX_OUTBOX_BYTES = 4 << 20;
+
+  private long inboxBytes = MAX_INBOX_BYTES;
+  private long outboxBytes = MAX_OUTBOX_BYTES;
+
+  public void setTaskCount(int taskCount) {
+    int shareCount = Math.max(1, taskCount);
+    inboxBytes = Math.clamp(WORKER_INBOX_BYTES / shareCount, MIN_TASK_BYTES, MAX_INBOX_BYTES);
+    outboxBytes = Math.clamp(WORKER_OUTBOX_BYTES / shareCount, MIN_TASK_BYTES, MAX_OUTBOX_BYTES);
+  }
+
+  long getInboxBytes() {
+    return inboxBytes;
+  }
+
+  long getOutboxBytes() {
+    return outboxBytes;
+  }
+}

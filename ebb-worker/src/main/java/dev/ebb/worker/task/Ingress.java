@@ -1,0 +1,131 @@
+package dev.ebb.worker.task;
+
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.worker.topic.ProduceResult;
+import dev.ebb.worker.topic.ProducerBatch;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * A task's unanswered producer batches. A batch may wait for capacity; once admitted, it is
+ * acknowledged when it has been processed, and its records for other partitions' keys are in those
+ * tasks' logs. Whatever the client sends after the acknowledgement is thus ordered after it.
+ */
+final class Ingress {
+  /** A waiting batch holds up the later responses on its connection, so it cannot wait long. */
+  private static final long MAX_WAIT_NANOS = Duration.ofMillis(500).toNanos();
+
+  /** An answer this late holds the producer back, as it may have only five requests in flight. */
+  private static final long THROTTLING_DELAY_NANOS = Duration.ofMillis(250).toNanos();
+
+  private record Request(
+      Input.Produced input, long arrivalNanos, Consumer<ProduceResult> callback) {}
+
+  private record Unprocessed(Request request, ProduceResult result, long endBlockNumber) {}
+
+  private record InTransit(Request request, ProduceResult result, List<Outbox.Mark> marks) {}
+
+  private final Task task;
+  private final TaskServices services;
+  private final InputPositions positions;
+  private final Inbox inbox;
+  private final Outbox outbox;
+  private final ArrayDeque<Request> waiting = new ArrayDeque<>();
+  private final ArrayDeque<Unprocessed> unprocessed = new ArrayDeque<>();
+  private final ArrayDeque<InTransit> inTransit = new ArrayDeque<>();
+  private long admittedRecords;
+
+  Ingress(Task task, TaskServices services, InputPositions positions, Inbox inbox, Outbox outbox) {
+    this.task = task;
+    this.services = services;
+    this.positions = positions;
+    this.inbox = inbox;
+    this.outbox = outbox;
+  }
+
+  void offer(ProducerBatch batch, Consumer<ProduceResult> callback) {
+    EventLoop loop = services.loop();
+    services.metrics().addClientBytes(batch.payload().length());
+    waiting.add(
+        new Request(new Input.Produced(batch, loop.getWallTimeMs()), loop.getNanoTime(), callback));
+    advance();
+  }
+
+  /** Moves each batch on as far as the task's progress allows. */
+  void advance() {
+    while (!waiting.isEmpty()) {
+      if (task.hasCapacity() && !outbox.blocksIngress()) {
+        admit(waiting.removeFirst());
+      } else if (getAgeNanos(waiting.getFirst()) > MAX_WAIT_NANOS) {
+        answer(waiting.removeFirst(), new ProduceResult.Refused());
+      } else {
+        break;
+      }
+    }
+    while (!unprocessed.isEmpty()
+        && unprocessed.getFirst().endBlockNumber <= inbox.getProcessedEndNumber()) {
+      Unprocessed batch = unprocessed.removeFirst();
+      inTransit.add(new InTransit(batch.request, batch.result, outbox.markIngressInTransit()));
+    }
+    while (!inTransit.isEmpty() && areAcknowledged(inTransit.getFirst().marks)) {
+      InTransit batch = inTransit.removeFirst();
+      answer(batch.request, batch.result);
+    }
+  }
+
+  /** Sends all producers to the next owner, which recognizes the batches that were admitted. */
+  void redirectAll() {
+    var requests = new ArrayList<Request>();
+    inTransit.forEach(batch -> requests.add(batch.request));
+    unprocessed.forEach(batch -> requests.add(batch.request));
+    requests.addAll(waiting);
+    inTransit.clear();
+    unprocessed.clear();
+    waiting.clear();
+    requests.forEach(request -> request.callback.accept(new ProduceResult.NotLeader()));
+  }
+
+  /** Returns the records admitted since the last call. */
+  long takeAdmittedRecords() {
+    long count = admittedRecords;
+    admittedRecords = 0;
+    return count;
+  }
+
+  private void admit(Request request) {
+    ProducerBatch batch = request.input.batch();
+    InputPositions.Verdict verdict = positions.classify(batch);
+    if (verdict == InputPositions.Verdict.AFTER_GAP) {
+      request.callback.accept(new ProduceResult.Refused());
+      return;
+    }
+    if (verdict == InputPositions.Verdict.NEXT) {
+      task.admit(request.input);
+      admittedRecords += batch.recordCount();
+    }
+    // The other answers rest on earlier inputs, which may not be durable yet, so they wait too.
+    ProduceResult result =
+        verdict == InputPositions.Verdict.STALE_EPOCH
+            ? new ProduceResult.StaleEpoch()
+            : new ProduceResult.Acknowledged(positions.findOffset(batch));
+    unprocessed.add(new Unprocessed(request, result, inbox.getAdmittedEndNumber()));
+  }
+
+  private void answer(Request request, ProduceResult result) {
+    if (getAgeNanos(request) > THROTTLING_DELAY_NANOS) {
+      services.metrics().addThrottledBatch();
+    }
+    request.callback.accept(result);
+  }
+
+  private long getAgeNanos(Request request) {
+    return services.loop().getNanoTime() - request.arrivalNanos;
+  }
+
+  private static boolean areAcknowledged(List<Outbox.Mark> marks) {
+    return marks.isEmpty() || marks.stream().allMatch(Outbox.Mark::isAcknowledged);
+  }
+}

@@ -1,0 +1,153 @@
+package dev.ebb.worker.task;
+
+import dev.ebb.api.codec.Encoder;
+import dev.ebb.cluster.TaskId;
+import dev.ebb.worker.deploy.Edge;
+import dev.ebb.worker.deploy.Topology;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A task's channels to other tasks. They share one limit, so a dead target uses up only the room
+ * that its own records take, and the other keys go on until then.
+ *
+ * <p>Channels within the chain, which carry records that arrived at the wrong partition, form
+ * cycles. They are limited separately, and hold up ingress but never processing, so that
+ * backpressure cannot deadlock.
+ */
+final class Outbox {
+  /** The end of a channel at some moment. */
+  record Mark(Channel channel, long endSequence) {
+    boolean isAcknowledged() {
+      return channel.getAcknowledgedEnd() >= endSequence;
+    }
+  }
+
+  private final TaskId task;
+  private final TaskServices services;
+  private final Runnable onProgress;
+  private final List<Channel> channels = new ArrayList<>();
+  private final List<Channel> unreleasedChannels = new ArrayList<>();
+  private final @Nullable Channel[][] channelsByTarget;
+  private final boolean[] carriesIngressByChain;
+  private final long[] recordCountsByChain;
+  private long downstreamBytes;
+  private long siblingBytes;
+  private long ingressBytes;
+  private boolean isClosed;
+
+  Outbox(TaskId task, TaskServices services, TaskSnapshot snapshot, Runnable onProgress) {
+    this.task = task;
+    this.services = services;
+    this.onProgress = onProgress;
+    Topology topology = services.topology();
+    int chainCount = topology.shardCounts().size();
+    channelsByTarget = new Channel[chainCount][0];
+    carriesIngressByChain = new boolean[chainCount];
+    recordCountsByChain = new long[chainCount];
+    for (Edge edge : topology.graph().listEdgesFrom(task.chain())) {
+      int targetChain = topology.graph().getChainIndex(edge.target());
+      channelsByTarget[targetChain] = new Channel[topology.getShardCount(targetChain)];
+      carriesIngressByChain[targetChain] |=
+          topology.getChain(task).isSource() && edge.assignsFirstKey();
+    }
+    snapshot.channels().forEach(this::openChannel);
+  }
+
+  void append(int targetChain, int targetShard, Encoder record) {
+    Channel channel = channelsByTarget[targetChain][targetShard];
+    if (channel == null) {
+      channel =
+          openChannel(
+              new TaskSnapshot.ChannelSnapshot(new TaskId(targetChain, targetShard), 0, List.of()));
+    }
+    if (channel.unreleased.isEmpty()) {
+      unreleasedChannels.add(channel);
+    }
+    channel.unreleased.append(record);
+    recordCountsByChain[targetChain]++;
+  }
+
+  /** Turns the records of the finished block into slices that may be sent. */
+  void release(long originTimeMs) {
+    unreleasedChannels.forEach(channel -> channel.release(task, originTimeMs));
+    unreleasedChannels.clear();
+  }
+
+  boolean blocksProcessing() {
+    return downstreamBytes >= services.limits().getOutboxBytes();
+  }
+
+  boolean blocksIngress() {
+    return siblingBytes >= services.limits().getOutboxBytes();
+  }
+
+  /**
+   * Returns the ends of the channels on which ingress records are still to reach their key's task.
+   */
+  List<Mark> markIngressInTransit() {
+    if (ingressBytes == 0) {
+      return List.of();
+    }
+    return channels.stream()
+        .filter(channel -> carriesIngressByChain[channel.getTarget().chain()])
+        .map(channel -> new Mark(channel, channel.getNextSequence()))
+        .filter(mark -> !mark.isAcknowledged())
+        .toList();
+  }
+
+  /** Returns the records sent to each chain since the last call. */
+  List<Long> takeRecordCounts() {
+    List<Long> counts = Arrays.stream(recordCountsByChain).boxed().toList();
+    Arrays.fill(recordCountsByChain, 0);
+    return counts;
+  }
+
+  List<TaskSnapshot.ChannelSnapshot> takeSnapshot() {
+    return channels.stream().map(Channel::takeSnapshot).toList();
+  }
+
+  void close() {
+    isClosed = true;
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  boolean needsPromptAcknowledgement(int targetChain) {
+    return carriesIngressByChain[targetChain]
+        || downstreamBytes > services.limits().getOutboxBytes() / 4;
+  }
+
+  void enqueue(Channel channel) {
+    services.onChannelReady().accept(channel);
+  }
+
+  void onSliceAdded(int targetChain, long sizeBytes) {
+    if (targetChain == task.chain()) {
+      siblingBytes += sizeBytes;
+    } else {
+      downstreamBytes += sizeBytes;
+    }
+    if (carriesIngressByChain[targetChain]) {
+      ingressBytes += sizeBytes;
+    }
+  }
+
+  void onSlicesFreed(int targetChain, long sizeBytes) {
+    onSliceAdded(targetChain, -sizeBytes);
+    if (!isClosed) {
+      onProgress.run();
+    }
+  }
+
+  private Channel openChannel(TaskSnapshot.ChannelSnapshot snapshot) {
+    var channel = new Channel(this, snapshot);
+    channels.add(channel);
+    channelsByTarget[snapshot.target().chain()][snapshot.target().shard()] = channel;
+    return channel;
+  }
+}

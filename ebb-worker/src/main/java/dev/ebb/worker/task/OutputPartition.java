@@ -1,0 +1,182 @@
+package dev.ebb.worker.task;
+
+import dev.ebb.api.Message;
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.Encoder;
+import dev.ebb.cluster.io.Cancellable;
+import dev.ebb.worker.keyed.TaskState;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+
+/**
+ * A task's partition of an output topic. Its records are numbered chunks in the task's store, so
+ * they are checkpointed, migrated and read from disk like any other state.
+ */
+public final class OutputPartition {
+  private static final int CHUNK_BYTES = 32 << 10;
+  private static final int HEADER_BYTES = 2 * Long.BYTES;
+
+  /** Both fields rise from chunk to chunk, which allows a binary search by either. */
+  private record Header(long endOffset, long maxTimestampMs) {}
+
+  private final TaskState state;
+  private final String topic;
+  private final int table;
+  private final RecordBuffer unreleased = new RecordBuffer();
+  private final Set<Runnable> watchers = new LinkedHashSet<>();
+  private long endOffset;
+  private long chunkCount;
+  private long maxTimestampMs;
+
+  OutputPartition(TaskState state, TaskSnapshot.OutputPosition position) {
+    this.state = state;
+    topic = position.topic();
+    table = state.openTable("output/" + topic);
+    endOffset = position.endOffset();
+    chunkCount = position.chunkCount();
+    maxTimestampMs = position.maxTimestampMs();
+  }
+
+  public long getEndOffset() {
+    return endOffset;
+  }
+
+  /**
+   * Returns whole chunks from {@code offset} on, until they exceed {@code maxBytes}.
+   *
+   * @throws dev.ebb.state.StateUnavailableException if a chunk must be fetched first
+   */
+  public List<Message> read(long offset, int maxBytes) {
+    var messages = new ArrayList<Message>();
+    long chunk = offset >= endOffset ? chunkCount : findChunk(header -> header.endOffset > offset);
+    for (long sizeBytes = 0;
+        chunk < chunkCount && (messages.isEmpty() || sizeBytes < maxBytes);
+        chunk++) {
+      sizeBytes +=
+          readChunk(
+              chunk,
+              (messageOffset, message) -> {
+                if (messageOffset >= offset) {
+                  messages.add(message);
+                }
+              });
+    }
+    return messages;
+  }
+
+  /**
+   * Returns the offset of the first record from {@code timestampMs} on, or else the end offset.
+   *
+   * @throws dev.ebb.state.StateUnavailableException if a chunk must be fetched first
+   */
+  public long findOffset(long timestampMs) {
+    var offsets = new LongArrayList();
+    for (long chunk = findChunk(header -> header.maxTimestampMs >= timestampMs);
+        chunk < chunkCount && offsets.isEmpty();
+        chunk++) {
+      readChunk(
+          chunk,
+          (offset, message) -> {
+            if (message.timestampMs() >= timestampMs) {
+              offsets.add(offset.longValue());
+            }
+          });
+    }
+    return offsets.isEmpty() ? endOffset : offsets.getLong(0);
+  }
+
+  /** Calls {@code callback} once, when records arrive or the task closes. */
+  public Cancellable watch(Runnable callback) {
+    watchers.add(callback);
+    return () -> watchers.remove(callback);
+  }
+
+  void append(long timestampMs, Encoder message) {
+    unreleased.append(message);
+    maxTimestampMs = Math.max(maxTimestampMs, timestampMs);
+  }
+
+  /** Makes the records of the finished block readable. */
+  void release() {
+    if (unreleased.isEmpty()) {
+      return;
+    }
+    unreleased.drain(
+        CHUNK_BYTES,
+        (recordCount, records) -> {
+          endOffset += recordCount;
+          var chunk = new Encoder(HEADER_BYTES + Integer.BYTES + records.length());
+          chunk.writeLong(endOffset);
+          chunk.writeLong(maxTimestampMs);
+          chunk.writeInt(recordCount);
+          chunk.writeRaw(records.array(), records.offset(), records.length());
+          selectChunk(chunkCount++).putRaw(chunk.getArray(), chunk.getSize());
+        });
+    state.getStore().commit();
+  }
+
+  /** Removes and returns the watchers, for the caller to run outside of its own work. */
+  List<Runnable> takeWatchers() {
+    List<Runnable> taken = List.copyOf(watchers);
+    watchers.clear();
+    return taken;
+  }
+
+  boolean hasUnreleasedRecords() {
+    return !unreleased.isEmpty();
+  }
+
+  TaskSnapshot.OutputPosition takeSnapshot() {
+    return new TaskSnapshot.OutputPosition(topic, endOffset, chunkCount, maxTimestampMs);
+  }
+
+  /**
+   * Returns the first chunk that matches. It probes backwards, as most readers are near the end.
+   */
+  private long findChunk(Predicate<Header> matches) {
+    long low = 0;
+    long high = chunkCount;
+    for (long step = 1; low < high; step = Math.min(2 * step, chunkCount)) {
+      long probe = Math.max(high - step, (low + high) / 2);
+      if (matches.test(readHeader(probe))) {
+        high = probe;
+      } else {
+        low = probe + 1;
+      }
+    }
+    return low;
+  }
+
+  private Header readHeader(long chunk) {
+    byte[] header = new byte[HEADER_BYTES];
+    if (selectChunk(chunk).read(0, header, HEADER_BYTES) < 0) {
+      throw new IllegalStateException("chunk " + chunk + " of topic '" + topic + "' is absent");
+    }
+    var decoder = new Decoder(Bytes.wrap(header));
+    return new Header(decoder.readLong(), decoder.readLong());
+  }
+
+  /** Passes each record with its offset to {@code consumer}, and returns the chunk's size. */
+  private int readChunk(long chunk, BiConsumer<Long, Message> consumer) {
+    byte[] content = Objects.requireNonNull(selectChunk(chunk).getRaw());
+    var decoder = new Decoder(Bytes.wrap(content));
+    long chunkEndOffset = decoder.readLong();
+    decoder.readLong();
+    for (long offset = chunkEndOffset - decoder.readInt(); offset < chunkEndOffset; offset++) {
+      consumer.accept(offset, Message.CODEC.decode(new Decoder(decoder.readBytes())));
+    }
+    return content.length;
+  }
+
+  private TaskState selectChunk(long chunk) {
+    state.beginKey(table).writeVarLong(chunk);
+    return state;
+  }
+}

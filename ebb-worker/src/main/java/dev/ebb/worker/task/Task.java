@@ -1,0 +1,361 @@
+package dev.ebb.worker.task;
+
+import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.control.TaskReport;
+import dev.ebb.state.StateUnavailableException;
+import dev.ebb.state.TaskStore;
+import dev.ebb.worker.keyed.TaskState;
+import dev.ebb.worker.operator.ChainExecutor;
+import dev.ebb.worker.topic.ProduceResult;
+import dev.ebb.worker.topic.ProducerBatch;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One shard of one chain on its owner: a deterministic state machine over its blocks. Inputs are
+ * admitted by sequence number, logged by the {@link GroupCommit}, and processed once they are
+ * durable. What they cause may then leave at once, because a replay would cause the same.
+ */
+public final class Task {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Task.class);
+
+  private enum Phase {
+    /** Receives blocks from the logs of earlier owners. */
+    REPLAYING,
+    /** Has all those blocks, and is still processing them. */
+    CATCHING_UP,
+    RUNNING,
+    /** Neither admits nor processes, while a migration is decided. */
+    FROZEN,
+    /** Has failed in a way that a restart would repeat. */
+    STOPPED,
+    CLOSED
+  }
+
+  private final TaskId id;
+  private final TaskServices services;
+  private final TaskState state;
+  private final InputPositions positions;
+  private final ReplayVerifier verifier = new ReplayVerifier();
+  private final Inbox inbox;
+  private final Outbox outbox;
+  private final TaskOutputs outputs;
+  private final Ingress ingress;
+  private final ChainExecutor executor;
+  private final ArrayDeque<Runnable> betweenBlocksActions = new ArrayDeque<>();
+  private Phase phase = Phase.REPLAYING;
+  private String stopReason = "";
+  private @Nullable BlockReader currentBlock;
+  private @Nullable Runnable onReplayStarved;
+  private boolean isWaitingForStore;
+  private long processedRecords;
+  private long executionNanos;
+  private long reportedExecutionNanos;
+
+  /** Creates a task that expects the rest of its log through {@link #replay}. */
+  public Task(TaskId id, TaskServices services, TaskStore store, TaskSnapshot snapshot) {
+    this.id = id;
+    this.services = services;
+    state = new TaskState(store, snapshot.tableNames());
+    positions = new InputPositions(snapshot);
+    inbox = new Inbox(snapshot, verifier);
+    outbox = new Outbox(id, services, snapshot, this::advance);
+    outputs = new TaskOutputs(services.loop(), state, outbox, snapshot);
+    ingress = new Ingress(this, services, positions, inbox, outbox);
+    executor =
+        new ChainExecutor(id, services.topology(), state, outputs, snapshot.combineBuffers());
+  }
+
+  public TaskId getId() {
+    return id;
+  }
+
+  public TaskStore getStore() {
+    return state.getStore();
+  }
+
+  public long getNextBlockNumber() {
+    return inbox.getNextBlockNumber();
+  }
+
+  public long getTotalExecutionNanos() {
+    return executionNanos;
+  }
+
+  public boolean isRunning() {
+    return phase == Phase.RUNNING;
+  }
+
+  /**
+   * Returns whether the task is as current as any earlier owner was, so that clients may use it.
+   */
+  public boolean isServing() {
+    return phase == Phase.RUNNING || phase == Phase.FROZEN;
+  }
+
+  public OutputPartition getOutputPartition(String topic) {
+    return outputs.getPartition(topic);
+  }
+
+  /** Offers a producer's batch to a task that {@link #isServing}. */
+  public void offerBatch(ProducerBatch batch, Consumer<ProduceResult> callback) {
+    ingress.offer(batch, callback);
+  }
+
+  /** Offers a slice. Returns true if the log will hold it at the next commit, or already does. */
+  public boolean offerSlice(Input.Slice slice) {
+    InputPositions.Verdict verdict = positions.classify(slice);
+    if (verdict == InputPositions.Verdict.NEXT && hasCapacity()) {
+      admit(slice);
+      return true;
+    }
+    return verdict == InputPositions.Verdict.DUPLICATE;
+  }
+
+  /** Prepares for a group commit: retries waiting batches, and logs the time if a timer is due. */
+  public void tick(long nowMs) {
+    ingress.advance();
+    if (hasCapacity() && inbox.isEmpty() && executor.getWakeupTimeMs() <= nowMs) {
+      inbox.seal(nowMs);
+      services.groupCommit().onAdmitted(this, 0);
+    }
+  }
+
+  /** Adds blocks from an earlier owner's log, and runs {@code onStarved} when it needs more. */
+  public void replay(List<Block> blocks, Runnable onStarved) {
+    for (Block block : blocks) {
+      if (block.number() > inbox.getNextBlockNumber()) {
+        stop("the log lacks block " + inbox.getNextBlockNumber());
+        return;
+      }
+      if (block.number() == inbox.getNextBlockNumber()) {
+        block.inputs().forEach(positions::advance);
+        verifier.expect(block);
+        inbox.addDurable(block);
+      }
+    }
+    onReplayStarved = onStarved;
+    services.scheduler().schedule(this);
+  }
+
+  /** Declares that the task has all its blocks. It runs once it has processed them. */
+  public void finishReplay() {
+    if (phase == Phase.REPLAYING) {
+      phase = Phase.CATCHING_UP;
+      services.scheduler().schedule(this);
+    }
+  }
+
+  /** Runs {@code action} as soon as no block is half processed, which may be at once. */
+  public void runBetweenBlocks(Runnable action) {
+    if (currentBlock == null) {
+      action.run();
+    } else {
+      betweenBlocksActions.add(action);
+    }
+  }
+
+  /** Captures the task with all inputs admitted so far, logged or not. Call it between blocks. */
+  public TaskSnapshot takeSnapshot() {
+    inbox.sealIfOpen(services.loop().getWallTimeMs());
+    return new TaskSnapshot(
+        inbox.getNextBlockNumber(),
+        inbox.getBlockTimeMs(),
+        inbox.listSealedBlocks(),
+        positions.getNextIngressOffset(),
+        positions.listProducers(),
+        positions.listSources(),
+        outbox.takeSnapshot(),
+        outputs.takeSnapshot(),
+        state.getTableNames(),
+        executor.takeSnapshot());
+  }
+
+  /** Stops admitting and processing until {@link #resume}. Call it between blocks. */
+  public void freeze() {
+    phase = Phase.FROZEN;
+  }
+
+  /** Starts a task that was frozen, here or on the worker that sent its snapshot. */
+  public void resume() {
+    phase = Phase.RUNNING;
+    advance();
+  }
+
+  /** Stops the task for good on this worker, and shows {@code reason} in the cluster's status. */
+  public void stop(String reason) {
+    LOGGER.error("{} stopped: {}", id, reason);
+    phase = Phase.STOPPED;
+    stopReason = reason;
+    ingress.redirectAll();
+  }
+
+  public void close() {
+    phase = Phase.CLOSED;
+    ingress.redirectAll();
+    outputs.close();
+    getStore().close();
+  }
+
+  /** Returns the measurements since the last call. */
+  public TaskReport takeReport() {
+    TaskReport.Phase reportedPhase =
+        switch (phase) {
+          case REPLAYING, CATCHING_UP -> TaskReport.Phase.RECOVERING;
+          case RUNNING -> TaskReport.Phase.RUNNING;
+          case FROZEN -> TaskReport.Phase.MIGRATING;
+          case STOPPED, CLOSED -> TaskReport.Phase.STOPPED;
+        };
+    var report =
+        new TaskReport(
+            id,
+            reportedPhase,
+            stopReason,
+            ingress.takeAdmittedRecords(),
+            processedRecords,
+            executionNanos - reportedExecutionNanos,
+            outbox.takeRecordCounts(),
+            inbox.countDurableRecords(),
+            getStore().getStateBytes(),
+            getStore().getCachedBytes());
+    processedRecords = 0;
+    reportedExecutionNanos = executionNanos;
+    return report;
+  }
+
+  boolean hasCapacity() {
+    return phase == Phase.RUNNING
+        && inbox.getSizeBytes() < services.limits().getInboxBytes()
+        && services.groupCommit().hasCapacity();
+  }
+
+  void admit(Input input) {
+    positions.advance(input);
+    inbox.add(input, services.loop().getWallTimeMs());
+    services.groupCommit().onAdmitted(this, Block.getSizeBytes(input));
+  }
+
+  List<Block> takeUnloggedBlocks(long nowMs) {
+    inbox.sealIfOpen(nowMs);
+    return inbox.takeUnlogged();
+  }
+
+  void onDurable(long endBlockNumber) {
+    inbox.markDurable(endBlockNumber);
+    advance();
+  }
+
+  void addExecutionNanos(long nanos) {
+    executionNanos += nanos;
+  }
+
+  /** Processes durable blocks until there are none, the task is blocked, or it should yield. */
+  void run(BooleanSupplier shouldYield) {
+    try {
+      while (canProcess()) {
+        if (!getStore().isWritable()) {
+          waitForStore(getStore()::whenWritable);
+        } else if (!processBatch(shouldYield) || shouldYield.getAsBoolean()) {
+          services.scheduler().schedule(this);
+          return;
+        }
+      }
+    } catch (StateUnavailableException e) {
+      waitForStore(getStore()::whenReadsComplete);
+    }
+    advanceRecovery();
+  }
+
+  private void advance() {
+    ingress.advance();
+    if (canProcess()) {
+      services.scheduler().schedule(this);
+    }
+  }
+
+  private boolean canProcess() {
+    Block block = inbox.peekDurable();
+    if (block == null || isWaitingForStore || (currentBlock == null && outbox.blocksProcessing())) {
+      return false;
+    }
+    return switch (phase) {
+      case REPLAYING -> verifier.hasReadPast(block.number());
+      case CATCHING_UP, RUNNING -> true;
+      case FROZEN, STOPPED, CLOSED -> false;
+    };
+  }
+
+  /** Finishes the batch in progress, and offers the next. Returns false if it had to yield. */
+  private boolean processBatch(BooleanSupplier shouldYield) {
+    if (currentBlock == null) {
+      Block block = Objects.requireNonNull(inbox.peekDurable());
+      currentBlock = new BlockReader(block, services.batchDecoder());
+      executor.beginBlock(block.number(), block.timeMs());
+    }
+    BlockReader reader = currentBlock;
+    if (!executor.drain(shouldYield)) {
+      return false;
+    }
+    int recordCount = reader.offerBatch(executor);
+    processedRecords += recordCount;
+    if (recordCount == 0) {
+      finishBlock(reader.getBlock());
+    }
+    return true;
+  }
+
+  private void finishBlock(Block block) {
+    int divergentStage = verifier.findDivergentStage(block.number(), executor.getChecksums());
+    if (divergentStage >= 0) {
+      String stageName = services.topology().getChain(id).stages().get(divergentStage).name();
+      stop(
+          "the replay of block "
+              + block.number()
+              + " gave other outputs at stage '"
+              + stageName
+              + "'; that stage or an earlier one is not deterministic");
+      return;
+    }
+    long nowMs = services.loop().getWallTimeMs();
+    long originTimeMs = block.timeMs();
+    for (Input input : block.inputs()) {
+      originTimeMs = Math.min(originTimeMs, input.originTimeMs());
+      services.metrics().addLatency(nowMs - input.originTimeMs(), input.recordCount());
+    }
+    outputs.release(originTimeMs);
+    inbox.removeProcessed();
+    currentBlock = null;
+    ingress.advance();
+    while (!betweenBlocksActions.isEmpty()) {
+      betweenBlocksActions.removeFirst().run();
+    }
+  }
+
+  private void advanceRecovery() {
+    Block block = inbox.peekDurable();
+    Runnable onStarved = onReplayStarved;
+    if (phase == Phase.CATCHING_UP && block == null) {
+      phase = Phase.RUNNING;
+    } else if (phase == Phase.REPLAYING
+        && onStarved != null
+        && (block == null || !verifier.hasReadPast(block.number()))) {
+      onReplayStarved = null;
+      onStarved.run();
+    }
+  }
+
+  private void waitForStore(Consumer<Runnable> registration) {
+    isWaitingForStore = true;
+    registration.accept(
+        () -> {
+          isWaitingForStore = false;
+          advance();
+        });
+  }
+}

@@ -1,0 +1,21 @@
+package dev.ebb.worker.task;
+
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.worker.deploy.Topology;
+import dev.ebb.worker.topic.BatchDecoder;
+import java.util.function.Consumer;
+
+/**
+ * What the tasks of one worker share.
+ *
+ * @param onChannelReady receives a channel when it gets slices to send
+ */
+public record TaskServices(
+    EventLoop loop,
+    Topology topology,
+    BatchDecoder batchDecoder,
+    GroupCommit groupCommit,
+    TaskScheduler scheduler,
+    BufferLimits limits,
+    WorkerMetrics metrics,
+    Consumer<Channel> onChannelReady) {}

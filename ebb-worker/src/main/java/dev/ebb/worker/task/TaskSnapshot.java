@@ -1,0 +1,44 @@
+package dev.ebb.worker.task;
+
+import dev.ebb.cluster.TaskId;
+import dev.ebb.worker.operator.CombineBuffer;
+import java.util.List;
+
+/**
+ * All of a task between two blocks, except the content of its store. A checkpoint stores it and a
+ * migration sends it. The positions count the unprocessed {@code blocks} as admitted.
+ */
+public record TaskSnapshot(
+    long nextBlockNumber,
+    long blockTimeMs,
+    List<Block> blocks,
+    long nextIngressOffset,
+    List<ProducerPosition> producers,
+    List<SourcePosition> sources,
+    List<ChannelSnapshot> channels,
+    List<OutputPosition> outputs,
+    List<String> tableNames,
+    List<CombineBuffer> combineBuffers) {
+  /** A task that has had no input. */
+  public static final TaskSnapshot EMPTY =
+      new TaskSnapshot(
+          0, 0, List.of(), 0, List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
+
+  /** What a producer has written. {@code recentBatches} are oldest first. */
+  public record ProducerPosition(
+      long producerId, short epoch, int nextSequence, List<BatchOffset> recentBatches) {}
+
+  /** The offset that a producer's batch received. */
+  public record BatchOffset(int baseSequence, long baseOffset) {}
+
+  /** The next slice that the task admits from {@code source}. */
+  public record SourcePosition(TaskId source, long nextSequence) {}
+
+  /** The sending end of a channel. */
+  public record ChannelSnapshot(
+      TaskId target, long nextSequence, List<Input.Slice> unacknowledged) {}
+
+  /** The end of the task's partition of an output topic. */
+  public record OutputPosition(
+      String topic, long endOffset, long chunkCount, long maxTimestampMs) {}
+}

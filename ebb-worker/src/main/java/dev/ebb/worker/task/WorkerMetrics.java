@@ -1,0 +1,106 @@
+package dev.ebb.worker.task;
+
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.control.TaskReport;
+import dev.ebb.cluster.control.WorkerReport;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.io.Network;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.HdrHistogram.Histogram;
+
+/** A worker's measurements since its last report. */
+public final class WorkerMetrics {
+  private static final long MAX_LATENCY_MS = Duration.ofMinutes(10).toMillis();
+
+  private record Totals(long nanoTime, long busyNanos, long cpuNanos, Network.Traffic traffic) {}
+
+  private final Supplier<Totals> totals;
+  private final Histogram latenciesMs = new Histogram(MAX_LATENCY_MS, 2);
+  private final Set<NodeId> peers = new HashSet<>();
+  private final List<Integer> migrationPausesMs = new ArrayList<>();
+  private Totals previous;
+  private long saturatedNanos;
+  private long localRecords;
+  private long remoteRecords;
+  private long clientBytes;
+  private long throttledBatches;
+
+  public WorkerMetrics(EventLoop loop, Network network, LongSupplier cpuNanos) {
+    totals =
+        () ->
+            new Totals(
+                loop.getNanoTime(),
+                loop.getBusyNanos(),
+                cpuNanos.getAsLong(),
+                network.getTraffic());
+    previous = totals.get();
+  }
+
+  public void addLocalRecords(long count) {
+    localRecords += count;
+  }
+
+  public void addRemoteRecords(long count) {
+    remoteRecords += count;
+  }
+
+  public void addPeer(NodeId peer) {
+    peers.add(peer);
+  }
+
+  public void addMigrationPause(Duration pause) {
+    migrationPausesMs.add((int) pause.toMillis());
+  }
+
+  /** Returns the report, and starts the next interval. */
+  public WorkerReport takeReport(List<TaskReport> tasks) {
+    Totals current = totals.get();
+    var report =
+        new WorkerReport(
+            current.nanoTime - previous.nanoTime,
+            current.busyNanos - previous.busyNanos,
+            saturatedNanos,
+            current.cpuNanos - previous.cpuNanos,
+            localRecords,
+            remoteRecords,
+            current.traffic.byteCount() - previous.traffic.byteCount() + clientBytes,
+            current.traffic.messageCount() - previous.traffic.messageCount(),
+            peers.size(),
+            throttledBatches,
+            (int) latenciesMs.getValueAtPercentile(99),
+            List.copyOf(migrationPausesMs),
+            tasks);
+    previous = current;
+    saturatedNanos = 0;
+    localRecords = 0;
+    remoteRecords = 0;
+    clientBytes = 0;
+    throttledBatches = 0;
+    peers.clear();
+    latenciesMs.reset();
+    migrationPausesMs.clear();
+    return report;
+  }
+
+  void addSaturatedNanos(long nanos) {
+    saturatedNanos += nanos;
+  }
+
+  void addClientBytes(long count) {
+    clientBytes += count;
+  }
+
+  void addThrottledBatch() {
+    throttledBatches++;
+  }
+
+  void addLatency(long latencyMs, long recordCount) {
+    latenciesMs.recordValueWithCount(Math.clamp(latencyMs, 0, MAX_LATENCY_MS), recordCount);
+  }
+}
