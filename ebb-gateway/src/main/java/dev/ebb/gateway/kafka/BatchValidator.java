@@ -9,6 +9,7 @@ import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.errors.RecordBatchTooLargeException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.record.internal.BaseRecords;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -74,14 +75,16 @@ final class BatchValidator {
         || header.lastOffsetDelta() != header.recordCount() - 1) {
       throw new InvalidRecordException("the batch header is inconsistent: " + header);
     }
-    if (size > Limits.MAX_BATCH_BYTES || header.recordCount() > Limits.MAX_RECORDS_PER_BATCH) {
+    if (size > Limits.MAX_BATCH_BYTES) {
+      // Not MESSAGE_TOO_LARGE: the Java client would split the batch, and it never succeeds in
+      // separating an oversized record from a tiny one, so the partition would stall.
+      throw new RecordBatchTooLargeException(
+          "the batch has " + size + " bytes, but the limit is " + Limits.MAX_BATCH_BYTES);
+    }
+    if (header.recordCount() > Limits.MAX_RECORDS_PER_BATCH) {
       throw new RecordTooLargeException(
-          "the batch has %d bytes and %d records, but the limits are %d bytes and %d records"
-              .formatted(
-                  size,
-                  header.recordCount(),
-                  Limits.MAX_BATCH_BYTES,
-                  Limits.MAX_RECORDS_PER_BATCH));
+          "the batch has %d records, but the limit is %d"
+              .formatted(header.recordCount(), Limits.MAX_RECORDS_PER_BATCH));
     }
   }
 

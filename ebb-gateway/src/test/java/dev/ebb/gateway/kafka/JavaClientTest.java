@@ -22,7 +22,7 @@ import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.errors.RecordBatchTooLargeException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
@@ -123,14 +123,18 @@ class JavaClientTest {
 
   @Test
   void continuesAfterOversizedRecord() {
-    try (var producer = cluster.createProducer(Map.of("max.request.size", 8 << 20))) {
+    String nextBatchValue = "after".repeat(100);
+    try (var producer =
+        cluster.createProducer(Map.of("max.request.size", 8 << 20, "linger.ms", 10_000))) {
       producer.send(new ProducerRecord<>(INPUT, 0, null, "before"));
       var oversized =
           producer.send(new ProducerRecord<>(INPUT, 0, null, "x".repeat(Limits.MAX_BATCH_BYTES)));
-      producer.send(new ProducerRecord<>(INPUT, 0, null, "after"));
-      assertThatThrownBy(oversized::get).hasCauseInstanceOf(RecordTooLargeException.class);
+      producer.send(new ProducerRecord<>(INPUT, 0, null, "tiny")); // Shares the oversized batch.
+      producer.send(new ProducerRecord<>(INPUT, 0, null, nextBatchValue));
+      producer.flush();
+      assertThatThrownBy(oversized::get).hasCauseInstanceOf(RecordBatchTooLargeException.class);
     }
-    assertThat(cluster.getValues(0)).containsExactly("before", "after");
+    assertThat(cluster.getValues(0)).containsExactly("before", nextBatchValue);
   }
 
   @Test

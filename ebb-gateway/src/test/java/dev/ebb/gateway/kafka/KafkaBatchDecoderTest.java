@@ -88,9 +88,14 @@ class KafkaBatchDecoderTest {
   void decodesLz4FrameWithOptionalFields() throws IOException {
     byte[] plain = createBatch(CompressionType.NONE, 20, 50_000);
     byte[] body = getBody(plain);
+    FLG.Bits[] flags = {
+      FLG.Bits.BLOCK_INDEPENDENCE,
+      FLG.Bits.BLOCK_CHECKSUM,
+      FLG.Bits.CONTENT_SIZE,
+      FLG.Bits.CONTENT_CHECKSUM
+    };
     var frame = new ByteArrayOutputStream();
-    try (var stream =
-        new LZ4FrameOutputStream(frame, BLOCKSIZE.SIZE_256KB, body.length, FLG.Bits.values())) {
+    try (var stream = new LZ4FrameOutputStream(frame, BLOCKSIZE.SIZE_256KB, body.length, flags)) {
       stream.write(body);
     }
     byte[] batch = replaceBody(plain, CompressionType.LZ4, frame.toByteArray());
