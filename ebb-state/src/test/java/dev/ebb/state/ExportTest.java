@@ -1,0 +1,89 @@
+package dev.ebb.state;
+
+import static dev.ebb.state.TestCluster.TASK;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ebb.api.codec.Bytes;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class ExportTest {
+  private final TestCluster cluster = new TestCluster(1);
+  private final StoreClient source = cluster.addNode(8 << 20).open(TASK, List.of());
+
+  @Test
+  void sendsHotAndDirtyEntriesOnly() {
+    source.putRange(0, 1000, 2048);
+    source.checkpoint();
+    source.assertRange(100, 200, 2048);
+    cluster.simulation.runFor(Duration.ofMinutes(1));
+    source.assertRange(0, 100, 2048);
+    source.putRange(1000, 1100, 2048);
+    StateExport export = cluster.simulation.await(source.store.startExport());
+    StoreClient target = openTarget(export);
+
+    assertThat(drainExport(export, target)).isBetween(200 * 2048L, 201 * 2048L);
+
+    target.assertRange(0, 100, 2048);
+    target.assertRange(1000, 1100, 2048);
+    assertThat(target.retryCount).isZero();
+    target.assertRange(0, 1100, 2048);
+  }
+
+  @Test
+  void finalDeltaHoldsOnlyRecentWritesDespiteHotKeys() {
+    source.putRange(0, 5000, 40);
+    StateExport export = cluster.simulation.await(source.store.startExport());
+    StoreClient target = openTarget(export);
+    int chunkCount = 0;
+    // Each round rewrites more than one chunk holds.
+    while (export.getRemainingBytes() > 100 * 64) {
+      assertThat(chunkCount++).isLessThan(1000);
+      target.store.importChunk(export.readChunk(1000));
+      source.putRange(0, 100, 39);
+    }
+
+    assertThat(drainExport(export, target)).isLessThan(100 * 64);
+    target.assertRange(0, 100, 39);
+    target.assertRange(100, 5000, 40);
+  }
+
+  @Test
+  void taskKeepsWritingWhileTheExportWaitsForTheObjectStore() {
+    cluster.setObjectStoreAvailable(false);
+    source.putRange(0, 1000, 2048);
+    var started = source.store.startExport();
+    source.putRange(1000, 6000, 2048);
+    assertThat(started).isNotDone();
+
+    cluster.setObjectStoreAvailable(true);
+    StateExport export = cluster.simulation.await(started);
+    StoreClient target = openTarget(export);
+    drainExport(export, target);
+
+    target.assertRange(0, 6000, 2048);
+  }
+
+  @Test
+  void runsCarryTheCurrentEpoch() {
+    cluster.simulation.await(source.store.startExport()).close();
+    source.store.setEpoch(7);
+    source.putRange(0, 1, 1);
+
+    assertThat(source.checkpoint().getFirst().name()).matches("tasks/task-1-2/7-\\d+\\.run");
+  }
+
+  private StoreClient openTarget(StateExport export) {
+    return cluster.addNode(8 << 20).openInactive(TASK, 2, export.getRuns(), null);
+  }
+
+  private static long drainExport(StateExport export, StoreClient target) {
+    long byteCount = 0;
+    for (Bytes chunk; (chunk = export.readChunk(64 << 10)).length() > 0; ) {
+      target.store.importChunk(chunk);
+      byteCount += chunk.length();
+    }
+    return byteCount;
+  }
+}

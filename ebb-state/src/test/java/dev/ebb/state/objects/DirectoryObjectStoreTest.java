@@ -1,0 +1,67 @@
+package dev.ebb.state.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ebb.cluster.io.DiskFile;
+import dev.ebb.cluster.io.ObjectStore;
+import dev.ebb.cluster.system.LocalDisk;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class DirectoryObjectStoreTest {
+  @TempDir private Path directory;
+  private ObjectStore store;
+
+  @BeforeEach
+  void createStore() {
+    store = new DirectoryObjectStore(directory.resolve("objects"));
+  }
+
+  @Test
+  void storesListsAndDeletesObjects() throws IOException {
+    store.put("a/b/1", new byte[] {1});
+    store.put("a/2", new byte[0]);
+    store.put("ab/3", new byte[] {3});
+    assertThat(store.listObjects("a/")).containsExactly("a/2", "a/b/1");
+    assertThat(store.listObjects("c/")).isEmpty();
+    assertThat(store.get("a/b/1")).containsExactly(1);
+
+    store.delete("a/b/1");
+    store.delete("a/b/1");
+
+    assertThatThrownBy(() -> store.get("a/b/1")).isInstanceOf(NoSuchFileException.class);
+  }
+
+  @Test
+  void uploadsAFileAndReadsRanges() throws IOException {
+    byte[] content = new byte[2_500_000];
+    new SplittableRandom(1).nextBytes(content);
+    try (DiskFile file = new LocalDisk(directory.resolve("disk")).open("file")) {
+      file.write(ByteBuffer.wrap(content), 0);
+      store.upload("a/file", file);
+    }
+    var range = ByteBuffer.allocate(100);
+
+    store.read("a/file", range, 2_000_000);
+
+    assertThat(store.get("a/file")).isEqualTo(content);
+    assertThat(range.array()).isEqualTo(Arrays.copyOfRange(content, 2_000_000, 2_000_100));
+    assertThatThrownBy(() -> store.read("a/file", range.clear(), content.length - 1))
+        .isInstanceOf(EOFException.class);
+  }
+
+  @Test
+  void rejectsNamesOutsideItsDirectory() {
+    assertThatThrownBy(() -> store.put("a/../../b", new byte[0]))
+        .isInstanceOf(IllegalArgumentException.class);
+  }
+}
