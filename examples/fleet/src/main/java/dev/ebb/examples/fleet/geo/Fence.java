@@ -1,0 +1,53 @@
+package dev.ebb.examples.fleet.geo;
+
+import java.util.IntSummaryStatistics;
+
+/**
+ * A polygon with a speed limit, and its bounding box.
+ *
+ * @param ring the latitude and the longitude of each vertex; the last vertex connects to the first
+ */
+public record Fence(
+    int id, int limitKmh, int[] ring, int minLat, int maxLat, int minLon, int maxLon) {
+
+  public static Fence create(int id, int limitKmh, int... ring) {
+    var lats = new IntSummaryStatistics();
+    var lons = new IntSummaryStatistics();
+    for (int index = 0; index < ring.length; index += 2) {
+      lats.accept(ring[index]);
+      lons.accept(ring[index + 1]);
+    }
+    return new Fence(
+        id, limitKmh, ring, lats.getMin(), lats.getMax(), lons.getMin(), lons.getMax());
+  }
+
+  /** Returns whether the point is inside the polygon or on its boundary, in exact arithmetic. */
+  public boolean contains(int lat, int lon) {
+    if (lat < minLat || lat > maxLat || lon < minLon || lon > maxLon) {
+      return false;
+    }
+    // With the point as the origin, count the edges that cross the positive x axis.
+    boolean isInside = false;
+    long startY = (long) ring[ring.length - 2] - lat;
+    long startX = (long) ring[ring.length - 1] - lon;
+    for (int index = 0; index < ring.length; index += 2) {
+      long endY = (long) ring[index] - lat;
+      long endX = (long) ring[index + 1] - lon;
+      long crossProduct = startX * endY - startY * endX;
+      if (crossProduct == 0 && startX * endX + startY * endY <= 0) {
+        return true;
+      }
+      if ((startY > 0) != (endY > 0) && (crossProduct > 0) == (endY > 0)) {
+        isInside = !isInside;
+      }
+      startX = endX;
+      startY = endY;
+    }
+    return isInside;
+  }
+
+  /** Returns the longer side of the bounding box. */
+  int getExtent() {
+    return Math.max(maxLat - minLat, maxLon - minLon);
+  }
+}

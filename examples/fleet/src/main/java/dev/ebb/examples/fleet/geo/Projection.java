@@ -1,0 +1,64 @@
+package dev.ebb.examples.fleet.geo;
+
+import dev.ebb.api.codec.Bytes;
+import java.nio.ByteBuffer;
+
+/**
+ * Maps points to planar meters around an origin. The order of the floating-point operations is part
+ * of the workload's specification.
+ *
+ * @param scale the cosine of the origin's latitude, computed once per position
+ */
+public record Projection(int originLat, int originLon, double scale) {
+  /** The size of a point of a polyline: latitude, then longitude, as big-endian integers. */
+  public static final int POINT_BYTES = 2 * Integer.BYTES;
+
+  private static final double METERS_PER_MICRODEGREE = 0.111195;
+
+  public static Projection centerOn(int lat, int lon) {
+    return new Projection(lat, lon, StrictMath.cos(Math.toRadians(lat / Microdegrees.PER_DEGREE)));
+  }
+
+  /** Returns the distance from the origin to a point, in whole meters. */
+  public long measureDistance(int lat, int lon) {
+    double x = projectLon(lon);
+    double y = projectLat(lat);
+    return (long) Math.sqrt(x * x + y * y);
+  }
+
+  /** Returns the distance from the origin to a polyline of two or more points, in whole meters. */
+  public long measureDistance(Bytes polyline) {
+    ByteBuffer points = ByteBuffer.wrap(polyline.array(), polyline.offset(), polyline.length());
+    double startY = projectLat(points.getInt());
+    double startX = projectLon(points.getInt());
+    double leastSquare = Double.POSITIVE_INFINITY;
+    while (points.hasRemaining()) {
+      double endY = projectLat(points.getInt());
+      double endX = projectLon(points.getInt());
+      leastSquare =
+          Math.min(
+              leastSquare, measureSquareToSegment(startX, startY, endX - startX, endY - startY));
+      startX = endX;
+      startY = endY;
+    }
+    return (long) Math.sqrt(leastSquare);
+  }
+
+  /** Returns the squared distance to the segment from (x, y) to (x + dx, y + dy). */
+  private static double measureSquareToSegment(double x, double y, double dx, double dy) {
+    double squaredLength = dx * dx + dy * dy;
+    double fraction =
+        squaredLength == 0 ? 0 : Math.clamp(-(x * dx + y * dy) / squaredLength, 0.0, 1.0);
+    double nearestX = x + fraction * dx;
+    double nearestY = y + fraction * dy;
+    return nearestX * nearestX + nearestY * nearestY;
+  }
+
+  private double projectLon(int lon) {
+    return (double) ((long) lon - originLon) * METERS_PER_MICRODEGREE * scale;
+  }
+
+  private double projectLat(int lat) {
+    return (double) ((long) lat - originLat) * METERS_PER_MICRODEGREE;
+  }
+}

@@ -1,0 +1,168 @@
+package dev.ebb.examples.fleet.telemetry;
+
+import dev.ebb.api.codec.Bytes;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fast path of the parser: reads an object whose values are plain decimals and ASCII strings,
+ * without escapes. It accepts only valid JSON and never reports an error, so {@link JacksonReader}
+ * alone decides what is invalid. See {@code journal/fleet-json-parser.md}.
+ */
+final class FlatJsonScanner {
+  private static final int END = Integer.MIN_VALUE;
+  private static final int MAX_DIGIT_COUNT = 18;
+  private static final long MAX_EXACT_DOUBLE = 1L << 53;
+  private static final long[] POWERS_OF_TEN =
+      LongStream.iterate(1, power -> power * 10).limit(MAX_DIGIT_COUNT).toArray();
+
+  // A perfect hash table of fields. The key is the name, packed into a long.
+  private static final int SLOT_BITS = 6;
+  private static final long MULTIPLIER = 0xDF442D22CE4859B9L;
+  private static final long[] PACKED_NAMES = new long[1 << SLOT_BITS];
+  private static final @Nullable Field[] FIELDS = new Field[1 << SLOT_BITS];
+
+  static {
+    for (Field field : Field.values()) {
+      long packedName = field.jsonName.chars().asLongStream().reduce(0, FlatJsonScanner::pack);
+      int slot = getSlot(packedName);
+      if (FIELDS[slot] != null || field.jsonName.length() > Long.BYTES) {
+        throw new AssertionError("field " + field + " does not fit in the hash table");
+      }
+      PACKED_NAMES[slot] = packedName;
+      FIELDS[slot] = field;
+    }
+  }
+
+  private final FieldValues values;
+  private byte[] input = {};
+  private int position;
+  private int limit;
+
+  FlatJsonScanner(FieldValues values) {
+    this.values = values;
+  }
+
+  /** Reads the fields of {@code json}, or returns false if it is outside the supported subset. */
+  boolean scanObject(Bytes json) {
+    values.clear();
+    input = json.array();
+    position = json.offset();
+    limit = position + json.length();
+    if (readToken() != '{') {
+      return false;
+    }
+    int separator;
+    do {
+      if (readToken() != '"' || !scanMember()) {
+        return false;
+      }
+      separator = readToken();
+    } while (separator == ',');
+    return separator == '}' && readToken() == END;
+  }
+
+  private boolean scanMember() {
+    int index = position;
+    long packedName = 0;
+    for (int next = peek(index); next != '"'; next = peek(++index)) {
+      if (!isPlainCharacter(next)) {
+        return false;
+      }
+      packedName = pack(packedName, next);
+    }
+    int slot = getSlot(packedName);
+    boolean isKnown = PACKED_NAMES[slot] == packedName && index - position <= Long.BYTES;
+    Field field = isKnown ? FIELDS[slot] : null;
+    position = index + 1;
+    if (readToken() != ':') {
+      return false;
+    }
+    int first = readToken();
+    return first == '"' ? scanString(field) : first != END && scanNumber(field, first == '-');
+  }
+
+  private boolean scanString(@Nullable Field field) {
+    int index = position;
+    for (int next = peek(index); next != '"'; next = peek(++index)) {
+      if (!isPlainCharacter(next)) {
+        return false;
+      }
+    }
+    if (field != null) {
+      values.setString(field, new Bytes(input, position, index - position));
+    }
+    position = index + 1;
+    return true;
+  }
+
+  /** Stops at an exponent, which the caller then fails to read as a separator. */
+  private boolean scanNumber(@Nullable Field field, boolean isNegative) {
+    int start = isNegative ? position : position - 1;
+    int index = start;
+    long digits = 0;
+    for (int next = peek(index); isDigit(next); next = peek(++index)) {
+      digits = digits * 10 + (next - '0');
+    }
+    int integerLength = index - start;
+    int fractionLength = 0;
+    if (peek(index) == '.') {
+      for (int next = peek(++index); isDigit(next); next = peek(++index)) {
+        digits = digits * 10 + (next - '0');
+      }
+      fractionLength = index - start - integerLength - 1;
+      if (fractionLength == 0) {
+        return false;
+      }
+    }
+    if (integerLength == 0
+        || (integerLength > 1 && input[start] == '0')
+        || integerLength + fractionLength > MAX_DIGIT_COUNT
+        || digits > MAX_EXACT_DOUBLE) {
+      return false;
+    }
+    position = index;
+    if (field != null) {
+      setNumber(field, isNegative ? -digits : digits, POWERS_OF_TEN[fractionLength]);
+    }
+    return true;
+  }
+
+  private void setNumber(Field field, long digits, long divisor) {
+    // Both operands are exact doubles, so the quotient is correctly rounded.
+    double value = (double) digits / (double) divisor;
+    long integer = (long) value;
+    values.setNumber(
+        field, value, integer * divisor == digits ? integer : FieldValues.NOT_AN_INTEGER);
+  }
+
+  /** Consumes white space and returns the next byte. */
+  private int readToken() {
+    int next = peek(position++);
+    while (next <= ' ' && (next == ' ' || next == '\n' || next == '\r' || next == '\t')) {
+      next = peek(position++);
+    }
+    return next;
+  }
+
+  private int peek(int index) {
+    return index < limit ? input[index] : END;
+  }
+
+  /** Bytes are signed, so this also excludes everything outside ASCII. */
+  private static boolean isPlainCharacter(int character) {
+    return character >= ' ' && character != '\\';
+  }
+
+  private static boolean isDigit(int character) {
+    return character >= '0' && character <= '9';
+  }
+
+  private static long pack(long packedName, long character) {
+    return (packedName << Byte.SIZE) | character;
+  }
+
+  private static int getSlot(long packedName) {
+    return (int) ((packedName * MULTIPLIER) >>> (Long.SIZE - SLOT_BITS));
+  }
+}
