@@ -26,5 +26,9 @@ public record Segment(long number, List<Incarnation> replicas, @Nullable Extent 
     public boolean contains(long index) {
       return startIndex <= index && index < endIndex;
     }
+
+    public boolean covers(Extent other) {
+      return startIndex <= other.startIndex && other.endIndex <= endIndex;
+    }
   }
 }

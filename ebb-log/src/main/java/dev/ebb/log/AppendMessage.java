@@ -1,0 +1,31 @@
+package dev.ebb.log;
+
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.io.Protocol;
+
+/** What a writer and a replica send each other, over one lasting connection. */
+sealed interface AppendMessage {
+  Protocol<AppendMessage> PROTOCOL =
+      new Protocol<>("log-append", 1, Codecs.ofSealed(AppendMessage.class));
+
+  /** Asks {@code replica} to store an empty segment durably. It is never sent twice. */
+  record Create(Incarnation replica, SegmentId segment) implements AppendMessage {}
+
+  record Created(long number) implements AppendMessage {}
+
+  /** Adds entry {@code index} to a segment whose first entry is {@code startIndex}. */
+  record Append(Incarnation replica, SegmentId segment, long startIndex, long index, Entry entry)
+      implements AppendMessage {}
+
+  /** Reports that the segment's entries below {@code endIndex} are durable on this replica. */
+  record Appended(long number, long endIndex) implements AppendMessage {}
+
+  /** Reports that this replica will never accept entries for the segment again. */
+  record Refused(long number, String reason) implements AppendMessage {}
+
+  /** Asks whether {@code replica} is running, has disk space, and can complete a durable write. */
+  record Probe(Incarnation replica) implements AppendMessage {}
+
+  record Probed(boolean isWritable) implements AppendMessage {}
+}

@@ -1,0 +1,43 @@
+package dev.ebb.log;
+
+import dev.ebb.api.codec.Bytes;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/** A log entry. The writer computes its checksums, and every later holder verifies them. */
+record Entry(List<Part> parts) {
+  /** The bytes that describe one part in a segment file. */
+  static final int PART_HEADER_BYTES = 16;
+
+  /** A {@link LogPart} with the CRC32C of its payload. */
+  record Part(long tag, int checksum, Bytes payload) {
+    boolean isIntact() {
+      return checksum == computeChecksum(payload);
+    }
+  }
+
+  static Entry of(List<LogPart> parts) {
+    return new Entry(
+        parts.stream()
+            .map(part -> new Part(part.tag(), computeChecksum(part.payload()), part.payload()))
+            .toList());
+  }
+
+  static int computeChecksum(Bytes bytes) {
+    var checksum = new CRC32C();
+    checksum.update(bytes.array(), bytes.offset(), bytes.length());
+    return (int) checksum.getValue();
+  }
+
+  boolean isIntact() {
+    return parts.stream().allMatch(Part::isIntact);
+  }
+
+  long countBytes() {
+    long byteCount = 0;
+    for (Part part : parts) {
+      byteCount += PART_HEADER_BYTES + part.payload().length();
+    }
+    return byteCount;
+  }
+}

@@ -1,0 +1,76 @@
+package dev.ebb.log;
+
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.metadata.Member;
+import dev.ebb.cluster.metadata.NodeDescriptor;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Chooses the replicas of one node's log: the node and its successors on a ring of all members. The
+ * ring alternates between zones and hosts, so each node keeps an equal share of copies.
+ */
+final class Placement {
+  static final int REPLICA_COUNT = 3;
+  static final int MIN_REPLICA_COUNT = 2;
+
+  private final List<Member> ring;
+
+  /** Includes fenced {@code members} in the ring, so that a failure does not move other nodes. */
+  Placement(Collection<Member> members, NodeId origin) {
+    record Slot(int rankInHost, int hostRankInZone, Member member) {}
+    var nodeCounts = new HashMap<String, Integer>();
+    var hostCounts = new HashMap<String, Integer>();
+    var hostRanks = new HashMap<String, Integer>();
+    var slots = new ArrayList<Slot>();
+    for (Member member : members) {
+      String host = member.descriptor().address().host();
+      int hostRank =
+          hostRanks.computeIfAbsent(
+              host, _ -> hostCounts.merge(member.descriptor().zone(), 1, Integer::sum));
+      slots.add(new Slot(nodeCounts.merge(host, 1, Integer::sum), hostRank, member));
+    }
+    slots.sort(
+        Comparator.comparingInt(Slot::rankInHost)
+            .thenComparingInt(Slot::hostRankInZone)
+            .thenComparing(slot -> slot.member().descriptor().zone()));
+    ring = new ArrayList<>(slots.stream().map(Slot::member).toList());
+    Collections.rotate(ring, -ring.stream().map(Member::getNodeId).toList().indexOf(origin));
+  }
+
+  /** Adds eligible members to {@code initial} until there are {@code count}, or no more. */
+  List<Member> chooseMembers(List<Member> initial, int count, Predicate<Member> isEligible) {
+    var chosen = new ArrayList<>(initial);
+    while (chosen.size() < count) {
+      Member best = null;
+      int bestPenalty = Integer.MAX_VALUE;
+      for (Member member : ring) {
+        int penalty = computePenalty(member.descriptor(), chosen);
+        if (penalty < bestPenalty && !chosen.contains(member) && isEligible.test(member)) {
+          best = member;
+          bestPenalty = penalty;
+        }
+      }
+      if (best == null) {
+        break;
+      }
+      chosen.add(best);
+    }
+    return chosen;
+  }
+
+  /** Ranks a shared zone as worse than a shared host, and that as worse than a non-worker. */
+  private static int computePenalty(NodeDescriptor candidate, List<Member> chosen) {
+    int penalty = candidate.isWorker() ? 0 : 1;
+    for (Member member : chosen) {
+      penalty += member.descriptor().zone().equals(candidate.zone()) ? 8 : 0;
+      penalty += member.descriptor().address().host().equals(candidate.address().host()) ? 2 : 0;
+    }
+    return penalty;
+  }
+}

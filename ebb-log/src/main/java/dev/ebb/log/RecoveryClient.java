@@ -1,0 +1,149 @@
+package dev.ebb.log;
+
+import dev.ebb.cluster.Address;
+import dev.ebb.cluster.io.Cancellable;
+import dev.ebb.cluster.io.Connection;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.io.Network;
+import dev.ebb.cluster.io.Receiver;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Sends {@link RecoveryMessage} requests. Each gets exactly one callback, unless it is closed. */
+final class RecoveryClient implements AutoCloseable {
+  private static final Duration MAX_READ_TIMEOUT = Duration.ofSeconds(16);
+
+  /** A read, and the replica that may be able to answer it. */
+  record Source(Address address, RecoveryMessage.Read request) {}
+
+  private final EventLoop loop;
+  private final Network network;
+  private final Set<Call<?>> calls = new LinkedHashSet<>();
+  private final Set<Address> timedOutAddresses = new HashSet<>();
+  private Duration readTimeout = Duration.ofSeconds(1);
+
+  RecoveryClient(EventLoop loop, Network network) {
+    this.loop = loop;
+    this.network = network;
+  }
+
+  <R extends RecoveryMessage> void call(
+      Address address,
+      RecoveryMessage request,
+      Class<R> responseType,
+      Duration timeout,
+      Consumer<R> onResponse,
+      Consumer<String> onFailure) {
+    var call = new Call<>(address, responseType, timeout, onResponse, onFailure);
+    calls.add(call);
+    call.connection.send(request);
+  }
+
+  /**
+   * Tries {@code sources} in order, those that timed out before last, until one has intact entries.
+   */
+  void readFromAny(
+      List<Source> sources, Consumer<List<Entry>> onEntries, Consumer<String> onFailure) {
+    var remaining = new ArrayList<>(sources);
+    remaining.sort(Comparator.comparing(source -> timedOutAddresses.contains(source.address())));
+    readFromNext(remaining.iterator(), new ArrayList<>(), onEntries, onFailure);
+  }
+
+  @Override
+  public void close() {
+    List.copyOf(calls).forEach(Call::end);
+  }
+
+  private void readFromNext(
+      Iterator<Source> sources,
+      List<String> failures,
+      Consumer<List<Entry>> onEntries,
+      Consumer<String> onFailure) {
+    if (!sources.hasNext()) {
+      onFailure.accept(failures.isEmpty() ? "no replica is known" : String.join("; ", failures));
+      return;
+    }
+    Source source = sources.next();
+    long deadlineNanos = loop.getNanoTime() + readTimeout.toNanos();
+    Consumer<String> tryNext =
+        reason -> {
+          if (loop.getNanoTime() - deadlineNanos >= 0) {
+            // The replica may be slow and not dead, so a fixed timeout might never suffice.
+            timedOutAddresses.add(source.address());
+            readTimeout = Collections.min(List.of(readTimeout.multipliedBy(2), MAX_READ_TIMEOUT));
+          }
+          failures.add(source.address() + ": " + reason);
+          readFromNext(sources, failures, onEntries, onFailure);
+        };
+    call(
+        source.address(),
+        source.request(),
+        RecoveryMessage.Entries.class,
+        readTimeout,
+        response -> {
+          if (response.entries().stream().allMatch(Entry::isIntact)) {
+            timedOutAddresses.remove(source.address());
+            onEntries.accept(response.entries());
+          } else {
+            tryNext.accept("its response is corrupt");
+          }
+        },
+        tryNext);
+  }
+
+  private final class Call<R extends RecoveryMessage> implements Receiver<RecoveryMessage> {
+    private final Class<R> responseType;
+    private final Consumer<R> onResponse;
+    private final Consumer<String> onFailure;
+    private final Connection<RecoveryMessage> connection;
+    private final Cancellable timer;
+
+    Call(
+        Address address,
+        Class<R> responseType,
+        Duration timeout,
+        Consumer<R> onResponse,
+        Consumer<String> onFailure) {
+      this.responseType = responseType;
+      this.onResponse = onResponse;
+      this.onFailure = onFailure;
+      connection = network.connect(address, RecoveryMessage.PROTOCOL, loop, this);
+      timer = loop.schedule(timeout, () -> fail("no response in " + timeout.toMillis() + " ms"));
+    }
+
+    @Override
+    public void onMessage(Connection<RecoveryMessage> source, RecoveryMessage message) {
+      if (!responseType.isInstance(message)) {
+        fail(message instanceof RecoveryMessage.Failure(String reason) ? reason : "wrong response");
+      } else if (end()) {
+        onResponse.accept(responseType.cast(message));
+      }
+    }
+
+    @Override
+    public void onClose(Connection<RecoveryMessage> source) {
+      fail("the connection closed");
+    }
+
+    private void fail(String reason) {
+      if (end()) {
+        onFailure.accept(reason);
+      }
+    }
+
+    /** Returns false if the call had already ended. */
+    private boolean end() {
+      timer.cancel();
+      connection.close();
+      return calls.remove(this);
+    }
+  }
+}

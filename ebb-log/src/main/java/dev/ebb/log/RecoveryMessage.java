@@ -1,0 +1,41 @@
+package dev.ebb.log;
+
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.cluster.Address;
+import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.io.Protocol;
+import dev.ebb.cluster.metadata.Segment;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The requests that seal, read and copy segments, and their responses: one pair per connection. */
+sealed interface RecoveryMessage {
+  Protocol<RecoveryMessage> PROTOCOL =
+      new Protocol<>("log-recovery", 1, Codecs.ofSealed(RecoveryMessage.class));
+
+  /** Stops all further acknowledgements in the segments of {@code writer} with these numbers. */
+  record Seal(Incarnation writer, List<Long> numbers) implements RecoveryMessage {}
+
+  /** Gives the durable extent, by number, of each requested segment that {@code replica} has. */
+  record Sealed(Incarnation replica, Map<Long, Segment.Extent> extents)
+      implements RecoveryMessage {}
+
+  /**
+   * Asks for the first entries of {@code extent}, with the parts of {@code tag} or, if null, all.
+   */
+  record Read(SegmentId segment, Segment.Extent extent, @Nullable Long tag)
+      implements RecoveryMessage {}
+
+  /** At least one consecutive entry from the requested start, including those without a part. */
+  record Entries(List<Entry> entries) implements RecoveryMessage {}
+
+  /** Asks the receiver to fetch what it lacks of {@code extent} from {@code sources}. */
+  record Copy(SegmentId segment, Segment.Extent extent, List<Address> sources, boolean isPaced)
+      implements RecoveryMessage {}
+
+  /** Reports that the whole extent is durable on {@code replica}. */
+  record Copied(Incarnation replica) implements RecoveryMessage {}
+
+  record Failure(String reason) implements RecoveryMessage {}
+}

@@ -1,0 +1,212 @@
+package dev.ebb.log;
+
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.metadata.LogRange;
+import dev.ebb.cluster.metadata.Segment;
+import dev.ebb.log.SegmentStore.SegmentFile;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's copy of one segment. It has one write in progress at most, and entries that arrive
+ * meanwhile share the next one. Segments write independently of each other.
+ */
+final class StoredSegment {
+  private final EventLoop loop;
+  private final SegmentStore store;
+  private final ReadQueue readQueue;
+  private final SegmentFile file;
+
+  /** Opened by the first read, and used only by the read queue's work. */
+  private volatile @Nullable SegmentIndex index;
+
+  /** Null for a file of an earlier process, until it is first needed. */
+  private @Nullable CompletableFuture<Boolean> recovery;
+
+  private Segment.Extent durableExtent = Segment.Extent.EMPTY;
+  private long durablePosition = SegmentFormat.FILE_HEADER_BYTES;
+  private long nextIndex;
+  private @Nullable Batch runningBatch;
+  private @Nullable Batch nextBatch;
+  private int readCount;
+  private boolean isSealed = true;
+
+  /** The entries of one write, and the durable extent after it. */
+  private record Batch(List<Entry> entries, CompletableFuture<Segment.Extent> completion) {}
+
+  /** Wraps a file that an earlier process left. It is sealed, because its writer may be fenced. */
+  StoredSegment(EventLoop loop, SegmentStore store, ReadQueue readQueue, SegmentFile file) {
+    this.loop = loop;
+    this.store = store;
+    this.readQueue = readQueue;
+    this.file = file;
+  }
+
+  /** Wraps a file that was just created. */
+  static StoredSegment ofNewFile(
+      EventLoop loop, SegmentStore store, ReadQueue readQueue, SegmentFile file) {
+    var segment = new StoredSegment(loop, store, readQueue, file);
+    segment.recovery = CompletableFuture.completedFuture(true);
+    segment.isSealed = false;
+    return segment;
+  }
+
+  /** Returns whether the writer must get no further acknowledgement. */
+  boolean isSealed() {
+    return isSealed;
+  }
+
+  void seal() {
+    isSealed = true;
+  }
+
+  boolean isIdle() {
+    return runningBatch == null && readCount == 0;
+  }
+
+  /** Returns the durable entries, which takes a scan the first time after a restart. */
+  CompletableFuture<Segment.Extent> findExtent() {
+    if (recovery == null || recovery.isCompletedExceptionally()) {
+      recovery = submitRead(this::scanFile).thenApply(this::adoptScan);
+    }
+    return recovery.thenApply(_ -> durableExtent);
+  }
+
+  /**
+   * Appends entry {@code entryIndex}, unless it is a duplicate, and completes once it is durable.
+   * For a file of an earlier process, {@link #findExtent} must have completed.
+   */
+  CompletableFuture<Segment.Extent> append(long startIndex, long entryIndex, Entry entry) {
+    if (durableExtent.isEmpty() && runningBatch == null) {
+      durableExtent = new Segment.Extent(startIndex, startIndex);
+      nextIndex = startIndex;
+    }
+    if (startIndex != durableExtent.startIndex() || entryIndex > nextIndex) {
+      return CompletableFuture.failedFuture(
+          new IOException(
+              "entry %d of a segment from %d does not follow the entries from %d to %d"
+                  .formatted(entryIndex, startIndex, durableExtent.startIndex(), nextIndex)));
+    }
+    if (entryIndex == nextIndex) {
+      enqueueEntry(entry);
+    }
+    Batch lastBatch = nextBatch != null ? nextBatch : runningBatch;
+    return lastBatch != null
+        ? lastBatch.completion()
+        : CompletableFuture.completedFuture(durableExtent);
+  }
+
+  /** Reads the first entries of {@code extent}, with the parts of {@code tag} or, if null, all. */
+  CompletableFuture<List<Entry>> read(Segment.Extent extent, @Nullable Long tag) {
+    return findExtent()
+        .thenCompose(
+            stored -> {
+              if (!stored.contains(extent.startIndex())) {
+                return CompletableFuture.failedFuture(
+                    new IOException(
+                        "it has only the entries from %d to %d"
+                            .formatted(stored.startIndex(), stored.endIndex())));
+              }
+              var available =
+                  new Segment.Extent(
+                      extent.startIndex(), Math.min(extent.endIndex(), stored.endIndex()));
+              long limitPosition = durablePosition;
+              return submitRead(() -> getOrOpenIndex().read(available, tag, limitPosition));
+            });
+  }
+
+  /** Gives the file back to the store. It blocks, and the segment must be idle. */
+  void release() throws IOException {
+    closeIndex();
+    store.releaseFile(file);
+  }
+
+  void close() throws IOException {
+    closeIndex();
+    file.content().close();
+  }
+
+  private void enqueueEntry(Entry entry) {
+    if (nextBatch == null) {
+      nextBatch = new Batch(new ArrayList<>(), new CompletableFuture<>());
+    }
+    nextBatch.entries().add(entry);
+    nextIndex++;
+    if (runningBatch == null) {
+      writeNextBatch();
+    }
+  }
+
+  private void writeNextBatch() {
+    Batch batch = nextBatch;
+    runningBatch = batch;
+    nextBatch = null;
+    if (batch == null) {
+      return;
+    }
+    long position = durablePosition;
+    long firstIndex = durableExtent.endIndex();
+    loop.whenComplete(
+        loop.offload(() -> store.writeEntries(file, position, firstIndex, batch.entries())),
+        endPosition -> {
+          durablePosition = endPosition;
+          durableExtent =
+              new Segment.Extent(durableExtent.startIndex(), firstIndex + batch.entries().size());
+          writeNextBatch();
+          batch.completion().complete(durableExtent);
+        },
+        failure -> {
+          Batch dependentBatch = nextBatch;
+          isSealed = true;
+          runningBatch = null;
+          nextBatch = null;
+          nextIndex = firstIndex;
+          batch.completion().completeExceptionally(failure);
+          if (dependentBatch != null) {
+            dependentBatch.completion().completeExceptionally(failure);
+          }
+        });
+  }
+
+  private <T> CompletableFuture<T> submitRead(Callable<T> read) {
+    readCount++;
+    return readQueue.submit(read).whenComplete((_, _) -> readCount--);
+  }
+
+  private record Scan(Segment.Extent extent, long endPosition) {}
+
+  private Scan scanFile() throws IOException {
+    // The earlier process may have stopped between a write and its sync.
+    file.content().sync();
+    SegmentIndex openIndex = getOrOpenIndex();
+    openIndex.scan(LogRange.OPEN, file.content().getSize());
+    return new Scan(openIndex.getExtent(), openIndex.getEndPosition());
+  }
+
+  private boolean adoptScan(Scan scan) {
+    durableExtent = scan.extent();
+    durablePosition = scan.endPosition();
+    nextIndex = durableExtent.endIndex();
+    return true;
+  }
+
+  private SegmentIndex getOrOpenIndex() throws IOException {
+    SegmentIndex openIndex = index;
+    if (openIndex == null) {
+      openIndex = new SegmentIndex(store.openForReading(file), file.header().salt());
+      index = openIndex;
+    }
+    return openIndex;
+  }
+
+  private void closeIndex() throws IOException {
+    SegmentIndex openIndex = index;
+    if (openIndex != null) {
+      openIndex.close();
+    }
+  }
+}

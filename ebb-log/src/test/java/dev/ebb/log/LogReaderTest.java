@@ -1,0 +1,64 @@
+package dev.ebb.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.cluster.metadata.LogRange;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class LogReaderTest {
+  private final TestCluster cluster = new TestCluster(1, 4);
+  private final TestWriter writer = cluster.getNode(0).startWriter();
+
+  @Test
+  void readsClosedRangeFromOpenSegmentOfLiveWriter() {
+    cluster.runForMs(7000);
+    long endIndex = writer.acknowledgedEndIndex;
+    cluster.getNode(1).machine.pause();
+
+    assertThat(cluster.readAll(new LogRange(writer.incarnation, 17, endIndex), 1))
+        .isEqualTo(writer.listPayloads(17, endIndex, 1));
+    assertThat(cluster.readAll(new LogRange(writer.incarnation, 17, endIndex), 99)).isEmpty();
+  }
+
+  @Test
+  void readsEntriesOfSeveralMegabytes() {
+    for (int count = 0; count < 12; count++) {
+      writer.appendEntry(2 << 20);
+    }
+    cluster.waitUntilDurable(writer, TestCluster.TIMEOUT);
+    cluster.getNode(0).crashAndFence();
+
+    cluster.assertAcknowledgedEntriesAreReadable(writer);
+  }
+
+  @Test
+  void openRangeWaitsForTheSeal() {
+    LogReader reader = cluster.createReader(new LogRange(writer.incarnation, 0, LogRange.OPEN), 0);
+    CompletableFuture<List<Bytes>> payloads = reader.readNext();
+    cluster.runForMs(1000);
+    assertThat(payloads).isNotDone();
+    assertThat(reader.describeWait()).contains("not sealed");
+
+    cluster.getNode(0).crashAndFence();
+    assertThat(cluster.simulation.await(payloads))
+        .isEqualTo(writer.listPayloads(0, cluster.getLog(writer).endIndex(), 0));
+    assertThat(reader.describeWait()).isEmpty();
+  }
+
+  @Test
+  void neverSkipsEntriesThatAreTruncatedDuringTheRead() {
+    cluster.runForMs(16_000);
+    LogReader reader = cluster.createReader(new LogRange(writer.incarnation, 0, 700), 0);
+    cluster.simulation.await(reader.readNext());
+    cluster.metadata.directory.truncate(writer.incarnation, 600);
+    cluster.runForMs(3000);
+
+    CompletableFuture<List<Bytes>> payloads = reader.readNext();
+    cluster.runForMs(5000);
+    assertThat(payloads).isNotDone();
+    assertThat(reader.describeWait()).contains("truncated");
+  }
+}

@@ -1,0 +1,60 @@
+package dev.ebb.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ebb.cluster.Address;
+import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.metadata.Member;
+import dev.ebb.cluster.metadata.NodeDescriptor;
+import java.util.HashMap;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PlacementTest {
+  @Test
+  void spreadsCopiesEvenlyOverZonesThatAreNumberedInBlocks() {
+    List<Member> members =
+        IntStream.range(0, 24)
+            .mapToObj(id -> createMember(id, "host-" + id / 2, "zone-" + id / 8, true))
+            .toList();
+    var copyCounts = new HashMap<Member, Integer>();
+    for (Member origin : members) {
+      List<Member> chosen = chooseReplicas(members, origin);
+      assertThat(chosen).startsWith(origin);
+      assertThat(chosen).extracting(member -> member.descriptor().zone()).doesNotHaveDuplicates();
+      chosen.forEach(member -> copyCounts.merge(member, 1, Integer::sum));
+    }
+
+    assertThat(copyCounts.values()).containsOnly(3);
+  }
+
+  @Test
+  void prefersOtherHostsAndThenWorkers() {
+    List<Member> members =
+        List.of(
+            createMember(0, "a", "", true),
+            createMember(1, "a", "", true),
+            createMember(2, "b", "", false),
+            createMember(3, "c", "", false),
+            createMember(4, "d", "", true));
+
+    assertThat(chooseReplicas(members, members.getFirst()))
+        .containsExactly(members.get(0), members.get(4), members.get(2));
+  }
+
+  private static List<Member> chooseReplicas(List<Member> members, Member origin) {
+    return new Placement(members, origin.getNodeId()).chooseMembers(List.of(), 3, _ -> true);
+  }
+
+  private static Member createMember(int id, String host, String zone, boolean isWorker) {
+    var address = new Address(host, id);
+    var incarnation = new Incarnation(new NodeId(id), id);
+    return new Member(
+        new NodeDescriptor(
+            incarnation, !isWorker, address, isWorker ? address : null, zone, 0, "", 0, 0),
+        id + 1,
+        Member.Status.ACTIVE);
+  }
+}

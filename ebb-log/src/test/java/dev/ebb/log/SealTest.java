@@ -1,0 +1,150 @@
+package dev.ebb.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ebb.cluster.metadata.Member;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SealTest {
+  private final TestCluster cluster = new TestCluster(1, 3);
+  private final TestCluster.Node writerNode = cluster.getNode(0);
+  private final TestCluster.Node firstPeer = cluster.getNode(1);
+  private final TestCluster.Node secondPeer = cluster.getNode(2);
+  private final TestWriter writer = writerNode.startWriter();
+
+  @BeforeEach
+  void writeEntries() {
+    cluster.runForMs(1000);
+  }
+
+  @Test
+  void sealsLogOfDeadWriterWithinTensOfMilliseconds() {
+    writerNode.machine.pause();
+    writerNode.setStatus(Member.Status.FENCED);
+
+    cluster.simulation.runUntil(() -> cluster.getLog(writer).isSealed(), Duration.ofMillis(30));
+    cluster.assertAcknowledgedEntriesAreReadable(writer);
+  }
+
+  @Test
+  void liveWriterGetsNoAcknowledgementPastTheSeal() {
+    cluster.metadata.setStatus(writerNode.id, Member.Status.FENCED);
+    cluster.runForMs(5000);
+
+    assertThat(writer.log.getNextIndex()).isGreaterThan(cluster.getLog(writer).endIndex());
+    cluster.assertAcknowledgedEntriesAreReadable(writer);
+  }
+
+  @Test
+  void copiesSegmentThatOnlyOneRespondingReplicaHas() {
+    TestCluster.Node newNode = cluster.addNode(true);
+    firstPeer.crashAndFence();
+    writerNode.crashAndFence();
+    cluster.waitUntilSealed(writer);
+    secondPeer.crashAndFence();
+
+    assertThat(cluster.getLog(writer).segments())
+        .allSatisfy(segment -> assertThat(segment.replicas()).contains(newNode.incarnation));
+    cluster.assertAcknowledgedEntriesAreReadable(writer);
+  }
+
+  @Test
+  void survivesRestartOfAllNodes() {
+    cluster.runForMs(6000);
+    cluster.nodes.forEach(TestCluster.Node::crash);
+    cluster.nodes.forEach(TestCluster.Node::start);
+
+    cluster.assertAcknowledgedEntriesAreReadable(writer);
+  }
+
+  @Test
+  void takesLongestOfTwoRestartedReplicasWhenThirdIsGone() throws IOException {
+    Map<String, byte[]> oldFiles = firstPeer.copyFiles();
+    cluster.runForMs(2000);
+    cluster.nodes.forEach(TestCluster.Node::crashAndFence);
+    firstPeer.replaceFiles(oldFiles);
+    firstPeer.start();
+    secondPeer.start();
+    cluster.waitUntilSealed(writer);
+    secondPeer.crashAndFence();
+
+    cluster.assertAcknowledgedEntriesAreReadable(writer);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitsForPausedReplicaWhenTheOtherHasOldOrEmptyDisk(boolean isEmpty) throws IOException {
+    Map<String, byte[]> oldFiles = isEmpty ? Map.of() : firstPeer.copyFiles();
+    cluster.runForMs(2000);
+    secondPeer.machine.pause();
+    writerNode.crashAndFence();
+    firstPeer.crash();
+    firstPeer.replaceFiles(oldFiles);
+    firstPeer.start();
+    cluster.runForMs(30_000);
+
+    assertThat(cluster.getLog(writer).isSealed()).isFalse();
+    assertThat(cluster.describeWaits().getFirst())
+        .contains("node-2 does not respond", isEmpty ? "node-1 has lost" : "node-1 has restarted");
+    secondPeer.machine.resume();
+    cluster.assertAcknowledgedEntriesAreReadable(writer);
+    assertThat(cluster.describeWaits()).isEmpty();
+  }
+
+  @Test
+  void waitsForBothReplicasOfTwoReplicaSegmentAfterRestart() throws IOException {
+    secondPeer.crashAndFence();
+    cluster.runForMs(1000);
+    Map<String, byte[]> oldFiles = firstPeer.copyFiles();
+    cluster.runForMs(1000);
+    writerNode.crashAndFence();
+    firstPeer.crash();
+    firstPeer.replaceFiles(oldFiles);
+    firstPeer.start();
+    secondPeer.start();
+    cluster.runForMs(30_000);
+
+    assertThat(cluster.getLog(writer).isSealed()).isFalse();
+    writerNode.start();
+    cluster.assertAcknowledgedEntriesAreReadable(writer);
+  }
+
+  @Test
+  void waitsWhenAllDisksAreEmpty() {
+    for (TestCluster.Node node : cluster.nodes) {
+      node.crash();
+      node.machine.wipeDisks();
+    }
+    cluster.nodes.forEach(TestCluster.Node::start);
+    cluster.runForMs(30_000);
+
+    assertThat(cluster.getLog(writer).isSealed()).isFalse();
+  }
+
+  @Test
+  void corruptBlocksOnTwoReplicasLoseNothing() throws IOException {
+    cluster.runForMs(6000);
+    cluster.nodes.forEach(TestCluster.Node::crash);
+    for (TestCluster.Node node : List.of(writerNode, firstPeer)) {
+      Map<String, byte[]> files = node.copyFiles();
+      for (byte[] content : files.values()) {
+        for (int position = 20_000 * (node.id.value() + 1);
+            position < content.length;
+            position += 997) {
+          content[position] ^= 1;
+        }
+      }
+      node.replaceFiles(files);
+    }
+    cluster.nodes.forEach(TestCluster.Node::start);
+
+    cluster.assertAcknowledgedEntriesAreReadable(writer);
+  }
+}
