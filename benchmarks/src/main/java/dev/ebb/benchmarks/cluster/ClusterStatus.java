@@ -1,0 +1,34 @@
+package dev.ebb.benchmarks.cluster;
+
+import java.util.List;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The fields of {@code GET /status} that the benchmark uses. */
+record ClusterStatus(
+    int workerCount, long migrationCount, double maxPauseMillis, List<Node> nodes) {
+  /** One process of the cluster. */
+  record Node(String id, long pid, boolean isWorker, boolean isLeader, int taskCount) {}
+
+  static ClusterStatus parse(String json) {
+    JsonNode status = JsonMapper.shared().readTree(json);
+    JsonNode migrations = status.required("migrations");
+    return new ClusterStatus(
+        status.required("workers").asInt(),
+        migrations.required("completed").asLong(),
+        migrations.required("max_pause_ms").asDouble(),
+        status.required("nodes").valueStream().map(ClusterStatus::parseNode).toList());
+  }
+
+  private static Node parseNode(JsonNode node) {
+    JsonNode tasks = node.path("tasks");
+    return new Node(
+        node.path("id").asString(),
+        node.path("pid").asLong(0),
+        node.path("roles")
+            .valueStream()
+            .anyMatch(role -> role.asString().equalsIgnoreCase("worker")),
+        node.path("is_leader").asBoolean(false),
+        tasks.isArray() ? tasks.size() : tasks.asInt(0));
+  }
+}

@@ -1,0 +1,87 @@
+package dev.ebb.benchmarks.cluster;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** A child process and its descendants, including those that outlive it. */
+final class ProcessTree {
+  private final Process root;
+  private final Set<ProcessHandle> knownDescendants = new HashSet<>();
+  private double cpuSeconds;
+
+  ProcessTree(Process root) {
+    this.root = root;
+  }
+
+  boolean isRootAlive() {
+    return root.isAlive();
+  }
+
+  /**
+   * Returns the CPU time of the whole tree. The kernel adds the time of a process that has exited
+   * to its parent, so nodes that came and went between two calls count in full.
+   */
+  double readCpuSeconds() {
+    // Parents come first: a process that exits meanwhile is missed once, and never counted twice.
+    double sum =
+        Stream.concat(Stream.of(root.toHandle()), findDescendants().stream())
+            .map(CpuTime::readProcess)
+            .mapToDouble(time -> time.ownSeconds() + time.childSeconds())
+            .sum();
+    cpuSeconds = Math.max(cpuSeconds, sum);
+    return cpuSeconds;
+  }
+
+  /** Sends SIGKILL to a descendant. Returns false if {@code pid} is not one. */
+  boolean killDescendant(long pid) {
+    Optional<ProcessHandle> target =
+        findDescendants().stream().filter(process -> process.pid() == pid).findAny();
+    return target.isPresent() && target.get().destroyForcibly();
+  }
+
+  /** Sends SIGTERM to the root, and after it has exited or {@code timeout}, kills what is left. */
+  void terminateAll(Duration timeout) throws InterruptedException {
+    findDescendants();
+    root.destroy();
+    try {
+      root.waitFor(timeout);
+    } finally {
+      killAll();
+    }
+  }
+
+  /** Sends SIGKILL to every process, and waits until none can use a port or a file. */
+  void killAll() throws InterruptedException {
+    findDescendants();
+    root.destroyForcibly();
+    knownDescendants.forEach(ProcessHandle::destroyForcibly);
+    root.waitFor();
+    while (knownDescendants.stream().anyMatch(ProcessTree::isRunning)) {
+      Thread.sleep(10);
+    }
+  }
+
+  private List<ProcessHandle> findDescendants() {
+    List<ProcessHandle> descendants = root.isAlive() ? root.descendants().toList() : List.of();
+    knownDescendants.addAll(descendants);
+    return descendants;
+  }
+
+  /** A killed orphan stays "alive" as a zombie until process 1 reaps it, which may be never. */
+  private static boolean isRunning(ProcessHandle process) {
+    try {
+      List<String> status = Files.readAllLines(Path.of("/proc/" + process.pid() + "/status"));
+      boolean isZombie = status.contains("State:\tZ (zombie)") && status.contains("Threads:\t1");
+      return process.isAlive() && !isZombie;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package dev.ebb.benchmarks.command;
+
+import dev.ebb.benchmarks.checker.Checker;
+import dev.ebb.benchmarks.generator.Generator;
+import dev.ebb.benchmarks.workload.Workload;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.CommonClientConfigs;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+
+/** Creates the Kafka clients, with settings that ride through a failover. */
+final class ClientOptions {
+  private static final double POSITIONS_PER_SECOND_PER_THREAD = 400_000;
+  private static final int MAX_THREADS = 256;
+
+  private static final Map<String, Object> COMMON_SETTINGS =
+      Map.of(
+          CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, 3_000,
+          CommonClientConfigs.RETRY_BACKOFF_MS_CONFIG, 20,
+          CommonClientConfigs.RETRY_BACKOFF_MAX_MS_CONFIG, 100,
+          CommonClientConfigs.RECONNECT_BACKOFF_MS_CONFIG, 20,
+          CommonClientConfigs.RECONNECT_BACKOFF_MAX_MS_CONFIG, 200,
+          CommonClientConfigs.SOCKET_CONNECTION_SETUP_TIMEOUT_MS_CONFIG, 1_000,
+          CommonClientConfigs.SOCKET_CONNECTION_SETUP_TIMEOUT_MAX_MS_CONFIG, 3_000,
+          CommonClientConfigs.METADATA_MAX_AGE_CONFIG, 10_000,
+          CommonClientConfigs.ENABLE_METRICS_PUSH_CONFIG, false);
+
+  private static final Map<String, Object> PRODUCER_SETTINGS =
+      Map.of(
+          ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG,
+          true,
+          ProducerConfig.COMPRESSION_TYPE_CONFIG,
+          "lz4",
+          ProducerConfig.LINGER_MS_CONFIG,
+          20,
+          ProducerConfig.BATCH_SIZE_CONFIG,
+          128 << 10,
+          ProducerConfig.BUFFER_MEMORY_CONFIG,
+          128 << 20,
+          ProducerConfig.SEND_BUFFER_CONFIG,
+          -1,
+          ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG,
+          300_000,
+          ProducerConfig.MAX_BLOCK_MS_CONFIG,
+          120_000);
+
+  private static final Map<String, Object> CONSUMER_SETTINGS =
+      Map.of(
+          ConsumerConfig.ISOLATION_LEVEL_CONFIG,
+          "read_committed",
+          ConsumerConfig.AUTO_OFFSET_RESET_CONFIG,
+          "none",
+          ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG,
+          false,
+          ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG,
+          100,
+          ConsumerConfig.RECEIVE_BUFFER_CONFIG,
+          -1,
+          ConsumerConfig.MAX_POLL_RECORDS_CONFIG,
+          10_000);
+
+  @Option(
+      names = "--threads",
+      description = "Generator threads, each with a producer. Default: one per 400000 positions/s.")
+  private @Nullable Integer threadCount;
+
+  @Option(
+      names = "--producer-property",
+      paramLabel = "<key=value>",
+      description = "Overrides a producer setting.")
+  private Map<String, String> producerOverrides = new LinkedHashMap<>();
+
+  @Option(
+      names = "--consumer-property",
+      paramLabel = "<key=value>",
+      description = "Overrides a consumer setting.")
+  private Map<String, String> consumerOverrides = new LinkedHashMap<>();
+
+  @Option(
+      names = "--straggler-timeout",
+      description = "How long after the load all output must have arrived. Default: 2m.",
+      showDefaultValue = CommandLine.Help.Visibility.NEVER)
+  private Duration stragglerTimeout = Duration.ofMinutes(2);
+
+  Generator createGenerator(String bootstrap, Workload workload, Generator.Slice slice) {
+    Map<String, Object> settings = mergeSettings(bootstrap, PRODUCER_SETTINGS, producerOverrides);
+    List<KafkaProducer<byte[], byte[]>> producers =
+        Stream.generate(
+                () ->
+                    new KafkaProducer<>(
+                        settings, new ByteArraySerializer(), new ByteArraySerializer()))
+            .limit(getThreadCount(workload.getProfile().getPeakRate() / slice.count()))
+            .toList();
+    return new Generator(workload, slice, producers);
+  }
+
+  Checker createChecker(String bootstrap, Workload workload) {
+    Map<String, Object> settings = mergeSettings(bootstrap, CONSUMER_SETTINGS, consumerOverrides);
+    return new Checker(
+        workload,
+        new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer()));
+  }
+
+  Checker.Timeouts getTimeouts() {
+    return Checker.Timeouts.ofStragglers(stragglerTimeout);
+  }
+
+  private int getThreadCount(double peakRate) {
+    if (threadCount != null) {
+      return OptionChecks.requireInRange("--threads", threadCount, 1, MAX_THREADS);
+    }
+    long neededCount = (long) Math.ceil(peakRate / POSITIONS_PER_SECOND_PER_THREAD);
+    return Math.clamp(neededCount, 1, Runtime.getRuntime().availableProcessors());
+  }
+
+  private static Map<String, Object> mergeSettings(
+      String bootstrap, Map<String, Object> clientSettings, Map<String, String> overrides) {
+    var settings = new HashMap<>(COMMON_SETTINGS);
+    settings.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, bootstrap);
+    settings.putAll(clientSettings);
+    settings.putAll(overrides);
+    return settings;
+  }
+}

@@ -1,0 +1,105 @@
+package dev.ebb.benchmarks.command;
+
+import dev.ebb.benchmarks.checker.Checker;
+import dev.ebb.benchmarks.checker.LatencyRecorder;
+import dev.ebb.benchmarks.checker.Verdict;
+import dev.ebb.benchmarks.cluster.ClusterMonitor;
+import dev.ebb.benchmarks.cluster.CpuSet;
+import dev.ebb.benchmarks.cluster.Fault;
+import dev.ebb.benchmarks.cluster.FaultInjector;
+import dev.ebb.benchmarks.cluster.LocalCluster;
+import dev.ebb.benchmarks.cluster.UsageHistory;
+import dev.ebb.benchmarks.generator.Generator;
+import dev.ebb.benchmarks.workload.FenceFile;
+import dev.ebb.benchmarks.workload.LoadClock;
+import dev.ebb.benchmarks.workload.Workload;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+
+/** Starts a local cluster, runs a checked workload against it, and prints what that cost. */
+record ClusterBenchmark(
+    Workload workload, LocalCluster.Config config, ClientOptions clients, List<Fault> faults) {
+  private record Result(
+      Verdict verdict, LatencyRecorder latency, Generator generator, ClusterMonitor monitor) {}
+
+  /** Returns the exit code. */
+  int runBenchmark() throws IOException, InterruptedException, ExecutionException {
+    Report.printLine("workload: %s", workload);
+    Result result;
+    try (var cluster = new LocalCluster(config)) {
+      startCluster(cluster);
+      result = runWorkload(cluster);
+    }
+    // Nothing is running any more, so the last line of the report is the last line of output.
+    int exitCode = Report.printVerdict(result.verdict());
+    if (result.verdict().isCorrect()) {
+      Report.printLatency(result.latency());
+      printCost(result);
+    }
+    return exitCode;
+  }
+
+  private void startCluster(LocalCluster cluster) throws IOException, InterruptedException {
+    CpuSet generatorCpus = CpuSet.readAllowed().subtract(config.cpus());
+    boolean sharesCpus = generatorCpus.cpus().isEmpty();
+    Report.printLine(
+        "cluster: %s, on CPUs %s, in %s",
+        String.join(" ", config.arguments()), config.cpus(), cluster.getDirectory());
+    FenceFile.writeFences(workload.getFences(), cluster.getFencesFile());
+    cluster.start();
+    if (!sharesCpus) {
+      generatorCpus.pinCurrentProcess();
+    }
+    Report.printLine(
+        "cluster is ready at %s; the generator %s",
+        cluster.getAdminUri(), sharesCpus ? "shares its CPUs" : "runs on CPUs " + generatorCpus);
+  }
+
+  private Result runWorkload(LocalCluster cluster)
+      throws IOException, InterruptedException, ExecutionException {
+    String bootstrap = cluster.getBootstrapAddress();
+    var monitor = new ClusterMonitor(cluster);
+    var injector = new FaultInjector(cluster, faults);
+    try (Checker checker = clients.createChecker(bootstrap, workload);
+        Generator generator = clients.createGenerator(bootstrap, workload, Generator.Slice.ALL)) {
+      Phases.runPreload(generator, cluster::throwIfExited);
+      LoadClock clock = Phases.createClock();
+      LatencyRecorder latency = checker.recordLatency(workload, clock);
+      List<Probe> probes =
+          List.of(
+              Probe.ofSchedule(workload, clock),
+              Probe.ofGenerator(generator),
+              Probe.ofChecker(checker, latency),
+              new ClusterProbe(cluster, monitor, injector, workload, clock));
+      Verdict verdict =
+          Phases.runCheckedLoad(generator, clock, checker, clients.getTimeouts(), probes);
+      injector.throwIfAnyPending();
+      return new Result(verdict, latency, generator, monitor);
+    }
+  }
+
+  private void printCost(Result result) {
+    ClusterMonitor monitor = result.monitor();
+    // An overloaded cluster works off its backlog after the load has ended, and that work counts.
+    long endMillis = Math.max(workload.getEndMillis(), result.latency().getLastReceiptMillis());
+    UsageHistory.Usage usage = monitor.getHistory().getUsage(workload.getWarmUpMillis(), endMillis);
+    double seconds = (endMillis - workload.getWarmUpMillis()) / 1e3;
+    Report.printLine(
+        "migrations: %d, longest pause %.0f ms",
+        monitor.getMigrationCount(), monitor.getMaxPauseMillis());
+    Report.printLine("workers: %d to %d", usage.minWorkers(), usage.maxWorkers());
+    Report.printLine(
+        "worker-seconds: %.0f, which is %.0f%% of the %.0f for static provisioning",
+        usage.workerSeconds(),
+        100 * usage.workerSeconds() / usage.staticWorkerSeconds(),
+        usage.staticWorkerSeconds());
+    Report.printGenerator(result.generator());
+    Report.printLine(
+        "CPU-seconds in %.1f s: cluster %.1f, generator and checker %.1f (not counted)",
+        seconds, usage.clusterCpuSeconds(), usage.generatorCpuSeconds());
+    Report.printLine(
+        "%.0f events per CPU-second",
+        result.generator().getTimedEventCount() / usage.clusterCpuSeconds());
+  }
+}

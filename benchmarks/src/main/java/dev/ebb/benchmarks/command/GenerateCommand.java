@@ -1,0 +1,85 @@
+package dev.ebb.benchmarks.command;
+
+import dev.ebb.benchmarks.generator.Generator;
+import dev.ebb.benchmarks.workload.LoadClock;
+import dev.ebb.benchmarks.workload.Workload;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Sends a workload, or one machine's slice of it. */
+@Command(name = "generate", description = "Send the workload to a running engine.")
+public final class GenerateCommand implements Callable<Integer> {
+  private enum Phase {
+    PRELOAD,
+    LOAD,
+    BOTH
+  }
+
+  @Mixin private final BootstrapOption bootstrap = new BootstrapOption();
+  @Mixin private final WorkloadOptions workloadOptions = new WorkloadOptions();
+  @Mixin private final ClientOptions clients = new ClientOptions();
+
+  @Option(names = "--phase", description = "What to send: preload, load or both.")
+  private Phase phase = Phase.BOTH;
+
+  @Option(
+      names = "--start-time",
+      paramLabel = "<epoch millis>",
+      description = "When the load starts. Default: after the preload.")
+  private @Nullable Long startTimeMillis;
+
+  @Option(names = "--generator-index", description = "The index of this generator, from 0.")
+  private int generatorIndex = 0;
+
+  @Option(
+      names = "--generator-count",
+      description = "The number of generators that share the workload.")
+  private int generatorCount = 1;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException, ExecutionException {
+    Workload workload = workloadOptions.createWorkload();
+    var slice = new Generator.Slice(generatorIndex, generatorCount);
+    if (generatorCount > 1 && phase != Phase.PRELOAD && startTimeMillis == null) {
+      throw new IllegalArgumentException("several generators need a shared --start-time");
+    }
+    Report.printLine("workload: %s", workload);
+    try (Generator generator = clients.createGenerator(bootstrap.servers, workload, slice)) {
+      if (phase != Phase.LOAD) {
+        Phases.runPreload(generator);
+      }
+      if (phase != Phase.PRELOAD) {
+        sendLoad(workload, generator);
+      }
+    }
+    return CommandLine.ExitCode.OK;
+  }
+
+  private void sendLoad(Workload workload, Generator generator)
+      throws IOException, InterruptedException, ExecutionException {
+    LoadClock clock =
+        startTimeMillis == null
+            ? Phases.createClock()
+            : new LoadClock(Instant.ofEpochMilli(startTimeMillis));
+    if (clock.getMillis() > 0) {
+      Report.printLine(
+          "warning: --start-time passed %,d ms ago, and that delay counts as latency",
+          clock.getMillis());
+    }
+    Phases.runPhase(
+        () -> {
+          generator.sendLoad(clock);
+          return generator;
+        },
+        List.of(Probe.ofSchedule(workload, clock), Probe.ofGenerator(generator)));
+    Report.printGenerator(generator);
+  }
+}

@@ -1,0 +1,29 @@
+package dev.ebb.benchmarks.workload;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Writes the GeoJSON file that the pipeline takes as its {@code fences} parameter. */
+public final class FenceFile {
+  private FenceFile() {}
+
+  public static void writeFences(List<Fence> fences, Path file) throws IOException {
+    ObjectNode collection = JsonMapper.shared().createObjectNode().put("type", "FeatureCollection");
+    ArrayNode features = collection.putArray("features");
+    for (Fence fence : fences) {
+      ObjectNode feature = features.addObject().put("type", "Feature");
+      feature.putObject("properties").put("id", fence.id()).put("limit", fence.limit());
+      ArrayNode ring =
+          feature.putObject("geometry").put("type", "Polygon").putArray("coordinates").addArray();
+      for (Point point : fence.ring()) {
+        ring.addArray().add(point.longitude() / 1e6).add(point.latitude() / 1e6);
+      }
+    }
+    Files.writeString(file, collection + "\n");
+  }
+}
