@@ -21,14 +21,11 @@ record ClusterStatus(
   }
 
   private static Node parseNode(JsonNode node) {
-    JsonNode tasks = node.path("tasks");
     return new Node(
-        node.path("id").asString(),
-        node.path("pid").asLong(0),
-        node.path("roles")
-            .valueStream()
-            .anyMatch(role -> role.asString().equalsIgnoreCase("worker")),
-        node.path("is_leader").asBoolean(false),
-        tasks.isArray() ? tasks.size() : tasks.asInt(0));
+        node.required("id").asString(),
+        node.required("pid").asLong(),
+        node.required("roles").valueStream().anyMatch(role -> role.asString().equals("worker")),
+        node.required("is_leader").asBoolean(),
+        node.required("tasks").asInt());
   }
 }

@@ -31,15 +31,14 @@ public final class LocalCluster implements AutoCloseable {
       Path launcher, CpuSet cpus, List<String> arguments, Path parentDirectory, boolean keepData) {}
 
   private static final String HOST = "127.0.0.1";
-  private static final int PORTS_PER_PROTOCOL = 250;
   private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
   private static final int LOG_TAIL_LINES = 40;
 
   private final Config config;
-  private final int port = FreePorts.findRange(2 * PORTS_PER_PROTOCOL);
-  private final int httpPort = port + PORTS_PER_PROTOCOL;
+  private final int port = FreePorts.findRange(2);
+  private final int httpPort = port + 1;
   private final Path directory;
   private final HttpClient httpClient =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
