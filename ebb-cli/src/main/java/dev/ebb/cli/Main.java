@@ -1,0 +1,65 @@
+package dev.ebb.cli;
+
+import dev.ebb.cli.admin.ScaleCommand;
+import dev.ebb.cli.admin.StatusCommand;
+import dev.ebb.cli.local.LocalCommand;
+import dev.ebb.cli.node.NodeCommand;
+import dev.ebb.cli.options.ConfigurationException;
+import dev.ebb.cli.options.Failures;
+import dev.ebb.cli.options.Quantities;
+import dev.ebb.cluster.Address;
+import java.time.Duration;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point of {@code ebb.jar}. */
+@Command(
+    name = "ebb",
+    description = "An elastic, exactly-once stream processor.",
+    mixinStandardHelpOptions = true,
+    sortOptions = false,
+    abbreviateSynopsis = true,
+    scope = ScopeType.INHERIT,
+    subcommands = {LocalCommand.class, NodeCommand.class, StatusCommand.class, ScaleCommand.class})
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  static CommandLine createCommandLine() {
+    var commandLine =
+        new CommandLine(new Main())
+            .registerConverter(Duration.class, Quantities::parseDuration)
+            .registerConverter(Address.class, Address::parse)
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .setExpandAtFiles(false)
+            .setParameterExceptionHandler((failure, _) -> reportUsageError(failure))
+            .setExecutionExceptionHandler((failure, _, _) -> Failures.report(failure));
+    String version = "ebb " + Main.class.getPackage().getImplementationVersion();
+    commandLine.getCommandSpec().version(version);
+    commandLine.getSubcommands().values().forEach(each -> each.getCommandSpec().version(version));
+    // bin/ebb runs these two from the benchmarks jar.
+    commandLine
+        .getHelpSectionMap()
+        .put(
+            CommandLine.Model.UsageMessageSpec.SECTION_KEY_FOOTER,
+            help ->
+                help.subcommands().isEmpty()
+                    ? ""
+                    : """
+                      demo    Run a short day of the fleet pipeline, check it, and print the cost.
+                      bench   Generate load, check the outputs, and measure.
+                    """);
+    return commandLine;
+  }
+
+  private static int reportUsageError(ParameterException failure) {
+    String command = failure.getCommandLine().getCommandSpec().qualifiedName();
+    return Failures.report(
+        new ConfigurationException(failure.getMessage() + " (see '" + command + " --help')"));
+  }
+}

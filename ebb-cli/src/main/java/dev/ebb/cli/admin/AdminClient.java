@@ -1,0 +1,79 @@
+package dev.ebb.cli.admin;
+
+import dev.ebb.cli.options.ConfigurationException;
+import dev.ebb.coordinator.ClusterStatus;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+
+/** Calls the admin API at one URL. */
+public final class AdminClient implements AutoCloseable {
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  private final URI url;
+  private final HttpClient client;
+
+  public AdminClient(URI url) {
+    if (!List.of("http", "https").contains(String.valueOf(url.getScheme()))
+        || url.getHost() == null) {
+      throw new ConfigurationException("--url " + url + " is not of the form http://host:port");
+    }
+    this.url = url;
+    client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  }
+
+  /** Returns whether the cluster has a leader, and all of its tasks are running. */
+  public boolean isClusterReady() throws InterruptedException {
+    try {
+      return getStatus().isReady();
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  ClusterStatus getStatus() throws IOException, InterruptedException {
+    JsonNode body = send(HttpRequest.newBuilder(url.resolve("/status")));
+    return Json.MAPPER.treeToValue(body, ClusterStatus.class);
+  }
+
+  /** Fixes the worker count, or leaves it to the planner if {@code workerCount} is null. */
+  void setWorkerCount(@Nullable Integer workerCount) throws IOException, InterruptedException {
+    Map<String, Object> body = Map.of("workers", workerCount == null ? "auto" : workerCount);
+    send(
+        HttpRequest.newBuilder(url.resolve("/scale"))
+            .header("Content-Type", Json.CONTENT_TYPE)
+            .POST(BodyPublishers.ofString(Json.MAPPER.writeValueAsString(body))));
+  }
+
+  @Override
+  public void close() {
+    client.shutdownNow();
+  }
+
+  private JsonNode send(HttpRequest.Builder request) throws IOException, InterruptedException {
+    HttpResponse<String> response;
+    JsonNode body;
+    try {
+      response = client.send(request.timeout(TIMEOUT).build(), BodyHandlers.ofString());
+      body = Json.MAPPER.readTree(response.body());
+    } catch (IOException | JacksonException failure) {
+      String cause = failure.getClass().getSimpleName();
+      throw new IOException("no Ebb cluster answers at " + url + " (" + cause + ")", failure);
+    }
+    if (response.statusCode() != HttpURLConnection.HTTP_OK) {
+      throw new IOException(body.path("error").asString("HTTP status " + response.statusCode()));
+    }
+    return body;
+  }
+}

@@ -1,0 +1,28 @@
+package dev.ebb.cli.admin;
+
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.cluster.io.Protocol;
+import java.net.HttpURLConnection;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What an admin server and a coordinator say to each other: one request per connection. */
+sealed interface AdminMessage {
+  Protocol<AdminMessage> PROTOCOL = new Protocol<>("admin", 1, Codecs.ofSealed(AdminMessage.class));
+
+  record GetStatus() implements AdminMessage {}
+
+  /** Fixes the worker count, or leaves it to the planner if {@code workerCount} is null. */
+  record Scale(@Nullable Integer workerCount) implements AdminMessage {}
+
+  /** The leader's HTTP response. Any other coordinator closes the connection instead. */
+  record Reply(int statusCode, String json) implements AdminMessage {
+    static Reply createSuccess(Object body) {
+      return new Reply(HttpURLConnection.HTTP_OK, Json.MAPPER.writeValueAsString(body));
+    }
+
+    static Reply createError(int statusCode, String message) {
+      return new Reply(statusCode, Json.MAPPER.writeValueAsString(Map.of("error", message)));
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package dev.ebb.cli.admin;
+
+import dev.ebb.cli.admin.AdminMessage.Reply;
+import dev.ebb.cluster.io.Cancellable;
+import dev.ebb.cluster.io.Connection;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.io.Network;
+import dev.ebb.coordinator.Coordinator;
+import java.net.HttpURLConnection;
+import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
+
+/** A coordinator's side of the admin API. It answers only while it is the leader. */
+public final class AdminService {
+  private final EventLoop loop;
+  private final Coordinator coordinator;
+
+  private AdminService(EventLoop loop, Coordinator coordinator) {
+    this.loop = loop;
+    this.coordinator = coordinator;
+  }
+
+  /** Serves the requests that any {@link AdminServer} relays. */
+  public static Cancellable listen(EventLoop loop, Network network, Coordinator coordinator) {
+    return network.listen(
+        AdminMessage.PROTOCOL, loop, new AdminService(loop, coordinator)::handleRequest);
+  }
+
+  private void handleRequest(Connection<AdminMessage> connection, AdminMessage request) {
+    switch (request) {
+      case AdminMessage.GetStatus _ -> sendStatus(connection);
+      case AdminMessage.Scale(Integer workerCount) -> setWorkerCount(connection, workerCount);
+      case Reply _ -> connection.close();
+    }
+  }
+
+  private void sendStatus(Connection<AdminMessage> connection) {
+    loop.whenSucceeded(
+        coordinator.getStatus(),
+        status -> {
+          if (status.isLeader()) {
+            connection.send(Reply.createSuccess(status));
+          }
+          connection.close();
+        });
+  }
+
+  private void setWorkerCount(Connection<AdminMessage> connection, @Nullable Integer workerCount) {
+    loop.whenComplete(
+        coordinator.scale(workerCount == null ? OptionalInt.empty() : OptionalInt.of(workerCount)),
+        _ -> sendStatus(connection),
+        failure -> {
+          if (failure instanceof IllegalArgumentException) {
+            String message = String.valueOf(failure.getMessage());
+            connection.send(Reply.createError(HttpURLConnection.HTTP_BAD_REQUEST, message));
+          }
+          connection.close();
+        });
+  }
+}

@@ -1,0 +1,79 @@
+package dev.ebb.cli.admin;
+
+import dev.ebb.coordinator.ClusterStatus;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code ebb status}. */
+@Command(name = "status", description = "Show the workers, the tasks, and what they wait for.")
+public final class StatusCommand implements Callable<Integer> {
+  private static final String NODE_ROW = "%-6s %-9s %-19s %5s %5s %8s  %s%n";
+
+  @Option(names = "--json", description = "Print every field, as JSON.")
+  private boolean isJson;
+
+  @Mixin private UrlOption urlOption = new UrlOption();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    try (AdminClient client = urlOption.createClient()) {
+      ClusterStatus status = client.getStatus();
+      if (isJson) {
+        System.out.println(Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(status));
+      } else {
+        printSummary(status);
+        printNodes(status.nodes());
+        status.waits().forEach(wait -> System.out.println("waiting: " + wait));
+      }
+    }
+    return 0;
+  }
+
+  private static void printSummary(ClusterStatus status) {
+    ClusterStatus.Tasks tasks = status.tasks();
+    ClusterStatus.Migrations migrations = status.migrations();
+    System.out.printf(
+        "workers     %d (%s), %,.0f worker-seconds so far%n",
+        status.workers(),
+        status.fixedWorkerCount() == null ? "automatic" : "fixed at " + status.fixedWorkerCount(),
+        status.workerSeconds());
+    System.out.printf(
+        "input       %,.0f records/s, p99 latency %d ms, %,d throttled batches%n",
+        status.inputRate(), status.latencyP99Ms(), status.throttledBatches());
+    System.out.printf(
+        "tasks       %d running, %d migrating, %d recovering, %d unassigned, %d stopped%n",
+        tasks.running(),
+        tasks.migrating(),
+        tasks.recovering(),
+        tasks.unassigned(),
+        tasks.stopped());
+    System.out.printf("state       %,d MiB%n", status.stateBytes() >> 20);
+    System.out.printf(
+        "migrations  %d completed, longest pause %d ms%n",
+        migrations.completed(), migrations.maxPauseMs());
+    if (status.plan() != null) {
+      System.out.printf(
+          "plan        %d workers: %s%n", status.plan().workerCount(), status.plan().reason());
+    }
+  }
+
+  private static void printNodes(List<ClusterStatus.Node> nodes) {
+    System.out.println();
+    System.out.printf(NODE_ROW, "NODE", "STATE", "ROLES", "TASKS", "LOAD", "PID", "ADDRESS");
+    for (ClusterStatus.Node node : nodes) {
+      System.out.printf(
+          NODE_ROW,
+          node.id() + (node.isLeader() ? "*" : ""),
+          node.state(),
+          String.join(",", node.roles()),
+          node.tasks(),
+          Math.round(100 * node.load()) + "%",
+          node.pid(),
+          node.address());
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package dev.ebb.cli.local;
+
+import dev.ebb.cli.options.ConfigurationException;
+import dev.ebb.cluster.Address;
+import dev.ebb.cluster.NodeId;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The files of a local cluster.
+ *
+ * <pre>
+ * cluster.json       the coordinators' ports, which are part of the Raft configuration
+ * nodes/node-N/      the data of each node that has not been released
+ * logs/node-N.log    each node's output
+ * store/             the default object store
+ * </pre>
+ */
+record ClusterDirectory(Path root) {
+  static final int COORDINATOR_COUNT = 3;
+  static final String HOST = "127.0.0.1";
+
+  private static final int FORMAT_VERSION = 1;
+
+  /** Below the ephemeral ports, so that no outgoing connection takes one during a restart. */
+  private static final int MIN_PORT = 10_000;
+
+  private static final int MAX_PORT = 16_000;
+
+  private record Settings(int version, List<Integer> coordinatorPorts) {}
+
+  Path getNodeDirectory(NodeId node) {
+    return root.resolve("nodes").resolve(node.toString());
+  }
+
+  Path getLogFile(NodeId node) {
+    return root.resolve("logs").resolve(node + ".log");
+  }
+
+  Path getStoreDirectory() {
+    return root.resolve("store");
+  }
+
+  /** Returns the coordinators' addresses, which are chosen at the first start. */
+  SortedMap<NodeId, Address> loadCoordinators() throws IOException {
+    Path file = root.resolve("cluster.json");
+    if (Files.notExists(file)) {
+      Path temporaryFile = root.resolve("cluster.json.tmp");
+      Files.deleteIfExists(temporaryFile);
+      byte[] json =
+          JsonMapper.shared().writeValueAsBytes(new Settings(FORMAT_VERSION, choosePorts()));
+      Files.write(temporaryFile, json, StandardOpenOption.CREATE, StandardOpenOption.SYNC);
+      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+    Settings settings = JsonMapper.shared().readValue(file, Settings.class);
+    if (settings.version() != FORMAT_VERSION) {
+      throw new ConfigurationException(file + " has the unknown version " + settings.version());
+    }
+    var coordinators = new TreeMap<NodeId, Address>();
+    for (int port : settings.coordinatorPorts()) {
+      coordinators.put(new NodeId(coordinators.size() + 1), new Address(HOST, port));
+    }
+    return coordinators;
+  }
+
+  /** Returns the nodes that have a data directory, by ascending id. */
+  List<NodeId> listNodes() throws IOException {
+    try (var directories = Files.list(Files.createDirectories(root.resolve("nodes")))) {
+      return directories
+          .map(directory -> directory.getFileName().toString())
+          .filter(name -> name.matches("node-\\d{1,9}"))
+          .map(name -> new NodeId(Integer.parseInt(name.substring("node-".length()))))
+          .sorted()
+          .toList();
+    }
+  }
+
+  void deleteNodeDirectory(NodeId node) throws IOException {
+    Path directory = getNodeDirectory(node);
+    if (Files.exists(directory)) {
+      try (var files = Files.walk(directory)) {
+        for (Path file : files.toList().reversed()) {
+          Files.delete(file);
+        }
+      }
+    }
+  }
+
+  /** Chooses an even port for each coordinator. Raft uses the odd one after it. */
+  private static List<Integer> choosePorts() {
+    return ThreadLocalRandom.current()
+        .ints(MIN_PORT / 2, MAX_PORT / 2)
+        .map(half -> 2 * half)
+        .distinct()
+        .filter(port -> isFree(port) && isFree(port + 1))
+        .limit(COORDINATOR_COUNT)
+        .boxed()
+        .toList();
+  }
+
+  private static boolean isFree(int port) {
+    try (var _ = new ServerSocket(port, 1, InetAddress.ofLiteral(HOST))) {
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,179 @@
+package dev.ebb.cli.local;
+
+import static dev.ebb.cli.local.ClusterDirectory.HOST;
+
+import dev.ebb.cli.admin.AdminClient;
+import dev.ebb.cli.admin.AdminServer;
+import dev.ebb.cli.options.DataDirectoryLock;
+import dev.ebb.cli.options.Failures;
+import dev.ebb.cli.options.MemoryOptions;
+import dev.ebb.cli.options.PipelineOptions;
+import dev.ebb.cli.options.Ports;
+import dev.ebb.cli.options.ScalingOptions;
+import dev.ebb.cli.options.ScalingOptions.WorkerRange;
+import dev.ebb.cli.options.StoreOptions;
+import dev.ebb.cluster.Address;
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.system.NettyEventLoop;
+import dev.ebb.cluster.system.NettyNetwork;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code ebb local}. */
+@Command(name = "local", description = "Run a cluster on this machine, one process per node.")
+@SuppressWarnings("NullAway.Init") // picocli sets the required options, the mixins and the spec.
+public final class LocalCommand implements Callable<Integer> {
+  private static final long READY_POLL_MS = 250;
+
+  /** The options that nodes get in a computed form, or not at all. They get the rest as given. */
+  private static final Set<String> SUPERVISOR_OPTIONS =
+      Set.of(
+          "--data",
+          "--port",
+          "--http-port",
+          "--cpus",
+          "--memory",
+          "--workers",
+          "--min-workers",
+          "--max-workers");
+
+  @Spec private CommandSpec spec;
+
+  @Mixin
+  @SuppressWarnings("UnusedVariable") // The nodes get these options as given, through the spec.
+  private PipelineOptions pipelineOptions;
+
+  @Option(
+      names = "--data",
+      paramLabel = "DIR",
+      required = true,
+      description = "The cluster's files. An existing cluster resumes from them.")
+  private Path dataDirectory;
+
+  @Option(names = "--port", description = "The Kafka bootstrap port. Default: ${DEFAULT-VALUE}.")
+  private int kafkaPort = 9092;
+
+  @Option(names = "--http-port", description = "The admin API's port. Default: ${DEFAULT-VALUE}.")
+  private int httpPort = 8080;
+
+  @Mixin private ScalingOptions scalingOptions;
+
+  @Option(
+      names = "--cpus",
+      paramLabel = "LIST",
+      converter = CpuSetConverter.class,
+      description = "Pin each node to one of these CPUs, such as 0-15. Default: no pinning.")
+  private @Nullable CpuSet cpuSet;
+
+  @Mixin private MemoryOptions memoryOptions;
+  @Mixin private StoreOptions storeOptions;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    int cpuCount =
+        cpuSet != null ? cpuSet.cpus().size() : Runtime.getRuntime().availableProcessors();
+    WorkerRange workers = scalingOptions.getWorkerRange(cpuCount);
+    Ports.checkRange("--port", kafkaPort, 1);
+    Ports.checkRange("--http-port", httpPort, 0);
+    if (cpuSet != null) {
+      cpuSet.checkAvailable();
+    }
+    var directory = new ClusterDirectory(dataDirectory.toAbsolutePath().normalize());
+    try (var _ = DataDirectoryLock.acquire(directory.root())) {
+      var commands =
+          new NodeCommandFactory(
+              directory,
+              directory.loadCoordinators(),
+              workers.min(),
+              kafkaPort,
+              createSharedArguments(directory, workers));
+      runCluster(commands);
+    }
+    return 0;
+  }
+
+  private void runCluster(NodeCommandFactory commands) throws IOException, InterruptedException {
+    Collection<Address> coordinators = commands.coordinators().values();
+    try (var loop = new NettyEventLoop("admin", Failures::halt);
+        var network = new NettyNetwork(loop, new Address(HOST, 0), HOST);
+        var admin = new AdminServer(new Address(HOST, httpPort), loop, network, coordinators);
+        var supervisor = new Supervisor(commands, cpuSet)) {
+      Runtime.getRuntime().addShutdownHook(new Thread(supervisor::close));
+      for (NodeId node : listInitialNodes(commands)) {
+        supervisor.startNode(node);
+      }
+      awaitReady(admin.getUrl(), supervisor);
+      System.out.printf(
+          "ready kafka=%s admin=%s data=%s%n",
+          new Address(HOST, kafkaPort), admin.getUrl(), commands.directory().root());
+      // From here on a failed start is only retried, since the other nodes are serving clients.
+      while (true) {
+        Failures.report(supervisor.getStartFailures().take());
+      }
+    }
+  }
+
+  /** Every node that was not released is needed again, since it holds log replicas. */
+  private static Set<NodeId> listInitialNodes(NodeCommandFactory commands) throws IOException {
+    var nodes = new TreeSet<>(commands.directory().listNodes());
+    if (nodes.isEmpty()) {
+      IntStream.rangeClosed(1, commands.minWorkers()).mapToObj(NodeId::new).forEach(nodes::add);
+    }
+    nodes.addAll(commands.coordinators().keySet());
+    return nodes;
+  }
+
+  private static void awaitReady(URI adminUrl, Supervisor supervisor) throws InterruptedException {
+    try (var client = new AdminClient(adminUrl)) {
+      do {
+        var failure = supervisor.getStartFailures().poll(READY_POLL_MS, TimeUnit.MILLISECONDS);
+        if (failure != null) {
+          throw failure;
+        }
+      } while (!client.isClusterReady());
+    }
+  }
+
+  private List<String> createSharedArguments(ClusterDirectory directory, WorkerRange workers) {
+    var arguments = new ArrayList<String>();
+    for (OptionSpec option : spec.options()) {
+      if (!SUPERVISOR_OPTIONS.contains(option.longestName())) {
+        for (String value : option.originalStringValues()) {
+          boolean isBareFlag = option.typeInfo().isBoolean() && value.isEmpty();
+          arguments.add(option.longestName() + (isBareFlag ? "" : "=" + value));
+        }
+      }
+    }
+    arguments.add("--min-workers=" + workers.min());
+    arguments.add("--max-workers=" + workers.max());
+    arguments.add("--memory=" + memoryOptions.getCacheBytes(workers.max()));
+    if (!storeOptions.hasLocation()) {
+      arguments.add("--store=" + directory.getStoreDirectory());
+    }
+    return arguments;
+  }
+
+  static final class CpuSetConverter implements ITypeConverter<CpuSet> {
+    @Override
+    public CpuSet convert(String text) {
+      return CpuSet.parse(text);
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package dev.ebb.cli.local;
+
+import dev.ebb.cluster.Address;
+import dev.ebb.cluster.NodeId;
+import java.lang.management.ManagementFactory;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SortedMap;
+
+/**
+ * Builds the command line of each node of a local cluster.
+ *
+ * @param kafkaPort the port of node 1, which clients bootstrap from
+ * @param sharedArguments the options of {@code ebb node} that are the same on every node
+ */
+record NodeCommandFactory(
+    ClusterDirectory directory,
+    SortedMap<NodeId, Address> coordinators,
+    int minWorkers,
+    int kafkaPort,
+    List<String> sharedArguments) {
+  /** Named as text, since the entry point depends on this package. */
+  private static final String MAIN_CLASS = "dev.ebb.cli.Main";
+
+  List<String> createCommand(NodeId node, URI supervisorUrl) {
+    var command = new ArrayList<String>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
+    // A node has one busy loop, so the JVM should not size its thread pools for the whole machine.
+    command.add("-XX:ActiveProcessorCount=1");
+    Arrays.stream(System.getenv().getOrDefault("EBB_NODE_JAVA_OPTIONS", "").split("\\s+"))
+        .filter(option -> !option.isEmpty())
+        .forEach(command::add);
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), MAIN_CLASS, "node"));
+
+    Address coordinator = coordinators.get(node);
+    command.add("--id=" + node.value());
+    command.add("--roles=" + getRoles(node));
+    command.add("--data=" + directory.getNodeDirectory(node));
+    command.add("--port=" + (node.value() == 1 ? kafkaPort : 0));
+    command.add("--internal-port=" + (coordinator == null ? 0 : coordinator.port()));
+    command.add("--http-port=0");
+    command.add("--supervisor=" + supervisorUrl);
+    coordinators.forEach(
+        (id, address) -> command.add("--coordinators=" + id.value() + "=" + address));
+    command.addAll(sharedArguments);
+    return command;
+  }
+
+  private String getRoles(NodeId node) {
+    if (!coordinators.containsKey(node)) {
+      return "worker";
+    }
+    return node.value() <= minWorkers ? "worker,coordinator" : "coordinator";
+  }
+}

@@ -1,0 +1,129 @@
+package dev.ebb.cli.local;
+
+import dev.ebb.cli.options.ConfigurationException;
+import dev.ebb.cli.options.Failures;
+import dev.ebb.cluster.NodeId;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps one node's process running, by restarting it whenever it exits. */
+final class NodeProcess {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+  private static final Duration MIN_START_INTERVAL = Duration.ofSeconds(2);
+
+  private final NodeId node;
+  private final List<String> command;
+  private final Path logFile;
+  private final Consumer<ConfigurationException> onStartFailure;
+  private final CountDownLatch stopRequest = new CountDownLatch(1);
+  private final Thread monitor;
+  private volatile @Nullable Process process;
+
+  /**
+   * Creates a node that is not started yet.
+   *
+   * @param onStartFailure is told when the process cannot start or rejects its configuration
+   */
+  NodeProcess(
+      NodeId node,
+      List<String> command,
+      Path logFile,
+      Consumer<ConfigurationException> onStartFailure) {
+    this.node = node;
+    this.command = command;
+    this.logFile = logFile;
+    this.onStartFailure = onStartFailure;
+    monitor = Thread.ofPlatform().name(node.toString()).daemon().unstarted(this::runUntilStopped);
+  }
+
+  void start() {
+    monitor.start();
+  }
+
+  /**
+   * Terminates the process. That is safe at any time, since a node acknowledges only what is
+   * durable.
+   */
+  synchronized void requestStop() {
+    stopRequest.countDown();
+    if (process != null) {
+      process.toHandle().destroy(); // Process.destroy would also end its standard input.
+    }
+  }
+
+  /** Waits for the exit that {@link #requestStop} asked for, and forces it after a timeout. */
+  void awaitExit(Duration timeout) throws InterruptedException {
+    if (!monitor.join(timeout) && process != null) {
+      process.destroyForcibly();
+      monitor.join();
+    }
+  }
+
+  private void runUntilStopped() {
+    try {
+      long nextStartNanos;
+      do {
+        nextStartNanos = System.nanoTime() + MIN_START_INTERVAL.toNanos();
+        runOnce();
+      } while (!stopRequest.await(nextStartNanos - System.nanoTime(), TimeUnit.NANOSECONDS));
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void runOnce() throws InterruptedException {
+    try {
+      Process started = launchUnlessStopped();
+      if (started == null) {
+        return;
+      }
+      int exitCode = started.waitFor();
+      if (exitCode == ConfigurationException.EXIT_CODE) {
+        reportStartFailure(readErrorMessage());
+      } else if (stopRequest.getCount() > 0) {
+        LOG.warn("Restarting {}, which exited with code {}; see {}", node, exitCode, logFile);
+      }
+    } catch (IOException failure) {
+      reportStartFailure(failure.toString());
+    }
+  }
+
+  private void reportStartFailure(String cause) {
+    if (stopRequest.getCount() > 0) {
+      onStartFailure.accept(new ConfigurationException("cannot start " + node + ": " + cause));
+    }
+  }
+
+  private synchronized @Nullable Process launchUnlessStopped() throws IOException {
+    if (stopRequest.getCount() == 0) {
+      return null;
+    }
+    Files.createDirectories(logFile.getParent());
+    // Standard input stays a pipe, whose end tells the node that the supervisor is gone.
+    process =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(logFile.toFile()))
+            .start();
+    return process;
+  }
+
+  private String readErrorMessage() throws IOException {
+    try (var lines = Files.lines(logFile)) {
+      return lines
+          .filter(line -> line.startsWith(Failures.MESSAGE_PREFIX))
+          .map(line -> line.substring(Failures.MESSAGE_PREFIX.length()))
+          .reduce("see " + logFile, (_, later) -> later);
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package dev.ebb.cli.node;
+
+import dev.ebb.cli.node.NodeOptions.Role;
+import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.control.ControlPlane;
+import dev.ebb.cluster.control.CoordinatorClient;
+import dev.ebb.cluster.io.Disk;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.io.Network;
+import dev.ebb.cluster.metadata.Member;
+import dev.ebb.cluster.metadata.NodeDescriptor;
+import dev.ebb.cluster.system.LocalDisk;
+import dev.ebb.log.LogReplica;
+import dev.ebb.worker.Worker;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's memberships in the cluster, one incarnation after another. */
+final class Node {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+  private final NodeOptions options;
+  private final EventLoop replicaLoop;
+  private final Network network;
+  private final @Nullable WorkerRole workerRole;
+  private final EventLoop controlLoop;
+  private final Disk logDisk;
+
+  Node(NodeOptions options, EventLoop replicaLoop, Network network, @Nullable WorkerRole workerRole)
+      throws IOException {
+    this.options = options;
+    this.replicaLoop = replicaLoop;
+    this.network = network;
+    this.workerRole = workerRole;
+    controlLoop = workerRole != null ? workerRole.getEnvironment().loop() : replicaLoop;
+    logDisk = new LocalDisk(options.dataDirectory.resolve("log"));
+  }
+
+  /** Joins the cluster as a new incarnation, and returns once it is fenced and has stopped. */
+  void runIncarnation() throws IOException {
+    var self = new Incarnation(options.getNodeId(), new SecureRandom().nextLong());
+    LogReplica replica =
+        CompletableFuture.supplyAsync(
+                () -> new LogReplica(replicaLoop, network, logDisk, self), replicaLoop)
+            .join();
+    var stopped = new CompletableFuture<Void>();
+    controlLoop.whenComplete(
+        CoordinatorClient.join(
+            controlLoop,
+            network,
+            options.getCoordinatorAddresses(),
+            createDescriptor(self),
+            options.isStandby),
+        client -> serveUntilFenced(client, replica, () -> stopped.complete(null)),
+        _ -> stopped.complete(null));
+    stopped.join();
+    CompletableFuture.runAsync(replica::close, replicaLoop).join();
+    LOG.info("{} is fenced, and will join again", self);
+  }
+
+  private void serveUntilFenced(CoordinatorClient client, LogReplica replica, Runnable onStopped) {
+    Member self = client.getSelf();
+    if (self.status() == Member.Status.FENCED) {
+      client.close();
+      onStopped.run();
+      return;
+    }
+    LOG.info("{} joined at {}, as {}", self.getIncarnation(), network.getAddress(), self.status());
+    replica.startCollection(controlLoop, client);
+    Worker worker = workerRole != null ? workerRole.startWorker(client) : null;
+    client.addListener(
+        new ControlPlane.Listener() {
+          @Override
+          public void onFenced() {
+            if (worker != null) {
+              worker.close();
+            }
+            client.close();
+            onStopped.run();
+          }
+        });
+  }
+
+  private NodeDescriptor createDescriptor(Incarnation self) throws IOException {
+    return new NodeDescriptor(
+        self,
+        options.hasRole(Role.COORDINATOR),
+        network.getAddress(),
+        workerRole != null ? workerRole.getKafkaAddress() : null,
+        options.zone,
+        ProcessHandle.current().pid(),
+        options.dataDirectory.toAbsolutePath().toString(),
+        workerRole != null ? workerRole.getEnvironment().cacheBytes() : 0,
+        logDisk.getUsableBytes());
+  }
+}

@@ -1,0 +1,152 @@
+package dev.ebb.cli.node;
+
+import dev.ebb.cli.admin.AdminServer;
+import dev.ebb.cli.admin.AdminService;
+import dev.ebb.cli.node.NodeOptions.Role;
+import dev.ebb.cli.options.ConfigurationException;
+import dev.ebb.cli.options.DataDirectoryLock;
+import dev.ebb.cli.options.Failures;
+import dev.ebb.cli.options.MemoryOptions;
+import dev.ebb.cli.options.PipelineOptions;
+import dev.ebb.cli.options.ScalingOptions;
+import dev.ebb.cli.options.ScalingOptions.WorkerRange;
+import dev.ebb.cli.options.StoreOptions;
+import dev.ebb.cluster.Address;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.io.Network;
+import dev.ebb.cluster.io.ObjectStore;
+import dev.ebb.cluster.metadata.Deployment;
+import dev.ebb.cluster.system.NettyEventLoop;
+import dev.ebb.cluster.system.NettyNetwork;
+import dev.ebb.coordinator.Coordinator;
+import dev.ebb.coordinator.CoordinatorConfig;
+import dev.ebb.coordinator.consensus.RatisConfig;
+import dev.ebb.coordinator.consensus.RatisConsensus;
+import dev.ebb.coordinator.provision.Provisioner;
+import dev.ebb.coordinator.provision.StandbyPoolProvisioner;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/**
+ * {@code ebb node}. A node has no orderly shutdown: its process ends as in a crash, which the
+ * cluster has to survive anyway.
+ */
+@Command(name = "node", description = "Run one node of a multi-machine cluster.")
+public final class NodeCommand implements Callable<Integer> {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeCommand.class);
+  private static final int DEFAULT_MAX_WORKERS = 16;
+
+  @Mixin private NodeOptions options = new NodeOptions();
+  @Mixin private MemoryOptions memoryOptions = new MemoryOptions();
+  @Mixin private StoreOptions storeOptions = new StoreOptions();
+  @Mixin private PipelineOptions pipelineOptions = new PipelineOptions();
+  @Mixin private ScalingOptions scalingOptions = new ScalingOptions();
+
+  /** Set by {@code ebb local}, which starts and releases the workers at this URL. */
+  @Option(names = "--supervisor", hidden = true)
+  private @Nullable URI supervisorUrl;
+
+  @Override
+  public Integer call() throws IOException {
+    options.validate();
+    Thread.setDefaultUncaughtExceptionHandler(NodeCommand::handleUncaughtException);
+    if (supervisorUrl != null) {
+      Thread.ofPlatform().name("supervisor").daemon().start(NodeCommand::exitAtEndOfInput);
+    }
+    try (var _ = DataDirectoryLock.acquire(options.dataDirectory)) {
+      Node node = startNode();
+      while (true) {
+        node.runIncarnation();
+      }
+    }
+  }
+
+  private Node startNode() {
+    try {
+      ObjectStore store = storeOptions.openStore();
+      var replicaLoop = new NettyEventLoop("replica", Failures::halt);
+      var bindAddress = new Address(options.bindHost, options.getInternalPort());
+      var network = new NettyNetwork(replicaLoop, bindAddress, options.getAdvertisedHost());
+      WorkerRole workerRole =
+          options.hasRole(Role.WORKER)
+              ? new WorkerRole(options, network, store, memoryOptions.getCacheBytes(1))
+              : null;
+      if (options.hasRole(Role.COORDINATOR)) {
+        startCoordinator(network, store);
+      }
+      if (workerRole != null) {
+        workerRole.loadTopology();
+      }
+      return new Node(options, replicaLoop, network, workerRole);
+    } catch (IOException | UncheckedIOException | IllegalArgumentException failure) {
+      throw new ConfigurationException(String.valueOf(failure.getMessage()), failure);
+    }
+  }
+
+  /** Returns once the cluster's deployment is known to be the one that the options describe. */
+  private void startCoordinator(Network network, ObjectStore store) throws IOException {
+    WorkerRange workers = scalingOptions.getWorkerRange(DEFAULT_MAX_WORKERS);
+    var config =
+        new CoordinatorConfig(workers.min(), workers.max(), scalingOptions.getLatencyLimit());
+    Deployment given = pipelineOptions.publish(store, workers.max());
+
+    var loop = new NettyEventLoop("coordinator", Failures::halt);
+    var httpAddress = new Address(options.bindHost, options.httpPort);
+    var admin = new AdminServer(httpAddress, loop, network, options.getCoordinatorAddresses());
+    var raftConfig =
+        new RatisConfig(
+            options.getNodeId(), options.getRaftAddresses(), options.dataDirectory.resolve("raft"));
+    var consensus = new RatisConsensus(loop, raftConfig);
+    Coordinator coordinator =
+        awaitStart(
+            Coordinator.start(
+                loop, network, consensus, () -> given, createProvisioner(loop), config));
+    AdminService.listen(loop, network, coordinator);
+    LOG.info("The admin API is at {}; waiting for the other coordinators", admin.getUrl());
+    PipelineOptions.checkResumable(coordinator.getDeployment().join(), given);
+  }
+
+  private Provisioner createProvisioner(EventLoop loop) {
+    Duration delay = scalingOptions.getProvisionDelay();
+    return supervisorUrl != null
+        ? new SupervisorProvisioner(loop, supervisorUrl, delay)
+        : new StandbyPoolProvisioner(loop, delay);
+  }
+
+  private static Coordinator awaitStart(CompletableFuture<Coordinator> start) throws IOException {
+    try {
+      return start.join();
+    } catch (CompletionException failure) {
+      if (failure.getCause() instanceof IOException cause) {
+        throw cause;
+      }
+      throw failure;
+    }
+  }
+
+  private static void handleUncaughtException(Thread thread, Throwable failure) {
+    Failures.halt(new IllegalStateException("thread " + thread.getName() + " failed", failure));
+  }
+
+  /** Standard input is a pipe from the supervisor, so it ends however the supervisor does. */
+  private static void exitAtEndOfInput() {
+    try {
+      System.in.transferTo(OutputStream.nullOutputStream());
+      Failures.halt(new IOException("the supervisor has exited"));
+    } catch (IOException failure) {
+      Failures.halt(failure);
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package dev.ebb.cli.node;
+
+import dev.ebb.cli.options.ConfigurationException;
+import dev.ebb.cli.options.Ports;
+import dev.ebb.cluster.Address;
+import dev.ebb.cluster.NodeId;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** A node's identity, addresses and files. */
+@SuppressWarnings("NullAway.Init") // picocli sets the required options and the default values.
+final class NodeOptions {
+  private static final int DEFAULT_INTERNAL_PORT = 7400;
+
+  enum Role {
+    WORKER,
+    COORDINATOR
+  }
+
+  @Option(names = "--id", required = true, description = "A number that no other node has.")
+  private int id;
+
+  @Option(
+      names = "--roles",
+      paramLabel = "ROLE",
+      split = ",",
+      defaultValue = "worker",
+      description = "worker, coordinator, or both. Default: ${DEFAULT-VALUE}.")
+  private Set<Role> roles;
+
+  @Option(names = "--standby", description = "Wait in the pool until another worker is needed.")
+  boolean isStandby;
+
+  @Option(
+      names = "--coordinators",
+      paramLabel = "ID=HOST:PORT",
+      split = ",",
+      required = true,
+      description = "Every coordinator's id and internal address.")
+  private Map<Integer, Address> coordinators;
+
+  @Option(names = "--data", paramLabel = "DIR", required = true, description = "The node's files.")
+  Path dataDirectory;
+
+  @Option(
+      names = "--bind",
+      paramLabel = "HOST",
+      description = "The address to listen on. Default: ${DEFAULT-VALUE}.")
+  String bindHost = "127.0.0.1";
+
+  @Option(
+      names = "--advertise",
+      paramLabel = "HOST",
+      description = "The name by which nodes and clients reach this node. Default: --bind.")
+  private @Nullable String advertisedHost;
+
+  @Option(names = "--port", description = "A worker's Kafka port. Default: ${DEFAULT-VALUE}.")
+  int kafkaPort = 9092;
+
+  @Option(
+      names = "--http-port",
+      description = "A coordinator's admin API port. Default: ${DEFAULT-VALUE}.")
+  int httpPort = 8080;
+
+  @Option(
+      names = "--internal-port",
+      description =
+          "The port for other nodes. Raft uses the next one. Default: the port in"
+              + " --coordinators on a coordinator, otherwise "
+              + DEFAULT_INTERNAL_PORT
+              + ".")
+  private @Nullable Integer internalPort;
+
+  @Option(names = "--zone", description = "The failure domain, which log replicas spread over.")
+  String zone = "";
+
+  /** Throws if the options contradict each other. */
+  void validate() {
+    if (id < 1) {
+      throw new ConfigurationException("--id must be at least 1, but is " + id);
+    }
+    if (hasRole(Role.COORDINATOR) != coordinators.containsKey(id)) {
+      throw new ConfigurationException(
+          "--roles must include coordinator if and only if --coordinators lists --id " + id);
+    }
+    if (isStandby && !hasRole(Role.WORKER)) {
+      throw new ConfigurationException("--standby needs the worker role");
+    }
+    Ports.checkRange("--port", kafkaPort, 0);
+    Ports.checkRange("--http-port", httpPort, 0);
+    Ports.checkRange("--internal-port", getInternalPort(), 0);
+    if (advertisedHost == null && resolveBindHost().isAnyLocalAddress()) {
+      throw new ConfigurationException("--bind " + bindHost + " needs --advertise");
+    }
+  }
+
+  NodeId getNodeId() {
+    return new NodeId(id);
+  }
+
+  boolean hasRole(Role role) {
+    return roles.contains(role);
+  }
+
+  String getAdvertisedHost() {
+    return advertisedHost != null ? advertisedHost : bindHost;
+  }
+
+  int getInternalPort() {
+    if (internalPort != null) {
+      return internalPort;
+    }
+    Address self = coordinators.get(id);
+    return self != null ? self.port() : DEFAULT_INTERNAL_PORT;
+  }
+
+  List<Address> getCoordinatorAddresses() {
+    return List.copyOf(coordinators.values());
+  }
+
+  Map<NodeId, Address> getRaftAddresses() {
+    return coordinators.entrySet().stream()
+        .collect(
+            Collectors.toMap(
+                entry -> new NodeId(entry.getKey()),
+                entry -> new Address(entry.getValue().host(), entry.getValue().port() + 1)));
+  }
+
+  private InetAddress resolveBindHost() {
+    try {
+      return InetAddress.getByName(bindHost);
+    } catch (UnknownHostException failure) {
+      throw new ConfigurationException("--bind " + bindHost + " is an unknown host", failure);
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package dev.ebb.cli.node;
+
+import dev.ebb.cli.options.ConfigurationException;
+import dev.ebb.cli.options.Failures;
+import dev.ebb.cluster.Address;
+import dev.ebb.cluster.control.ControlPlane;
+import dev.ebb.cluster.control.CoordinatorClient;
+import dev.ebb.cluster.io.Network;
+import dev.ebb.cluster.io.ObjectStore;
+import dev.ebb.cluster.metadata.Deployment;
+import dev.ebb.cluster.system.LocalDisk;
+import dev.ebb.cluster.system.NettyEventLoop;
+import dev.ebb.gateway.kafka.KafkaBatchDecoder;
+import dev.ebb.gateway.kafka.KafkaGateway;
+import dev.ebb.worker.Worker;
+import dev.ebb.worker.WorkerEnvironment;
+import dev.ebb.worker.deploy.Deployments;
+import dev.ebb.worker.deploy.Topology;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The parts of a worker that outlive its incarnations: the loop, the Kafka port and the disk. */
+final class WorkerRole {
+  private final NettyEventLoop loop = new NettyEventLoop("worker", Failures::halt);
+  private final NodeOptions options;
+  private final KafkaGateway gateway;
+  private final WorkerEnvironment environment;
+  private @Nullable Topology topology;
+
+  WorkerRole(NodeOptions options, Network network, ObjectStore store, long cacheBytes)
+      throws IOException {
+    this.options = options;
+    gateway = KafkaGateway.bind(loop, options.bindHost, options.kafkaPort);
+    environment =
+        new WorkerEnvironment(
+            loop,
+            network,
+            new LocalDisk(options.dataDirectory.resolve("state")),
+            store,
+            new KafkaBatchDecoder(),
+            cacheBytes,
+            new ServingCpuClock()::getNanos);
+  }
+
+  WorkerEnvironment getEnvironment() {
+    return environment;
+  }
+
+  Address getKafkaAddress() {
+    return new Address(options.getAdvertisedHost(), gateway.getPort());
+  }
+
+  /** Loads the cluster's pipeline, so that the worker can serve as soon as it has joined. */
+  void loadTopology() throws IOException {
+    Deployment deployment =
+        CoordinatorClient.fetchDeployment(
+                loop, environment.network(), options.getCoordinatorAddresses())
+            .join();
+    Path scratchDirectory = Files.createDirectories(options.dataDirectory.resolve("deployment"));
+    try {
+      topology = Deployments.load(environment.objectStore(), deployment, scratchDirectory);
+    } catch (NoSuchFileException failure) {
+      throw new ConfigurationException(
+          "--store is not this cluster's object store: it lacks " + failure.getFile(), failure);
+    }
+  }
+
+  /** Starts the worker of one incarnation, and serves its topics. Call it on the loop. */
+  Worker startWorker(ControlPlane controlPlane) {
+    var worker = new Worker(environment, controlPlane, Objects.requireNonNull(topology));
+    gateway.serve(worker.getTopicService(), options.getNodeId());
+    return worker;
+  }
+}

@@ -1,0 +1,43 @@
+package dev.ebb.cli.options;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Option;
+
+/** The size of a worker's state cache. */
+public final class MemoryOptions {
+  private static final long MIN_CACHE_BYTES = 64L << 20;
+
+  /** The Java heap, compiled code and network buffers. */
+  private static final long RUNTIME_BYTES = 1536L << 20;
+
+  @Option(
+      names = "--memory",
+      paramLabel = "SIZE",
+      converter = ByteCountConverter.class,
+      description = "State cache per worker, such as 512m. Default: from the machine's memory.")
+  private @Nullable Long cacheBytes;
+
+  /** Returns the cache size of each of {@code workerCount} workers that share this machine. */
+  public long getCacheBytes(int workerCount) {
+    if (cacheBytes == null) {
+      var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+      long availableBytes = system.getTotalMemorySize() / workerCount - RUNTIME_BYTES;
+      // The other half is left to the page cache, which holds the state files.
+      return Math.max(MIN_CACHE_BYTES, availableBytes / 2);
+    }
+    if (cacheBytes < 1 << 20) {
+      throw new ConfigurationException("--memory is " + cacheBytes + " bytes; the minimum is 1m");
+    }
+    return cacheBytes;
+  }
+
+  static final class ByteCountConverter implements ITypeConverter<Long> {
+    @Override
+    public Long convert(String text) {
+      return Quantities.parseByteCount(text);
+    }
+  }
+}
