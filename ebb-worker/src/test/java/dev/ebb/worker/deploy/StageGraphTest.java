@@ -1,0 +1,76 @@
+package dev.ebb.worker.deploy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ebb.api.KeyType;
+import dev.ebb.api.KeyedStream;
+import dev.ebb.api.Message;
+import dev.ebb.api.Pipeline;
+import dev.ebb.api.Stream;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class StageGraphTest {
+  private final Pipeline pipeline = new Pipeline();
+
+  @Test
+  void chainsSourceWithFirstKeyAndSplitsAtEachLaterKey() {
+    defineTwoKeys();
+
+    assertThat(listChains(true)).containsExactly("in parse first second", "third out");
+  }
+
+  @Test
+  void givesEachStageItsOwnChainWithoutChaining() {
+    defineTwoKeys();
+
+    assertThat(listChains(false)).containsExactly("in parse", "first", "second", "third out");
+  }
+
+  @Test
+  void startsChainWhereSourcesMeetOrWhereAsked() {
+    addStage(
+        addStage(
+                keyStream(pipeline.readFrom("left")).union(keyStream(pipeline.readFrom("right"))),
+                "join")
+            .startNewChain(),
+        "after");
+
+    assertThat(listChains(true)).containsExactly("left", "right", "join", "after");
+  }
+
+  @Test
+  void rejectsRepeatedAndInvalidNames() {
+    KeyedStream<Long, Message> stream = addStage(keyStream(pipeline.readFrom("in")), "stage");
+
+    assertThatThrownBy(() -> addStage(stream, "stage"))
+        .hasMessage("stage name 'stage' is used twice");
+    assertThatThrownBy(() -> stream.sinkTo("in", message -> message))
+        .hasMessage("topic name 'in' is used twice");
+    assertThatThrownBy(() -> stream.sinkTo("dead-letters", message -> message))
+        .hasMessageContaining("reserved");
+    assertThatThrownBy(() -> addStage(stream, "a/b")).hasMessageContaining("must match");
+  }
+
+  private void defineTwoKeys() {
+    Stream<Message> parsed = pipeline.readFrom("in").filter("parse", _ -> true);
+    addStage(keyStream(addStage(addStage(keyStream(parsed), "first"), "second")), "third")
+        .sinkTo("out", message -> message);
+  }
+
+  private static KeyedStream<Long, Message> keyStream(Stream<Message> stream) {
+    return stream.keyBy(Message::timestampMs, KeyType.LONG);
+  }
+
+  private static KeyedStream<Long, Message> addStage(
+      KeyedStream<Long, Message> stream, String name) {
+    return stream.process(name, (message, context) -> context.emit(message), Message.CODEC);
+  }
+
+  private List<String> listChains(boolean isChainingEnabled) {
+    return Topology.of(new StageGraph(pipeline, isChainingEnabled), 4).describeChains().stream()
+        .map(chain -> String.join(" ", chain.stageNames()))
+        .toList();
+  }
+}

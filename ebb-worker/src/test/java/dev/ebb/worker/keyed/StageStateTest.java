@@ -1,0 +1,116 @@
+package dev.ebb.worker.keyed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.state.BlobState;
+import dev.ebb.api.state.ListState;
+import dev.ebb.api.state.MapState;
+import dev.ebb.api.state.ValueState;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+/** Compares each kind of state with a collection in memory, over several keys. */
+class StageStateTest {
+  private static final MapState.Descriptor<Integer, String> MAP =
+      new MapState.Descriptor<>("items", Codecs.INT, Codecs.STRING);
+  private static final ListState.Descriptor<Integer> LIST =
+      new ListState.Descriptor<>("items", Codecs.INT);
+  private static final ValueState.Descriptor<Integer> VALUE =
+      new ValueState.Descriptor<>("items", Codecs.INT, -1);
+
+  private final TaskState taskState = TaskStates.openEmptyState();
+  private final StageState state = createStageState("stage");
+  private final Random random = new Random(1);
+
+  @Test
+  void mapMatchesModel() {
+    var models = new HashMap<String, Map<Integer, String>>();
+    for (int step = 0; step < 5000; step++) {
+      Map<Integer, String> expected =
+          models.computeIfAbsent(selectRandomKey(), _ -> new HashMap<>());
+      MapState<Integer, String> actual = state.getHandle(MAP);
+      int mapKey = random.nextInt(20);
+      if (random.nextInt(100) == 0) {
+        expected.clear();
+        actual.clear();
+      } else if (random.nextBoolean()) {
+        expected.put(mapKey, "value " + step);
+        actual.put(mapKey, "value " + step);
+      } else {
+        expected.remove(mapKey);
+        actual.remove(mapKey);
+      }
+      taskState.getStore().commit();
+      assertThat(actual.size()).isEqualTo(expected.size());
+      assertThat(actual.get(mapKey)).isEqualTo(expected.get(mapKey));
+      assertThat(actual.getKeys().stream().collect(Collectors.toMap(key -> key, actual::get)))
+          .isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void listMatchesModel() {
+    var models = new HashMap<String, List<Integer>>();
+    for (int step = 0; step < 5000; step++) {
+      List<Integer> expected = models.computeIfAbsent(selectRandomKey(), _ -> new ArrayList<>());
+      ListState<Integer> actual = state.getHandle(LIST);
+      if (random.nextInt(100) == 0) {
+        expected.clear();
+        actual.clear();
+      } else if (expected.isEmpty() || random.nextInt(3) > 0) {
+        expected.add(step);
+        actual.add(step);
+        assertThat(actual.get(actual.size() - 1)).isEqualTo(step);
+      } else {
+        assertThat(actual.removeFirst()).isEqualTo(expected.removeFirst());
+      }
+      taskState.getStore().commit();
+      assertThat(actual.getAll()).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void separatesKeysStagesAndKinds() {
+    StageState otherStage = createStageState("other");
+    otherStage.setCurrentKey("a");
+    state.setCurrentKey("a");
+    state.getHandle(VALUE).set(5);
+
+    assertThat(state.getHandle(VALUE).get()).isEqualTo(5);
+    assertThat(state.getHandle(MAP).size()).isZero();
+    assertThat(otherStage.getHandle(VALUE).get()).isEqualTo(-1);
+    state.setCurrentKey("b");
+    assertThat(state.getHandle(VALUE).get()).isEqualTo(-1);
+  }
+
+  @Test
+  void readsRangeOfBlob() {
+    state.setCurrentKey("a");
+    BlobState<Integer> blobs = state.getHandle(new BlobState.Descriptor<>("blobs", Codecs.INT));
+    blobs.put(1, new byte[] {1, 2, 3, 4, 5});
+    byte[] target = new byte[3];
+
+    assertThat(blobs.read(1, 3, target, 3)).isEqualTo(5);
+    assertThat(target).containsExactly(4, 5, 0);
+    blobs.remove(1);
+    assertThat(blobs.read(1, 0, target, 3)).isEqualTo(-1);
+  }
+
+  private String selectRandomKey() {
+    String key = "k".repeat(random.nextInt(4));
+    state.setCurrentKey(key);
+    return key;
+  }
+
+  @SuppressWarnings("unchecked")
+  private StageState createStageState(String name) {
+    return new StageState(taskState, name, (Codec<Object>) (Codec<?>) Codecs.STRING);
+  }
+}
