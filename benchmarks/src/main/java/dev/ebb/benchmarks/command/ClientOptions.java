@@ -22,7 +22,7 @@ import picocli.CommandLine.Option;
 
 /** Creates the Kafka clients, with settings that ride through a failover. */
 final class ClientOptions {
-  private static final double POSITIONS_PER_SECOND_PER_THREAD = 400_000;
+  private static final double POSITIONS_PER_SECOND_PER_THREAD = 300_000;
   private static final int MAX_THREADS = 256;
 
   private static final Map<String, Object> COMMON_SETTINGS =
@@ -73,7 +73,7 @@ final class ClientOptions {
 
   @Option(
       names = "--threads",
-      description = "Generator threads, each with a producer. Default: one per 400000 positions/s.")
+      description = "Generator threads, each with a producer. Default: one per 300000 positions/s.")
   private @Nullable Integer threadCount;
 
   @Option(

@@ -30,7 +30,7 @@ interface Probe {
         boolean isLoading = millis >= 0 && millis < workload.getEndMillis();
         double rate = isLoading ? workload.getProfile().getRateAt(millis / 1e3) : 0;
         return List.of(
-            Report.formatText("%5.0f s", (millis - workload.getWarmUpMillis()) / 1e3),
+            Report.formatText("%5d s", Math.round((millis - workload.getWarmUpMillis()) / 1e3)),
             Report.formatText("offered %,9.0f/s", rate));
       }
     };
