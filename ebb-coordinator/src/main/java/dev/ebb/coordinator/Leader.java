@@ -3,7 +3,6 @@ package dev.ebb.coordinator;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
-import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.control.WorkerReport;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
@@ -65,7 +64,7 @@ final class Leader implements AutoCloseable {
     this.usage = usage;
     this.config = config;
     Membership membership = state.getMembership();
-    planner = new Planner(Objects.requireNonNull(state.getDeployment()));
+    planner = createPlanner();
     detector = new FailureDetector(loop, membership, proposer, previousLeader);
     sessions =
         new Sessions(loop, state, proposer, detector, this::recordReport, this::getFlushInterval);
@@ -168,13 +167,22 @@ final class Leader implements AutoCloseable {
     List<WorkerSlot> workers =
         state.getMembership().listRunningWorkers().stream().map(Leader::toWorkerSlot).toList();
     var placement = new TreeMap<TaskId, NodeId>();
-    for (Route route : state.getOwnerships().listLiveRoutes()) {
-      placement.put(route.task(), route.owner().node());
+    for (Ownership record : state.getOwnerships().getRecords()) {
+      Incarnation owner = recovery.findOwnerOrSuccessor(record);
+      if (owner != null) {
+        placement.put(record.task(), owner.node());
+      }
     }
     var snapshot =
         new ClusterSnapshot(
             workers, scaler.countStartingWorkers(), placement, migrations.getMigrationCount());
-    return planner.plan(loop.getNanoTime(), snapshot, createPolicy());
+    // A planner keeps to its earlier placements, so it must not see a cluster that is half started.
+    Planner currentPlanner = recovery.isClusterRunning() ? planner : createPlanner();
+    return currentPlanner.plan(loop.getNanoTime(), snapshot, createPolicy());
+  }
+
+  private Planner createPlanner() {
+    return new Planner(Objects.requireNonNull(state.getDeployment()));
   }
 
   private ScalingPolicy createPolicy() {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Gives an owner to each task that has none, as soon as its previous owner's log is sealed. */
 final class Recovery {
@@ -44,6 +45,11 @@ final class Recovery {
     this.restartDeadlineNanos = loop.getNanoTime() + RESTART_TIMEOUT.toNanos();
   }
 
+  /** Returns whether the wait for the workers of a new or restarted cluster is over. */
+  boolean isClusterRunning() {
+    return isClusterRunning;
+  }
+
   /** Returns the tasks that can be assigned now. */
   List<Ownership> listAssignableTasks(int minWorkers) {
     if (findStartupWait(minWorkers).isPresent()) {
@@ -55,12 +61,21 @@ final class Recovery {
         .toList();
   }
 
-  /** Assigns a task to its previous node, which has its files, or else as {@code plan} says. */
+  /**
+   * Returns a task's live owner, or else its node's new incarnation, which has the task's files.
+   */
+  @Nullable Incarnation findOwnerOrSuccessor(Ownership record) {
+    Incarnation owner = record.owner();
+    return owner != null && membership.isFenced(owner)
+        ? membership.getActiveWorker(owner.node())
+        : owner;
+  }
+
+  /** Assigns a task to its owner's successor, or else as {@code plan} says. */
   void assignTask(Ownership record, Plan plan) {
     TaskId task = record.task();
     NodeId plannedNode = plan.placement().get(task);
-    Incarnation owner =
-        record.owner() == null ? null : membership.getActiveWorker(record.owner().node());
+    Incarnation owner = findOwnerOrSuccessor(record);
     if (owner == null && plannedNode != null) {
       owner = membership.getActiveWorker(plannedNode);
     }

@@ -87,17 +87,17 @@ public record RatisConfig(
 
   private static void configureTimeouts(RaftProperties properties) {
     // The leader shares a busy core with a worker, so short timeouts would depose it needlessly.
-    Rpc.setTimeoutMin(properties, toMillis(1000));
-    Rpc.setTimeoutMax(properties, toMillis(1600));
+    Rpc.setTimeoutMin(properties, createMillis(1000));
+    Rpc.setTimeoutMax(properties, createMillis(1600));
     // Pre-vote keeps a restarted member's early candidacy from disturbing a live leader.
-    Rpc.setFirstElectionTimeoutMin(properties, toMillis(150));
-    Rpc.setFirstElectionTimeoutMax(properties, toMillis(450));
-    Rpc.setSleepTime(properties, toMillis(100));
-    RaftClientConfigKeys.Rpc.setRequestTimeout(properties, toMillis(2000));
+    Rpc.setFirstElectionTimeoutMin(properties, createMillis(150));
+    Rpc.setFirstElectionTimeoutMax(properties, createMillis(450));
+    Rpc.setSleepTime(properties, createMillis(250));
+    RaftClientConfigKeys.Rpc.setRequestTimeout(properties, createMillis(2000));
     // By default, a deposed leader is no candidate for 10 s, and a pause of 60 s stops the server.
-    RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, toMillis(2000));
+    RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, createMillis(2000));
     RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(365, TimeUnit.DAYS));
-    RaftServerConfigKeys.RetryCache.setExpiryTime(properties, toMillis(5000));
+    RaftServerConfigKeys.RetryCache.setExpiryTime(properties, createMillis(5000));
   }
 
   private static void configureLog(RaftProperties properties) {
@@ -122,7 +122,7 @@ public record RatisConfig(
     Log.setPurgeGap(properties, 1);
   }
 
-  private static TimeDuration toMillis(long millis) {
+  private static TimeDuration createMillis(long millis) {
     return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
   }
 }

@@ -20,6 +20,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
@@ -41,6 +42,7 @@ final class RatisStateMachine extends BaseStateMachine {
   private final Runnable onRoleChanged;
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private final CompletableFuture<Void> detached = new CompletableFuture<>();
+  private volatile @Nullable SnapshotInfo latestSnapshot;
 
   RatisStateMachine(EventLoop loop, Consensus.Replica replica, Runnable onRoleChanged) {
     this.loop = loop;
@@ -79,6 +81,12 @@ final class RatisStateMachine extends BaseStateMachine {
     return storage;
   }
 
+  /** Ratis asks at every append, and the storage lists its directory while it has no snapshot. */
+  @Override
+  public @Nullable SnapshotInfo getLatestSnapshot() {
+    return latestSnapshot;
+  }
+
   @Override
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto logEntry = transaction.getLogEntry();
@@ -105,8 +113,9 @@ final class RatisStateMachine extends BaseStateMachine {
     try (var directory = FileChannel.open(file.getParentFile().toPath())) {
       directory.force(true);
     }
-    storage.updateLatestSnapshot(
-        new SingleFileSnapshotInfo(new FileInfo(file.toPath(), checksum), position));
+    latestSnapshot =
+        storage.updateLatestSnapshot(
+            new SingleFileSnapshotInfo(new FileInfo(file.toPath(), checksum), position));
     return position.getIndex();
   }
 
@@ -136,6 +145,7 @@ final class RatisStateMachine extends BaseStateMachine {
             return snapshot;
           });
       setLastAppliedTermIndex(latest.getTermIndex());
+      latestSnapshot = latest;
     }
     getLifeCycle().transition(LifeCycle.State.RUNNING);
   }

@@ -1,0 +1,26 @@
+package dev.ebb.coordinator;
+
+import dev.ebb.cluster.Address;
+import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.metadata.Deployment;
+import dev.ebb.cluster.metadata.NodeDescriptor;
+import java.util.List;
+import java.util.Map;
+
+/** Metadata that several tests need. */
+public final class Fixtures {
+  private Fixtures() {}
+
+  public static Deployment createDeployment(int shardCount) {
+    var chain = new Deployment.ChainDescriptor(List.of("count"), shardCount, true, List.of());
+    return new Deployment("test", "hash", Map.of(), Map.of(), true, List.of(chain));
+  }
+
+  /** Describes a node that is either a coordinator or a worker. */
+  public static NodeDescriptor createDescriptor(
+      Incarnation incarnation, Address address, boolean isCoordinator) {
+    Address kafkaAddress = isCoordinator ? null : new Address(address.host(), 9092);
+    return new NodeDescriptor(
+        incarnation, isCoordinator, address, kafkaAddress, "", 1, "data", 1L << 30, 1L << 36);
+  }
+}

@@ -1,0 +1,188 @@
+package dev.ebb.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ebb.cluster.Address;
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.metadata.Deployment;
+import dev.ebb.cluster.metadata.Member;
+import dev.ebb.coordinator.consensus.Consensus;
+import dev.ebb.coordinator.provision.Provisioner;
+import dev.ebb.coordinator.provision.StandbyPoolProvisioner;
+import dev.ebb.simulation.Machine;
+import dev.ebb.simulation.Simulation;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** Three simulated coordinators, with ids 0 to 2, and workers with ids from 3. */
+final class TestCluster {
+  static final int TASK_COUNT = 24;
+  static final Duration PROVISIONING_DELAY = Duration.ofSeconds(2);
+
+  private static final int COORDINATOR_COUNT = 3;
+
+  final Simulation simulation;
+  final FakeConsensusGroup consensus = new FakeConsensusGroup();
+
+  private final CoordinatorConfig config;
+  private final boolean hasStandbyPool;
+  private final Map<Integer, Machine> machines = new TreeMap<>();
+  private final Map<Integer, FakeNode> nodes = new TreeMap<>();
+  private final Map<Integer, Coordinator> coordinators = new TreeMap<>();
+  private int leaderId;
+
+  TestCluster(long seed, int workerCount, boolean hasStandbyPool) {
+    this.simulation = new Simulation(seed);
+    this.config = new CoordinatorConfig(workerCount, workerCount, Duration.ofMillis(300));
+    this.hasStandbyPool = hasStandbyPool;
+    for (int id = 0; id < COORDINATOR_COUNT; id++) {
+      startNode(id);
+    }
+    electLeader(0);
+  }
+
+  List<Address> listAddresses() {
+    return IntStream.range(0, COORDINATOR_COUNT)
+        .mapToObj(id -> getMachine(id).getNetwork().getAddress())
+        .toList();
+  }
+
+  Machine getMachine(int id) {
+    return machines.computeIfAbsent(id, _ -> simulation.addMachine("node" + id));
+  }
+
+  /** Returns the running process of a node, or null. */
+  FakeNode getNode(int id) {
+    return nodes.get(id);
+  }
+
+  Coordinator getCoordinator(int id) {
+    return coordinators.get(id);
+  }
+
+  List<Integer> listRunningNodes() {
+    return List.copyOf(nodes.keySet());
+  }
+
+  List<Integer> listRunningWorkers() {
+    return nodes.keySet().stream().filter(id -> id >= COORDINATOR_COUNT).toList();
+  }
+
+  void startNode(int id) {
+    Machine machine = getMachine(id);
+    EventLoop loop = machine.getLoop();
+    boolean isCoordinator = id < COORDINATOR_COUNT;
+    if (isCoordinator) {
+      Provisioner provisioner =
+          hasStandbyPool
+              ? new StandbyPoolProvisioner(loop, PROVISIONING_DELAY)
+              : new ProcessProvisioner();
+      Consensus member = consensus.createMember(new NodeId(id), loop);
+      Supplier<Deployment> deployment = () -> Fixtures.createDeployment(TASK_COUNT);
+      loop.whenSucceeded(
+          Coordinator.start(loop, machine.getNetwork(), member, deployment, provisioner, config),
+          coordinator -> coordinators.put(id, coordinator));
+    }
+    boolean isStandby = hasStandbyPool && !isCoordinator;
+    nodes.put(id, new FakeNode(this, new NodeId(id), machine, isCoordinator, isStandby));
+  }
+
+  void stopNode(int id) {
+    getMachine(id).crash();
+    nodes.remove(id);
+  }
+
+  void restartNode(int id) {
+    stopNode(id);
+    startNode(id);
+  }
+
+  void electLeader(int id) {
+    leaderId = id;
+    consensus.electLeader(new NodeId(id));
+  }
+
+  ClusterStatus getStatus() {
+    simulation.runUntil(() -> coordinators.containsKey(leaderId), Duration.ofSeconds(1));
+    return simulation.await(getCoordinator(leaderId).getStatus());
+  }
+
+  void scale(int workerCount) {
+    simulation.await(getCoordinator(leaderId).scale(OptionalInt.of(workerCount)));
+  }
+
+  void runForMillis(long millis) {
+    simulation.runFor(Duration.ofMillis(millis));
+  }
+
+  ClusterStatus waitForStatus(int timeoutSeconds, Predicate<ClusterStatus> condition) {
+    Duration deadline = simulation.getElapsedTime().plusSeconds(timeoutSeconds);
+    ClusterStatus status = getStatus();
+    while (!condition.test(status)) {
+      assertThat(simulation.getElapsedTime()).as("%s", status).isLessThan(deadline);
+      runForMillis(50);
+      status = getStatus();
+    }
+    return status;
+  }
+
+  /** Waits until exactly {@code workerCount} workers are allocated, and all of them run tasks. */
+  ClusterStatus waitForWorkers(int workerCount) {
+    return waitForStatus(
+        90,
+        status ->
+            status.isReady()
+                && status.workers() == workerCount
+                && status.migrations().inProgress() == 0
+                && status.nodes().stream().filter(node -> node.tasks() > 0).count() == workerCount);
+  }
+
+  /** Starts and stops processes like a supervisor that outlives the leaders. */
+  private final class ProcessProvisioner implements Provisioner {
+    @Override
+    public Optional<NodeId> selectNode(Set<NodeId> excludedNodes, Collection<Member> members) {
+      return IntStream.range(COORDINATOR_COUNT, 20)
+          .mapToObj(NodeId::new)
+          .filter(node -> !excludedNodes.contains(node))
+          .findFirst();
+    }
+
+    @Override
+    public CompletableFuture<Void> startWorker(NodeId node) {
+      var started = new CompletableFuture<Void>();
+      getMachine(node.value())
+          .getLoop()
+          .schedule(
+              PROVISIONING_DELAY,
+              () -> {
+                if (!nodes.containsKey(node.value())) {
+                  startNode(node.value());
+                }
+                started.complete(null);
+              });
+      return started;
+    }
+
+    @Override
+    public CompletableFuture<Void> releaseWorker(NodeId node) {
+      stopNode(node.value());
+      return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public Duration getExpectedDelay() {
+      return PROVISIONING_DELAY;
+    }
+  }
+}

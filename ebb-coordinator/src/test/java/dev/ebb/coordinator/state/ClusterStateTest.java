@@ -1,0 +1,240 @@
+package dev.ebb.coordinator.state;
+
+import static dev.ebb.cluster.metadata.LogRange.OPEN;
+import static dev.ebb.coordinator.Fixtures.createDeployment;
+import static dev.ebb.coordinator.Fixtures.createDescriptor;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ebb.cluster.Address;
+import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.metadata.Command;
+import dev.ebb.cluster.metadata.Command.AllocateWorker;
+import dev.ebb.cluster.metadata.Command.AssignTask;
+import dev.ebb.cluster.metadata.Command.ChangeLog;
+import dev.ebb.cluster.metadata.Command.CommitCheckpoint;
+import dev.ebb.cluster.metadata.Command.Deploy;
+import dev.ebb.cluster.metadata.Command.Join;
+import dev.ebb.cluster.metadata.Command.ReleaseWorker;
+import dev.ebb.cluster.metadata.Command.RetainTask;
+import dev.ebb.cluster.metadata.Command.SetStatus;
+import dev.ebb.cluster.metadata.Command.TransferTask;
+import dev.ebb.cluster.metadata.LogCommand;
+import dev.ebb.cluster.metadata.LogRange;
+import dev.ebb.cluster.metadata.Member;
+import dev.ebb.cluster.metadata.Member.Status;
+import dev.ebb.cluster.metadata.Outcome;
+import dev.ebb.cluster.metadata.Ownership;
+import dev.ebb.cluster.metadata.Segment;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ClusterStateTest {
+  private static final TaskId TASK = new TaskId(0, 0);
+  private static final Incarnation A = new Incarnation(new NodeId(1), 10);
+  private static final Incarnation B = new Incarnation(new NodeId(2), 20);
+  private static final Incarnation C = new Incarnation(new NodeId(3), 30);
+
+  private ClusterState state = new ClusterState();
+
+  @BeforeEach
+  void assignTaskToA() {
+    assertAccepted(new Deploy(createDeployment(2)));
+    List.of(A, B, C).forEach(worker -> assertAccepted(createJoin(worker, false)));
+    assertAccepted(new AssignTask(TASK, 0, A));
+  }
+
+  @Test
+  void rejectsAnotherDeployment() {
+    assertAccepted(new Deploy(createDeployment(2)));
+    assertRejected(new Deploy(createDeployment(3)));
+    assertThat(getRecord().owner()).isEqualTo(A);
+  }
+
+  @Test
+  void rejoinFencesThePreviousIncarnationForGood() {
+    var restarted = new Incarnation(A.node(), 11);
+    Join delayed = createJoin(new Incarnation(A.node(), 12), false);
+    Join join = createJoin(restarted, false);
+    assertAccepted(join);
+    assertAccepted(join);
+    assertRejected(delayed);
+    assertRejected(createJoin(A, false));
+    assertRejected(new SetStatus(A, Status.ACTIVE));
+    assertRejected(new RetainTask(TASK, 1, A));
+    assertRejected(new CommitCheckpoint(TASK, 1, A, null, "first", 0));
+    assertRejected(new ChangeLog(new LogCommand.RegisterSegment(A, 0, List.of(B))));
+    assertThat(state.getMembership().getStatus(restarted)).isEqualTo(Status.ACTIVE);
+  }
+
+  @Test
+  void assignmentWaitsForTheSealAndOpensAtTheStartOfTheNewLog() {
+    addSegment(A, 0, 0, 40);
+    addSegment(B, 0, 0, 7);
+    assertRejected(new AssignTask(TASK, 1, B));
+    assertAccepted(new SetStatus(A, Status.FENCED));
+    assertRejected(new AssignTask(TASK, 1, B));
+    assertAccepted(new ChangeLog(new LogCommand.SealLog(A, 40, List.of())));
+    assertAccepted(new AssignTask(TASK, 1, B));
+    assertAccepted(new AssignTask(TASK, 1, B));
+    assertRejected(new AssignTask(TASK, 1, C));
+    assertThat(getRecord().ranges())
+        .containsExactly(new LogRange(A, 0, 40), new LogRange(B, 7, OPEN));
+
+    assertAccepted(new CommitCheckpoint(TASK, 2, B, null, "first", 9));
+    assertThat(state.getLog(A)).isNull();
+  }
+
+  @Test
+  void onlyOneOfTransferAndRetainWins() {
+    assertAccepted(new RetainTask(TASK, 1, A));
+    assertAccepted(new RetainTask(TASK, 1, A));
+    assertRejected(new TransferTask(TASK, 1, B, 5, 3));
+    assertAccepted(new TransferTask(TASK, 2, B, 5, 3));
+    assertAccepted(new TransferTask(TASK, 2, B, 5, 3));
+    assertRejected(new RetainTask(TASK, 2, A));
+    assertRejected(new RetainTask(TASK, 3, A));
+    assertThat(getRecord())
+        .isEqualTo(
+            new Ownership(
+                TASK, 3, B, null, List.of(new LogRange(A, 0, 5), new LogRange(B, 3, OPEN))));
+    assertThat(state.getOwnerships().getTransferCount()).isEqualTo(1);
+  }
+
+  @Test
+  void transferAllowsAFencedSourceButNoFencedTarget() {
+    assertAccepted(new SetStatus(A, Status.FENCED));
+    assertAccepted(new SetStatus(C, Status.FENCED));
+    assertRejected(new TransferTask(TASK, 1, C, 5, 0));
+    assertAccepted(new TransferTask(TASK, 1, B, 5, 0));
+    assertAccepted(new SetStatus(B, Status.FENCED));
+    assertRejected(new TransferTask(TASK, 1, B, 5, 0));
+  }
+
+  @Test
+  void checkpointNeedsEpochOwnerAndParent() {
+    assertRejected(new CommitCheckpoint(TASK, 0, A, null, "first", 5));
+    assertRejected(new CommitCheckpoint(TASK, 1, B, null, "first", 5));
+    assertRejected(new CommitCheckpoint(TASK, 1, A, "other", "first", 5));
+    assertRejected(new CommitCheckpoint(new TaskId(9, 9), 1, A, null, "first", 5));
+    assertAccepted(new CommitCheckpoint(TASK, 1, A, null, "first", 5));
+    assertAccepted(new CommitCheckpoint(TASK, 1, A, "first", "second", 6));
+    assertRejected(new CommitCheckpoint(TASK, 1, A, null, "first", 5));
+    assertThat(getRecord().checkpoint()).isEqualTo("second");
+  }
+
+  @Test
+  void delayedCheckpointNeverMovesTheStartBack() {
+    var first = new CommitCheckpoint(TASK, 1, A, null, "first", 5);
+    var idle = new CommitCheckpoint(TASK, 1, A, "first", "first", 8);
+    List.of(first, idle, new CommitCheckpoint(TASK, 1, A, "first", "first", 12), idle, first)
+        .forEach(this::assertAccepted);
+    assertAccepted(new RetainTask(TASK, 1, A));
+    assertAccepted(first);
+    assertRejected(new CommitCheckpoint(TASK, 1, A, "first", "second", 20));
+    assertThat(getRecord().ranges()).containsExactly(new LogRange(A, 12, OPEN));
+  }
+
+  @Test
+  void truncationFollowsTheSlowestTask() {
+    var otherTask = new TaskId(0, 1);
+    assertAccepted(new AssignTask(otherTask, 0, A));
+    addSegment(A, 0, 0, 10);
+    addSegment(A, 1, 10, 20);
+    assertAccepted(new CommitCheckpoint(TASK, 1, A, null, "first", 20));
+    assertThat(state.getLog(A).startIndex()).isZero();
+    assertAccepted(new CommitCheckpoint(otherTask, 1, A, null, "other", 15));
+    assertThat(state.getLog(A).startIndex()).isEqualTo(10);
+  }
+
+  @Test
+  void releaseWaitsForTasksCheckpointsAndReplicas() {
+    var release = new ReleaseWorker(A.node());
+    addSegment(A, 0, 0, 5);
+    assertAccepted(new ChangeLog(new LogCommand.RegisterSegment(B, 0, List.of(B, A))));
+    assertAccepted(new SetStatus(A, Status.DRAINING));
+    assertRejected(release);
+    assertAccepted(new TransferTask(TASK, 1, B, 5, 0));
+    assertAccepted(new ChangeLog(new LogCommand.CloseSegment(B, 0, new Segment.Extent(0, 4))));
+    assertRejected(release);
+    assertAccepted(new CommitCheckpoint(TASK, 2, B, null, "first", 2));
+    assertRejected(release);
+    assertAccepted(new CommitCheckpoint(TASK, 2, B, "first", "second", 4));
+    assertAccepted(release);
+    assertThat(state.getMembership().isFenced(A)).isTrue();
+    assertRejected(new ReleaseWorker(C.node()));
+  }
+
+  @Test
+  void releasedNodeRejoinsAsAStandbyUntilItIsAllocated() {
+    assertAccepted(new SetStatus(C, Status.DRAINING));
+    assertAccepted(new ReleaseWorker(C.node()));
+    var second = new Incarnation(C.node(), 31);
+    assertAccepted(createJoin(second, false));
+    assertThat(state.getMembership().getStatus(second)).isEqualTo(Status.STANDBY);
+    assertRejected(new SetStatus(second, Status.ACTIVE));
+    assertRejected(new AssignTask(new TaskId(0, 1), 0, second));
+
+    assertAccepted(new AllocateWorker(C.node()));
+    var third = new Incarnation(C.node(), 32);
+    assertAccepted(createJoin(third, true));
+    assertThat(state.getMembership().getStatus(third)).isEqualTo(Status.ACTIVE);
+  }
+
+  @Test
+  void restoredSnapshotContinuesLikeTheOriginal() {
+    addSegment(A, 0, 0, 10);
+    assertAccepted(new TransferTask(TASK, 1, B, 10, 0));
+    assertAccepted(new Command.SetWorkerCount(4));
+    assertAccepted(new Command.RecordUsage(1234, 56));
+    ClusterState original = state;
+    state = ClusterState.fromSnapshot(original.createSnapshot());
+    for (Command command :
+        List.of(
+            createJoin(new Incarnation(A.node(), 11), false),
+            new ChangeLog(new LogCommand.SealLog(A, 10, List.of())),
+            new CommitCheckpoint(TASK, 2, B, null, "first", 3))) {
+      assertThat(state.apply(command)).isEqualTo(original.apply(command));
+      assertThat(state.createSnapshot()).isEqualTo(original.createSnapshot());
+    }
+    assertThat(state.getFixedWorkerCount()).isEqualTo(4);
+  }
+
+  @Test
+  void refusesASnapshotOfAnotherVersion() {
+    byte[] snapshot = state.createSnapshot();
+    snapshot[0] = 9;
+    assertThatThrownBy(() -> ClusterState.fromSnapshot(snapshot))
+        .hasMessageContaining("format version 9");
+  }
+
+  private Join createJoin(Incarnation incarnation, boolean isStandby) {
+    Member previous = state.getMembership().getMember(incarnation.node());
+    return new Join(
+        createDescriptor(incarnation, new Address("host", 1), false),
+        previous == null ? 0 : previous.generation(),
+        isStandby);
+  }
+
+  private void addSegment(Incarnation writer, long number, long startIndex, long endIndex) {
+    var extent = new Segment.Extent(startIndex, endIndex);
+    assertAccepted(
+        new ChangeLog(new LogCommand.RegisterSegment(writer, number, List.of(writer, C))));
+    assertAccepted(new ChangeLog(new LogCommand.CloseSegment(writer, number, extent)));
+  }
+
+  private Ownership getRecord() {
+    return state.getOwnerships().getRecord(TASK);
+  }
+
+  private void assertAccepted(Command command) {
+    assertThat(state.apply(command)).as("%s", command).isInstanceOf(Outcome.Accepted.class);
+  }
+
+  private void assertRejected(Command command) {
+    assertThat(state.apply(command)).as("%s", command).isInstanceOf(Outcome.Rejected.class);
+  }
+}
