@@ -26,8 +26,9 @@ final class Balancer {
   /** A cold worker speeds up by itself, so it keeps its tasks until it is nearly saturated. */
   private static final double COLD_OVERLOAD = 0.95;
 
-  /** A move must lower the load by this fraction of the source's mean load per task. */
-  private static final double MIN_GAIN = 0.1;
+  // A move must lower the load by this much, or by this fraction of the source's load per task.
+  private static final double MIN_GAIN = 0.01;
+  private static final double MIN_RELATIVE_GAIN = 0.1;
 
   /** A chain's additional host is an additional peer for every worker that talks to the chain. */
   private static final double NEW_HOST_DISCOUNT = 0.25;
@@ -124,7 +125,8 @@ final class Balancer {
   /** Returns the move that lowers the higher of two loads by the most per byte, if there is one. */
   private @Nullable Move findBestMove(Bin source, double stopGap) {
     double sourceLoad = placement.predictLoad(source);
-    double minGain = MIN_GAIN * sourceLoad / Math.max(1, source.getTasks().size());
+    double minGain =
+        Math.min(MIN_GAIN, MIN_RELATIVE_GAIN * sourceLoad / Math.max(1, source.getTasks().size()));
     Move best = null;
     for (TaskProfile task : source.getTasks()) {
       double remainingLoad = placement.predictLoadWithout(source, task);

@@ -15,7 +15,7 @@ final class Bin {
    * how much of it one step evicts; the resulting misses then appear in the measured execution
    * times.
    */
-  private static final double MEMORY_OVERCOMMIT = 2;
+  private static final double MEMORY_OVERCOMMIT = 3;
 
   /**
    * What a worker offers.

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Everything that the planner has learned from reports. */
 final class ClusterStatistics {
   private static final double CATCH_UP_BACKLOG_SECONDS = 0.25;
+  private static final double BUSY_LOAD = 0.7;
 
   /** Keeps a few queued records from counting as a long backlog when the cluster is nearly idle. */
   private static final double MIN_PROCESSING_RATE = 1_000;
@@ -133,16 +134,17 @@ final class ClusterStatistics {
     }
     List<WorkerStatistics> warmWorkers =
         workers.values().stream().filter(WorkerStatistics::isWarm).toList();
-    double saturatedCount =
-        (double) warmWorkers.stream().filter(WorkerStatistics::isSaturated).count();
+    boolean isSaturated = workers.values().stream().anyMatch(WorkerStatistics::isSaturated);
     return new ClusterSample(
         ingressRate,
         warmBacklog / processingRate,
-        isThrottled ? saturatedCount / workers.size() : 0,
+        (double) warmWorkers.stream().filter(worker -> worker.getLoad() > BUSY_LOAD).count()
+            / workers.size(),
+        isThrottled && isSaturated,
         isRecovering
             || isThrottled
-            || backlog / processingRate > CATCH_UP_BACKLOG_SECONDS
-            || workers.values().stream().anyMatch(WorkerStatistics::isSaturated),
+            || isSaturated
+            || backlog / processingRate > CATCH_UP_BACKLOG_SECONDS,
         warmWorkers.isEmpty() && workers.values().stream().anyMatch(WorkerStatistics::isWarmingUp),
         warmWorkers.stream().mapToDouble(WorkerStatistics::getLoad).max().orElse(0),
         latencyP99Ms);

@@ -55,17 +55,19 @@ final class LoadModel {
     return chainNanos.length;
   }
 
-  /** Returns the load of processing all the records of {@code chain}, without handoffs. */
-  double getChainLoad(int chain) {
-    return chainNanos[chain] / Rates.NANOS_PER_SECOND;
+  /** Returns the load that every worker has, whatever its tasks. */
+  double getFixedLoad() {
+    return costs.baseLoad()
+        + traffic.messagesPerWorker() * costs.messageNanos() / Rates.NANOS_PER_SECOND;
   }
 
+  /** Returns the load of processing all records, without handoffs and messages. */
   double getProcessingLoad() {
     return Arrays.stream(chainNanos).sum() / Rates.NANOS_PER_SECOND;
   }
 
   double getProcessingLoad(TaskProfile task) {
-    return task.share() * getChainLoad(task.getChain());
+    return task.share() * chainNanos[task.getChain()] / Rates.NANOS_PER_SECOND;
   }
 
   /** Returns the load of {@code bin}, when {@code hostCounts} of all workers run each chain. */
@@ -82,31 +84,22 @@ final class LoadModel {
       nanos += localRate * costs.localRecordNanos();
       remoteRate += edge.rate() * (sourceShare + targetShare) - 2 * localRate;
     }
-    // Each remote record causes at most one frame and one acknowledgement.
-    double linkMessageRate =
-        Math.min(2 * remoteRate, predictLinkMessageRate(bin, hostCounts, workerCount));
-    return sumLoad(bin, nanos + remoteRate * remoteRecordNanos, linkMessageRate);
-  }
-
-  /** Returns the part of the load that a smaller share of the same chains would not reduce. */
-  double predictOverhead(Bin bin, int[] hostCounts, int workerCount) {
-    return Math.min(
-        sumLoad(bin, 0, predictLinkMessageRate(bin, hostCounts, workerCount)),
-        predictLoad(bin, hostCounts, workerCount));
-  }
-
-  private double sumLoad(Bin bin, double recordNanos, double linkMessageRate) {
-    double messageNanos = (linkMessageRate + traffic.messagesPerWorker()) * costs.messageNanos();
-    Bin.Capacity capacity = bin.getCapacity();
-    return (recordNanos + messageNanos) / (Rates.NANOS_PER_SECOND * capacity.speed())
+    nanos += remoteRate * remoteRecordNanos + traffic.messagesPerWorker() * costs.messageNanos();
+    double scaledLoad =
+        nanos / Rates.NANOS_PER_SECOND + predictPeerLoad(bin, hostCounts, workerCount);
+    return scaledLoad / bin.getCapacity().speed()
         + costs.baseLoad()
-        + capacity.residualLoad();
+        + bin.getCapacity().residualLoad();
   }
 
-  private double predictLinkMessageRate(Bin bin, int[] hostCounts, int workerCount) {
+  /** Returns the part of the load, at speed 1, that messages to and from peers cause. */
+  double predictPeerLoad(Bin bin, int[] hostCounts, int workerCount) {
     int targetCount = Math.min(countPeers(bin, upstreamChains, hostCounts), workerCount - 1);
     int sourceCount = Math.min(countPeers(bin, downstreamChains, hostCounts), workerCount - 1);
-    return (targetCount + sourceCount) * traffic.messagesPerLink();
+    return (targetCount + sourceCount)
+        * traffic.messagesPerLink()
+        * costs.messageNanos()
+        / Rates.NANOS_PER_SECOND;
   }
 
   /**

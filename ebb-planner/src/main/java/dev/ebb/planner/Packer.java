@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 
 /** Packs all tasks onto identical, hypothetical workers, regardless of the present placement. */
@@ -14,8 +15,13 @@ final class Packer {
   private static final int MAX_DOUBLINGS = 12;
   private static final int BISECTION_STEPS = 5;
 
-  /** Beyond this fraction of the load limit, more workers add more messaging than capacity. */
-  private static final double MAX_OVERHEAD_FRACTION = 0.8;
+  /** The room that a bin has for tasks even if the fixed load alone is near the limit. */
+  private static final double MIN_TASK_LOAD = 0.25;
+
+  /**
+   * If peers take more of a bin's room than this, more workers add more messaging than capacity.
+   */
+  private static final double MAX_PEER_FRACTION = 0.7;
 
   private final LoadModel model;
   private final Bin.Capacity capacity;
@@ -52,21 +58,28 @@ final class Packer {
   }
 
   /**
-   * Returns the fewest bins under the lowest load limit, from {@code minLoadLimit} upward, that at
-   * most {@code maxBinCount} bins can meet. A task that exceeds the limit gets a bin of its own.
+   * Returns the fewest bins within {@code loadLimit}, or nothing if messaging rules out every
+   * count. A task that exceeds the limit by itself gets a bin of its own.
    */
-  Optional<List<Bin>> findPacking(double minLoadLimit, int maxBinCount) {
-    double lowLimit = minLoadLimit;
-    double highLimit = minLoadLimit;
-    Optional<List<Bin>> packing = packInBestOrder(highLimit, maxBinCount);
+  OptionalInt countBins(double loadLimit) {
+    return packInBestOrder(
+            Math.max(loadLimit, model.getFixedLoad() + MIN_TASK_LOAD), Integer.MAX_VALUE)
+        .stream()
+        .mapToInt(List::size)
+        .findAny();
+  }
+
+  /** Returns at most {@code maxBinCount} bins, packed to about the lowest load limit that fits. */
+  Optional<List<Bin>> findBalancedPacking(int maxBinCount) {
+    double highLimit = model.getFixedLoad() + model.getProcessingLoad() / maxBinCount;
+    double lowLimit = highLimit;
+    Optional<List<Bin>> packing = Optional.empty();
     for (int step = 0; packing.isEmpty() && step < MAX_DOUBLINGS; step++) {
       lowLimit = highLimit;
       highLimit *= 2;
       packing = packInBestOrder(highLimit, maxBinCount);
     }
-    for (int step = 0;
-        packing.isPresent() && lowLimit < highLimit && step < BISECTION_STEPS;
-        step++) {
+    for (int step = 0; packing.isPresent() && step < BISECTION_STEPS; step++) {
       double limit = (lowLimit + highLimit) / 2;
       Optional<List<Bin>> candidate = packInBestOrder(limit, maxBinCount);
       if (candidate.isPresent()) {
@@ -124,8 +137,8 @@ final class Packer {
           newBin.addTask(remaining.removeFirst());
           bins.add(newBin);
           workerCount = Math.max(workerCount, bins.size());
-          if (model.predictOverhead(newBin, hostCounts, workerCount)
-              > MAX_OVERHEAD_FRACTION * loadLimit) {
+          if (model.predictPeerLoad(newBin, hostCounts, workerCount)
+              > MAX_PEER_FRACTION * (loadLimit - model.getFixedLoad())) {
             return false;
           }
         }

@@ -3,6 +3,7 @@ package dev.ebb.planner;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -22,6 +23,18 @@ final class Placement {
     capacities.forEach(
         (node, capacity) -> binsByNode.put(node, new Bin(capacity, hostCounts.length)));
     bins = List.copyOf(binsByNode.values());
+  }
+
+  Placement createCopy() {
+    var capacities = new HashMap<NodeId, Bin.Capacity>();
+    binsByNode.forEach((node, bin) -> capacities.put(node, bin.getCapacity()));
+    var copy = new Placement(model, capacities);
+    for (int index = 0; index < bins.size(); index++) {
+      for (TaskProfile task : bins.get(index).getTasks()) {
+        copy.addTask(copy.bins.get(index), task);
+      }
+    }
+    return copy;
   }
 
   /** Adds the {@code tasks} whose owner is one of the workers, and returns the others. */

@@ -15,6 +15,7 @@ final class PlacementPlanner {
   /** Below this processing load per worker, measured costs are too uncertain to place by. */
   private static final double IDLE_LOAD = 0.04;
 
+  private static final double PEAK_LOAD_TOLERANCE = 0.02;
   private static final double REPACK_INTERVAL_SECONDS = 10;
 
   /** Repacking moves many tasks, so it must reduce the peak load to this fraction. */
@@ -93,8 +94,7 @@ final class PlacementPlanner {
     List<TaskProfile> unplaced =
         placement.addOwnedTasks(
             request.tasks(), getIntendedOwners(request.snapshot(), request.workers()));
-    boolean isIdle = request.model().getProcessingLoad() < IDLE_LOAD * request.workers().size();
-    if (isIdle) {
+    if (isIdle(request)) {
       boolean hasEmptyWorker = placement.getBins().stream().anyMatch(Bin::isEmpty);
       EvenSpreader.placeTasks(placement, unplaced);
       if (request.canRebalance() && hasEmptyWorker) {
@@ -104,14 +104,20 @@ final class PlacementPlanner {
     } else {
       new Balancer(placement).placeTasks(unplaced);
       if (request.canRebalance()) {
-        rebalanceTasks(placement, request);
-        placement = repackIfOverloaded(placement, request);
+        placement = repackIfOverloaded(rebalanceTasks(placement, request), request);
       }
     }
     pendingMoves.clear();
     pendingMoves.putAll(placement.getOwners());
     request.snapshot().placement().forEach(pendingMoves::remove);
     return placement;
+  }
+
+  private boolean isIdle(Request request) {
+    return request.model().getProcessingLoad() < IDLE_LOAD * request.workers().size()
+        && request.workers().stream()
+            .map(slot -> statistics.getWorker(slot.node()))
+            .noneMatch(worker -> worker.isWarm() && worker.isSaturated());
   }
 
   /** Single moves cannot undo a spread that costs too many peers, but a fresh packing can. */
@@ -124,27 +130,33 @@ final class PlacementPlanner {
       return placement;
     }
     nextRepackSeconds = request.nowSeconds() + REPACK_INTERVAL_SECONDS;
-    int workerCount = request.workers().size();
+
     Optional<List<Bin>> packing =
         new Packer(request.model(), request.tasks(), request.workers())
-            .findPacking(request.model().getProcessingLoad() / workerCount, workerCount);
+            .findBalancedPacking(request.workers().size());
     if (packing.isEmpty()) {
       return placement;
     }
-    Placement repacked = createPlacement(request.model(), request.workers());
-    repacked.addOwnedTasks(request.tasks(), placement.getOwners());
+    Placement repacked = placement.createCopy();
     PackingMapper.applyPacking(packing.get(), repacked);
-    rebalanceTasks(repacked, request);
+    repacked = rebalanceTasks(repacked, request);
     boolean isBetter =
         repacked.predictPeakLoad() < REPACK_PEAK_FRACTION * peakLoad
             && repacked.getBins().stream().allMatch(bin -> bin.getFreeDiskBytes() >= 0);
     return isBetter ? repacked : placement;
   }
 
-  private static void rebalanceTasks(Placement placement, Request request) {
-    var balancer = new Balancer(placement);
-    balancer.enforceDiskLimits();
-    balancer.balanceLoads(request.targetLoad());
+  /**
+   * Local search overlooks the peers that a move adds for third workers, so its result is checked.
+   */
+  private static Placement rebalanceTasks(Placement placement, Request request) {
+    new Balancer(placement).enforceDiskLimits();
+    Placement balanced = placement.createCopy();
+    new Balancer(balanced).balanceLoads(request.targetLoad());
+    boolean isAcceptable =
+        balanced.predictPeakLoad()
+            <= Math.max(request.targetLoad(), placement.predictPeakLoad() + PEAK_LOAD_TOLERANCE);
+    return isAcceptable ? balanced : placement;
   }
 
   private Map<TaskId, NodeId> getIntendedOwners(

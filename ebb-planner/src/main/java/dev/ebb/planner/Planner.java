@@ -5,7 +5,6 @@ import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.control.WorkerReport;
 import dev.ebb.cluster.metadata.Deployment;
-import dev.ebb.planner.WorkerCountController.Requirement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -18,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 public final class Planner {
   /** Calls to {@link #plan} that follow a sample more closely than this do not take another. */
   private static final double MIN_SAMPLE_INTERVAL_SECONDS = 0.75;
-
-  /** The time from a worker's start until it can take most of a full load. */
-  private static final double RAMP_UP_SECONDS = 10;
 
   /** The time after a catch-up during which the cluster does not scale in. */
   private static final double CATCH_UP_COOLDOWN_SECONDS = 3;
@@ -137,26 +133,14 @@ public final class Planner {
     if (isSteady && snapshot.startingWorkerCount() == 0) {
       utilization.updateTarget(sample, policy.latencyLimit(), elapsedSeconds);
     }
-    requirement = computeRequirement(nowSeconds, snapshot, policy, tasks);
-    workerCount.updateCount(requirement, isSteady);
-  }
-
-  private Requirement computeRequirement(
-      double nowSeconds, ClusterSnapshot snapshot, ScalingPolicy policy, List<TaskProfile> tasks) {
-    double rate =
-        demand.forecastRate(Rates.toSeconds(policy.provisioningDelay()) + RAMP_UP_SECONDS);
-    var packer = new Packer(createModel(rate, policy), tasks, snapshot.workers());
-    int count = countWorkers(packer, utilization.getTarget());
-    int countWithMargin =
-        countWorkers(packer, utilization.getTarget() * WorkerCountController.SCALE_IN_MARGIN);
-    return new Requirement(nowSeconds, rate, count, Math.max(count, countWithMargin));
-  }
-
-  private int countWorkers(Packer packer, double loadLimit) {
-    return packer
-        .findPacking(loadLimit, Integer.MAX_VALUE)
-        .map(List::size)
-        .orElse(workerCount.getCount());
+    double horizonSeconds =
+        Rates.toSeconds(policy.provisioningDelay()) + WorkerStatistics.WARM_UP_SECONDS;
+    requirement =
+        Requirement.compute(
+            demand.forecastRate(horizonSeconds),
+            utilization.getTarget(),
+            rate -> new Packer(createModel(rate, policy), tasks, snapshot.workers()));
+    workerCount.updateCount(nowSeconds, requirement, isSteady);
   }
 
   private LoadModel createModel(double ingressRate, ScalingPolicy policy) {
@@ -172,6 +156,8 @@ public final class Planner {
     String constraint = "";
     if (policy.minWorkers() == policy.maxWorkers()) {
       constraint = "; the count is fixed";
+    } else if (requirement.sustainableRate() < requirement.rate()) {
+      constraint = "; more workers would add more messaging than capacity";
     } else if (requirement.count() > policy.maxWorkers()) {
       constraint = "; limited by the maximum";
     } else if (requirement.count() < count) {
@@ -180,7 +166,7 @@ public final class Planner {
     return String.format(
         Locale.ROOT,
         "%,.0f records/s need %d %s at %.0f%% load%s",
-        requirement.rate(),
+        requirement.sustainableRate(),
         requirement.count(),
         requirement.count() == 1 ? "worker" : "workers",
         100 * utilization.getTarget(),

@@ -1,6 +1,7 @@
 package dev.ebb.planner;
 
 import java.time.Duration;
+import java.util.stream.DoubleStream;
 
 /** Arithmetic on rates and exponentially weighted averages. */
 final class Rates {
@@ -19,6 +20,12 @@ final class Rates {
   /** Returns the ratio of two non-negative values, or 0 if {@code denominator} is negligible. */
   static double divideOrZero(double numerator, double denominator) {
     return denominator > 1e-9 ? numerator / denominator : 0;
+  }
+
+  /** Returns the upper median of {@code values}, or 0 if there are none. */
+  static double computeMedian(DoubleStream values) {
+    double[] sorted = values.sorted().toArray();
+    return sorted.length == 0 ? 0 : sorted[sorted.length / 2];
   }
 
   /** Returns the weight that a sample retains after {@code elapsedSeconds}. */

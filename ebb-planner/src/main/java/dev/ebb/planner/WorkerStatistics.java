@@ -6,18 +6,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One worker's latest report, its speed, and the progress of its JIT warm-up. */
 final class WorkerStatistics {
-  private static final double WARM_UP_SECONDS = 20;
+  static final double WARM_UP_SECONDS = 20;
+
   private static final double INITIAL_SLOWDOWN = 8;
 
   /**
    * Below this execution load, too little code runs for the warm-up to advance at its full rate.
    */
   private static final double WARM_UP_EXECUTION_LOAD = 0.01;
-
-  /**
-   * The warm-up credited for age alone, so that an empty worker eventually accepts a large task.
-   */
-  private static final double MAX_IDLE_WARM_UP_SECONDS = 13;
 
   private static final double MAX_SPEED_GROWTH_PER_SECOND = 1.4;
 
@@ -59,9 +55,8 @@ final class WorkerStatistics {
    * Compares the latest execution load with {@code nominalLoad}, which speed 1 would have given.
    */
   void updateSpeed(double nominalLoad, double elapsedSeconds) {
-    double creditedSeconds =
-        Math.max(warmUpSeconds, Math.min(ageSeconds, MAX_IDLE_WARM_UP_SECONDS));
-    double assumedSpeed = 1 / computeSlowdown(creditedSeconds);
+    // The assumed speed follows age, so that even a worker without tasks eventually accepts any.
+    double assumedSpeed = 1 / computeSlowdown(ageSeconds);
     double sample =
         (nominalLoad + ASSUMED_SPEED_WEIGHT * assumedSpeed)
             / (executionLoad + ASSUMED_SPEED_WEIGHT);
@@ -80,6 +75,7 @@ final class WorkerStatistics {
   }
 
   void markWarm() {
+    ageSeconds = WARM_UP_SECONDS;
     warmUpSeconds = WARM_UP_SECONDS;
     speed = 1;
   }
@@ -135,7 +131,7 @@ final class WorkerStatistics {
     return residualLoad;
   }
 
-  private static double computeSlowdown(double warmUpSeconds) {
-    return StrictMath.pow(INITIAL_SLOWDOWN, Math.max(0, 1 - warmUpSeconds / WARM_UP_SECONDS));
+  private static double computeSlowdown(double seconds) {
+    return StrictMath.pow(INITIAL_SLOWDOWN, Math.max(0, 1 - seconds / WARM_UP_SECONDS));
   }
 }

@@ -1,0 +1,154 @@
+package dev.ebb.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.TaskId;
+import dev.ebb.planner.SyntheticCluster.Step;
+import java.util.DoubleSummaryStatistics;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The fit and the placement, in a closed loop with a synthetic cluster of a fixed size. */
+class PlacementTest {
+  @Test
+  void fitsExecutionCostsAndPredictsLoads() {
+    var cluster = createSteadyCluster(Workload.createHeavy(64), 8, 80_000);
+
+    for (int chain = 0; chain < Workload.CHAIN_COUNT; chain++) {
+      assertThat(cluster.plan.costs().executionNanos().get(chain))
+          .isCloseTo(cluster.workload.getExecutionNanos(chain), withinPercentage(10));
+    }
+    cluster
+        .plan
+        .predictedLoads()
+        .forEach(
+            (node, load) ->
+                assertThat(load).isCloseTo(cluster.getLoad(node), withinPercentage(10)));
+  }
+
+  @Test
+  void movesNothingForTenMinutesAtSteadyLoad() {
+    var cluster = new SyntheticCluster(Workload.createLight(64), 1, 64, 1);
+    cluster.runAtRate(400, 1_000_000);
+
+    assertThat(cluster.runAtRate(600, 1_000_000))
+        .allMatch(step -> step.moveCount() == 0 && step.isWithinLatencyLimit());
+  }
+
+  @Test
+  void learnsMessagingCostFromSaturationAndReducesPeers() {
+    var cluster = new SyntheticCluster(new Workload(128, 2_500, 140_000, 1L << 30), 40, 40, 1);
+    cluster.runAtRate(1, 4_000_000);
+    assertThat(cluster.workers.values()).allMatch(worker -> worker.targetPeerCount == 39);
+
+    List<Step> steps = cluster.runAtRate(90, 4_000_000);
+
+    assertThat(cluster.plan.costs().messageNanos()).isCloseTo(140_000, withinPercentage(30));
+    assertThat(cluster.workers.values()).allMatch(worker -> worker.targetPeerCount <= 20);
+    assertThat(steps.subList(50, steps.size())).allMatch(Step::isWithinLatencyLimit);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 20_000, 200_000, 600_000})
+  void usesAndBalancesEveryWorkerOfAFixedCount(double rate) {
+    var cluster = createSteadyCluster(Workload.createLight(32), 2, rate);
+
+    cluster.policy = SyntheticCluster.createPolicy(5, 5);
+    cluster.runAtRate(90, rate);
+
+    assertThat(cluster.workers.values()).hasSize(5).noneMatch(worker -> worker.tasks.isEmpty());
+    DoubleSummaryStatistics loads =
+        cluster.workers.keySet().stream().mapToDouble(cluster::getLoad).summaryStatistics();
+    assertThat(loads.getMax() - loads.getMin())
+        .isLessThan(Math.max(0.06, 0.4 * loads.getAverage()));
+  }
+
+  @Test
+  void loadsANewWorkerGraduallyAndMovesLittleElse() {
+    var cluster = createSteadyCluster(Workload.createHeavy(64), 6, 60_000);
+    var original = new TreeMap<>(cluster.placement);
+    var newNode = new NodeId(6);
+
+    cluster.policy = SyntheticCluster.createPolicy(7, 7);
+    List<Step> steps = cluster.runAtRate(90, 60_000);
+
+    assertThat(steps).allMatch(Step::isWithinLatencyLimit);
+    assertThat(cluster.getLoad(newNode)).isGreaterThan(0.4);
+    assertThat(steps.stream().mapToInt(Step::moveCount).sum())
+        .isLessThanOrEqualTo(original.size() / 7);
+    assertThat(original.keySet())
+        .filteredOn(
+            task -> !List.of(original.get(task), newNode).contains(cluster.placement.get(task)))
+        .hasSizeLessThanOrEqualTo(original.size() / 50);
+  }
+
+  @Test
+  void givesASlowWorkerLessWork() {
+    var cluster = createSteadyCluster(Workload.createHeavy(64), 6, 55_000);
+    var slowNode = new NodeId(3);
+
+    cluster.workers.get(slowNode).speed = 0.5;
+    cluster.runAtRate(90, 55_000);
+
+    assertThat(cluster.getLoad(slowNode)).isCloseTo(cluster.getLoad(new NodeId(0)), within(0.2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void spreadsOrphansOverManyWorkers(boolean isLeaderReplaced) {
+    var cluster = createSteadyCluster(Workload.createHeavy(64), 8, 70_000);
+    var failedNode = new NodeId(2);
+    List<TaskId> orphans = List.copyOf(cluster.workers.get(failedNode).tasks);
+
+    cluster.removeWorker(failedNode);
+    if (isLeaderReplaced) {
+      cluster.replaceLeader();
+    }
+    Plan plan = cluster.requestPlan();
+
+    assertThat(orphans.stream().map(plan.placement()::get).distinct())
+        .hasSizeGreaterThanOrEqualTo(6)
+        .doesNotContain(failedNode);
+    assertThat(plan.placement()).containsAllEntriesOf(cluster.placement);
+    assertThat(plan.workerCount()).isEqualTo(8);
+    assertThat(cluster.requestPlan().placement()).isEqualTo(plan.placement());
+  }
+
+  @Test
+  void repeatsAScaleInThatHasNotBeenCarriedOut() {
+    var cluster = createSteadyCluster(Workload.createLight(32), 6, 300_000);
+
+    cluster.policy = SyntheticCluster.createPolicy(3, 3);
+    Plan plan = cluster.requestPlan();
+
+    assertThat(plan.workersToRelease()).hasSize(3).doesNotContain(new NodeId(0));
+    assertThat(plan.placement().values()).doesNotContainAnyElementsOf(plan.workersToRelease());
+    Plan nextPlan = cluster.requestPlan();
+    assertThat(nextPlan.workersToRelease())
+        .containsExactlyInAnyOrderElementsOf(plan.workersToRelease());
+    assertThat(nextPlan.placement()).isEqualTo(plan.placement());
+  }
+
+  @Test
+  void placesTwentyThousandTasksOnAThousandWorkers() {
+    var cluster =
+        new SyntheticCluster(new Workload(5_000, 60_000, 2_000, 1L << 30), 1_000, 1_000, 1);
+    cluster.runAtRate(3, 1_000_000);
+
+    assertThat(new TreeSet<>(cluster.plan.placement().values())).hasSize(1_000);
+  }
+
+  private static SyntheticCluster createSteadyCluster(
+      Workload workload, int workerCount, double rate) {
+    var cluster = new SyntheticCluster(workload, workerCount, workerCount, 1);
+    cluster.runAtRate(90, rate);
+    return cluster;
+  }
+}

@@ -1,0 +1,85 @@
+package dev.ebb.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.control.TaskReport;
+import dev.ebb.cluster.control.WorkerReport;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The planner's contract in unusual situations. */
+class PlannerTest {
+  private final Planner planner = new Planner(Workload.createLight(4).createDeployment());
+  private final ScalingPolicy policy = SyntheticCluster.createPolicy(1, 4);
+
+  @Test
+  void requestsTheMinimumWhenThereAreNoWorkers() {
+    Plan plan = planner.plan(0, new ClusterSnapshot(List.of(), 0, Map.of(), 0), policy);
+
+    assertThat(plan.workerCount()).isEqualTo(1);
+    assertThat(plan.placement()).isEmpty();
+  }
+
+  @Test
+  void placesNothingOnADrainingWorker() {
+    var workers = List.of(createSlot(1, true, true), createSlot(2, true, false));
+    var snapshot = new ClusterSnapshot(workers, 0, Map.of(new TaskId(0, 0), new NodeId(1)), 0);
+
+    Plan plan = planner.plan(0, snapshot, policy);
+
+    assertThat(plan.placement().values()).hasSize(16).containsOnly(new NodeId(2));
+    assertThat(plan.workersToRelease()).isEmpty();
+  }
+
+  @Test
+  void keepsWorkersThatAreNotReleasableAboveTheMaximum() {
+    var workers =
+        List.of(
+            createSlot(1, false, false), createSlot(2, false, false), createSlot(3, true, false));
+
+    Plan plan =
+        planner.plan(
+            0, new ClusterSnapshot(workers, 0, Map.of(), 0), SyntheticCluster.createPolicy(1, 1));
+
+    assertThat(plan.workerCount()).isEqualTo(2);
+    assertThat(plan.workersToRelease()).containsExactly(new NodeId(3));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, 10", "200, 15", "300, 32", "5000, 40"})
+  void derivesTheFlushIntervalFromTheLatencyLimit(int limitMs, int expectedFlushMs) {
+    var limitedPolicy = new ScalingPolicy(1, 1, Duration.ofMillis(limitMs), Duration.ZERO);
+
+    Plan plan = planner.plan(0, new ClusterSnapshot(List.of(), 0, Map.of(), 0), limitedPolicy);
+
+    assertThat(plan.flushInterval()).hasMillis(expectedFlushMs);
+  }
+
+  @Test
+  void rejectsAReportOfAnUnknownTask() {
+    var task =
+        new TaskReport(new TaskId(9, 0), TaskReport.Phase.RUNNING, "", 0, 0, 0, List.of(), 0, 0, 0);
+    var report = new WorkerReport(1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, List.of(), List.of(task));
+
+    assertThatThrownBy(() -> planner.observe(new NodeId(1), 0, report))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("task-9-0");
+  }
+
+  @Test
+  void rejectsAMaximumBelowTheMinimum() {
+    assertThatThrownBy(() -> SyntheticCluster.createPolicy(3, 2))
+        .hasMessageContaining("minWorkers=3 and maxWorkers=2");
+  }
+
+  private static WorkerSlot createSlot(int id, boolean isReleasable, boolean isDraining) {
+    return new WorkerSlot(new NodeId(id), 1 << 30, 1 << 30, isReleasable, isDraining);
+  }
+}

@@ -1,0 +1,137 @@
+package dev.ebb.planner;
+
+import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.control.TaskReport;
+import dev.ebb.cluster.control.WorkerReport;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+
+/** The true load of one worker for one second, and the noisy report that it gives. */
+final class SyntheticWorker {
+  private static final double INGRESS_BYTES = 180;
+  private static final double HANDOFF_BYTES = 45;
+  private static final double NOISE = 0.04;
+
+  /** The fraction of messaging that preempts the loop even when the machine is otherwise idle. */
+  private static final double VISIBLE_MESSAGING = 0.4;
+
+  final WorkerSlot slot;
+  final List<TaskId> tasks = new ArrayList<>();
+  final double[] chainShares = new double[Workload.CHAIN_COUNT];
+  double speed = 1;
+  int activeSeconds;
+  int targetPeerCount;
+  int sourcePeerCount;
+
+  private record Work(
+      double executionNanos,
+      double localRecords,
+      double remoteRecords,
+      double byteCount,
+      double messageCount) {}
+
+  SyntheticWorker(WorkerSlot slot) {
+    this.slot = slot;
+  }
+
+  double computeLoad(Workload workload, double ingressRate, Duration flushInterval) {
+    Work work = computeWork(workload, ingressRate, flushInterval);
+    double nanos =
+        work.executionNanos()
+            + work.localRecords() * Workload.LOCAL_RECORD_NANOS
+            + work.remoteRecords() * Workload.REMOTE_RECORD_NANOS
+            + work.byteCount() * Workload.BYTE_NANOS;
+    return Workload.BASE_LOAD
+        + (nanos * getSlowdown() + work.messageCount() * workload.messageNanos() / speed) / 1e9;
+  }
+
+  WorkerReport createReport(
+      Workload workload,
+      double ingressRate,
+      boolean isThrottled,
+      Duration flushInterval,
+      Map<TaskId, Double> shares,
+      Random random) {
+    Work work = computeWork(workload, ingressRate, flushInterval);
+    double load = Math.min(1, computeLoad(workload, ingressRate, flushInterval));
+    boolean isSaturated = load > 0.97;
+    double messagingLoad = work.messageCount() * workload.messageNanos() / speed / 1e9;
+    double hiddenLoad = isSaturated ? 0 : (1 - VISIBLE_MESSAGING) * (1 - load) * messagingLoad;
+    double noise = 1 + NOISE * random.nextGaussian();
+    var taskReports = new ArrayList<TaskReport>();
+    for (TaskId task : tasks) {
+      double records =
+          ingressRate
+              * Workload.getRelativeRate(task.chain())
+              * shares.get(task)
+              * (1 + NOISE * random.nextGaussian());
+      taskReports.add(
+          new TaskReport(
+              task,
+              TaskReport.Phase.RUNNING,
+              "",
+              task.chain() == 0 ? (long) records : 0,
+              (long) records,
+              (long) (records * workload.getExecutionNanos(task.chain()) * getSlowdown() * noise),
+              Arrays.stream(Workload.SELECTIVITIES[task.chain()])
+                  .mapToObj(selectivity -> Math.round(selectivity * records))
+                  .toList(),
+              (long) (records * (isSaturated ? 0.5 : 0.01)),
+              task.chain() == 0 ? workload.stateBytes() / workload.shardCount() : 1 << 10,
+              slot.memoryBytes() / tasks.size()));
+    }
+    return new WorkerReport(
+        1_000_000_000,
+        (long) (1e9 * (isSaturated ? 1 : Math.min(1, (load - hiddenLoad) * noise))),
+        isSaturated ? 1_000_000_000 : 0,
+        (long) (1e9 * Math.max(0, load - messagingLoad)),
+        (long) work.localRecords(),
+        (long) work.remoteRecords(),
+        (long) work.byteCount(),
+        (long) work.messageCount(),
+        targetPeerCount,
+        isThrottled && isSaturated ? 10 : 0,
+        computeLatencyMs(load),
+        List.of(),
+        taskReports);
+  }
+
+  /** Returns the p99 of a queue at {@code load}, which passes 270 ms at a load of about 0.92. */
+  static int computeLatencyMs(double load) {
+    return (int) (130 + 11 / Math.max(0.01, 1 - load));
+  }
+
+  /** Compilation makes code 6 times slower at first, and ends after 15 s of work. */
+  private double getSlowdown() {
+    return (1 + 5 * Math.pow(Math.max(0, 1 - activeSeconds / 15.0), 2)) / speed;
+  }
+
+  private Work computeWork(Workload workload, double ingressRate, Duration flushInterval) {
+    double executionNanos = 0;
+    double localRecords = 0;
+    double remoteRecords = 0;
+    for (int chain = 0; chain < Workload.CHAIN_COUNT; chain++) {
+      double chainRate = ingressRate * Workload.getRelativeRate(chain);
+      executionNanos += chainRate * chainShares[chain] * workload.getExecutionNanos(chain);
+      for (int target = 0; target < Workload.CHAIN_COUNT; target++) {
+        double edgeRate = chainRate * Workload.SELECTIVITIES[chain][target];
+        localRecords += edgeRate * chainShares[chain] * chainShares[target];
+        remoteRecords +=
+            edgeRate
+                * (chainShares[chain] * (1 - chainShares[target])
+                    + chainShares[target] * (1 - chainShares[chain]));
+      }
+    }
+    int linkCount = ingressRate == 0 || tasks.isEmpty() ? 0 : targetPeerCount + sourcePeerCount + 4;
+    return new Work(
+        executionNanos,
+        localRecords,
+        remoteRecords,
+        ingressRate * chainShares[0] * INGRESS_BYTES + remoteRecords * HANDOFF_BYTES,
+        linkCount * 2_000.0 / flushInterval.toMillis());
+  }
+}
