@@ -30,7 +30,7 @@ nothing about real costs, and the constants have not been tuned on a real cluste
 |---|---|---|
 | Trend from 8 samples, projected over the delay plus 10 s | With 2% noise, a ramp of 1% a second went unnoticed for long stretches: 21 s over the latency limit in the light day | A second, 20-sample window, a noise threshold and a 20 s horizon: 7 s (changed together with the next row, not measured apart) |
 | Trend measured during throttling | A warming worker admits more each second, which looked like a ramp: 3 workers for a load that needs 1 | The trend is frozen under overload: 1 worker. A cold start far below the need became slower, 86 s against 67 s |
-| If no count meets the target, raise the load limit | At an impossible rate it grew to 126 workers, all-to-all, and throughput fell from about 5 million to 0.25 million a second | It lowers the rate until a packing exists |
+| If no count meets the target, raise the load limit | At an impossible rate it grew to 126 workers, all-to-all, and throughput fell from over 4 million to under 0.3 million a second | It lowers the rate until a packing exists |
 | That fix alone | Still 116 workers and a collapse, since each move ignores the peers that it adds for third workers | The whole result of local search is checked, links count however sparse, and peers may take at most 70% of a worker's room: 55 workers, about 8 million a second |
 | A worker without tasks counts as half speed | No repacking ever looked better, so 45 of 74 workers stayed empty | The assumed speed reaches 1 after 20 s |
 | Caches overcommitted at most twice | With full caches, memory set the count even at high load: a mean of 19.0 to 20.1 workers in the heavy day | Three times: 17.0 to 18.0 (changed together with a lower minimum gain per move) |
