@@ -13,7 +13,7 @@ inflated), committed 300 entries of 100 bytes with fsync, 5 ms apart. Three alte
 
 Netty was chosen. The live heap was about 10 MB with either. These commits run cold code: in one run of
 3,000 commits, the last 300 had a p50 of 4.4 ms and a p99 of 9.5 ms. The first commit takes 130 to 220 ms.
-The goal of a few milliseconds is thus met only by a warm JVM. CPU time is spread evenly over nine threads,
+The goal of a few milliseconds is thus met only by a warm JVM. CPU time is spread over about ten threads,
 so no single setting will fix it.
 
 - Ratis's snapshot storage lists its directory on every query until the first snapshot exists. Caching the
