@@ -166,6 +166,7 @@ final class CachedTaskStore implements TaskStore {
   @Override
   public void setEpoch(int epoch) {
     runSet.setEpoch(epoch);
+    merger.cancelMerge();
   }
 
   @Override

@@ -22,7 +22,7 @@ final class Merger {
   private boolean isEnabled;
   private boolean isBusy;
 
-  /** Counts the calls of {@link #disable}, each of which cancels the merge in progress. */
+  /** Counts the calls of {@link #cancelMerge}. */
   private int generation;
 
   Merger(StateServices services, RunSet runSet, BooleanSupplier isUrgent) {
@@ -39,6 +39,11 @@ final class Merger {
   /** Guarantees that no merge changes the runs until {@link #enable}. */
   void disable() {
     isEnabled = false;
+    cancelMerge();
+  }
+
+  /** Discards the merge in progress. It starts again if merges are enabled. */
+  void cancelMerge() {
     generation++;
   }
 

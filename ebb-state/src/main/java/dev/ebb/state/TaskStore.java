@@ -79,7 +79,10 @@ public interface TaskStore extends AutoCloseable {
   /** Lets the store write runs. Call it once this node owns the task. */
   void activate();
 
-  /** Sets the epoch in the names of future runs. */
+  /**
+   * Sets the epoch in the names of future runs. A run of an earlier epoch that the next checkpoint
+   * omits is never uploaded or listed later, so the caller may delete such objects at any time.
+   */
   void setEpoch(int epoch);
 
   /** Returns the size of the runs and the dirty entries. */

@@ -16,7 +16,8 @@ import org.junit.jupiter.api.Test;
 
 final class MergeTest {
   private final TestCluster cluster = new TestCluster(1);
-  private final StoreClient client = cluster.addNode(64 << 20).open(TASK, List.of());
+  private final TestCluster.Node node = cluster.addNode(64 << 20);
+  private final StoreClient client = node.open(TASK, List.of());
 
   @Test
   void hotUpdatesDoNotRewriteColdRuns() {
@@ -75,6 +76,20 @@ final class MergeTest {
           .isEqualTo(createValue(id, id < 100 ? 50 : 100));
     }
     assertThat(reader.get(encodeKey(0))).isNull();
+  }
+
+  @Test
+  void mergeThatSpansAnEpochChangeAddsNoRunOfTheOldEpoch() {
+    for (int start = 0; start < 40; start += 10) {
+      client.putRange(start, start + 10, 10);
+      client.checkpoint();
+    }
+    cluster.simulation.runUntil(() -> node.getDisk().listFiles().size() == 5, TestCluster.TIMEOUT);
+
+    client.store.setEpoch(7);
+
+    assertThat(client.checkpoint()).hasSize(4);
+    assertThat(checkpointAfterMerges()).singleElement().matches(run -> run.name().contains("/7-"));
   }
 
   /** The second word cancels the hash of the first. */
