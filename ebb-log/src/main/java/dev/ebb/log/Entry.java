@@ -1,6 +1,7 @@
 package dev.ebb.log;
 
 import dev.ebb.api.codec.Bytes;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
 
@@ -17,10 +18,11 @@ record Entry(List<Part> parts) {
   }
 
   static Entry of(List<LogPart> parts) {
-    return new Entry(
-        parts.stream()
-            .map(part -> new Part(part.tag(), computeChecksum(part.payload()), part.payload()))
-            .toList());
+    var checkedParts = new ArrayList<Part>(parts.size());
+    for (LogPart part : parts) {
+      checkedParts.add(new Part(part.tag(), computeChecksum(part.payload()), part.payload()));
+    }
+    return new Entry(checkedParts);
   }
 
   static int computeChecksum(Bytes bytes) {

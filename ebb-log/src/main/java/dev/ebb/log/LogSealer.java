@@ -27,8 +27,6 @@ import org.jspecify.annotations.Nullable;
 /** Seals one fenced writer's open segments, secures their entries, and fixes the log's end. */
 final class LogSealer implements AutoCloseable {
   private static final Duration POLL_PERIOD = Duration.ofMillis(100);
-  private static final Duration SEAL_TIMEOUT = Duration.ofSeconds(2);
-  private static final Duration COPY_TIMEOUT = Duration.ofSeconds(10);
 
   /** How long a silent replica gets to restart, when two others have restarted. */
   private static final int POLLS_UNTIL_GONE = 50;
@@ -112,7 +110,6 @@ final class LogSealer implements AutoCloseable {
         Members.getAddress(metadata, node),
         new RecoveryMessage.Seal(log.writer(), openSegments.stream().map(Segment::number).toList()),
         RecoveryMessage.Sealed.class,
-        SEAL_TIMEOUT,
         response -> {
           pendingNodes.remove(node);
           // Another node may have taken over the address.
@@ -193,7 +190,6 @@ final class LogSealer implements AutoCloseable {
             List.of(Members.getAddress(metadata, source)),
             false),
         RecoveryMessage.Copied.class,
-        COPY_TIMEOUT,
         _ -> {
           copyingSegments.remove(segment.number());
           sendSeal(target);

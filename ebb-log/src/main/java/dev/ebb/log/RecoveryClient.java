@@ -19,7 +19,11 @@ import java.util.function.Consumer;
 
 /** Sends {@link RecoveryMessage} requests. Each gets exactly one callback, unless it is closed. */
 final class RecoveryClient implements AutoCloseable {
-  private static final Duration MAX_READ_TIMEOUT = Duration.ofSeconds(16);
+  private static final Duration INITIAL_SILENCE_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration MAX_READ_SILENCE_TIMEOUT = Duration.ofSeconds(16);
+
+  /** Ends a call to a replica whose disk hangs. A repeated scan or copy resumes where it was. */
+  private static final int MAX_HEARTBEATS = 80;
 
   /** A read, and the replica that may be able to answer it. */
   record Source(Address address, RecoveryMessage.Read request) {}
@@ -28,7 +32,7 @@ final class RecoveryClient implements AutoCloseable {
   private final Network network;
   private final Set<Call<?>> calls = new LinkedHashSet<>();
   private final Set<Address> timedOutAddresses = new HashSet<>();
-  private Duration readTimeout = Duration.ofSeconds(1);
+  private Duration readSilenceTimeout = INITIAL_SILENCE_TIMEOUT;
 
   RecoveryClient(EventLoop loop, Network network) {
     this.loop = loop;
@@ -39,12 +43,10 @@ final class RecoveryClient implements AutoCloseable {
       Address address,
       RecoveryMessage request,
       Class<R> responseType,
-      Duration timeout,
       Consumer<R> onResponse,
       Consumer<String> onFailure) {
-    var call = new Call<>(address, responseType, timeout, onResponse, onFailure);
-    calls.add(call);
-    call.connection.send(request);
+    new Call<>(address, responseType, INITIAL_SILENCE_TIMEOUT, onResponse, onFailure)
+        .start(request);
   }
 
   /**
@@ -72,22 +74,12 @@ final class RecoveryClient implements AutoCloseable {
       return;
     }
     Source source = sources.next();
-    long deadlineNanos = loop.getNanoTime() + readTimeout.toNanos();
     Consumer<String> tryNext =
         reason -> {
-          if (loop.getNanoTime() - deadlineNanos >= 0) {
-            // The replica may be slow and not dead, so a fixed timeout might never suffice.
-            timedOutAddresses.add(source.address());
-            readTimeout = Collections.min(List.of(readTimeout.multipliedBy(2), MAX_READ_TIMEOUT));
-          }
           failures.add(source.address() + ": " + reason);
           readFromNext(sources, failures, onEntries, onFailure);
         };
-    call(
-        source.address(),
-        source.request(),
-        RecoveryMessage.Entries.class,
-        readTimeout,
+    Consumer<RecoveryMessage.Entries> onResponse =
         response -> {
           if (response.entries().stream().allMatch(Entry::isIntact)) {
             timedOutAddresses.remove(source.address());
@@ -95,33 +87,60 @@ final class RecoveryClient implements AutoCloseable {
           } else {
             tryNext.accept("its response is corrupt");
           }
-        },
-        tryNext);
+        };
+    new Call<>(
+            source.address(),
+            RecoveryMessage.Entries.class,
+            readSilenceTimeout,
+            onResponse,
+            tryNext)
+        .start(source.request());
+  }
+
+  private void recordTimeout(Address address) {
+    timedOutAddresses.add(address);
+    // A large response on a slow link looks like silence, so a fixed timeout might never suffice.
+    readSilenceTimeout =
+        Collections.min(List.of(readSilenceTimeout.multipliedBy(2), MAX_READ_SILENCE_TIMEOUT));
   }
 
   private final class Call<R extends RecoveryMessage> implements Receiver<RecoveryMessage> {
+    private final Address address;
     private final Class<R> responseType;
+    private final Duration silenceTimeout;
     private final Consumer<R> onResponse;
     private final Consumer<String> onFailure;
     private final Connection<RecoveryMessage> connection;
-    private final Cancellable timer;
+    private Cancellable timer = () -> {};
+    private int heartbeatCount;
 
     Call(
         Address address,
         Class<R> responseType,
-        Duration timeout,
+        Duration silenceTimeout,
         Consumer<R> onResponse,
         Consumer<String> onFailure) {
+      this.address = address;
       this.responseType = responseType;
+      this.silenceTimeout = silenceTimeout;
       this.onResponse = onResponse;
       this.onFailure = onFailure;
       connection = network.connect(address, RecoveryMessage.PROTOCOL, loop, this);
-      timer = loop.schedule(timeout, () -> fail("no response in " + timeout.toMillis() + " ms"));
+    }
+
+    void start(RecoveryMessage request) {
+      calls.add(this);
+      connection.send(request);
+      restartTimer();
     }
 
     @Override
     public void onMessage(Connection<RecoveryMessage> source, RecoveryMessage message) {
-      if (!responseType.isInstance(message)) {
+      if (message instanceof RecoveryMessage.Pending) {
+        if (++heartbeatCount < MAX_HEARTBEATS) {
+          restartTimer();
+        }
+      } else if (!responseType.isInstance(message)) {
         fail(message instanceof RecoveryMessage.Failure(String reason) ? reason : "wrong response");
       } else if (end()) {
         onResponse.accept(responseType.cast(message));
@@ -131,6 +150,17 @@ final class RecoveryClient implements AutoCloseable {
     @Override
     public void onClose(Connection<RecoveryMessage> source) {
       fail("the connection closed");
+    }
+
+    private void restartTimer() {
+      timer.cancel();
+      timer =
+          loop.schedule(
+              silenceTimeout,
+              () -> {
+                recordTimeout(address);
+                fail("it does not respond");
+              });
     }
 
     private void fail(String reason) {

@@ -38,4 +38,7 @@ sealed interface RecoveryMessage {
   record Copied(Incarnation replica) implements RecoveryMessage {}
 
   record Failure(String reason) implements RecoveryMessage {}
+
+  /** Precedes a slow response periodically, so that a busy replica is not taken for a dead one. */
+  record Pending() implements RecoveryMessage {}
 }

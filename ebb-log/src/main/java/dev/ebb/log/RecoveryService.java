@@ -1,18 +1,23 @@
 package dev.ebb.log;
 
 import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.io.Receiver;
 import dev.ebb.cluster.metadata.Segment;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** A replica's side of {@link RecoveryMessage}. */
 final class RecoveryService implements Receiver<RecoveryMessage> {
+  private static final Duration HEARTBEAT_PERIOD = Duration.ofMillis(250);
+
   private final EventLoop loop;
   private final Network network;
   private final SegmentTable segments;
@@ -34,10 +39,18 @@ final class RecoveryService implements Receiver<RecoveryMessage> {
           case RecoveryMessage.Copy request -> copySegment(request, connection);
           default -> CompletableFuture.failedFuture(new IOException("the message is no request"));
         };
+    Cancellable heartbeat =
+        loop.schedulePeriodically(
+            HEARTBEAT_PERIOD, () -> connection.send(new RecoveryMessage.Pending()));
+    Consumer<RecoveryMessage> respond =
+        result -> {
+          heartbeat.cancel();
+          connection.send(result);
+        };
     loop.whenComplete(
         response,
-        connection::send,
-        failure -> connection.send(new RecoveryMessage.Failure(failure.toString())));
+        respond,
+        failure -> respond.accept(new RecoveryMessage.Failure(failure.toString())));
   }
 
   private CompletableFuture<RecoveryMessage> sealSegments(RecoveryMessage.Seal request) {

@@ -31,7 +31,6 @@ final class SegmentRepairer implements AutoCloseable {
   private static final Duration DRAIN_DELAY = Duration.ofSeconds(5);
   private static final Duration NORMAL_DELAY = Duration.ofSeconds(15);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
-  private static final Duration COPY_TIMEOUT = Duration.ofSeconds(30);
   private static final int MAX_RUNNING_REPAIRS = 4;
 
   /** A segment that lacks copies. */
@@ -141,7 +140,6 @@ final class SegmentRepairer implements AutoCloseable {
         target.descriptor().address(),
         new RecoveryMessage.Copy(id, extent, sources, true),
         RecoveryMessage.Copied.class,
-        COPY_TIMEOUT,
         response ->
             replaceReplicas(repair, id, addHolder(segment, response.replica(), targetCount)),
         reason -> {

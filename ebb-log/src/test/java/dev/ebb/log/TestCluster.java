@@ -62,6 +62,10 @@ final class TestCluster {
     loop.schedulePeriodically(Duration.ofMillis(500), maintenance::reconcile);
   }
 
+  void reconcileLogs() {
+    leader.getLoop().execute(maintenance::reconcile);
+  }
+
   List<String> describeWaits() {
     return maintenance.describeWaits();
   }
@@ -117,7 +121,7 @@ final class TestCluster {
   }
 
   private void announceMembers() {
-    leader.getLoop().execute(maintenance::reconcile);
+    reconcileLogs();
     for (Node node : nodes) {
       if (node.isRunning && node.writer != null) {
         node.machine.getLoop().execute(node.writer.log::onMembersChanged);
