@@ -62,10 +62,6 @@ final class TestCluster {
     loop.schedulePeriodically(Duration.ofMillis(500), maintenance::reconcile);
   }
 
-  void reconcileLogs() {
-    leader.getLoop().execute(maintenance::reconcile);
-  }
-
   List<String> describeWaits() {
     return maintenance.describeWaits();
   }
@@ -121,7 +117,7 @@ final class TestCluster {
   }
 
   private void announceMembers() {
-    reconcileLogs();
+    leader.getLoop().execute(maintenance::reconcile);
     for (Node node : nodes) {
       if (node.isRunning && node.writer != null) {
         node.machine.getLoop().execute(node.writer.log::onMembersChanged);
