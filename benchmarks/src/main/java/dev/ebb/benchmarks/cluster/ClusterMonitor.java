@@ -5,13 +5,13 @@ import java.io.IOException;
 
 /** Samples a cluster's status and CPU time. */
 public final class ClusterMonitor {
-  /** Answering a status request costs the cluster CPU time, which the benchmark counts. */
-  private static final long STATUS_INTERVAL_MILLIS = 1_000;
+  /** A sample costs the cluster a status request, and this process a scan of {@code /proc}. */
+  private static final long SAMPLE_INTERVAL_MILLIS = 1_000;
 
   private final LocalCluster cluster;
   private final UsageHistory history = new UsageHistory();
   private ClusterStatus status;
-  private long nextStatusMillis = Long.MIN_VALUE;
+  private long nextSampleMillis = Long.MIN_VALUE;
   private long migrationCount;
   private double maxPauseMillis;
 
@@ -23,11 +23,12 @@ public final class ClusterMonitor {
             .orElseThrow(() -> new IOException(cluster.getAdminUri() + "/status does not answer"));
   }
 
-  public void takeSample(LoadClock clock) throws InterruptedException {
-    if (clock.getMillis() >= nextStatusMillis) {
-      nextStatusMillis = clock.getMillis() + STATUS_INTERVAL_MILLIS;
-      cluster.fetchStatus().ifPresent(this::applyStatus);
+  public void takeSampleIfDue(LoadClock clock) throws InterruptedException {
+    if (clock.getMillis() < nextSampleMillis) {
+      return;
     }
+    nextSampleMillis = clock.getMillis() + SAMPLE_INTERVAL_MILLIS;
+    cluster.fetchStatus().ifPresent(this::applyStatus);
     history.addSample(
         new UsageHistory.Sample(
             clock.getMillis(),

@@ -19,7 +19,7 @@ record ClusterProbe(
   @Override
   public void poll() throws IOException, InterruptedException {
     cluster.throwIfExited();
-    monitor.takeSample(clock);
+    monitor.takeSampleIfDue(clock);
     long millis = clock.getMillis();
     if (millis < workload.getEndMillis()) {
       faults
