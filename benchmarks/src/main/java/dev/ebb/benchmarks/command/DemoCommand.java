@@ -23,7 +23,7 @@ public final class DemoCommand implements Callable<Integer> {
    */
   private static final RateProfile DAY = RateProfile.parse("0:0.1,5:0.15,50:1,70:1,85:0.1,120:0.1");
 
-  private static final Duration WARM_UP = Duration.ofSeconds(15);
+  private static final Duration WARM_UP = Duration.ofSeconds(25);
   private static final int TRUCK_COUNT = 4_000;
   private static final int LEG_COUNT = 4;
   private static final int MIN_WORKERS = 3;
@@ -31,9 +31,13 @@ public final class DemoCommand implements Callable<Integer> {
   /** Costly user code lets a low event rate, and so a cheap generator, occupy several workers. */
   private static final Duration POSITION_COST = Duration.ofNanos(100_000);
 
-  /** The share of the machine that user code takes at the peak. */
-  private static final double PEAK_MACHINE_UTILIZATION = 0.6;
+  /** The cores that are left to the generator, the JIT compilers and the workers' base load. */
+  private static final double RESERVED_CORES = 1;
 
+  /** The share of the other cores that user code takes at the peak. */
+  private static final double PEAK_UTILIZATION = 0.5;
+
+  private static final double MIN_PEAK_CORES = 0.2;
   private static final double MAX_PEAK_CORES = 4.5;
 
   @Mixin private final ClusterOptions cluster = new ClusterOptions();
@@ -41,7 +45,8 @@ public final class DemoCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     int cpuCount = Runtime.getRuntime().availableProcessors();
-    double peakCores = Math.min(MAX_PEAK_CORES, PEAK_MACHINE_UTILIZATION * cpuCount);
+    double peakCores =
+        Math.clamp(PEAK_UTILIZATION * (cpuCount - RESERVED_CORES), MIN_PEAK_CORES, MAX_PEAK_CORES);
     int maxWorkers = Math.max(MIN_WORKERS + 1, (int) Math.ceil(2 * peakCores));
     double peakRate = peakCores * 1e9 / POSITION_COST.toNanos();
     var workload =

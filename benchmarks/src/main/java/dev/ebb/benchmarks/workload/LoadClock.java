@@ -24,6 +24,10 @@ public final class LoadClock {
   }
 
   public void sleepUntil(long millis) throws InterruptedException {
-    Thread.sleep(Duration.ofNanos(Math.max(0, (millis * 1_000 - getMicros()) * 1_000)));
+    long remainingMicros = millis * 1_000 - getMicros();
+    // A sleep of zero yields the CPU, which keeps a late generator on a busy machine late.
+    if (remainingMicros > 0) {
+      Thread.sleep(Duration.ofNanos(remainingMicros * 1_000));
+    }
   }
 }
