@@ -5,6 +5,7 @@ import static dev.ebb.state.objects.SeaweedServer.CREDENTIALS;
 import static dev.ebb.state.objects.SeaweedServer.REGION;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import dev.ebb.cluster.io.DiskFile;
 import java.io.EOFException;
@@ -102,9 +103,7 @@ class S3ObjectStoreTest {
             .mapToObj(index -> "pages/" + index % 3 + "/" + index)
             .sorted()
             .toList();
-    for (String name : names) {
-      store.put(name, new byte[0]);
-    }
+    names.parallelStream().forEach(name -> assertDoesNotThrow(() -> store.put(name, new byte[0])));
     store.put("pages-other/object", new byte[0]);
 
     assertThat(store.listObjects("pages/")).isEqualTo(names);

@@ -19,11 +19,12 @@ import org.awaitility.Awaitility;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
-import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 
-/** A SeaweedFS process that serves one S3 bucket on loopback ports. */
+/**
+ * A SeaweedFS process with one S3 bucket, on loopback ports. It delays writes for its first 15 s.
+ */
 record SeaweedServer(Process process, URI endpoint) implements AutoCloseable {
   static final String BUCKET = "test-bucket";
   static final String REGION = "us-east-1";
@@ -71,7 +72,7 @@ record SeaweedServer(Process process, URI endpoint) implements AutoCloseable {
         new SeaweedServer(
             process, URI.create("http://127.0.0.1:" + ports.get(SERVICES.indexOf("s3"))));
     try {
-      server.waitUntilWritable();
+      server.createBucketOnceStarted();
     } catch (RuntimeException e) {
       server.close();
       throw new IOException("SeaweedFS did not start:\n" + Files.readString(log), e);
@@ -84,7 +85,7 @@ record SeaweedServer(Process process, URI endpoint) implements AutoCloseable {
     process.destroyForcibly().onExit().join();
   }
 
-  private void waitUntilWritable() {
+  private void createBucketOnceStarted() {
     try (S3Client client =
         S3Client.builder()
             .endpointOverride(endpoint)
@@ -92,16 +93,11 @@ record SeaweedServer(Process process, URI endpoint) implements AutoCloseable {
             .region(Region.of(REGION))
             .credentialsProvider(CREDENTIALS)
             .build()) {
-      var condition =
-          Awaitility.await()
-              .atMost(Duration.ofMinutes(2))
-              .ignoreExceptions()
-              .failFast(() -> !process.isAlive());
-      condition.untilAsserted(() -> client.createBucket(request -> request.bucket(BUCKET)));
-      condition.untilAsserted(
-          () ->
-              client.putObject(
-                  request -> request.bucket(BUCKET).key("probe"), RequestBody.fromString("probe")));
+      Awaitility.await()
+          .atMost(Duration.ofMinutes(2))
+          .ignoreExceptions()
+          .failFast(() -> !process.isAlive())
+          .until(() -> client.createBucket(request -> request.bucket(BUCKET)) != null);
     }
   }
 
