@@ -23,9 +23,6 @@ public record Fence(
 
   /** Returns whether the point is inside the polygon or on its boundary, in exact arithmetic. */
   public boolean contains(int lat, int lon) {
-    if (lat < minLat || lat > maxLat || lon < minLon || lon > maxLon) {
-      return false;
-    }
     // With the point as the origin, count the edges that cross the positive x axis.
     boolean isInside = false;
     long startY = (long) ring[ring.length - 2] - lat;

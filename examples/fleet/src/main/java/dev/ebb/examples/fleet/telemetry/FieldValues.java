@@ -1,7 +1,9 @@
 package dev.ebb.examples.fleet.telemetry;
 
 import dev.ebb.api.codec.Bytes;
+import java.math.BigDecimal;
 import java.util.Arrays;
+import tools.jackson.core.io.NumberInput;
 
 /**
  * The fields of one JSON object, reused from record to record. A repeated field's last value wins.
@@ -34,6 +36,12 @@ final class FieldValues {
     kinds[field.index] = NUMBER;
     doubles[field.index] = value;
     integers[field.index] = integer;
+  }
+
+  /** Sets a number from its text, which is valid JSON. */
+  void setNumber(Field field, String text) {
+    double value = NumberInput.parseDouble(text, /* useFastParser= */ true);
+    setNumber(field, value, value == Math.rint(value) ? parseInteger(text) : NOT_AN_INTEGER);
   }
 
   void setString(Field field, Bytes utf8) {
@@ -75,6 +83,14 @@ final class FieldValues {
       throw createException(field, "a string");
     }
     return strings[field.index];
+  }
+
+  private static long parseInteger(String text) {
+    try {
+      return new BigDecimal(text).longValueExact();
+    } catch (ArithmeticException | NumberFormatException _) {
+      return NOT_AN_INTEGER;
+    }
   }
 
   private InvalidTelemetryException createException(Field field, String expectation) {

@@ -1,17 +1,19 @@
 package dev.ebb.examples.fleet.telemetry;
 
 import dev.ebb.api.codec.Bytes;
+import java.nio.charset.StandardCharsets;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The fast path of the parser: reads an object whose values are plain decimals and ASCII strings,
- * without escapes. It accepts only valid JSON and never reports an error, so {@link JacksonReader}
- * alone decides what is invalid. See {@code journal/fleet-json-parser.md}.
+ * The fast path of the parser: reads an object whose values are numbers and ASCII strings, without
+ * escapes. It accepts only valid JSON and never reports an error, so {@link JacksonReader} alone
+ * decides what is invalid. See {@code journal/fleet-json-parser.md}.
  */
 final class FlatJsonScanner {
   private static final int END = Integer.MIN_VALUE;
   private static final int MAX_DIGIT_COUNT = 18;
+  private static final int MAX_NUMBER_LENGTH = 64;
   private static final long MAX_EXACT_DOUBLE = 1L << 53;
   private static final long[] POWERS_OF_TEN =
       LongStream.iterate(1, power -> power * 10).limit(MAX_DIGIT_COUNT).toArray();
@@ -96,7 +98,6 @@ final class FlatJsonScanner {
     return true;
   }
 
-  /** Stops at an exponent, which the caller then fails to read as a separator. */
   private boolean scanNumber(@Nullable Field field, boolean isNegative) {
     int start = isNegative ? position : position - 1;
     int index = start;
@@ -115,13 +116,15 @@ final class FlatJsonScanner {
         return false;
       }
     }
-    if (integerLength == 0
-        || (integerLength > 1 && input[start] == '0')
-        || integerLength + fractionLength > MAX_DIGIT_COUNT
-        || digits > MAX_EXACT_DOUBLE) {
+    if (integerLength == 0 || (integerLength > 1 && input[start] == '0')) {
       return false;
     }
     position = index;
+    if (isExponentMarker(peek(index))
+        || integerLength + fractionLength > MAX_DIGIT_COUNT
+        || digits > MAX_EXACT_DOUBLE) {
+      return finishRareNumber(field, isNegative ? start - 1 : start);
+    }
     if (field != null) {
       setNumber(field, isNegative ? -digits : digits, POWERS_OF_TEN[fractionLength]);
     }
@@ -134,6 +137,28 @@ final class FlatJsonScanner {
     long integer = (long) value;
     values.setNumber(
         field, value, integer * divisor == digits ? integer : FieldValues.NOT_AN_INTEGER);
+  }
+
+  /** Reads the exponent, if any, and converts the number from its text. */
+  private boolean finishRareNumber(@Nullable Field field, int start) {
+    if (isExponentMarker(peek(position))) {
+      int sign = peek(position + 1);
+      position += sign == '+' || sign == '-' ? 2 : 1;
+      if (!isDigit(peek(position))) {
+        return false;
+      }
+      while (isDigit(peek(position))) {
+        position++;
+      }
+    }
+    if (position - start > MAX_NUMBER_LENGTH) {
+      return false;
+    }
+    if (field != null) {
+      values.setNumber(
+          field, new String(input, start, position - start, StandardCharsets.US_ASCII));
+    }
+    return true;
   }
 
   /** Consumes white space and returns the next byte. */
@@ -156,6 +181,10 @@ final class FlatJsonScanner {
 
   private static boolean isDigit(int character) {
     return character >= '0' && character <= '9';
+  }
+
+  private static boolean isExponentMarker(int character) {
+    return character == 'e' || character == 'E';
   }
 
   private static long pack(long packedName, long character) {

@@ -1,7 +1,6 @@
 package dev.ebb.examples.fleet.telemetry;
 
 import dev.ebb.api.codec.Bytes;
-import java.math.BigDecimal;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -15,9 +14,9 @@ import tools.jackson.core.json.JsonFactory;
 
 /** Reads the fields of any JSON object, and reports why a value is not one. */
 final class JacksonReader {
-  // A table of names shared between records could make one record's result depend on others.
+  // The table of names is shared between records, so its overflow must not fail one of them.
   private static final JsonFactory FACTORY =
-      JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES).build();
+      JsonFactory.builder().disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW).build();
   private static final Map<String, Field> FIELDS_BY_NAME =
       Arrays.stream(Field.values())
           .collect(Collectors.toMap(field -> field.jsonName, field -> field));
@@ -36,10 +35,8 @@ final class JacksonReader {
         if (field != null) {
           switch (token) {
             case VALUE_STRING -> values.setString(field, Bytes.encodeUtf8(parser.getString()));
-            case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> {
-              String number = parser.getString();
-              values.setNumber(field, Double.parseDouble(number), parseInteger(number));
-            }
+            case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT ->
+                values.setNumber(field, parser.getString());
             default -> values.setOther(field);
           }
         }
@@ -59,15 +56,6 @@ final class JacksonReader {
       return StandardCharsets.UTF_8.newDecoder().decode(json.toByteBuffer()).toString();
     } catch (CharacterCodingException _) {
       throw new InvalidTelemetryException("the value is not valid UTF-8");
-    }
-  }
-
-  private static long parseInteger(String number) {
-    try {
-      BigDecimal value = new BigDecimal(number).stripTrailingZeros();
-      return value.scale() > 0 ? FieldValues.NOT_AN_INTEGER : value.longValueExact();
-    } catch (ArithmeticException | NumberFormatException _) {
-      return FieldValues.NOT_AN_INTEGER;
     }
   }
 }

@@ -38,7 +38,9 @@ class FlatJsonScannerTest {
     int acceptedCount = 0;
     for (int iteration = 0; iteration < INPUT_COUNT; iteration++) {
       String text = inputs.get();
-      Bytes json = Bytes.wrap(text.getBytes(StandardCharsets.ISO_8859_1));
+      // The scanner must not take the bytes after its slice for input.
+      byte[] array = (text + "\":1}    ").getBytes(StandardCharsets.ISO_8859_1);
+      var json = new Bytes(array, 0, text.length());
       if (scanner.scanObject(json)) {
         acceptedCount++;
         JacksonReader.readFields(json, expected);
@@ -61,12 +63,13 @@ class FlatJsonScannerTest {
 
   private String generateValue() {
     String integer = Long.toString(random.nextLong() >> random.nextInt(8, 64));
-    String fraction = Long.toString(random.nextLong() >>> random.nextInt(24, 64));
+    String fraction = Long.toString(random.nextLong() >>> random.nextInt(1, 64));
     return generateSpace()
-        + switch (random.nextInt(5)) {
+        + switch (random.nextInt(6)) {
           case 0 -> '"' + integer + '"';
           case 1 -> integer;
           case 2 -> integer + ".0";
+          case 3 -> integer + ".5e" + random.nextInt(-20, 20);
           default -> random.nextInt(-180, 180) + "." + "0".repeat(random.nextInt(4)) + fraction;
         };
   }
