@@ -1,0 +1,40 @@
+# Parsing the fleet's JSON
+
+Parsing is the largest part of the fleet pipeline's user code, and it must be exact: invalid JSON goes to `rejects`.
+The plan was dsl-json or fastjson2, which took 150 to 200 ns a position at design time, against 480 ns or more for Jackson.
+
+## The fast libraries accept invalid JSON
+
+Thirteen invalid documents went through each library's streaming reader. Jackson rejected all of them.
+
+| Library | Accepted |
+|---|---|
+| fastjson2 2.0.66 | a missing comma, a trailing comma, single quotes, `01`, `1.`, `+1`, `1.e5`, `1L` |
+| dsl-json 2.0.2 | `1.e5`, `1e5d`, and in a skipped field `[1,,oops]`, `"\q"`, `1-2` |
+
+Making either strict takes our own number grammar and our own skipping, which is most of a parser.
+
+## Decision
+
+Jackson defines what is valid and writes every syntax error. In front of it, `FlatJsonScanner` reads flat objects of
+numbers and plain ASCII strings, and gives up on anything else. Both fill the same `FieldValues`, so the input rules exist
+once. `FlatJsonScannerTest` checks that whatever the scanner accepts, Jackson accepts with equal values; it passed
+on 2 million generated and 2 million mutated inputs (`-DinputCount=2000000`).
+
+## Measurements
+
+A throwaway program alternated the variants in one JVM, each in its own class loader, on a 32-core AMD EPYC with a load
+average above 20. The ranges are the medians of three runs. Trust the ratios: separate processes differed by 2x.
+
+| Variant | ns a position |
+|---|---|
+| Scanner, with validation and the resulting record | 215 to 230 |
+| dsl-json, reading the numbers only | 241 to 251 |
+| fastjson2, reading the numbers only | 272 to 277 |
+| Our Jackson path (strict UTF-8, numbers from their text) | 927 to 959 |
+| The same with a `BigDecimal` and `Double.parseDouble` for every number, and no name table | 1,302 to 1,381 |
+
+- Converting exponents and 17-digit doubles inside the scanner costs the common case about 13 ns (it was 204 to 212). It
+  stays, since producers that print full-precision doubles would otherwise always take the Jackson path.
+- Failed: matching a field name with one 8-byte load and a hash lookup in place of a byte loop. It took 253 to 287 ns against
+  207 to 219. The likely cause is that the next offset then waits for the table lookup, while the loop's branches are predicted.
