@@ -71,3 +71,8 @@ little slack for an open loop, so the default is a thread per 300,000. Advancing
 much in the generator as the whole reference does per position (0.8 µs), probably because each event
 touches another truck's objects. Flat arrays are the next thing to try if the generator limits a run. The
 generator's collector paused for up to 87 ms in that run, and such pauses count as the engine's latency.
+
+One bug showed only on two cores that the generator shared with the workers: it fell 34 s behind at
+12,000 events a second. A late generator called `Thread.sleep(0)` once per 1 ms tick, which yields the
+CPU. It now sleeps only when it is early. The next run on the same cores, at a peak of 5,000 a second,
+was at most 1.4 s behind.
