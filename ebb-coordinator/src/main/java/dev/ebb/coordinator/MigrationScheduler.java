@@ -91,7 +91,8 @@ final class MigrationScheduler {
       if (!migrations.containsKey(source.task())
           && counts.getOrDefault(source.owner(), 0) < MAX_MIGRATIONS_PER_WORKER
           && counts.getOrDefault(move.target(), 0) < MAX_MIGRATIONS_PER_WORKER
-          && isMovable(source)) {
+          && isMovable(source)
+          && isListening(move.target())) {
         countMove(move, counts);
         migrations.put(source.task(), new Migration(move, loop.getNanoTime() + TIMEOUT.toNanos()));
         sendRequest(move);
@@ -109,6 +110,11 @@ final class MigrationScheduler {
     return report != null
         && (report.phase() == TaskReport.Phase.RUNNING
             || report.phase() == TaskReport.Phase.MIGRATING);
+  }
+
+  /** A worker starts to listen after its join, and before its first report. */
+  private boolean isListening(Incarnation worker) {
+    return reports.getWorkerReport(worker) != null;
   }
 
   private boolean isObsolete(Move move) {

@@ -40,6 +40,7 @@ final class FakeNode implements ControlPlane.Listener {
   int abortsRemaining;
   boolean isIgnoringMigrations;
   boolean isCheckpointing = true;
+  boolean isReporting = true;
   boolean isFenced;
 
   private final TestCluster cluster;
@@ -132,6 +133,9 @@ final class FakeNode implements ControlPlane.Listener {
   }
 
   private void runTasks() {
+    if (!isReporting) {
+      return;
+    }
     var reports = new ArrayList<TaskReport>();
     for (Route route : listOwnRoutes()) {
       TaskId task = route.task();

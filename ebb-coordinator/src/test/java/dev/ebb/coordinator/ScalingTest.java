@@ -43,6 +43,23 @@ class ScalingTest {
   }
 
   @Test
+  void migratesToAWorkerOnlyAfterItsFirstReport() {
+    var cluster = new TestCluster(1, 1, true);
+    cluster.startNode(3);
+    cluster.waitForWorkers(1);
+    cluster.startNode(4);
+    cluster.getNode(4).isReporting = false;
+
+    cluster.scale(2);
+    cluster.runForMillis(15_000);
+    assertThat(cluster.getNode(4).client.getSelf().status()).isEqualTo(Member.Status.ACTIVE);
+    assertThat(cluster.getNode(3).maxOutgoingCount).isZero();
+
+    cluster.getNode(4).isReporting = true;
+    cluster.waitForWorkers(2);
+  }
+
+  @Test
   void repeatsIgnoredMigrationRequests() {
     var cluster = new TestCluster(1, 1, false);
     cluster.waitForWorkers(1);
