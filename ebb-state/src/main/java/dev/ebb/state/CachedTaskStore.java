@@ -122,6 +122,7 @@ final class CachedTaskStore implements TaskStore {
     flusher.whenFlushed(
         () -> {
           List<Run> runs = runSet.getRuns();
+          runs.forEach(run -> run.awaitsListing = false);
           uploader.upload(
               runs,
               () -> {
@@ -215,6 +216,20 @@ final class CachedTaskStore implements TaskStore {
 
   void spill() {
     flusher.flush();
+  }
+
+  List<Run> getRuns() {
+    return runSet.getRuns();
+  }
+
+  /** Uploads the oldest run that exists only on the local disk, so that it can be evicted. */
+  void uploadRunEarly() {
+    Run oldest = getRuns().stream().filter(run -> !run.isUploaded).findFirst().orElse(null);
+    if (oldest != null && uploader.isUploadMissing(oldest)) {
+      oldest.awaitsListing = true;
+      merger.cancelMerge();
+      uploader.upload(List.of(oldest), () -> {});
+    }
   }
 
   boolean areMergesBehind() {

@@ -26,9 +26,6 @@ final class Downloader {
   /** About 33 MB/s. */
   private static final long NANOS_PER_BYTE = 30;
 
-  /** Disk space that downloads leave for flushes, which cannot be skipped. */
-  private static final long RESERVED_DISK_BYTES = 256 << 20;
-
   private static final Duration DISK_RETRY_DELAY = Duration.ofSeconds(10);
 
   private final StateServices services;
@@ -109,7 +106,7 @@ final class Downloader {
         .background()
         .run(
             () -> {
-              services.files().requireSpace(RESERVED_DISK_BYTES);
+              services.files().requireSpace(DiskReserves.DOWNLOAD_BYTES);
               chunk.write(blocks);
               return chunk;
             },

@@ -119,7 +119,9 @@ final class Flusher implements RunBuilder.Listener {
 
   private void writeFirstSnapshot() {
     EntrySource source = flushes.element().snapshot().openSource();
-    var builder = new RunBuilder(services, source, runSet.getRuns(), runSet::createName);
+    var builder =
+        new RunBuilder(
+            services, source, runSet.getRuns(), runSet::createName, DiskReserves.FLUSH_BYTES);
     services.flushPermits().acquire(() -> builder.start(this));
   }
 

@@ -63,7 +63,7 @@ final class Merger {
   private void startMerge() {
     List<Run> runs = runSet.getRuns();
     int firstLocal = runs.size();
-    while (isEnabled && firstLocal > 0 && runs.get(firstLocal - 1).isLocal()) {
+    while (isEnabled && firstLocal > 0 && isMergeable(runs.get(firstLocal - 1))) {
       firstLocal--;
     }
     List<RunIndex> indexes = runs.stream().map(run -> run.index).toList();
@@ -74,6 +74,10 @@ final class Merger {
               isBusy = false;
               services.mergePermits().release();
             });
+  }
+
+  private static boolean isMergeable(Run run) {
+    return run.isLocal() && !run.awaitsListing;
   }
 
   private void resume() {
@@ -97,7 +101,8 @@ final class Merger {
     void start() {
       inputs.forEach(run -> run.localFile.retain());
       var source = new MergedSource(inputs.stream().map(RunScanner::new).toList());
-      new RunBuilder(services, source, olderRuns, runSet::createName).start(this);
+      new RunBuilder(services, source, olderRuns, runSet::createName, DiskReserves.MERGE_BYTES)
+          .start(this);
     }
 
     @Override

@@ -26,6 +26,12 @@ final class Run {
 
   boolean isUploaded;
 
+  /**
+   * Whether the run is uploaded ahead of the first checkpoint that lists it. No merge may replace
+   * it until then, because the task's owner deletes only the objects that it has seen listed.
+   */
+  boolean awaitsListing;
+
   /** Whether a merge replaced this run, or its store was closed. */
   boolean isReleased;
 
@@ -41,6 +47,11 @@ final class Run {
 
   boolean isLocal() {
     return localBlockCount == index.getBlockCount();
+  }
+
+  /** Returns whether the local file is only a cache, and no merge, download or peer uses it. */
+  boolean isEvictable() {
+    return isUploaded && localFile.exists() && !localFile.isShared();
   }
 
   /** Reads and verifies a half-open range of local blocks, into {@code buffer} if they fit. */

@@ -24,19 +24,29 @@ final class RunBuilder {
   private final EntrySource source;
   private final List<Run> olderRuns;
   private final Supplier<String> names;
+  private final long reservedDiskBytes;
   private final List<Run> runs = new ArrayList<>();
   private final Encoder keysWithLastHash = new Encoder();
   private final EntryCursor keyCursor = new EntryCursor();
   private long lastHash;
   private @Nullable Output output;
 
-  /** Prepares to write runs that will be newer than {@code olderRuns}. */
+  /**
+   * Prepares to write runs that will be newer than {@code olderRuns}.
+   *
+   * @param reservedDiskBytes the job fails if the disk has less usable space than this
+   */
   RunBuilder(
-      StateServices services, EntrySource source, List<Run> olderRuns, Supplier<String> names) {
+      StateServices services,
+      EntrySource source,
+      List<Run> olderRuns,
+      Supplier<String> names,
+      long reservedDiskBytes) {
     this.services = services;
     this.source = source;
     this.olderRuns = olderRuns;
     this.names = names;
+    this.reservedDiskBytes = reservedDiskBytes;
   }
 
   /** The owner of a job, which is called on the loop and never while a step runs. */
@@ -82,6 +92,7 @@ final class RunBuilder {
 
   /** Returns whether the source is exhausted. */
   private boolean runStep() throws IOException {
+    services.files().requireSpace(reservedDiskBytes);
     int byteCount = 0;
     while (byteCount < STEP_BYTES) {
       if (!source.advance()) {

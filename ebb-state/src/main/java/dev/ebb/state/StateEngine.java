@@ -38,6 +38,7 @@ public final class StateEngine implements AutoCloseable {
   private final SharedCache cache;
   private final MemoryManager memory;
   private final Downloader downloader;
+  private final DiskReclaimer reclaimer;
   private final AsyncSemaphore indexReadPermits = new AsyncSemaphore(MAX_INDEX_READ_COUNT);
   private final Cancellable listener;
   private final Cancellable ticker;
@@ -76,6 +77,7 @@ public final class StateEngine implements AutoCloseable {
     cache.setNanoTime(loop.getNanoTime());
     memory = new MemoryManager(cache, cacheBytes);
     downloader = new Downloader(services);
+    reclaimer = new DiskReclaimer(services, memory::listStores);
     listener = network.listen(PeerMessage.PROTOCOL, loop, new PeerServer(files, background));
     ticker = loop.schedulePeriodically(TICK_PERIOD, this::onTick);
   }
@@ -133,5 +135,6 @@ public final class StateEngine implements AutoCloseable {
     memory.enforceBudget();
     downloader.startDownloads();
     services.files().deleteUnusedFiles(FILE_RETENTION_TICK_COUNT);
+    reclaimer.tick();
   }
 }

@@ -59,8 +59,9 @@ public interface TaskStore extends AutoCloseable {
    * Captures the state at this call, and completes with its runs, oldest first, once all are in the
    * object store. Only one checkpoint or export may be in progress.
    *
-   * <p>The store uploads only here and in {@link #startExport}, and only the runs that the result
-   * lists. A run that one result omits is in no later result.
+   * <p>Every run that the store uploads is listed by this or {@link #startExport}. It is uploaded
+   * during that call, or earlier if the disk is low. A run that one result lists and the next omits
+   * is in no later result.
    */
   CompletableFuture<List<RunFile>> checkpoint();
 

@@ -2,16 +2,23 @@ package dev.ebb.state;
 
 import dev.ebb.state.storage.Background;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Uploads the runs of one task, one list at a time, and retries until it is closed. */
+/** Uploads the runs of one task, and retries until it is closed. */
 final class Uploader {
   private static final Logger LOG = LoggerFactory.getLogger(Uploader.class);
 
   private final StateServices services;
-  private int pendingCount;
+
+  /** The uploads in progress, each with the actions that wait for it. */
+  private final Map<Run, List<Runnable>> waiters = new HashMap<>();
+
   private boolean isFailing;
   private boolean isClosed;
 
@@ -21,16 +28,24 @@ final class Uploader {
 
   /** Runs {@code onDone} once all of {@code runs} are uploaded, which may be at once. */
   void upload(List<Run> runs, Runnable onDone) {
-    List<Run> missing = runs.stream().filter(run -> !run.isUploaded).toList();
-    pendingCount = missing.size();
-    if (missing.isEmpty()) {
-      onDone.run();
+    for (Run run : runs) {
+      if (isUploadMissing(run)) {
+        // A merge may replace the run before its upload ends.
+        run.localFile.retain();
+        waiters.put(run, new ArrayList<>());
+        new Upload(run).start();
+      }
     }
-    for (Run run : missing) {
-      // A merge may replace the run before its upload ends.
-      run.localFile.retain();
-      new Upload(run, onDone).start();
-    }
+    runs.stream()
+        .map(waiters::get)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .ifPresentOrElse(actions -> actions.add(() -> upload(runs, onDone)), onDone);
+  }
+
+  /** Returns whether {@code run} is neither uploaded nor being uploaded. */
+  boolean isUploadMissing(Run run) {
+    return !run.isUploaded && !waiters.containsKey(run);
   }
 
   /** Returns whether the latest attempt failed. */
@@ -44,12 +59,11 @@ final class Uploader {
 
   private final class Upload {
     private final Run run;
-    private final Runnable onAllDone;
+
     private int failureCount;
 
-    Upload(Run run, Runnable onAllDone) {
+    Upload(Run run) {
       this.run = run;
-      this.onAllDone = onAllDone;
     }
 
     void start() {
@@ -77,8 +91,9 @@ final class Uploader {
       run.localFile.release();
       run.isUploaded = true;
       isFailing = false;
-      if (--pendingCount == 0 && !isClosed) {
-        onAllDone.run();
+      List<Runnable> actions = Objects.requireNonNull(waiters.remove(run));
+      if (!isClosed) {
+        actions.forEach(Runnable::run);
       }
     }
 

@@ -2,6 +2,7 @@ package dev.ebb.state;
 
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.io.Disk;
 import dev.ebb.cluster.io.DiskFile;
 import dev.ebb.simulation.Machine;
 import dev.ebb.simulation.SimulatedDisk;
@@ -48,11 +49,15 @@ final class TestCluster {
     }
 
     void startEngine() {
+      startEngine(getDisk());
+    }
+
+    void startEngine(Disk disk) {
       engine =
           new StateEngine(
               machine.getLoop(),
               machine.getNetwork(),
-              getDisk(),
+              disk,
               simulation.getObjectStore(),
               cacheBytes,
               MAX_RUN_BYTES);

@@ -46,6 +46,11 @@ public final class LocalFile {
     return exists;
   }
 
+  /** Returns whether several users have retained the file. */
+  public synchronized boolean isShared() {
+    return referenceCount > 1;
+  }
+
   /** Keeps the file until the matching {@link #release}. */
   public synchronized void retain() {
     referenceCount++;
@@ -75,7 +80,9 @@ public final class LocalFile {
 
   synchronized void delete() throws IOException {
     close();
+    file = null;
     if (exists) {
+      exists = false;
       disk.delete(fileName);
     }
   }

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,30 +44,37 @@ public final class LocalFiles {
     return file;
   }
 
+  /** Returns the free space of the disk. It blocks. */
+  public long getUsableBytes() throws IOException {
+    return disk.getUsableBytes();
+  }
+
   /** Throws unless the disk has {@code byteCount} usable bytes. It blocks. */
   public void requireSpace(long byteCount) throws IOException {
-    long usableBytes = disk.getUsableBytes();
+    long usableBytes = getUsableBytes();
     if (usableBytes < byteCount) {
       throw new IOException("disk has " + usableBytes + " usable bytes, needs " + byteCount);
     }
   }
 
-  /** Deletes discarded files, and those unreferenced for {@code maxIdleTickCount} calls. */
-  public synchronized void deleteUnusedFiles(int maxIdleTickCount) {
+  /** Deletes the content of {@code file}, which stays usable as an absent copy. */
+  public void evict(LocalFile file) {
+    file.retain();
+    deleteFiles(List.of(file), file::release);
+  }
+
+  /**
+   * Deletes discarded files, and those unreferenced for {@code maxIdleTickCount} calls. Returns
+   * whether that frees space.
+   */
+  public synchronized boolean deleteUnusedFiles(int maxIdleTickCount) {
     var unused = new ArrayList<LocalFile>();
     files.values().removeIf(file -> file.countTick(maxIdleTickCount) && unused.add(file));
-    if (unused.isEmpty()) {
-      return;
+    boolean freesSpace = unused.stream().anyMatch(LocalFile::exists);
+    if (!unused.isEmpty()) {
+      deleteFiles(unused, () -> {});
     }
-    background.run(
-        () -> {
-          for (LocalFile file : unused) {
-            file.delete();
-          }
-          return unused;
-        },
-        _ -> {},
-        failure -> LOG.warn("Cannot delete unused state files: {}", failure.toString()));
+    return freesSpace;
   }
 
   public synchronized void close() {
@@ -77,5 +85,20 @@ public final class LocalFiles {
         LOG.warn("Cannot close a state file: {}", e.toString());
       }
     }
+  }
+
+  private void deleteFiles(List<LocalFile> deleted, Runnable onDone) {
+    background.run(
+        () -> {
+          for (LocalFile file : deleted) {
+            file.delete();
+          }
+          return deleted;
+        },
+        _ -> onDone.run(),
+        failure -> {
+          LOG.warn("Cannot delete state files: {}", failure.toString());
+          onDone.run();
+        });
   }
 }
