@@ -28,6 +28,7 @@
     <module>examples/fleet</module>
     <module>benchmarks</module>
     <module>system-tests</module>
+    <module>fault-tests</module>
   </modules>
 
   <properties>

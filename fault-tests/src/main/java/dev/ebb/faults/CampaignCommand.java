@@ -1,0 +1,106 @@
+package dev.ebb.faults;
+
+import dev.ebb.faults.client.Polling;
+import dev.ebb.faults.client.Workload;
+import dev.ebb.faults.cluster.Cluster;
+import dev.ebb.faults.cluster.NodeProcess;
+import dev.ebb.faults.history.History;
+import dev.ebb.faults.nemesis.FaultKind;
+import dev.ebb.faults.nemesis.Nemesis;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeoutException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "campaign",
+    description = "Start a cluster, inject faults under load, and check the history.")
+@SuppressWarnings("NullAway.Init") // picocli sets the required options.
+final class CampaignCommand implements Callable<Integer> {
+  @Mixin private WorkloadOptions options = new WorkloadOptions();
+
+  @Option(
+      names = "--data",
+      paramLabel = "DIR",
+      required = true,
+      description = "A new directory for the nodes' files and logs, and the history.")
+  private Path directory;
+
+  @Option(names = "--faults", paramLabel = "N", description = "How many random faults to inject.")
+  private int faultCount = 100;
+
+  @Option(
+      names = "--kinds",
+      paramLabel = "KIND",
+      split = ",",
+      description = "The faults to choose from.")
+  private Set<FaultKind> kinds = EnumSet.allOf(FaultKind.class);
+
+  @Option(
+      names = "--dedicated-coordinators",
+      description = "Run no worker on the coordinators' nodes.")
+  private boolean hasDedicatedCoordinators;
+
+  @Option(
+      names = "--scaling-cycles",
+      paramLabel = "N",
+      description = "First check latency at steady load, and through N cycles of scaling.")
+  private int scalingCycleCount;
+
+  @Option(
+      names = "--coordinator-outage",
+      description = "First check latency for a minute without coordinators, which are dedicated.")
+  private boolean hasCoordinatorOutage;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (Files.exists(directory)) {
+      throw new IllegalArgumentException("--data " + directory + " already exists");
+    }
+    var cluster =
+        new Cluster(
+            Path.of(System.getProperty("ebb.home", ".")),
+            Files.createDirectories(directory).toAbsolutePath(),
+            hasDedicatedCoordinators || hasCoordinatorOutage);
+    Path historyFile = directory.resolve("history.jsonl");
+    try (var history = new History(historyFile)) {
+      cluster.getNodes().forEach(NodeProcess::startProcess);
+      if (!Polling.waitUntil(
+          options.getRecoveryTimeout(),
+          () -> cluster.getAdmin().fetchStatus().filter(cluster::isHealthy).isPresent())) {
+        throw new IllegalStateException("the cluster did not start; its logs are in " + directory);
+      }
+      runScenarios(cluster, history);
+    } finally {
+      cluster.getNodes().forEach(NodeProcess::killProcess);
+    }
+    return CheckCommand.printReport(historyFile);
+  }
+
+  private void runScenarios(Cluster cluster, History history) throws InterruptedException {
+    Duration timeout = options.getRecoveryTimeout();
+    var workload =
+        new Workload(cluster.getBootstrapServers(), options.eventsPerSecond, options.seed, history);
+    var nemesis = new Nemesis(cluster, workload, history, options.seed, timeout);
+    try {
+      if (scalingCycleCount > 0) {
+        nemesis.scaleWithoutFaults(scalingCycleCount);
+      }
+      if (hasCoordinatorOutage) {
+        nemesis.stopCoordinators();
+      }
+      nemesis.injectFaults(faultCount, kinds);
+    } catch (TimeoutException failure) {
+      history.appendError(String.valueOf(failure.getMessage()));
+    }
+    cluster.getAdmin().fetchStatus().ifPresent(status -> System.out.println(status.migrations()));
+    workload.finishRun(timeout);
+  }
+}

@@ -1,0 +1,58 @@
+package dev.ebb.faults;
+
+import dev.ebb.faults.client.Workload;
+import dev.ebb.faults.history.Entry;
+import dev.ebb.faults.history.History;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "client",
+    description = "Record and check a history on a new cluster that runs the hash-chain pipeline.")
+@SuppressWarnings("NullAway.Init") // picocli sets the required options.
+final class ClientCommand implements Callable<Integer> {
+  private static final int WARM_UP_SECONDS = 10;
+
+  @Mixin private WorkloadOptions options = new WorkloadOptions();
+
+  @Option(names = "--bootstrap", paramLabel = "HOST:PORT,...", required = true)
+  private String bootstrapServers;
+
+  @Option(names = "--history", paramLabel = "FILE", required = true)
+  private Path historyFile;
+
+  @Option(names = "--duration", paramLabel = "SECONDS", description = "How long to send events.")
+  private int durationSeconds = 60;
+
+  @Option(
+      names = "--condition",
+      description =
+          "Check latency too, as only this happens after the first 10 s: ${COMPLETION-CANDIDATES}.")
+  private Entry.@Nullable Condition condition;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    try (var history = new History(historyFile)) {
+      var workload = new Workload(bootstrapServers, options.eventsPerSecond, options.seed, history);
+      long startMs = System.currentTimeMillis();
+      for (int second = 0; second < durationSeconds; second++) {
+        Thread.sleep(Duration.ofSeconds(1));
+        System.out.println(Instant.now() + " " + workload.describeProgress());
+      }
+      if (condition != null && durationSeconds > WARM_UP_SECONDS) {
+        history.append(
+            new Entry.Window(
+                startMs + WARM_UP_SECONDS * 1000L, System.currentTimeMillis(), condition));
+      }
+      workload.finishRun(options.getRecoveryTimeout());
+    }
+    return CheckCommand.printReport(historyFile);
+  }
+}

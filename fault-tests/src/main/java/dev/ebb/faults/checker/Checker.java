@@ -1,0 +1,118 @@
+package dev.ebb.faults.checker;
+
+import dev.ebb.api.Pipeline;
+import dev.ebb.faults.history.Entry;
+import dev.ebb.faults.history.History;
+import dev.ebb.faults.pipeline.EventId;
+import dev.ebb.faults.pipeline.Trace;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Takes a history's entries in order, and reports the promises that they violate. */
+public final class Checker {
+  /** The errors by which the Java producer reports that an outage outlasted its timeouts. */
+  private static final Set<String> TIMEOUT_ERRORS =
+      Set.of("TimeoutException", "BufferExhaustedException");
+
+  private final Report report = new Report();
+  private final Map<EventId, EventRecord> events = new LinkedHashMap<>();
+  private final OffsetChecker offsetChecker = new OffsetChecker(report);
+  private final ChainChecker chainChecker = new ChainChecker(report);
+  private final List<Entry.Window> windows = new ArrayList<>();
+  private final Map<String, Integer> faultCounts = new TreeMap<>();
+
+  public static Report checkFile(Path historyFile) throws IOException {
+    var checker = new Checker();
+    History.readEntries(historyFile, checker::addEntry);
+    return checker.createReport();
+  }
+
+  void addEntry(Entry entry) {
+    switch (entry) {
+      case Entry.Send send -> events.put(send.event(), new EventRecord(send));
+      case Entry.Acknowledgement acknowledgement ->
+          getEvent(acknowledgement.event()).acknowledgement = acknowledgement;
+      case Entry.Failure failure -> getEvent(failure.event()).failure = failure;
+      case Entry.Receipt receipt -> addReceipt(receipt);
+      case Entry.Reread reread -> offsetChecker.addReread(reread);
+      case Entry.UnexpectedError error ->
+          report.addViolation(Promise.NO_UNEXPECTED_ERRORS, error.toString());
+      case Entry.Fault fault -> faultCounts.merge(fault.kind(), 1, Integer::sum);
+      case Entry.Window window -> windows.add(window);
+    }
+  }
+
+  Report createReport() {
+    var outcomeCounts = new TreeMap<String, Integer>();
+    events.values().forEach(event -> outcomeCounts.merge(checkOutcome(event), 1, Integer::sum));
+    if (events.values().stream().allMatch(event -> event.acknowledgement == null)) {
+      report.addViolation(Promise.NO_UNEXPECTED_ERRORS, "no event was acknowledged");
+    }
+    report.addStatistic("events: " + events.size() + " " + outcomeCounts);
+    report.addStatistic(
+        "faults: "
+            + faultCounts.values().stream().mapToInt(count -> count).sum()
+            + " "
+            + faultCounts);
+    chainChecker.checkChains();
+    offsetChecker.checkRereads();
+    new LatencyChecker(report, events.values()).checkWindows(windows);
+    return report;
+  }
+
+  private EventRecord getEvent(EventId id) {
+    return Objects.requireNonNull(events.get(id), () -> "event " + id + " has no Send entry");
+  }
+
+  private void addReceipt(Entry.Receipt receipt) {
+    offsetChecker.addReceipt(receipt);
+    Trace trace = Trace.parse(receipt.value());
+    EventRecord event = events.get(trace.event());
+    boolean isDeadLetter = receipt.position().topic().equals(Pipeline.DEAD_LETTER_TOPIC);
+    if (event == null) {
+      report.addViolation(Promise.P1_EXACTLY_ONCE, "never sent: " + receipt);
+    } else if (event.receipt != null) {
+      report.addViolation(Promise.P1_EXACTLY_ONCE, receipt + " repeats " + event.receipt);
+    } else if (isDeadLetter != trace.event().causesException()) {
+      report.addViolation(Promise.P1_EXACTLY_ONCE, "in the wrong topic: " + receipt);
+    } else {
+      event.receipt = receipt;
+      if (!isDeadLetter) {
+        chainChecker.addOutput(trace);
+      }
+    }
+  }
+
+  /** Returns the name of the event's outcome. */
+  private String checkOutcome(EventRecord event) {
+    if (event.acknowledgement != null) {
+      if (event.receipt == null) {
+        report.addViolation(Promise.P1_EXACTLY_ONCE, "lost: " + event.acknowledgement);
+      }
+      return "acknowledged";
+    }
+    Entry.Failure failure = event.failure;
+    if (failure == null) {
+      report.addViolation(Promise.P3_EXPLICIT_BACKPRESSURE, "never answered: " + event.send);
+      return "unanswered";
+    }
+    if (!TIMEOUT_ERRORS.contains(failure.error())
+        || !(failure.isRefusal() || event.send.hasShortTimeout())) {
+      report.addViolation(Promise.P3_EXPLICIT_BACKPRESSURE, "not retried: " + failure);
+    }
+    if (!failure.isRefusal()) {
+      return event.receipt != null ? "timed out and applied" : "timed out and not applied";
+    }
+    if (event.receipt != null) {
+      report.addViolation(Promise.P3_EXPLICIT_BACKPRESSURE, "refused but applied: " + failure);
+    }
+    return "refused";
+  }
+}

@@ -1,0 +1,130 @@
+package dev.ebb.faults.client;
+
+import dev.ebb.faults.history.Entry;
+import dev.ebb.faults.history.History;
+import dev.ebb.faults.pipeline.EventId;
+import dev.ebb.faults.pipeline.HashChainPipeline;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.jspecify.annotations.Nullable;
+
+/** Sends the events of its own range of keys, open loop, with a few keys far busier than others. */
+final class EventProducer {
+  private static final int KEY_COUNT = 2000;
+  private static final int SHORT_TIMEOUT_MS = ClientConfig.REQUEST_TIMEOUT_MS + 500;
+
+  /** How a producer chooses partitions, and whether it times out. */
+  enum Mode {
+    DEFAULT_PARTITIONER(0),
+    /** Each key goes to one partition, which is seldom the one that owns the key. */
+    FOREIGN_PARTITIONER(KEY_COUNT),
+    /** A key's order then rests on sending each event after the previous one's acknowledgement. */
+    RANDOM_PARTITION(2 * KEY_COUNT),
+    /** Its sends time out during most outages, after which they may or may not be applied. */
+    SHORT_TIMEOUT(3 * KEY_COUNT);
+
+    private final int firstKey;
+
+    Mode(int firstKey) {
+      this.firstKey = firstKey;
+    }
+  }
+
+  private final Mode mode;
+  private final History history;
+  private final Progress progress;
+  private final RandomGenerator random;
+  private final KafkaProducer<String, String> producer;
+  private final int partitionCount;
+  private final int[] lastSequences = new int[KEY_COUNT];
+  private final Set<Integer> blockedKeys = ConcurrentHashMap.newKeySet();
+  private final Set<EventId> unansweredEvents = ConcurrentHashMap.newKeySet();
+
+  EventProducer(
+      String bootstrapServers,
+      Mode mode,
+      History history,
+      Progress progress,
+      RandomGenerator random) {
+    this.mode = mode;
+    this.history = history;
+    this.progress = progress;
+    this.random = random;
+    Map<String, Object> config = ClientConfig.createCommonConfig(bootstrapServers);
+    config.put(ProducerConfig.LINGER_MS_CONFIG, 10);
+    config.put(ProducerConfig.COMPRESSION_TYPE_CONFIG, "lz4");
+    config.put(
+        ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG,
+        mode == Mode.SHORT_TIMEOUT ? SHORT_TIMEOUT_MS : Integer.MAX_VALUE);
+    producer = new KafkaProducer<>(config, new StringSerializer(), new StringSerializer());
+    partitionCount = producer.partitionsFor(HashChainPipeline.INPUT_TOPIC).size();
+  }
+
+  void sendEvents(double eventsPerSecond, BooleanSupplier isStopped) throws InterruptedException {
+    long startMs = System.currentTimeMillis();
+    for (long index = 0; !isStopped.getAsBoolean(); index++) {
+      long scheduledMs = startMs + (long) (index * 1000 / eventsPerSecond);
+      long delayMs = scheduledMs - System.currentTimeMillis();
+      if (delayMs > 0) {
+        Thread.sleep(delayMs);
+      }
+      int keyIndex = (int) (KEY_COUNT * Math.pow(random.nextDouble(), 3));
+      int key = mode.firstKey + keyIndex;
+      if (mode != Mode.RANDOM_PARTITION || blockedKeys.add(key)) {
+        sendEvent(new EventId(key, ++lastSequences[keyIndex]), scheduledMs);
+      }
+    }
+  }
+
+  Set<EventId> getUnansweredEvents() {
+    return unansweredEvents;
+  }
+
+  /** Fails the sends that are still unanswered. */
+  void close() {
+    producer.close(Duration.ZERO);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The callback receives the outcome.
+  private void sendEvent(EventId event, long scheduledMs) {
+    history.append(new Entry.Send(scheduledMs, event, mode == Mode.SHORT_TIMEOUT));
+    unansweredEvents.add(event);
+    Thread sendingThread = Thread.currentThread();
+    producer.send(
+        new ProducerRecord<>(
+            HashChainPipeline.INPUT_TOPIC,
+            choosePartition(event.key()),
+            Integer.toString(event.key()),
+            event.toString()),
+        (_, failure) -> {
+          long timeMs = System.currentTimeMillis();
+          if (failure == null) {
+            history.append(new Entry.Acknowledgement(timeMs, event));
+            progress.addAcknowledgement(event);
+            blockedKeys.remove(event.key());
+          } else {
+            // The callback runs inside send() only if the record did not enter the buffer.
+            boolean isRefusal = Thread.currentThread().equals(sendingThread);
+            history.append(
+                new Entry.Failure(timeMs, event, isRefusal, failure.getClass().getSimpleName()));
+          }
+          unansweredEvents.remove(event);
+        });
+  }
+
+  private @Nullable Integer choosePartition(int key) {
+    return switch (mode) {
+      case DEFAULT_PARTITIONER, SHORT_TIMEOUT -> null;
+      case FOREIGN_PARTITIONER -> key % partitionCount;
+      case RANDOM_PARTITION -> random.nextInt(partitionCount);
+    };
+  }
+}

@@ -1,0 +1,143 @@
+package dev.ebb.faults.client;
+
+import dev.ebb.faults.history.Entry;
+import dev.ebb.faults.history.History;
+import dev.ebb.faults.pipeline.EventId;
+import dev.ebb.faults.pipeline.Trace;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.apache.kafka.common.KafkaException;
+import org.jspecify.annotations.Nullable;
+
+/** One producer of each mode, a consumer that follows the outputs, and one that rereads them. */
+public final class Workload {
+  /** Events whose sends timed out are not awaited, but may still be inside the pipeline. */
+  private static final Duration IDLE_PERIOD = Duration.ofSeconds(3);
+
+  private final String bootstrapServers;
+  private final History history;
+  private final Progress progress = new Progress();
+  private final List<EventProducer> producers = new ArrayList<>();
+  private final List<Thread> producerThreads = new ArrayList<>();
+  private final List<Thread> consumerThreads = new ArrayList<>();
+  private volatile boolean areProducersStopped;
+  private volatile boolean areConsumersStopped;
+  private volatile Entry.@Nullable Position lastPosition;
+
+  /** Starts the clients, on a cluster that has processed no events yet. */
+  public Workload(String bootstrapServers, int eventsPerSecond, long seed, History history) {
+    this.bootstrapServers = bootstrapServers;
+    this.history = history;
+    var consumer = new OutputConsumer(bootstrapServers);
+    if (consumer.hasRecords()) {
+      throw new IllegalStateException(
+          "the cluster at " + bootstrapServers + " already has outputs; a run needs a new cluster");
+    }
+    var random = new SplittableRandom(seed);
+    for (EventProducer.Mode mode : EventProducer.Mode.values()) {
+      producers.add(new EventProducer(bootstrapServers, mode, history, progress, random.split()));
+    }
+    consumerThreads.add(startThread(() -> followOutputs(consumer)));
+    consumerThreads.add(startThread(() -> rereadOutputs(random)));
+    double producerRate = (double) eventsPerSecond / producers.size();
+    for (EventProducer producer : producers) {
+      producerThreads.add(
+          startThread(() -> producer.sendEvents(producerRate, () -> areProducersStopped)));
+    }
+  }
+
+  /** Returns whether all events sent so far were answered, and the acknowledged ones received. */
+  public boolean awaitSentEvents(Duration timeout) throws InterruptedException {
+    for (EventProducer producer : producers) {
+      Set<EventId> unanswered = producer.getUnansweredEvents();
+      List<EventId> sent = List.copyOf(unanswered);
+      if (!Polling.waitUntil(timeout, () -> sent.stream().noneMatch(unanswered::contains))) {
+        return false;
+      }
+    }
+    Set<EventId> awaited = progress.findAwaitedEvents();
+    return Polling.waitUntil(timeout, () -> awaited.stream().noneMatch(progress::isAwaited));
+  }
+
+  /** Stops sending, waits for the outputs, and reads all of them once more. */
+  public void finishRun(Duration timeout) throws InterruptedException {
+    areProducersStopped = true;
+    joinThreads(producerThreads);
+    if (awaitSentEvents(timeout)) {
+      long receivedCount;
+      do {
+        receivedCount = progress.getReceivedCount();
+        Thread.sleep(IDLE_PERIOD);
+      } while (receivedCount != progress.getReceivedCount());
+    }
+    producers.forEach(EventProducer::close);
+    areConsumersStopped = true;
+    joinThreads(consumerThreads);
+    try (var consumer = new OutputConsumer(bootstrapServers)) {
+      consumer.readToEnd(
+          timeout, (position, value) -> history.append(new Entry.Reread(position, value, true)));
+    } catch (KafkaException failure) {
+      history.appendError("the final pass failed: " + failure);
+    }
+  }
+
+  public String describeProgress() {
+    int unansweredCount =
+        producers.stream().mapToInt(producer -> producer.getUnansweredEvents().size()).sum();
+    return progress + ", unanswered " + unansweredCount;
+  }
+
+  private void followOutputs(OutputConsumer consumer) {
+    try (consumer) {
+      while (!areConsumersStopped) {
+        consumer.pollRecords(
+            (position, value) -> {
+              history.append(new Entry.Receipt(System.currentTimeMillis(), position, value));
+              progress.addReceipt(Trace.parse(value).event());
+              lastPosition = position;
+            });
+      }
+    }
+  }
+
+  private void rereadOutputs(RandomGenerator random) throws InterruptedException {
+    try (var consumer = new OutputConsumer(bootstrapServers)) {
+      Polling.waitUntil(Duration.ofDays(1), () -> lastPosition != null || areConsumersStopped);
+      while (!areConsumersStopped) {
+        consumer.pollRandomRecords(
+            Objects.requireNonNull(lastPosition),
+            random,
+            (position, value) -> history.append(new Entry.Reread(position, value, false)));
+      }
+    }
+  }
+
+  private Thread startThread(ClientLoop loop) {
+    return Thread.ofPlatform()
+        .daemon()
+        .start(
+            () -> {
+              try {
+                loop.run();
+              } catch (InterruptedException | RuntimeException failure) {
+                history.appendError("a client failed: " + failure);
+              }
+            });
+  }
+
+  private static void joinThreads(List<Thread> threads) throws InterruptedException {
+    for (Thread thread : threads) {
+      thread.join();
+    }
+  }
+
+  @FunctionalInterface
+  private interface ClientLoop {
+    void run() throws InterruptedException;
+  }
+}

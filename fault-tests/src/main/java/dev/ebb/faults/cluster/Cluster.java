@@ -1,0 +1,119 @@
+package dev.ebb.faults.cluster;
+
+import dev.ebb.faults.pipeline.HashChainPipeline;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Three coordinators, a pool of standby workers, and a directory as their object store. */
+public final class Cluster {
+  public static final int COORDINATOR_COUNT = 3;
+  public static final int MIN_WORKERS = 3;
+  public static final int MAX_WORKERS = 5;
+
+  private final Path directory;
+  private final VirtualNetwork network = new VirtualNetwork();
+  private final AdminClient admin = new AdminClient();
+  private final List<NodeProcess> nodes = new ArrayList<>();
+
+  /**
+   * Prepares the nodes, without starting them.
+   *
+   * @param hasDedicatedCoordinators if false, the coordinators are workers too
+   */
+  public Cluster(Path ebbHome, Path directory, boolean hasDedicatedCoordinators)
+      throws IOException {
+    this.directory = directory;
+    Files.createDirectories(directory.resolve("objects"));
+    setStoreAvailable(true);
+    int nodeCount = MAX_WORKERS + (hasDedicatedCoordinators ? COORDINATOR_COUNT : 0);
+    String coordinators =
+        IntStream.rangeClosed(1, COORDINATOR_COUNT)
+            .mapToObj(id -> id + "=" + VirtualNetwork.getAddress(id) + ":7400")
+            .collect(Collectors.joining(","));
+    for (int id = 1; id <= nodeCount; id++) {
+      var command =
+          new ArrayList<>(
+              List.of(
+                  ebbHome.resolve("bin/ebb").toString(),
+                  "node",
+                  "--coordinators=" + coordinators,
+                  "--store=" + directory.resolve("store"),
+                  // Small, so that state is evicted and read from files.
+                  "--memory=8m"));
+      if (id <= COORDINATOR_COUNT) {
+        command.addAll(
+            List.of(
+                hasDedicatedCoordinators ? "--roles=coordinator" : "--roles=coordinator,worker",
+                "--pipeline=" + HashChainPipeline.NAME,
+                "--jar=" + ebbHome.resolve("fault-tests/target/hash-chain-pipeline.jar"),
+                "--shards=8",
+                "--min-workers=" + MIN_WORKERS,
+                "--max-workers=" + MAX_WORKERS));
+      } else {
+        command.add("--standby");
+      }
+      network.addHost(id);
+      nodes.add(new NodeProcess(id, directory, command));
+    }
+  }
+
+  public VirtualNetwork getNetwork() {
+    return network;
+  }
+
+  public AdminClient getAdmin() {
+    return admin;
+  }
+
+  public List<NodeProcess> getNodes() {
+    return nodes;
+  }
+
+  public NodeProcess getNode(int id) {
+    return nodes.get(id - 1);
+  }
+
+  public List<NodeProcess> getCoordinators() {
+    return nodes.subList(0, COORDINATOR_COUNT);
+  }
+
+  public List<NodeProcess> getWorkers() {
+    return nodes.subList(nodes.size() - MAX_WORKERS, nodes.size());
+  }
+
+  public String getBootstrapServers() {
+    return getWorkers().stream()
+        .map(node -> VirtualNetwork.getAddress(node.getId()) + ":9092")
+        .collect(Collectors.joining(","));
+  }
+
+  /** Returns whether all tasks run, and the current process of every node is a member. */
+  public boolean isHealthy(Status status) {
+    long memberCount =
+        status.nodes().stream()
+            .filter(
+                node ->
+                    !node.state().equals("fenced") && getNode(node.id()).hasProcessId(node.pid()))
+            .count();
+    return status.isReady() && memberCount == nodes.size();
+  }
+
+  /** Points the store's path at its directory, or at a device, below which every access fails. */
+  public void setStoreAvailable(boolean isAvailable) {
+    try {
+      Path link =
+          Files.createSymbolicLink(
+              directory.resolve("store.next"), Path.of(isAvailable ? "objects" : "/dev/null"));
+      Files.move(link, directory.resolve("store"), StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package dev.ebb.faults.cluster;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One node, across the restarts of its process. */
+public final class NodeProcess {
+  private final int id;
+  private final Path dataDirectory;
+  private final Path backupDirectory;
+  private final ProcessBuilder builder;
+  private @Nullable Process process;
+
+  NodeProcess(int id, Path directory, List<String> command) {
+    this.id = id;
+    dataDirectory = directory.resolve("node-" + id);
+    backupDirectory = directory.resolve("node-" + id + ".backup");
+    var arguments = new ArrayList<>(VirtualNetwork.getCommandPrefix(id));
+    arguments.addAll(command);
+    arguments.addAll(
+        List.of(
+            "--id=" + id, "--bind=" + VirtualNetwork.getAddress(id), "--data=" + dataDirectory));
+    builder =
+        new ProcessBuilder(arguments)
+            .redirectErrorStream(true)
+            .redirectOutput(
+                ProcessBuilder.Redirect.appendTo(
+                    directory.resolve("node-" + id + ".log").toFile()));
+  }
+
+  public int getId() {
+    return id;
+  }
+
+  /** Starts the process, unless it is running. */
+  public void startProcess() {
+    if (process == null || !process.isAlive()) {
+      try {
+        process = builder.start();
+      } catch (IOException failure) {
+        throw new UncheckedIOException(failure);
+      }
+    }
+  }
+
+  public void killProcess() {
+    if (process != null) {
+      process.destroyForcibly().onExit().join();
+      process = null;
+    }
+  }
+
+  public void pauseProcess() {
+    sendSignal("STOP");
+  }
+
+  public void resumeProcess() {
+    sendSignal("CONT");
+  }
+
+  /** Makes the JVM write its threads' stacks to the node's log. */
+  public void dumpThreads() {
+    sendSignal("QUIT");
+  }
+
+  /** Returns whether the process has exited without {@link #killProcess}. */
+  public boolean hasCrashed() {
+    return process != null && !process.isAlive();
+  }
+
+  public boolean hasBackup() {
+    return Files.exists(backupDirectory);
+  }
+
+  /** Copies the data directory. Like the next two methods, it needs the process to be killed. */
+  public void createBackup() {
+    Commands.runProgram("rm", "-rf", backupDirectory.toString());
+    if (Files.exists(dataDirectory)) {
+      Commands.runProgram("cp", "-a", dataDirectory.toString(), backupDirectory.toString());
+    }
+  }
+
+  public void restoreBackup() {
+    deleteData();
+    if (hasBackup()) {
+      Commands.runProgram("mv", backupDirectory.toString(), dataDirectory.toString());
+    }
+  }
+
+  public void deleteData() {
+    Commands.runProgram("rm", "-rf", dataDirectory.toString());
+  }
+
+  boolean hasProcessId(long pid) {
+    return process != null && process.pid() == pid;
+  }
+
+  private void sendSignal(String signal) {
+    if (process != null && process.isAlive()) {
+      Commands.runProgram("kill", "-" + signal, Long.toString(process.pid()));
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "node " + id;
+  }
+}

@@ -1,0 +1,52 @@
+package dev.ebb.faults.history;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.ebb.faults.pipeline.EventId;
+
+/** One line of a history. Times are in milliseconds since the Unix epoch, on the client's clock. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
+public sealed interface Entry {
+  /**
+   * An event is passed to a producer.
+   *
+   * @param timeMs the scheduled time, which is earlier than the call if the producer blocks
+   * @param hasShortTimeout whether the producer is configured to time out during an outage
+   */
+  record Send(long timeMs, EventId event, boolean hasShortTimeout) implements Entry {}
+
+  record Acknowledgement(long timeMs, EventId event) implements Entry {}
+
+  /**
+   * A send fails with an exception of the class {@code error}.
+   *
+   * @param isRefusal whether the event was never transmitted; otherwise it may have been stored
+   */
+  record Failure(long timeMs, EventId event, boolean isRefusal, String error) implements Entry {}
+
+  /** The consumer that follows the output topics receives a record. */
+  record Receipt(long timeMs, Position position, String value) implements Entry {}
+
+  /**
+   * Another consumer receives a record.
+   *
+   * @param isFinal whether this is part of the complete pass after the last fault
+   */
+  record Reread(Position position, String value, boolean isFinal) implements Entry {}
+
+  /** A failure that no fault excuses, such as a consumer's exception or a node's crash. */
+  record UnexpectedError(long timeMs, String message) implements Entry {}
+
+  record Fault(long timeMs, String kind, String description) implements Entry {}
+
+  /** A period that has a latency promise, as nothing but {@code condition} disturbs it. */
+  record Window(long startMs, long endMs, Condition condition) implements Entry {}
+
+  /** A record's location in an output topic. */
+  record Position(String topic, int partition, long offset) {}
+
+  enum Condition {
+    STEADY_LOAD,
+    MIGRATIONS,
+    COORDINATOR_OUTAGE
+  }
+}

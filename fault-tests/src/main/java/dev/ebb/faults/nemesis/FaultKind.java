@@ -1,0 +1,50 @@
+package dev.ebb.faults.nemesis;
+
+/** The faults, with their relative frequencies. */
+public enum FaultKind {
+  KILL_WORKER(3),
+  KILL_LEADER(2),
+  KILL_MIGRATION_SOURCE(3),
+  KILL_MIGRATION_TARGET(3),
+  KILL_LEADER_IN_MIGRATION(2),
+  KILL_TWO(2),
+  KILL_ALL(1),
+  PAUSE_WORKER(2),
+  PAUSE_LEADER(2),
+  PAUSE_IN_MIGRATION(3),
+  /** Separates a worker from the other nodes, but not from the clients. */
+  ISOLATE_WORKER(2),
+  ISOLATE_LEADER(2),
+  ISOLATE_IN_MIGRATION(2),
+  /** Drops either all that a node sends to the other nodes, or all that it receives from them. */
+  PARTITION_ONE_WAY(2),
+  /** Blocks a random subset of the links, so that reachability is not transitive. */
+  PARTITION_RANDOM_LINKS(2),
+  /** Lets a worker receive requests, and loses its responses. */
+  DROP_CLIENT_RESPONSES(1),
+  RESET_CONNECTIONS(3),
+  RESET_IN_MIGRATION(4),
+  /** Restarts a node with no files. In half of the cases another node is killed with it. */
+  EMPTY_DISK(2),
+  /** Like {@link #EMPTY_DISK}, with the files that the node had at an earlier kill. */
+  OLD_DISK(2),
+  STORE_OUTAGE(1);
+
+  private final int weight;
+
+  FaultKind(int weight) {
+    this.weight = weight;
+  }
+
+  int getWeight() {
+    return weight;
+  }
+
+  boolean needsMigration() {
+    return name().contains("MIGRATION");
+  }
+
+  boolean losesData() {
+    return this == EMPTY_DISK || this == OLD_DISK;
+  }
+}

@@ -1,0 +1,264 @@
+package dev.ebb.faults.checker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ebb.api.Pipeline;
+import dev.ebb.faults.history.Entry;
+import dev.ebb.faults.history.History;
+import dev.ebb.faults.pipeline.ChainState;
+import dev.ebb.faults.pipeline.EventId;
+import dev.ebb.faults.pipeline.HashChainPipeline;
+import dev.ebb.faults.pipeline.Trace;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CheckerTest {
+  private static final EventId FIRST = new EventId(1, 1);
+  private static final EventId SECOND = new EventId(1, 2);
+
+  /** Has the same key as {@link #FIRST} in the last stage only. */
+  private static final EventId OTHER = new EventId(62, 1);
+
+  private final List<Entry> entries = new ArrayList<>();
+  private final Map<List<Integer>, ChainState> stateByStageAndKey = new HashMap<>();
+  private long nextOffset;
+  private long timeMs;
+
+  @TempDir private Path directory;
+
+  @Test
+  void acceptsAnyInterleavingOfKeys() throws IOException {
+    addAcknowledged(FIRST, SECOND, OTHER);
+    addOutputs(FIRST, OTHER, SECOND);
+    assertViolations();
+  }
+
+  @Test
+  void rejectsEmptyHistory() throws IOException {
+    assertViolations(Promise.NO_UNEXPECTED_ERRORS);
+  }
+
+  @Test
+  void rejectsLostEvent() throws IOException {
+    addAcknowledged(FIRST, SECOND);
+    addOutputs(FIRST);
+    assertViolations(Promise.P1_EXACTLY_ONCE);
+  }
+
+  @Test
+  void rejectsEventThatWasNeverSent() throws IOException {
+    addAcknowledged(FIRST);
+    addOutputs(FIRST, SECOND);
+    assertViolations(Promise.P1_EXACTLY_ONCE);
+  }
+
+  @Test
+  void rejectsRepeatedOutput() throws IOException {
+    addAcknowledged(FIRST);
+    addOutputs(FIRST, FIRST);
+    assertViolations(Promise.P1_EXACTLY_ONCE);
+  }
+
+  @Test
+  void rejectsRepeatedStateChange() throws IOException {
+    addAcknowledged(FIRST);
+    applyEvent(FIRST);
+    addOutputs(FIRST);
+    assertViolations(Promise.P1_EXACTLY_ONCE);
+  }
+
+  @Test
+  void rejectsLostState() throws IOException {
+    addAcknowledged(FIRST, SECOND);
+    addOutputs(FIRST);
+    stateByStageAndKey.clear();
+    addOutputs(SECOND);
+    assertViolations(Promise.P1_EXACTLY_ONCE);
+  }
+
+  @Test
+  void rejectsReplayWithAnotherInterleaving() throws IOException {
+    addAcknowledged(FIRST, SECOND, OTHER);
+    addOutputs(FIRST, OTHER);
+    stateByStageAndKey.clear();
+    applyEvent(OTHER);
+    applyEvent(FIRST);
+    addOutputs(SECOND);
+    assertViolations(Promise.P1_EXACTLY_ONCE);
+  }
+
+  @Test
+  void rejectsMissingDeadLetter() throws IOException {
+    var event = new EventId(0, 499);
+    addAcknowledged(event);
+    assertViolations(Promise.P1_EXACTLY_ONCE);
+    addRecord(new Entry.Position(Pipeline.DEAD_LETTER_TOPIC, 0, 0), event.toString());
+    assertViolations();
+  }
+
+  @Test
+  void rejectsReorderedProcessing() throws IOException {
+    addAcknowledged(FIRST, SECOND);
+    addOutputs(SECOND, FIRST);
+    assertViolations(Promise.P2_KEY_ORDER);
+  }
+
+  @Test
+  void rejectsReorderedOutputs() throws IOException {
+    addAcknowledged(FIRST, SECOND);
+    Trace first = applyEvent(FIRST);
+    addOutputs(SECOND);
+    addOutput(first);
+    assertViolations(Promise.P2_KEY_ORDER);
+  }
+
+  @Test
+  void acceptsTimedOutEventWhetherAppliedOrNot() throws IOException {
+    addFailed(FIRST, false, "TimeoutException");
+    addFailed(SECOND, false, "TimeoutException");
+    addAcknowledged(OTHER);
+    addOutputs(SECOND, OTHER);
+    assertViolations();
+  }
+
+  @Test
+  void rejectsTimedOutEventWithStateChangeButNoOutput() throws IOException {
+    addFailed(FIRST, false, "TimeoutException");
+    addAcknowledged(SECOND);
+    applyEvent(FIRST);
+    addOutputs(SECOND);
+    assertViolations(Promise.P1_EXACTLY_ONCE);
+  }
+
+  @Test
+  void rejectsRefusedEventThatWasApplied() throws IOException {
+    addFailed(FIRST, true, "BufferExhaustedException");
+    addAcknowledged(SECOND);
+    addOutputs(FIRST, SECOND);
+    assertViolations(Promise.P3_EXPLICIT_BACKPRESSURE);
+  }
+
+  @Test
+  void rejectsFatalProducerError() throws IOException {
+    addAcknowledged(FIRST);
+    addOutputs(FIRST);
+    addFailed(SECOND, false, "OutOfOrderSequenceException");
+    assertViolations(Promise.P3_EXPLICIT_BACKPRESSURE);
+  }
+
+  @Test
+  void rejectsUnansweredSend() throws IOException {
+    addAcknowledged(FIRST);
+    addOutputs(FIRST);
+    entries.add(new Entry.Send(0, SECOND, false));
+    assertViolations(Promise.P3_EXPLICIT_BACKPRESSURE);
+  }
+
+  @Test
+  void rejectsKeyThatPausesForOverOneSecond() throws IOException {
+    addAcknowledged(FIRST);
+    timeMs = 1001;
+    addOutputs(FIRST);
+    entries.add(new Entry.Window(0, 1, Entry.Condition.MIGRATIONS));
+    assertViolations(Promise.P4_LIVE_MIGRATION);
+  }
+
+  @Test
+  void rejectsPauseOfAllOutputs() throws IOException {
+    addAcknowledged(FIRST);
+    addOutputs(FIRST);
+    entries.add(new Entry.Window(0, 301, Entry.Condition.MIGRATIONS));
+    assertViolations(Promise.P4_LIVE_MIGRATION);
+  }
+
+  @Test
+  void checksLatencyOnlyInWindows() throws IOException {
+    addAcknowledged(FIRST);
+    timeMs = 300;
+    addOutputs(FIRST);
+    assertViolations();
+    entries.add(new Entry.Window(0, 1, Entry.Condition.STEADY_LOAD));
+    assertViolations(Promise.P5_LATENCY);
+  }
+
+  @Test
+  void rejectsChangedRecord() throws IOException {
+    addAcknowledged(FIRST);
+    addOutputs(FIRST);
+    entries.add(new Entry.Reread(createPosition(0), "1:2", false));
+    assertViolations(Promise.STABLE_OFFSETS);
+  }
+
+  @Test
+  void rejectsRecordThatDisappears() throws IOException {
+    addAcknowledged(FIRST);
+    addOutputs(FIRST);
+    entries.removeIf(entry -> entry instanceof Entry.Reread);
+    assertViolations(Promise.STABLE_OFFSETS);
+  }
+
+  @Test
+  void rejectsSkippedOffset() throws IOException {
+    addAcknowledged(FIRST);
+    nextOffset++;
+    addOutputs(FIRST);
+    assertViolations(Promise.STABLE_OFFSETS);
+  }
+
+  private void addAcknowledged(EventId... events) {
+    for (EventId event : events) {
+      entries.add(new Entry.Send(timeMs, event, false));
+      entries.add(new Entry.Acknowledgement(timeMs, event));
+    }
+  }
+
+  private void addFailed(EventId event, boolean isRefusal, String error) {
+    entries.add(new Entry.Send(timeMs, event, true));
+    entries.add(new Entry.Failure(timeMs, event, isRefusal, error));
+  }
+
+  private Trace applyEvent(EventId event) {
+    var trace = new Trace(event, List.of());
+    for (int stageIndex = 0; stageIndex < HashChainPipeline.STAGE_COUNT; stageIndex++) {
+      var key = List.of(stageIndex, HashChainPipeline.getStageKey(stageIndex, event));
+      ChainState next = stateByStageAndKey.getOrDefault(key, ChainState.INITIAL).append(event);
+      stateByStageAndKey.put(key, next);
+      trace = trace.addState(next);
+    }
+    return trace;
+  }
+
+  private void addOutputs(EventId... events) {
+    for (EventId event : events) {
+      addOutput(applyEvent(event));
+    }
+  }
+
+  private void addOutput(Trace trace) {
+    addRecord(createPosition(nextOffset++), trace.toString());
+  }
+
+  private void addRecord(Entry.Position position, String value) {
+    entries.add(new Entry.Receipt(timeMs, position, value));
+    entries.add(new Entry.Reread(position, value, true));
+  }
+
+  private static Entry.Position createPosition(long offset) {
+    return new Entry.Position(HashChainPipeline.OUTPUT_TOPIC, 0, offset);
+  }
+
+  private void assertViolations(Promise... expected) throws IOException {
+    Path file = directory.resolve("history.jsonl");
+    try (var history = new History(file)) {
+      entries.forEach(history::append);
+    }
+    Report report = Checker.checkFile(file);
+    assertThat(report.getViolatedPromises()).as("%s", report).containsExactly(expected);
+  }
+}
