@@ -29,5 +29,50 @@
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
+    <!-- The process tests run these jars through bin/ebb, so they must be built first. -->
+    <dependency>
+      <groupId>dev.ebb</groupId>
+      <artifactId>ebb-cli</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.ebb</groupId>
+      <artifactId>ebb-example-fleet</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.ebb</groupId>
+      <artifactId>ebb-benchmarks</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-failsafe-plugin</artifactId>
+        <version>3.6.1</version>
+        <configuration>
+          <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Dorg.slf4j.simpleLogger.defaultLogLevel=error</argLine>
+          <systemPropertyVariables>
+            <ebb.home>${maven.multiModuleProjectDirectory}</ebb.home>
+          </systemPropertyVariables>
+          <environmentVariables>
+            <EBB_SKIP_BUILD>1</EBB_SKIP_BUILD>
+          </environmentVariables>
+        </configuration>
+        <executions>
+          <execution>
+            <goals>
+              <goal>integration-test</goal>
+              <goal>verify</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>
