@@ -1,22 +1,24 @@
 package dev.ebb.process;
 
-import java.util.ArrayList;
-import java.util.function.BooleanSupplier;
-import java.util.Collection;
-import java.util.stream.Collectors;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.benchmarks.cluster.CpuSet;
 import dev.ebb.benchmarks.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -26,10 +28,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import java.nio.file.StandardCopyOption;
-import java.util.concurrent.Future;
-import java.time.Instant;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -37,7 +37,8 @@ import tools.jackson.databind.node.ObjectNode;
 /** Sends the fleet's test vectors through real processes, with the standard Kafka clients. */
 class FleetVectorsIT {
   private static final Path HOME = Path.of(System.getProperty("ebb.home"));
-  private static final Path VECTORS = HOME.resolve("examples/fleet/src/test/resources/fleet-vectors");
+  private static final Path VECTORS =
+      HOME.resolve("examples/fleet/src/test/resources/fleet-vectors");
   private static final Duration OUTPUT_TIMEOUT = Duration.ofMinutes(2);
 
   /** Longer than the delay of a rollup row, so that a surplus record would arrive within it. */
@@ -47,31 +48,50 @@ class FleetVectorsIT {
 
   @ParameterizedTest(name = "{0}, default partitioner: {1}")
   @CsvSource({"--workers=3, true", "--workers=1, false", "--workers=3 --no-chaining, false"})
-  void givesExpectedOutput(String arguments, boolean usesDefaultPartitioner, @TempDir Path directory) throws Exception {
-    var config = new LocalCluster.Config(HOME.resolve("bin/ebb"), CpuSet.readAllowed(), List.of(arguments.split(" ")), directory, false);
+  void givesExpectedOutput(
+      String arguments, boolean usesDefaultPartitioner, @TempDir Path directory) throws Exception {
+    var config =
+        new LocalCluster.Config(
+            HOME.resolve("bin/ebb"),
+            CpuSet.readAllowed(),
+            List.of(arguments.split(" ")),
+            directory,
+            false);
     try (var cluster = new LocalCluster(config)) {
-      Files.copy(VECTORS.resolve("fences.geojson"), cluster.getFencesFile(), StandardCopyOption.REPLACE_EXISTING);
+      Files.copy(
+          VECTORS.resolve("fences.geojson"),
+          cluster.getFencesFile(),
+          StandardCopyOption.REPLACE_EXISTING);
       cluster.start();
       sendInput(cluster.getBootstrapAddress(), usesDefaultPartitioner);
       receiveOutput(cluster.getBootstrapAddress());
     }
 
     verifyAlerts();
-    assertThat(findLastRollups()).containsExactlyInAnyOrderElementsOf(readJsonLines("expected-rollups.jsonl"));
-    assertThat(getReceived("rejects")).allMatch(record -> record.headers().lastHeader("error") != null)
+    assertThat(findLastRollups())
+        .containsExactlyInAnyOrderElementsOf(readJsonLines("expected-rollups.jsonl"));
+    assertThat(getReceived("rejects"))
+        .allMatch(record -> record.headers().lastHeader("error") != null)
         .extracting(record -> record.key() + "\t" + record.value())
-        .containsExactlyInAnyOrderElementsOf(Files.readAllLines(VECTORS.resolve("expected-rejects.tsv")));
+        .containsExactlyInAnyOrderElementsOf(
+            Files.readAllLines(VECTORS.resolve("expected-rejects.tsv")));
     assertThat(getReceived("dead-letters")).isEmpty();
   }
 
   private static void sendInput(String bootstrap, boolean usesDefaultPartitioner) throws Exception {
     var acknowledgements = new ArrayList<Future<RecordMetadata>>();
-    try (var producer = new KafkaProducer<>(Map.of("bootstrap.servers", bootstrap, "compression.type", "zstd"), new StringSerializer(), new StringSerializer())) {
+    try (var producer =
+        new KafkaProducer<>(
+            Map.of("bootstrap.servers", bootstrap, "compression.type", "zstd"),
+            new StringSerializer(),
+            new StringSerializer())) {
       int partitionCount = producer.partitionsFor("telemetry").size();
       for (String line : Files.readAllLines(VECTORS.resolve("input.tsv"))) {
         String[] fields = line.split("\t", 2);
-        Integer partition = usesDefaultPartitioner ? null : Math.floorMod(fields[0].hashCode(), partitionCount);
-        acknowledgements.add(producer.send(new ProducerRecord<>("telemetry", partition, fields[0], fields[1])));
+        Integer partition =
+            usesDefaultPartitioner ? null : Math.floorMod(fields[0].hashCode(), partitionCount);
+        acknowledgements.add(
+            producer.send(new ProducerRecord<>("telemetry", partition, fields[0], fields[1])));
       }
     }
     for (Future<RecordMetadata> acknowledgement : acknowledgements) {
@@ -81,19 +101,29 @@ class FleetVectorsIT {
 
   private void receiveOutput(String bootstrap) throws IOException {
     var expectedRollups = Set.copyOf(readJsonLines("expected-rollups.jsonl"));
-    try (var consumer = new KafkaConsumer<>(Map.of("bootstrap.servers", bootstrap, "auto.offset.reset", "earliest"), new StringDeserializer(), new StringDeserializer())) {
-      consumer.assign(List.of("alerts", "rollups", "rejects", "dead-letters").stream()
-          .flatMap(topic -> consumer.partitionsFor(topic).stream())
-          .map(info -> new TopicPartition(info.topic(), info.partition())).toList());
-      pollUntil(consumer, OUTPUT_TIMEOUT, () -> expectedRollups.equals(Set.copyOf(findLastRollups())));
+    try (var consumer =
+        new KafkaConsumer<>(
+            Map.of("bootstrap.servers", bootstrap, "auto.offset.reset", "earliest"),
+            new StringDeserializer(),
+            new StringDeserializer())) {
+      consumer.assign(
+          List.of("alerts", "rollups", "rejects", "dead-letters").stream()
+              .flatMap(topic -> consumer.partitionsFor(topic).stream())
+              .map(info -> new TopicPartition(info.topic(), info.partition()))
+              .toList());
+      pollUntil(
+          consumer, OUTPUT_TIMEOUT, () -> expectedRollups.equals(Set.copyOf(findLastRollups())));
       pollUntil(consumer, SURPLUS_WAIT, () -> false);
     }
   }
 
-  private void pollUntil(KafkaConsumer<String, String> consumer, Duration timeout, BooleanSupplier condition) {
+  private void pollUntil(
+      KafkaConsumer<String, String> consumer, Duration timeout, BooleanSupplier condition) {
     Instant deadline = Instant.now().plus(timeout);
     while (!condition.getAsBoolean() && Instant.now().isBefore(deadline)) {
-      consumer.poll(Duration.ofMillis(100)).forEach(record -> getReceived(record.topic()).add(record));
+      consumer
+          .poll(Duration.ofMillis(100))
+          .forEach(record -> getReceived(record.topic()).add(record));
     }
   }
 
@@ -103,7 +133,8 @@ class FleetVectorsIT {
     for (ConsumerRecord<String, String> record : getReceived("alerts")) {
       var alert = (ObjectNode) JsonMapper.shared().readTree(record.value());
       assertThat(record.key()).isEqualTo(alert.get("depot").asString());
-      assertThat(alert.remove("number").asLong()).isEqualTo(countsByDepot.merge(record.key(), 1L, Long::sum));
+      assertThat(alert.remove("number").asLong())
+          .isEqualTo(countsByDepot.merge(record.key(), 1L, Long::sum));
       alerts.add(alert);
     }
     List<JsonNode> expected = readJsonLines("expected-alerts.jsonl");
@@ -112,7 +143,8 @@ class FleetVectorsIT {
   }
 
   private static Map<List<JsonNode>, List<JsonNode>> groupOrderedAlerts(List<JsonNode> alerts) {
-    return alerts.stream().filter(alert -> !alert.get("type").asString().equals("low_score"))
+    return alerts.stream()
+        .filter(alert -> !alert.get("type").asString().equals("low_score"))
         .collect(Collectors.groupingBy(alert -> List.of(alert.get("depot"), alert.get("truck"))));
   }
 
@@ -131,6 +163,8 @@ class FleetVectorsIT {
   }
 
   private static List<JsonNode> readJsonLines(String name) throws IOException {
-    return Files.readAllLines(VECTORS.resolve(name)).stream().map(JsonMapper.shared()::readTree).toList();
+    return Files.readAllLines(VECTORS.resolve(name)).stream()
+        .map(JsonMapper.shared()::readTree)
+        .toList();
   }
 }
