@@ -27,6 +27,7 @@
     <module>ebb-cli</module>
     <module>examples/fleet</module>
     <module>benchmarks</module>
+    <module>simulation-tests</module>
     <module>system-tests</module>
     <module>fault-tests</module>
   </modules>

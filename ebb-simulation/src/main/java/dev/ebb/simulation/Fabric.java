@@ -1,23 +1,20 @@
 package dev.ebb.simulation;
 
+import dev.ebb.cluster.io.Cancellable;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The links between the hosts, and the partitions that interrupt them. */
+/** The hosts, the links between them, and the observers of their messages. */
 final class Fabric {
-  private static final long LINK_DELAY_NANOS = 100_000;
-
-  private record Link(String sourceHost, String targetHost) {}
-
   private final Scheduler scheduler;
   private final Map<String, SimulatedNetwork> networks = new HashMap<>();
-  private final Set<Link> partitionedLinks = new HashSet<>();
-  private final List<Runnable> heldArrivals = new ArrayList<>();
+  private final Map<List<String>, Link> links = new HashMap<>();
+  private final List<Consumer<Transmission>> observers = new ArrayList<>();
 
   Fabric(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -34,31 +31,21 @@ final class Fabric {
     return networks.get(host);
   }
 
-  void partition(String firstHost, String secondHost) {
-    partitionedLinks.add(new Link(firstHost, secondHost));
-    partitionedLinks.add(new Link(secondHost, firstHost));
+  Link getLink(String sourceHost, String targetHost) {
+    return links.computeIfAbsent(
+        List.of(sourceHost, targetHost), _ -> new Link(scheduler, sourceHost, targetHost));
   }
 
-  void heal() {
-    partitionedLinks.clear();
-    heldArrivals.forEach(arrival -> scheduler.schedule(drawLinkDelay(), arrival));
-    heldArrivals.clear();
+  Cancellable addObserver(Consumer<Transmission> observer) {
+    observers.add(observer);
+    return () -> observers.remove(observer);
   }
 
-  /** Runs {@code arrival} after a link delay, once no partition separates the two hosts. */
-  void transmit(String sourceHost, String targetHost, Runnable arrival) {
-    scheduler.schedule(drawLinkDelay(), () -> arrive(new Link(sourceHost, targetHost), arrival));
-  }
-
-  private void arrive(Link link, Runnable arrival) {
-    if (partitionedLinks.contains(link)) {
-      heldArrivals.add(() -> arrive(link, arrival));
-    } else {
-      arrival.run();
+  /** Adds a sent message to the trace, and shows it to the observers. */
+  void recordMessage(Link link, Object message, byte[] frame) {
+    scheduler.addToTrace(Arrays.hashCode(frame));
+    for (Consumer<Transmission> observer : observers) {
+      observer.accept(new Transmission(link.sourceHost, link.targetHost, message));
     }
-  }
-
-  private long drawLinkDelay() {
-    return scheduler.drawDelay(LINK_DELAY_NANOS);
   }
 }

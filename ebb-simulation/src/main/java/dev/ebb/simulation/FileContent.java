@@ -3,27 +3,40 @@ package dev.ebb.simulation;
 import java.io.EOFException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.List;
+import java.util.random.RandomGenerator;
 
-/** The bytes of one file, with an undo log that reaches back to its last sync. */
+/**
+ * The bytes of one file, with an undo log that reaches back to its last sync. Pages are immutable,
+ * so copies share them, and omit their trailing zeros, since most log entries are mainly padding.
+ */
 final class FileContent {
-  private record Overwrite(int position, byte[] oldBytes) {}
+  private static final int PAGE_BYTES = 4096;
+  private static final int SECTOR_BYTES = 512;
+  private static final byte[] EMPTY_PAGE = new byte[0];
+  private static final byte[] ZEROS = new byte[PAGE_BYTES];
 
+  private record Overwrite(int pageIndex, byte[] oldPage) {}
+
+  private final List<byte[]> pages = new ArrayList<>();
   private final Deque<Overwrite> undoLog = new ArrayDeque<>();
-  private byte[] array;
-  private int size;
-  private int syncedSize;
+  private long size;
+  private long syncedSize;
 
-  /** Creates a file whose durable content is {@code array}. */
-  FileContent(byte[] array) {
-    this.array = array;
-    size = array.length;
-    syncedSize = size;
+  long getSize() {
+    return size;
   }
 
-  int getSize() {
-    return size;
+  /** Returns a file whose durable content is the present content of this one. */
+  FileContent copy() {
+    var copy = new FileContent();
+    copy.pages.addAll(pages);
+    copy.size = size;
+    copy.sync();
+    return copy;
   }
 
   void read(ByteBuffer target, long position) throws EOFException {
@@ -32,21 +45,36 @@ final class FileContent {
           "read of %d bytes at position %d exceeds the size %d"
               .formatted(target.remaining(), position, size));
     }
-    target.put(array, (int) position, target.remaining());
+    for (long next = position; target.hasRemaining(); ) {
+      byte[] page = pages.get((int) (next / PAGE_BYTES));
+      int offset = (int) (next % PAGE_BYTES);
+      int length = Math.min(target.remaining(), PAGE_BYTES - offset);
+      int storedLength = Math.clamp(page.length - offset, 0, length);
+      target.put(page, Math.min(offset, page.length), storedLength);
+      target.put(ZEROS, 0, length - storedLength);
+      next += length;
+    }
   }
 
-  void write(ByteBuffer source, long position) {
-    int start = Math.toIntExact(position);
-    int end = Math.addExact(start, source.remaining());
-    if (end > array.length) {
-      array = Arrays.copyOf(array, Math.max(end, array.length * 2));
+  /** Writes {@code source}, and uses {@code scratch} from {@link #allocateScratch} to do so. */
+  void write(ByteBuffer source, long position, byte[] scratch) {
+    size = Math.max(size, position + source.remaining());
+    while ((long) pages.size() * PAGE_BYTES < size) {
+      pages.add(EMPTY_PAGE);
     }
-    if (start < syncedSize) {
-      undoLog.push(
-          new Overwrite(start, Arrays.copyOfRange(array, start, Math.min(end, syncedSize))));
+    for (long next = position; source.hasRemaining(); ) {
+      int pageIndex = (int) (next / PAGE_BYTES);
+      int offset = (int) (next % PAGE_BYTES);
+      int length = Math.min(source.remaining(), PAGE_BYTES - offset);
+      byte[] page = length == PAGE_BYTES ? scratch : expandPage(pages.get(pageIndex));
+      source.get(page, offset, length);
+      undoLog.push(new Overwrite(pageIndex, pages.set(pageIndex, trimPage(page))));
+      next += length;
     }
-    source.get(array, start, end - start);
-    size = Math.max(size, end);
+  }
+
+  static byte[] allocateScratch() {
+    return new byte[PAGE_BYTES];
   }
 
   void sync() {
@@ -55,12 +83,51 @@ final class FileContent {
   }
 
   void dropUnsyncedWrites() {
-    while (!undoLog.isEmpty()) {
-      Overwrite overwrite = undoLog.pop();
-      byte[] oldBytes = overwrite.oldBytes();
-      System.arraycopy(oldBytes, 0, array, overwrite.position(), oldBytes.length);
-    }
-    Arrays.fill(array, syncedSize, size, (byte) 0);
+    undoLog.forEach(overwrite -> pages.set(overwrite.pageIndex(), overwrite.oldPage()));
     size = syncedSize;
+    sync();
+  }
+
+  /** Keeps a random subset of the unsynced sectors, and makes the result durable. */
+  void tearUnsyncedWrites(RandomGenerator random) {
+    for (Overwrite overwrite : undoLog) {
+      if (random.nextBoolean()) {
+        byte[] page = expandPage(pages.get(overwrite.pageIndex()));
+        byte[] oldPage = expandPage(overwrite.oldPage());
+        for (int offset = 0; offset < PAGE_BYTES; offset += SECTOR_BYTES) {
+          if (random.nextBoolean()) {
+            System.arraycopy(oldPage, offset, page, offset, SECTOR_BYTES);
+          }
+        }
+        pages.set(overwrite.pageIndex(), trimPage(page));
+      }
+    }
+    sync();
+  }
+
+  /** Inverts one random bit. It avoids the zeros that end a page, where no reader would notice. */
+  void corruptBit(RandomGenerator random) {
+    if (pages.isEmpty()) {
+      return;
+    }
+    int pageIndex = random.nextInt(pages.size());
+    byte[] page = pages.get(pageIndex).clone();
+    if (page.length > 0) {
+      page[random.nextInt(page.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+      pages.set(pageIndex, page);
+    }
+  }
+
+  private static byte[] expandPage(byte[] page) {
+    return Arrays.copyOf(page, PAGE_BYTES);
+  }
+
+  private static byte[] trimPage(byte[] page) {
+    int length = PAGE_BYTES;
+    while (length > 0
+        && Arrays.equals(page, length - SECTOR_BYTES, length, ZEROS, 0, SECTOR_BYTES)) {
+      length -= SECTOR_BYTES;
+    }
+    return Arrays.copyOf(page, length);
   }
 }

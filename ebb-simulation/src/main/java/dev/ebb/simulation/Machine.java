@@ -1,11 +1,15 @@
 package dev.ebb.simulation;
 
+import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One host with one process, whose disks outlive a crash. */
 public final class Machine {
@@ -15,6 +19,13 @@ public final class Machine {
   private final Map<String, SimulatedDisk> disks = new LinkedHashMap<>();
   private final List<SimulatedLoop> loops = new ArrayList<>();
   private SimulatedNetwork network;
+  private Consumer<RuntimeException> failureHandler =
+      failure -> {
+        throw failure;
+      };
+  private @Nullable Runnable onCrashDuringSync;
+  private long clockOffsetMs;
+  private long maxIoDelayNanos;
   private boolean isPaused;
 
   Machine(String host, Scheduler scheduler, Fabric fabric) {
@@ -36,7 +47,7 @@ public final class Machine {
 
   /** Adds a loop to the current process. */
   public EventLoop createLoop() {
-    var loop = new SimulatedLoop(scheduler);
+    var loop = new SimulatedLoop(scheduler, this);
     loop.setPaused(isPaused);
     loops.add(loop);
     return loop;
@@ -48,23 +59,68 @@ public final class Machine {
 
   /** Returns the directory {@code name}, which is empty at first. */
   public SimulatedDisk getDisk(String name) {
-    return disks.computeIfAbsent(name, _ -> new SimulatedDisk());
+    return disks.computeIfAbsent(name, _ -> new SimulatedDisk(this::crashIfArmed));
   }
 
-  /** Stops the loops, resets the connections, drops unsynced writes, and starts a new process. */
-  public void crash() {
+  /** Passes the exceptions that escape an action to {@code handler}, and not to the test. */
+  public void setFailureHandler(Consumer<RuntimeException> handler) {
+    failureHandler = handler;
+  }
+
+  /** Stops the loops, resets the connections, and starts a new process. Unsynced writes remain. */
+  public void kill() {
     loops.forEach(SimulatedLoop::stop);
     loops.clear();
     network.crash();
     network = fabric.attach(host);
-    disks.values().forEach(SimulatedDisk::crash);
+    onCrashDuringSync = null;
     isPaused = false;
     createLoop();
+  }
+
+  /** Like {@link #kill}, and drops all unsynced writes. */
+  public void crash() {
+    kill();
+    disks.values().forEach(SimulatedDisk::dropUnsyncedWrites);
+  }
+
+  /** Like {@link #kill}, and keeps a random subset of the unsynced sectors. */
+  public void crashWithTornWrites() {
+    kill();
+    disks.values().forEach(disk -> disk.tearUnsyncedWrites(scheduler.getRandom()));
+  }
+
+  /**
+   * Runs {@code crash} in place of this process's next sync of a file, so that it falls between a
+   * write and its sync. It must end the process.
+   */
+  public void crashDuringNextSync(Runnable crash) {
+    onCrashDuringSync = crash;
+  }
+
+  /** Breaks a random subset of the connections to other machines. */
+  public void resetConnections() {
+    network.interruptConnections();
+  }
+
+  /** Moves the wall clock by {@code offset}. The monotonic clock is unaffected. */
+  public void shiftClock(Duration offset) {
+    clockOffsetMs += offset.toMillis();
+  }
+
+  /** Delays each call to a disk or the object store by up to {@code maxDelay}, until cancelled. */
+  public Cancellable delayIo(Duration maxDelay) {
+    maxIoDelayNanos += maxDelay.toNanos();
+    return () -> maxIoDelayNanos -= maxDelay.toNanos();
   }
 
   /** Suspends the process. Its connections stay open, and its clock keeps running. */
   public void pause() {
     setPaused(true);
+  }
+
+  public boolean isPaused() {
+    return isPaused;
   }
 
   public void resume() {
@@ -74,6 +130,25 @@ public final class Machine {
   /** Deletes every file of every disk. */
   public void wipeDisks() {
     disks.values().forEach(SimulatedDisk::wipe);
+  }
+
+  long getClockOffsetMs() {
+    return clockOffsetMs;
+  }
+
+  long getMaxIoDelayNanos() {
+    return maxIoDelayNanos;
+  }
+
+  void handleFailure(RuntimeException failure) {
+    failureHandler.accept(failure);
+  }
+
+  private void crashIfArmed() {
+    if (onCrashDuringSync != null) {
+      onCrashDuringSync.run();
+      throw new PowerLossError();
+    }
   }
 
   private void setPaused(boolean newValue) {

@@ -16,8 +16,7 @@ final class Pipe {
   }
 
   private final Fabric fabric;
-  private final String sourceHost;
-  private final String targetHost;
+  private final Link link;
 
   /** What is in flight. An empty element is the end of the stream. */
   private final Deque<Optional<byte[]>> frames = new ArrayDeque<>();
@@ -27,8 +26,7 @@ final class Pipe {
 
   Pipe(Fabric fabric, String sourceHost, String targetHost) {
     this.fabric = fabric;
-    this.sourceHost = sourceHost;
-    this.targetHost = targetHost;
+    link = fabric.getLink(sourceHost, targetHost);
   }
 
   /** Starts the delivery, which includes what was written before. */
@@ -38,7 +36,7 @@ final class Pipe {
   }
 
   boolean isLocal() {
-    return sourceHost.equals(targetHost);
+    return link.sourceHost.equals(link.targetHost);
   }
 
   long getUnreadBytes() {
@@ -49,7 +47,8 @@ final class Pipe {
     unreadBytes -= frame.length;
   }
 
-  void write(byte[] frame) {
+  void write(Object message, byte[] frame) {
+    fabric.recordMessage(link, message, frame);
     unreadBytes += frame.length;
     add(Optional.of(frame));
   }
@@ -74,9 +73,7 @@ final class Pipe {
 
   /** Each arrival takes the oldest frame, so random delays never reorder the stream. */
   private void transmitNext(Reader target) {
-    fabric.transmit(
-        sourceHost,
-        targetHost,
+    link.transmit(
         () -> {
           if (!frames.isEmpty()) {
             frames.remove().ifPresentOrElse(target::onFrame, target::onEnd);

@@ -1,19 +1,26 @@
 package dev.ebb.simulation;
 
-import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 
 /** The virtual clock, the pending events, and the seeded source of every random choice. */
 final class Scheduler {
-  private record Event(long timeNanos, long sequence, Runnable action) {}
+  private record Event(long timeNanos, long sequence, Runnable action)
+      implements Comparable<Event> {
+    @Override
+    public int compareTo(Event other) {
+      return timeNanos != other.timeNanos
+          ? Long.compare(timeNanos, other.timeNanos)
+          : Long.compare(sequence, other.sequence);
+    }
+  }
 
-  private final PriorityQueue<Event> events =
-      new PriorityQueue<>(
-          Comparator.comparingLong(Event::timeNanos).thenComparingLong(Event::sequence));
+  private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final SplittableRandom random;
   private long nowNanos;
   private long nextSequence;
+  private long traceHash;
+  private String runningHost = "";
 
   Scheduler(long seed) {
     random = new SplittableRandom(seed);
@@ -25,6 +32,22 @@ final class Scheduler {
 
   long getNowNanos() {
     return nowNanos;
+  }
+
+  long getTraceHash() {
+    return traceHash;
+  }
+
+  void addToTrace(long value) {
+    traceHash = Long.rotateLeft((traceHash ^ value) * 0x9E3779B97F4A7C15L, 31);
+  }
+
+  String getRunningHost() {
+    return runningHost;
+  }
+
+  void setRunningHost(String host) {
+    runningHost = host;
   }
 
   /** Moves the clock forward within the running event, and returns the new time. */
@@ -43,6 +66,11 @@ final class Scheduler {
     return random.nextLong(minNanos, minNanos * (random.nextInt(50) == 0 ? 20 : 2));
   }
 
+  /** Draws a delay below {@code maxNanos}, or returns zero without a draw if that is zero. */
+  long drawUpTo(long maxNanos) {
+    return maxNanos == 0 ? 0 : random.nextLong(maxNanos);
+  }
+
   /**
    * Runs the next event that is due by {@code deadlineNanos}. If there is none, moves the clock to
    * the deadline and returns false.
@@ -55,6 +83,7 @@ final class Scheduler {
     }
     events.remove();
     nowNanos = Math.max(nowNanos, event.timeNanos());
+    addToTrace(nowNanos);
     event.action().run();
     return true;
   }

@@ -6,6 +6,7 @@ import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.io.Protocol;
 import dev.ebb.cluster.io.Receiver;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 
 /** One end of a connection. Messages go through the protocol's codec. */
@@ -45,7 +46,7 @@ final class SimulatedConnection<M> implements Connection<M>, Pipe.Reader {
           "message of " + frame.length + " bytes exceeds " + Network.MAX_MESSAGE_BYTES);
     }
     recordTraffic(frame);
-    outbound.write(frame);
+    outbound.write(Objects.requireNonNull(message), frame);
   }
 
   @Override
@@ -96,6 +97,17 @@ final class SimulatedConnection<M> implements Connection<M>, Pipe.Reader {
   void reset(RandomGenerator random) {
     outbound.dropSuffix(random);
     close();
+  }
+
+  /** Breaks the connection of a running process. Both ends learn of it. */
+  void interrupt(RandomGenerator random) {
+    loop.execute(
+        () -> {
+          if (isOpen && !outbound.isLocal()) {
+            outbound.dropSuffix(random);
+            fail();
+          }
+        });
   }
 
   private void recordTraffic(byte[] frame) {

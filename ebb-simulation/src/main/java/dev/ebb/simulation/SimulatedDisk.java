@@ -9,18 +9,53 @@ import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.random.RandomGenerator;
 
 /** An in-memory directory. A crash loses every unsynced write and directory change. */
 public final class SimulatedDisk implements Disk {
+  private final Runnable beforeSync;
+  private final byte[] scratch = FileContent.allocateScratch();
   private Map<String, FileContent> files = new TreeMap<>();
   private Map<String, FileContent> syncedFiles = Map.of();
   private long capacityBytes = 100L << 30;
+  private boolean isFull;
 
-  SimulatedDisk() {}
+  SimulatedDisk(Runnable beforeSync) {
+    this.beforeSync = beforeSync;
+  }
 
   /** Sets the capacity from which {@link #getUsableBytes} subtracts the size of the files. */
   public void setCapacityBytes(long newCapacityBytes) {
     capacityBytes = newCapacityBytes;
+  }
+
+  /** While {@code newValue} is true, no byte is usable, and a write that extends a file fails. */
+  public void setFull(boolean newValue) {
+    isFull = newValue;
+  }
+
+  /** Inverts one bit of each file that has content, with the given {@code probability}. */
+  public void corruptFiles(double probability, RandomGenerator random) {
+    for (FileContent content : files.values()) {
+      if (random.nextDouble() < probability) {
+        content.corruptBit(random);
+      }
+    }
+  }
+
+  /** Returns an action that restores the present content. Run it while no file is open. */
+  public Runnable takeSnapshot() {
+    Map<String, FileContent> snapshot = copyFiles(files);
+    return () -> {
+      files = copyFiles(snapshot);
+      syncDirectory();
+    };
+  }
+
+  /** Deletes every file. */
+  public void wipe() {
+    files.clear();
+    syncDirectory();
   }
 
   @Override
@@ -59,25 +94,36 @@ public final class SimulatedDisk implements Disk {
 
   @Override
   public long getUsableBytes() {
-    return Math.max(
-        0, capacityBytes - files.values().stream().mapToLong(FileContent::getSize).sum());
+    return isFull
+        ? 0
+        : Math.max(
+            0, capacityBytes - files.values().stream().mapToLong(FileContent::getSize).sum());
   }
 
-  void crash() {
+  void dropUnsyncedWrites() {
     files = new TreeMap<>(syncedFiles);
     files.values().forEach(FileContent::dropUnsyncedWrites);
   }
 
-  void wipe() {
-    files.clear();
-    syncDirectory();
+  void tearUnsyncedWrites(RandomGenerator random) {
+    if (random.nextBoolean()) {
+      syncDirectory();
+    }
+    files = new TreeMap<>(syncedFiles);
+    files.values().forEach(content -> content.tearUnsyncedWrites(random));
+  }
+
+  private static Map<String, FileContent> copyFiles(Map<String, FileContent> originals) {
+    var copies = new TreeMap<>(originals);
+    copies.replaceAll((_, content) -> content.copy());
+    return copies;
   }
 
   private FileContent getOrCreateContent(String name) {
-    return files.computeIfAbsent(name, _ -> new FileContent(new byte[0]));
+    return files.computeIfAbsent(name, _ -> new FileContent());
   }
 
-  private static final class OpenFile implements DiskFile {
+  private final class OpenFile implements DiskFile {
     private final FileContent content;
     private final int alignment;
     private boolean isClosed;
@@ -96,11 +142,15 @@ public final class SimulatedDisk implements Disk {
     @Override
     public void write(ByteBuffer source, long position) throws IOException {
       checkAlignment(source, position);
-      getContent().write(source, position);
+      if (isFull && position + source.remaining() > getSize()) {
+        throw new IOException("No space left on device");
+      }
+      getContent().write(source, position, scratch);
     }
 
     @Override
     public void sync() throws IOException {
+      beforeSync.run();
       getContent().sync();
     }
 

@@ -24,13 +24,15 @@ final class SimulatedLoop implements EventLoop {
   private static final long LOW_PRIORITY_OFFLOAD_NANOS = 500_000;
 
   private final Scheduler scheduler;
+  private final Machine machine;
   private final RandomGenerator random;
   private final Queue<Runnable> readyActions = new ArrayDeque<>();
   private boolean isPaused;
   private boolean isStopped;
   private long busyNanos;
 
-  SimulatedLoop(Scheduler scheduler) {
+  SimulatedLoop(Scheduler scheduler, Machine machine) {
+    this.machine = machine;
     this.scheduler = scheduler;
     random = scheduler.getRandom().split();
   }
@@ -43,7 +45,9 @@ final class SimulatedLoop implements EventLoop {
 
   @Override
   public long getWallTimeMs() {
-    return START_WALL_TIME_MS + TimeUnit.NANOSECONDS.toMillis(scheduler.getNowNanos());
+    return START_WALL_TIME_MS
+        + machine.getClockOffsetMs()
+        + TimeUnit.NANOSECONDS.toMillis(scheduler.getNowNanos());
   }
 
   @Override
@@ -82,7 +86,7 @@ final class SimulatedLoop implements EventLoop {
     var future = new CompletableFuture<T>();
     // Two separate delays, so that a crash can come between the effect and its completion.
     executeAfter(
-        scheduler.drawDelay(minDelayNanos),
+        scheduler.drawDelay(minDelayNanos) + scheduler.drawUpTo(machine.getMaxIoDelayNanos()),
         () -> executeAfter(scheduler.drawDelay(minDelayNanos), runWork(work, future)));
     return future;
   }
@@ -122,8 +126,16 @@ final class SimulatedLoop implements EventLoop {
   }
 
   private void runNext() {
-    if (!isPaused && !readyActions.isEmpty()) {
+    if (isPaused || readyActions.isEmpty()) {
+      return;
+    }
+    scheduler.setRunningHost(machine.getHost());
+    try {
       readyActions.remove().run();
+    } catch (PowerLossError _) {
+      // The machine has already stopped this loop.
+    } catch (RuntimeException failure) {
+      machine.handleFailure(failure);
     }
   }
 

@@ -82,18 +82,18 @@ final class SimulatedNetwork implements Network {
                 connection.fail();
               }
             });
-    fabric.transmit(
-        address.host(),
-        target.host(),
-        () -> {
-          if (handshake.complete(true)) {
-            timeout.cancel();
-            SimulatedNetwork server = fabric.findNetwork(target.host());
-            if (server == null || !server.accept(target, protocol, toServer, toClient)) {
-              toClient.close();
-            }
-          }
-        });
+    fabric
+        .getLink(address.host(), target.host())
+        .transmit(
+            () -> {
+              if (handshake.complete(true)) {
+                timeout.cancel();
+                SimulatedNetwork server = fabric.findNetwork(target.host());
+                if (server == null || !server.accept(target, protocol, toServer, toClient)) {
+                  toClient.close();
+                }
+              }
+            });
     return connection;
   }
 
@@ -107,6 +107,15 @@ final class SimulatedNetwork implements Network {
     isCrashed = true;
     for (SimulatedConnection<?> connection : List.copyOf(connections.keySet())) {
       connection.reset(random);
+    }
+  }
+
+  /** Breaks about half of the connections to other hosts. */
+  void interruptConnections() {
+    for (SimulatedConnection<?> connection : connections.keySet()) {
+      if (random.nextBoolean()) {
+        connection.interrupt(random);
+      }
     }
   }
 

@@ -2,17 +2,20 @@ package dev.ebb.simulation;
 
 import dev.ebb.cluster.io.DiskFile;
 import dev.ebb.cluster.io.ObjectStore;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** An in-memory object store that can be made unavailable. */
 public final class SimulatedObjectStore implements ObjectStore {
   private final Map<String, byte[]> objects = new TreeMap<>();
   private boolean isAvailable = true;
+  private boolean losesResponses;
 
   SimulatedObjectStore() {}
 
@@ -21,16 +24,27 @@ public final class SimulatedObjectStore implements ObjectStore {
     isAvailable = newValue;
   }
 
+  /** While {@code newValue} is true, every change takes effect and then throws. */
+  public void setLosingResponses(boolean newValue) {
+    losesResponses = newValue;
+  }
+
+  /** Returns the content of {@code name}, or null, even while the store is unavailable. */
+  public byte @Nullable [] inspectObject(String name) {
+    return objects.get(name);
+  }
+
   @Override
   public void put(String name, byte[] content) throws IOException {
     getObjects().put(name, content.clone());
+    checkResponse();
   }
 
   @Override
   public void upload(String name, DiskFile file) throws IOException {
     var content = new byte[Math.toIntExact(file.getSize())];
     file.read(ByteBuffer.wrap(content), 0);
-    getObjects().put(name, content);
+    put(name, content);
   }
 
   @Override
@@ -40,7 +54,13 @@ public final class SimulatedObjectStore implements ObjectStore {
 
   @Override
   public void read(String name, ByteBuffer target, long position) throws IOException {
-    new FileContent(getContent(name)).read(target, position);
+    byte[] content = getContent(name);
+    if (position + target.remaining() > content.length) {
+      throw new EOFException(
+          "read of %d bytes at position %d exceeds the size %d of %s"
+              .formatted(target.remaining(), position, content.length, name));
+    }
+    target.put(content, (int) position, target.remaining());
   }
 
   @Override
@@ -51,6 +71,13 @@ public final class SimulatedObjectStore implements ObjectStore {
   @Override
   public void delete(String name) throws IOException {
     getObjects().remove(name);
+    checkResponse();
+  }
+
+  private void checkResponse() throws IOException {
+    if (losesResponses) {
+      throw new IOException("the response of the object store was lost");
+    }
   }
 
   private byte[] getContent(String name) throws IOException {

@@ -1,8 +1,12 @@
 package dev.ebb.simulation;
 
+import dev.ebb.cluster.io.Cancellable;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +21,7 @@ public final class Simulation {
   private final Scheduler scheduler;
   private final Fabric fabric;
   private final SimulatedObjectStore objectStore = new SimulatedObjectStore();
+  private final List<Cancellable> partitions = new ArrayList<>();
 
   public Simulation(long seed) {
     this.seed = seed;
@@ -46,14 +51,49 @@ public final class Simulation {
     return Duration.ofNanos(scheduler.getNowNanos());
   }
 
-  /** Holds all traffic between two machines until {@link #heal}. New connections time out. */
-  public void partition(Machine first, Machine second) {
-    fabric.partition(first.getHost(), second.getHost());
+  /** Returns the host whose action is running, or ran last. */
+  public String getRunningHost() {
+    return scheduler.getRunningHost();
   }
 
-  /** Ends all partitions. */
+  /** Returns a hash of the time of every event so far, and of the content of every message. */
+  public long getTraceHash() {
+    return scheduler.getTraceHash();
+  }
+
+  /** Shows each message to {@code observer} during the send, so it must defer any fault. */
+  public Cancellable observeMessages(Consumer<Transmission> observer) {
+    return fabric.addObserver(observer);
+  }
+
+  /** Holds all traffic between two machines until {@link #heal}. New connections time out. */
+  public void partition(Machine first, Machine second) {
+    partitions.add(blockLink(first, second));
+    partitions.add(blockLink(second, first));
+  }
+
+  /** Ends the partitions from {@link #partition}. */
   public void heal() {
-    fabric.heal();
+    partitions.forEach(Cancellable::cancel);
+    partitions.clear();
+  }
+
+  /** Holds the traffic in one direction. Cancel the result once to end that. */
+  public Cancellable blockLink(Machine source, Machine target) {
+    Link link = fabric.getLink(source.getHost(), target.getHost());
+    link.block();
+    return link::unblock;
+  }
+
+  public boolean isLinkBlocked(Machine source, Machine target) {
+    return fabric.getLink(source.getHost(), target.getHost()).isBlocked();
+  }
+
+  /** Delays each message in one direction by up to {@code maxDelay}, until cancelled. */
+  public Cancellable delayLink(Machine source, Machine target, Duration maxDelay) {
+    Link link = fabric.getLink(source.getHost(), target.getHost());
+    link.addMaxDelay(maxDelay.toNanos());
+    return () -> link.addMaxDelay(-maxDelay.toNanos());
   }
 
   public void runFor(Duration duration) {

@@ -1,0 +1,113 @@
+package dev.ebb.simulated.client;
+
+import dev.ebb.simulated.cluster.SimulatedCluster;
+import dev.ebb.simulated.cluster.SimulatedNode;
+import dev.ebb.simulated.workload.Event;
+import dev.ebb.simulated.workload.Workload;
+import dev.ebb.worker.topic.FetchResult;
+import dev.ebb.worker.topic.TopicService;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** Produces a workload's events, consumes all of its outputs, and keeps rereading them. */
+public final class SimulatedClient {
+  private static final Duration SEND_INTERVAL = Duration.ofMillis(50);
+  private static final int MAX_EVENTS_PER_INTERVAL = 5;
+  private static final Duration REREAD_INTERVAL = Duration.ofMillis(100);
+  private static final int REREAD_DISTANCE = 10;
+
+  private final SimulatedCluster cluster;
+  private final Workload workload;
+  private final RandomGenerator random;
+  private final List<PartitionProducer> producers = new ArrayList<>();
+  private final List<OutputHistory> histories = new ArrayList<>();
+  private final int[] sentCounts = new int[Event.KEY_COUNT];
+  private int activeKeyCount = Event.KEY_COUNT;
+  private int partitionShift;
+
+  /** Starts the client on a cluster that is ready. */
+  public SimulatedClient(SimulatedCluster cluster, Workload workload) {
+    this.cluster = cluster;
+    this.workload = workload;
+    random = cluster.getLoop().getRandom();
+    for (TopicService.TopicDescriptor topic : fetchTopics()) {
+      for (int partition = 0; partition < topic.partitionCount(); partition++) {
+        if (topic.isInput()) {
+          producers.add(new PartitionProducer(cluster, topic, partition));
+        } else {
+          histories.add(
+              new OutputHistory(
+                  topic, partition, message -> workload.verifyOutput(topic.name(), message)));
+        }
+      }
+    }
+    startConsumers();
+    cluster.getLoop().schedulePeriodically(SEND_INTERVAL, this::sendEvents);
+    cluster.getLoop().schedulePeriodically(REREAD_INTERVAL, this::rereadRecentRecords);
+  }
+
+  /** Limits new events to the keys below {@code keyCount}. Zero stops the input. */
+  public void setActiveKeyCount(int keyCount) {
+    activeKeyCount = keyCount;
+  }
+
+  public boolean isFullyAcknowledged() {
+    return producers.stream().allMatch(PartitionProducer::isFullyAcknowledged);
+  }
+
+  /** Returns whether every event is acknowledged, and all its outputs have arrived. */
+  public boolean isComplete() {
+    return isFullyAcknowledged() && workload.isComplete(sentCounts);
+  }
+
+  /** Starts a consumer of each output partition, and returns whether all have caught up. */
+  public BooleanSupplier startConsumers() {
+    List<PartitionConsumer> consumers =
+        histories.stream().map(history -> new PartitionConsumer(cluster, history)).toList();
+    return () -> consumers.stream().allMatch(PartitionConsumer::isCaughtUp);
+  }
+
+  private List<TopicService.TopicDescriptor> fetchTopics() {
+    var topics = new CompletableFuture<List<TopicService.TopicDescriptor>>();
+    for (SimulatedNode node : cluster.listNodes(SimulatedNode::isWorker)) {
+      node.call(service -> topics.complete(service.getTopics()));
+    }
+    return cluster.getSimulation().await(topics);
+  }
+
+  /** Most events arrive at a partition that does not own their key, and must be handed on. */
+  private void sendEvents() {
+    if (isFullyAcknowledged()) {
+      // An acknowledged event precedes all later ones, through whichever partition they arrive.
+      partitionShift = random.nextInt(producers.size());
+    }
+    int eventCount = activeKeyCount == 0 ? 0 : random.nextInt(MAX_EVENTS_PER_INTERVAL + 1);
+    for (int count = 0; count < eventCount; count++) {
+      int key = random.nextInt(1 + random.nextInt(activeKeyCount));
+      producers
+          .get((key + partitionShift) % producers.size())
+          .addMessage(new Event(key, sentCounts[key]++, 0, 0).toMessage());
+    }
+    producers.forEach(PartitionProducer::flushMessages);
+  }
+
+  /** Asks every worker, since one that has been replaced may still answer. */
+  private void rereadRecentRecords() {
+    OutputHistory history = histories.get(random.nextInt(histories.size()));
+    int offset = Math.max(0, history.getEndOffset() - random.nextInt(REREAD_DISTANCE));
+    Consumer<FetchResult> callback =
+        result -> {
+          if (result instanceof FetchResult.Records records) {
+            history.addRecords(records);
+          }
+        };
+    for (SimulatedNode node : cluster.listNodes(SimulatedNode::isWorker)) {
+      node.call(service -> service.fetch(history.topic, history.partition, offset, 1024, callback));
+    }
+  }
+}

@@ -1,0 +1,158 @@
+package dev.ebb.simulated.cluster;
+
+import dev.ebb.api.Pipeline;
+import dev.ebb.cluster.Address;
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.metadata.Deployment;
+import dev.ebb.coordinator.ClusterStatus;
+import dev.ebb.coordinator.Coordinator;
+import dev.ebb.coordinator.state.ClusterState;
+import dev.ebb.simulation.Simulation;
+import dev.ebb.worker.deploy.StageGraph;
+import dev.ebb.worker.deploy.Topology;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Coordinators and a standby pool of workers, which run one pipeline. */
+public final class SimulatedCluster {
+  static final int INITIAL_WORKER_COUNT = 3;
+
+  private static final Logger LOG = LoggerFactory.getLogger(SimulatedCluster.class);
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(90);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+  private final Simulation simulation;
+  private final ClusterConfig config;
+  private final EventLoop loop;
+  private final ConsensusGroup consensusGroup;
+  private final Topology topology;
+  private final List<SimulatedNode> nodes = new ArrayList<>();
+
+  /** Starts the cluster, and runs {@code simulation} until all tasks are running. */
+  public SimulatedCluster(Simulation simulation, ClusterConfig config, Pipeline pipeline) {
+    this.simulation = simulation;
+    this.config = config;
+    loop = simulation.addMachine("test").getLoop();
+    consensusGroup = new ConsensusGroup(simulation, loop, config.coordinatorCount());
+    topology =
+        Topology.of(new StageGraph(pipeline, config.isChainingEnabled()), config.shardCount());
+    int firstWorker = config.areCoordinatorsWorkers() ? 0 : config.coordinatorCount();
+    for (int index = 0; index < firstWorker + config.workerCount(); index++) {
+      nodes.add(
+          new SimulatedNode(
+              this,
+              new NodeId(index + 1),
+              index < config.coordinatorCount(),
+              index >= firstWorker));
+    }
+    nodes.forEach(SimulatedNode::start);
+    var checker = new MetadataChecker(simulation.getObjectStore());
+    loop.schedulePeriodically(MetadataChecker.PERIOD, () -> checker.verifyState(readMetadata()));
+    waitForStatus("the cluster starts", ClusterStatus::isReady);
+  }
+
+  public Simulation getSimulation() {
+    return simulation;
+  }
+
+  public ClusterConfig getConfig() {
+    return config;
+  }
+
+  /** Returns the loop of clients and fault timers, which no fault affects. */
+  public EventLoop getLoop() {
+    return loop;
+  }
+
+  public List<SimulatedNode> listNodes(Predicate<SimulatedNode> filter) {
+    return nodes.stream().filter(filter).toList();
+  }
+
+  public SimulatedNode getNode(NodeId id) {
+    return nodes.get(id.value() - 1);
+  }
+
+  /** Returns the coordinator that was elected last. */
+  public SimulatedNode getLeader() {
+    return consensusGroup.findLeader().map(this::getNode).orElse(nodes.getFirst());
+  }
+
+  /** Returns a copy of the committed metadata, even while the coordinators are down. */
+  public ClusterState readMetadata() {
+    return consensusGroup.readState();
+  }
+
+  /** Returns the leader's status, or nothing if it is down or paused. */
+  public Optional<ClusterStatus> findStatus() {
+    Coordinator coordinator = getLeader().getCoordinator();
+    if (coordinator == null) {
+      return Optional.empty();
+    }
+    CompletableFuture<ClusterStatus> status = coordinator.getStatus();
+    simulation.runFor(Duration.ofMillis(1));
+    return status.isDone() ? Optional.of(status.join()) : Optional.empty();
+  }
+
+  /** Asks the leader for {@code workerCount} workers. The request is lost if there is no leader. */
+  public void scale(int workerCount) {
+    LOG.info("Scaling to {} workers", workerCount);
+    Coordinator coordinator = getLeader().getCoordinator();
+    if (coordinator != null) {
+      var _ = coordinator.scale(OptionalInt.of(workerCount));
+    }
+  }
+
+  public void waitForStatus(String expectation, Predicate<ClusterStatus> condition) {
+    waitUntil(expectation, () -> findStatus().filter(condition).isPresent());
+  }
+
+  /** Runs until {@code condition} holds, and fails the seed if the cluster makes no progress. */
+  public void waitUntil(String expectation, BooleanSupplier condition) {
+    if (!tryWaitUntil(condition, PROGRESS_TIMEOUT)) {
+      throw new AssertionError(
+          "expected within %d s that %s; status: %s"
+              .formatted(PROGRESS_TIMEOUT.toSeconds(), expectation, findStatus().orElse(null)));
+    }
+  }
+
+  /** Runs until {@code condition} holds or {@code timeout} ends, and returns whether it holds. */
+  public boolean tryWaitUntil(BooleanSupplier condition, Duration timeout) {
+    Duration deadline = simulation.getElapsedTime().plus(timeout);
+    while (!condition.getAsBoolean()) {
+      if (simulation.getElapsedTime().compareTo(deadline) > 0) {
+        return false;
+      }
+      simulation.runFor(POLL_INTERVAL);
+    }
+    return true;
+  }
+
+  ConsensusGroup getConsensusGroup() {
+    return consensusGroup;
+  }
+
+  Topology getTopology() {
+    return topology;
+  }
+
+  Deployment getDeployment() {
+    return new Deployment(
+        "test", "", Map.of(), Map.of(), config.isChainingEnabled(), topology.describeChains());
+  }
+
+  List<Address> listCoordinatorAddresses() {
+    return listNodes(SimulatedNode::isCoordinator).stream()
+        .map(node -> node.getMachine().getNetwork().getAddress())
+        .toList();
+  }
+}

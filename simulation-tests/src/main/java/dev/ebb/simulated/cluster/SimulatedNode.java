@@ -1,0 +1,211 @@
+package dev.ebb.simulated.cluster;
+
+import dev.ebb.api.Message;
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.cluster.Address;
+import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.control.ControlPlane;
+import dev.ebb.cluster.control.CoordinatorClient;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.io.Network;
+import dev.ebb.cluster.metadata.Member;
+import dev.ebb.cluster.metadata.NodeDescriptor;
+import dev.ebb.coordinator.Coordinator;
+import dev.ebb.coordinator.CoordinatorConfig;
+import dev.ebb.coordinator.provision.StandbyPoolProvisioner;
+import dev.ebb.log.LogReplica;
+import dev.ebb.simulation.Machine;
+import dev.ebb.simulation.SimulatedDisk;
+import dev.ebb.worker.Worker;
+import dev.ebb.worker.WorkerEnvironment;
+import dev.ebb.worker.topic.TopicService;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One machine, and the process that runs its roles. When fenced, it joins again. */
+public final class SimulatedNode {
+  /** Batches are lists of messages, since the simulation has no Kafka clients. */
+  public static final Codec<List<Message>> BATCH_CODEC = Codecs.ofList(Message.CODEC);
+
+  private static final Duration REJOIN_DELAY = Duration.ofMillis(10);
+
+  private final SimulatedCluster cluster;
+  private final Machine machine;
+  private final NodeId id;
+  private final boolean isCoordinator;
+  private final boolean isWorker;
+  private @Nullable Coordinator coordinator;
+  private @Nullable Worker worker;
+  private boolean isRunning;
+
+  SimulatedNode(SimulatedCluster cluster, NodeId id, boolean isCoordinator, boolean isWorker) {
+    this.cluster = cluster;
+    this.id = id;
+    this.isCoordinator = isCoordinator;
+    this.isWorker = isWorker;
+    machine = cluster.getSimulation().addMachine(id.toString());
+  }
+
+  public NodeId getId() {
+    return id;
+  }
+
+  public Machine getMachine() {
+    return machine;
+  }
+
+  public boolean isCoordinator() {
+    return isCoordinator;
+  }
+
+  public boolean isWorker() {
+    return isWorker;
+  }
+
+  public SimulatedDisk getLogDisk() {
+    return machine.getDisk("log");
+  }
+
+  public SimulatedDisk getStateDisk() {
+    return machine.getDisk("state");
+  }
+
+  /** Starts the process, unless it is running. */
+  public void start() {
+    if (!isRunning) {
+      isRunning = true;
+      if (isCoordinator) {
+        startCoordinator();
+      }
+      EventLoop replicaLoop = machine.createLoop();
+      replicaLoop.execute(() -> startIncarnation(replicaLoop));
+    }
+  }
+
+  /** Ends the process by {@code termination}, such as {@link Machine#crash}. */
+  public void stop(Consumer<Machine> termination) {
+    isRunning = false;
+    worker = null;
+    coordinator = null;
+    cluster.getConsensusGroup().removeMember(id);
+    termination.accept(machine);
+  }
+
+  /** Runs {@code request} on the worker's loop. A node that is down never answers. */
+  public void call(Consumer<TopicService> request) {
+    machine
+        .getLoop()
+        .execute(
+            () -> {
+              if (worker != null) {
+                request.accept(worker.getTopicService());
+              }
+            });
+  }
+
+  @Override
+  public String toString() {
+    return id.toString();
+  }
+
+  @Nullable Coordinator getCoordinator() {
+    return coordinator;
+  }
+
+  private void startCoordinator() {
+    EventLoop loop = machine.createLoop();
+    loop.whenSucceeded(
+        Coordinator.start(
+            loop,
+            machine.getNetwork(),
+            cluster.getConsensusGroup().createMember(id, machine, loop),
+            cluster::getDeployment,
+            new StandbyPoolProvisioner(loop, Duration.ofMillis(200)),
+            new CoordinatorConfig(
+                SimulatedCluster.INITIAL_WORKER_COUNT,
+                cluster.getConfig().workerCount(),
+                Duration.ofMillis(300))),
+        started -> coordinator = started);
+  }
+
+  private void startIncarnation(EventLoop replicaLoop) {
+    EventLoop loop = machine.getLoop();
+    Network network = machine.getNetwork();
+    var incarnation = new Incarnation(id, loop.getRandom().nextLong());
+    var replica = new LogReplica(replicaLoop, network, getLogDisk(), incarnation);
+    Runnable rejoin =
+        () ->
+            replicaLoop.schedule(
+                REJOIN_DELAY,
+                () -> {
+                  replica.close();
+                  startIncarnation(replicaLoop);
+                });
+    loop.whenComplete(
+        CoordinatorClient.join(
+            loop,
+            network,
+            cluster.listCoordinatorAddresses(),
+            createDescriptor(incarnation),
+            !isCoordinator),
+        control -> {
+          replica.startCollection(loop, control);
+          serveUntilFenced(control, rejoin);
+        },
+        _ -> rejoin.run());
+  }
+
+  private void serveUntilFenced(CoordinatorClient control, Runnable onStopped) {
+    var listener =
+        new ControlPlane.Listener() {
+          @Override
+          public void onFenced() {
+            if (worker != null) {
+              worker.close();
+              worker = null;
+            }
+            control.close();
+            onStopped.run();
+          }
+        };
+    if (control.getSelf().status() == Member.Status.FENCED) {
+      listener.onFenced();
+      return;
+    }
+    if (isWorker) {
+      worker = new Worker(createEnvironment(), control, cluster.getTopology());
+    }
+    control.addListener(listener);
+  }
+
+  private WorkerEnvironment createEnvironment() {
+    EventLoop loop = machine.getLoop();
+    return new WorkerEnvironment(
+        loop,
+        machine.getNetwork(),
+        getStateDisk(),
+        cluster.getSimulation().getObjectStore(),
+        payload -> BATCH_CODEC.decode(new Decoder(payload)),
+        cluster.getConfig().cacheBytes(),
+        loop::getBusyNanos);
+  }
+
+  private NodeDescriptor createDescriptor(Incarnation incarnation) {
+    Address address = machine.getNetwork().getAddress();
+    return new NodeDescriptor(
+        incarnation,
+        isCoordinator,
+        address,
+        isWorker ? address : null,
+        "",
+        0,
+        "",
+        isWorker ? cluster.getConfig().cacheBytes() : 0,
+        1L << 40);
+  }
+}

@@ -1,0 +1,247 @@
+package dev.ebb.simulated.fault;
+
+import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.control.ControlMessage;
+import dev.ebb.cluster.metadata.Command;
+import dev.ebb.coordinator.ClusterStatus;
+import dev.ebb.simulated.client.SimulatedClient;
+import dev.ebb.simulated.cluster.SimulatedCluster;
+import dev.ebb.simulated.cluster.SimulatedNode;
+import dev.ebb.simulated.workload.Event;
+import dev.ebb.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Sequences of faults that aim at the weak points of the protocols. */
+public final class Schedules {
+  private static final Logger LOG = LoggerFactory.getLogger(Schedules.class);
+
+  /** The schedules, each with its relative frequency. */
+  public enum Kind {
+    RANDOM_FAULTS(8),
+    FAULT_DURING_MIGRATION(8),
+    CUT_OFF_WRITER(2),
+    FORGOTTEN_SEAL(2),
+    DELAYED_CHECKPOINT_COMMIT(2),
+    PAUSED_OWNER(2),
+    STALE_DISK_DURING_FAILOVER(3),
+    POWER_LOSS(2),
+    IDLE_TASKS(1);
+
+    private final int weight;
+
+    Kind(int weight) {
+      this.weight = weight;
+    }
+  }
+
+  private final SimulatedCluster cluster;
+  private final SimulatedClient client;
+  private final Simulation simulation;
+  private final RandomGenerator random;
+  private final Chooser chooser;
+  private final Faults faults;
+  private final DiskDamage damage;
+  private final RandomFaults randomFaults;
+  private final List<SimulatedNode> coordinators;
+
+  public Schedules(SimulatedCluster cluster, SimulatedClient client, Faults faults) {
+    this.cluster = cluster;
+    this.client = client;
+    this.faults = faults;
+    simulation = cluster.getSimulation();
+    random = simulation.getRandom();
+    chooser = new Chooser(cluster);
+    damage = new DiskDamage(cluster, faults);
+    randomFaults = new RandomFaults(cluster, faults, damage);
+    coordinators = cluster.listNodes(SimulatedNode::isCoordinator);
+  }
+
+  public Kind drawKind() {
+    return chooser.chooseElement(
+        Arrays.stream(Kind.values())
+            .flatMap(kind -> Collections.nCopies(kind.weight, kind).stream())
+            .toList());
+  }
+
+  /** Runs one schedule. Its last faults are still active when it returns. */
+  public void runSchedule(Kind kind) {
+    LOG.info("Running schedule {}", kind);
+    switch (kind) {
+      case RANDOM_FAULTS -> injectRandomFaults();
+      case FAULT_DURING_MIGRATION -> interruptMigration();
+      case CUT_OFF_WRITER -> cutOffWriter();
+      case FORGOTTEN_SEAL -> restartSealedReplica();
+      case DELAYED_CHECKPOINT_COMMIT -> delayCheckpointCommit();
+      case PAUSED_OWNER -> pauseOwner();
+      case STALE_DISK_DURING_FAILOVER -> restoreStaleDisk();
+      case POWER_LOSS -> cutAllPower();
+      case IDLE_TASKS -> verifyTruncationWithIdleTasks();
+    }
+  }
+
+  private void injectRandomFaults() {
+    if (random.nextBoolean()) {
+      chooser.changeWorkerCount();
+    }
+    for (int count = random.nextInt(2, 7); count > 0; count--) {
+      randomFaults.injectFault();
+      simulation.runFor(chooser.drawDuration(5, 3000));
+    }
+  }
+
+  private void interruptMigration() {
+    MigrationStep step = chooser.chooseElement(List.of(MigrationStep.values()));
+    cluster.tryWaitUntil(
+        () -> cluster.findStatus().filter(ClusterStatus::isReady).isPresent(),
+        Duration.ofSeconds(5));
+    chooser.changeWorkerCount();
+    step.runUntilReached(cluster)
+        .ifPresent(
+            migration -> {
+              LOG.info("{} has reached step {}", migration, step);
+              // Without the delay, the step's message is still in flight.
+              simulation.runFor(
+                  Duration.ofNanos(random.nextBoolean() ? 0 : random.nextInt(1_500_000)));
+              do {
+                failParticipant(migration);
+              } while (random.nextInt(4) == 0);
+            });
+  }
+
+  private void failParticipant(MigrationStep.Migration migration) {
+    List<SimulatedNode> participants =
+        List.of(migration.source(), migration.target(), cluster.getLeader());
+    SimulatedNode victim = chooser.chooseElement(participants);
+    Duration duration = chooser.drawDuration(200, 6000);
+    switch (random.nextInt(8)) {
+      case 0 -> faults.pauseNode(victim, duration);
+      case 1 -> faults.partitionNode(victim, participants, duration);
+      case 2 -> faults.blockLinks(List.of(victim), participants, duration);
+      case 3 -> faults.resetConnections(victim);
+      default -> faults.crashNode(victim, duration);
+    }
+  }
+
+  /** The writer is replaced, and then loses a replica, so it moves on to a spare segment. */
+  private void cutOffWriter() {
+    Incarnation writer = chooser.chooseWriter();
+    SimulatedNode node = cluster.getNode(writer.node());
+    faults.partitionNode(node, coordinators, chooser.drawDuration(5000, 9000));
+    simulation.runFor(chooser.drawDuration(2500, 4500));
+    faults.partitionNode(
+        node,
+        chooser.listReplicas(writer).stream().limit(1).toList(),
+        chooser.drawDuration(1000, 5000));
+    simulation.runFor(Duration.ofSeconds(1));
+  }
+
+  /** A replica restarts just after a seal, perhaps with the disk from before it. */
+  private void restartSealedReplica() {
+    faults.partitionNode(chooser.chooseOwner(), coordinators, chooser.drawDuration(6000, 9000));
+    Triggers.runUntilMessage(cluster, sent -> Triggers.hasType(sent, "Seal"))
+        .ifPresent(
+            seal -> {
+              SimulatedNode replica = Triggers.getNode(cluster, seal.targetHost());
+              Runnable restoreDisks = DiskDamage.takeSnapshot(replica);
+              simulation.runFor(chooser.drawDuration(1, 50));
+              damage.crashAndReplaceDisks(replica, restoreDisks, chooser.drawDuration(1, 300));
+            });
+  }
+
+  /** An uploaded checkpoint awaits its commit while the task migrates or fails over. */
+  private void delayCheckpointCommit() {
+    chooser.changeWorkerCount();
+    Triggers.runUntilMessage(
+            cluster,
+            sent -> sent.message() instanceof ControlMessage.Submit(_, Command.CommitCheckpoint _))
+        .ifPresent(
+            commit -> {
+              SimulatedNode owner = Triggers.getNode(cluster, commit.sourceHost());
+              Duration duration = chooser.drawDuration(1000, 8000);
+              if (random.nextBoolean()) {
+                faults.blockLinks(List.of(owner), coordinators, duration);
+              } else {
+                faults.blockLinks(coordinators, List.of(owner), duration);
+              }
+              simulation.runFor(duration);
+              faults.crashNode(chooser.chooseOwner(), chooser.drawDuration(100, 3000));
+            });
+  }
+
+  /** The owner wakes with client requests queued, and learns only later that it was replaced. */
+  private void pauseOwner() {
+    SimulatedNode owner = chooser.chooseOwner();
+    Duration pause = chooser.drawDuration(3500, 8000);
+    faults.pauseNode(owner, pause);
+    faults.partitionNode(owner, coordinators, pause.plus(chooser.drawDuration(10, 3000)));
+    simulation.runFor(pause);
+  }
+
+  /** A replica returns with an old or empty disk, just as its writer and other replicas fail. */
+  private void restoreStaleDisk() {
+    Incarnation writer = chooser.chooseWriter();
+    var nodes = new ArrayList<>(chooser.listReplicas(writer).stream().limit(2).toList());
+    nodes.add(cluster.getNode(writer.node()));
+    SimulatedNode staleNode = chooser.chooseElement(nodes);
+    Runnable replaceDisks =
+        random.nextInt(3) == 0
+            ? staleNode.getMachine()::wipeDisks
+            : DiskDamage.takeSnapshot(staleNode);
+    simulation.runFor(chooser.drawDuration(100, 3000));
+    damage.crashAndReplaceDisks(staleNode, replaceDisks, chooser.drawDuration(10, 500));
+    for (SimulatedNode node : nodes) {
+      if (!node.equals(staleNode) && (node.getId().equals(writer.node()) || random.nextBoolean())) {
+        faults.crashNode(node, chooser.drawDuration(500, 9000));
+      }
+    }
+  }
+
+  /**
+   * All machines lose power while a log entry is being written, and some lose their state files.
+   */
+  private void cutAllPower() {
+    Triggers.runUntilMessage(cluster, sent -> Triggers.hasType(sent, "Append"));
+    simulation.runFor(Duration.ofNanos(random.nextInt(1_000_000)));
+    for (SimulatedNode node : cluster.listNodes(_ -> true)) {
+      faults.crashNode(node, chooser.drawDuration(200, 4000));
+      if (random.nextBoolean()) {
+        node.getStateDisk().wipe();
+      }
+    }
+  }
+
+  /**
+   * While all keys but one are idle, every log must still be truncated past its closed segments.
+   */
+  private void verifyTruncationWithIdleTasks() {
+    faults.repairAll();
+    client.setActiveKeyCount(1);
+    simulation.runFor(Duration.ofSeconds(8));
+    Set<ClosedSegment> oldSegments = listClosedSegments();
+    cluster.waitUntil(
+        "the closed log segments are truncated",
+        () -> Collections.disjoint(oldSegments, listClosedSegments()));
+    client.setActiveKeyCount(Event.KEY_COUNT);
+  }
+
+  private record ClosedSegment(Incarnation writer, long number) {}
+
+  private Set<ClosedSegment> listClosedSegments() {
+    return cluster.readMetadata().listLogs().stream()
+        .flatMap(
+            log ->
+                log.segments().stream()
+                    .filter(segment -> !segment.isOpen())
+                    .map(segment -> new ClosedSegment(log.writer(), segment.number())))
+        .collect(Collectors.toSet());
+  }
+}

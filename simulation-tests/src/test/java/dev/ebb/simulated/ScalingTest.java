@@ -1,0 +1,59 @@
+package dev.ebb.simulated;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ebb.coordinator.ClusterStatus;
+import dev.ebb.simulated.cluster.ClusterConfig;
+import dev.ebb.simulated.cluster.SimulatedCluster;
+import dev.ebb.simulated.workload.WriteHeavyWorkload;
+import dev.ebb.simulation.Simulation;
+import java.io.IOException;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Checks a loaded cluster that scales without faults. */
+class ScalingTest {
+  private final Simulation simulation = new Simulation(1);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void scalesOutAndIn(boolean isChainingEnabled) {
+    Scenario scenario = startScenario(isChainingEnabled);
+    SimulatedCluster cluster = scenario.getCluster();
+
+    cluster.scale(6);
+    cluster.waitForStatus(
+        "6 workers have tasks",
+        status -> status.nodes().stream().filter(node -> node.tasks() > 0).count() == 6);
+    cluster.scale(3);
+    cluster.waitForStatus("3 workers remain", status -> status.workers() == 3);
+
+    scenario.verifyCompletion();
+    ClusterStatus.Migrations migrations = cluster.findStatus().orElseThrow().migrations();
+    assertThat(migrations.completed()).isGreaterThanOrEqualTo(6);
+    assertThat(migrations.maxPauseMs()).isBetween(1, 300);
+  }
+
+  @Test
+  void deletesSupersededCheckpoints() throws IOException {
+    Scenario scenario = startScenario(true);
+
+    scenario.getCluster().scale(6);
+    simulation.runFor(Duration.ofSeconds(40));
+    scenario.verifyCompletion();
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(simulation.getObjectStore().listObjects("tasks/"))
+        .filteredOn(name -> name.endsWith(".manifest"))
+        .hasSize(scenario.getCluster().findStatus().orElseThrow().tasks().total());
+  }
+
+  private Scenario startScenario(boolean isChainingEnabled) {
+    var config = new ClusterConfig(1, false, 6, 6, isChainingEnabled, 1 << 20);
+    var scenario = new Scenario(simulation, config, new WriteHeavyWorkload());
+    simulation.runFor(Duration.ofSeconds(5));
+    return scenario;
+  }
+}
