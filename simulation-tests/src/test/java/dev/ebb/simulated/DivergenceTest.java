@@ -10,6 +10,8 @@ import dev.ebb.simulation.Machine;
 import dev.ebb.simulation.Simulation;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A replay that gives other outputs than the first run must stop its task, and say where. */
 class DivergenceTest {
@@ -30,5 +32,13 @@ class DivergenceTest {
     cluster.waitForStatus("a task stops", status -> status.tasks().stopped() > 0);
     assertThat(cluster.findStatus().orElseThrow().waits())
         .anyMatch(reason -> reason.contains("stage 'impure'"));
+  }
+
+  /** Covers tasks that fall idle, and tasks that migrate, just after a nondeterministic output. */
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void verifiesLastBlocksOfIdleTask(long seed) {
+    new Scenario(new Simulation(seed), CONFIG, new NondeterministicWorkload())
+        .verifyDivergenceIsDetected();
   }
 }

@@ -8,7 +8,8 @@ import java.util.TreeMap;
 
 /**
  * Detects nondeterministic user code. The checksums of a block's outputs are logged with a later
- * block, and a replay compares its own with them before it releases the outputs.
+ * block, and a replay compares its own with them before it releases the outputs. Outputs do not
+ * wait for their checksums, so those of the last moments before a crash cannot be verified.
  */
 final class ReplayVerifier {
   private final NavigableMap<Long, int[]> expectedByBlock = new TreeMap<>();
@@ -37,6 +38,13 @@ final class ReplayVerifier {
     }
     unlogged.add(new Block.Checksums(blockNumber, actual));
     return -1;
+  }
+
+  /** Returns whether a block had outputs whose checksums no sealed block carries yet. */
+  boolean hasUnloggedOutputs() {
+    return !unlogged.isEmpty()
+        && unlogged.stream()
+            .anyMatch(checksums -> Arrays.stream(checksums.values()).anyMatch(value -> value != 0));
   }
 
   List<Block.Checksums> takeUnlogged() {

@@ -25,6 +25,9 @@ import org.slf4j.LoggerFactory;
 public final class Task {
   private static final Logger LOGGER = LoggerFactory.getLogger(Task.class);
 
+  /** How long checksums wait for a block with inputs, before an empty block carries them. */
+  private static final long CHECKSUM_DELAY_MS = 100;
+
   private enum Phase {
     /** Receives blocks from the logs of earlier owners. */
     REPLAYING,
@@ -122,8 +125,9 @@ public final class Task {
   public void tick(long nowMs) {
     ingress.advance();
     if (hasCapacity() && inbox.isEmpty() && executor.getWakeupTimeMs() <= nowMs) {
-      inbox.seal(nowMs);
-      services.groupCommit().onAdmitted(this, 0);
+      sealBlock(nowMs);
+    } else if (isRunning() && Math.abs(nowMs - inbox.getBlockTimeMs()) >= CHECKSUM_DELAY_MS) {
+      logChecksums(nowMs);
     }
   }
 
@@ -180,6 +184,7 @@ public final class Task {
   /** Stops admitting and processing until {@link #resume}. Call it between blocks. */
   public void freeze() {
     phase = Phase.FROZEN;
+    logChecksums(services.loop().getWallTimeMs());
   }
 
   /** Starts a task that was frozen, here or on the worker that sent its snapshot. */
@@ -270,6 +275,17 @@ public final class Task {
       waitForStore(getStore()::whenReadsComplete);
     }
     advanceRecovery();
+  }
+
+  private void logChecksums(long nowMs) {
+    if (verifier.hasUnloggedOutputs()) {
+      sealBlock(nowMs);
+    }
+  }
+
+  private void sealBlock(long nowMs) {
+    inbox.seal(nowMs);
+    services.groupCommit().onAdmitted(this, 0);
   }
 
   private void advance() {
