@@ -5,7 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The cluster as one coordinator sees it. Only the leader has measurements, waits and a plan.
+ * The cluster as one coordinator sees it. Only the leader has measurements and a plan.
  *
  * @param leaderId null during an election
  * @param isLeader whether the coordinator that answered is the leader
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param inputRate the records admitted per second
  * @param latencyP99Ms the highest of the workers' latest p99 latencies
  * @param throttledBatches the batches that were throttled since this leader's election
- * @param waits why tasks, seals or releases are waiting
+ * @param waits why tasks, seals, releases or this coordinator's votes are waiting
  */
 public record ClusterStatus(
     @Nullable Integer leaderId,

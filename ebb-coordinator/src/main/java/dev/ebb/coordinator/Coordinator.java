@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Queue;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -103,6 +104,7 @@ public final class Coordinator implements AutoCloseable {
                 state,
                 usage.getTotals(),
                 leadership.leader(),
+                consensus.describeWait().stream().toList(),
                 leader == null ? null : leader.createView()),
         loop);
   }
@@ -151,9 +153,10 @@ public final class Coordinator implements AutoCloseable {
     var termProposer = new Proposer(loop, consensus, state);
     proposer = termProposer;
     if (state.getDeployment() == null) {
+      var clusterId = new UUID(loop.getRandom().nextLong(), loop.getRandom().nextLong());
       loop.whenSucceeded(
           loop.offload(initialDeployment::get),
-          proposed -> termProposer.propose(new Command.Deploy(proposed)));
+          proposed -> termProposer.propose(new Command.Deploy(clusterId.toString(), proposed)));
     }
     serveIfDeployed();
   }

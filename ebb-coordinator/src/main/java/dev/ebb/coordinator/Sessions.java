@@ -159,6 +159,7 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
     List<Member> members = List.copyOf(state.getMembership().getMembers());
     session.connection.send(
         new View(
+            state.getClusterId(),
             Objects.requireNonNull(state.getDeployment()),
             createUpdate(members, state.getOwnerships().listRoutes(), List.of())));
   }

@@ -45,11 +45,16 @@ final class StatusBuilder {
 
   /** Builds the status of a follower if {@code view} is null. */
   static ClusterStatus buildStatus(
-      ClusterState state, RecordUsage usage, @Nullable NodeId leader, @Nullable LeaderView view) {
-    return new StatusBuilder(state, leader, view).build(usage);
+      ClusterState state,
+      RecordUsage usage,
+      @Nullable NodeId leader,
+      List<String> consensusWaits,
+      @Nullable LeaderView view) {
+    return new StatusBuilder(state, leader, view).build(usage, consensusWaits);
   }
 
-  private ClusterStatus build(RecordUsage usage) {
+  private ClusterStatus build(RecordUsage usage, List<String> consensusWaits) {
+    waits.addAll(consensusWaits);
     if (view != null) {
       waits.addAll(view.waits());
     }

@@ -25,11 +25,11 @@ class SingleCoordinatorTest {
     Deployment deployment = Fixtures.createDeployment(4);
     Machine worker = simulation.addMachine("worker");
     var fetched =
-        CoordinatorClient.fetchDeployment(
+        CoordinatorClient.fetchView(
             worker.getLoop(), worker.getNetwork(), List.of(machine.getNetwork().getAddress()));
     simulation.runFor(Duration.ofSeconds(5));
     Coordinator first = startCoordinator(() -> deployment);
-    assertThat(simulation.await(fetched)).isEqualTo(deployment);
+    assertThat(simulation.await(fetched).deployment()).isEqualTo(deployment);
     simulation.await(first.scale(OptionalInt.of(3)));
 
     machine.crash();

@@ -59,6 +59,11 @@ final class WorkerTopicService implements TopicService {
   }
 
   @Override
+  public String getClusterId() {
+    return control.getClusterId();
+  }
+
+  @Override
   public List<TopicDescriptor> getTopics() {
     return Collections.unmodifiableList(topics);
   }

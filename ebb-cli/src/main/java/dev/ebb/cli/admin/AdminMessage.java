@@ -3,6 +3,7 @@ package dev.ebb.cli.admin;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.io.Protocol;
 import java.net.HttpURLConnection;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +16,10 @@ sealed interface AdminMessage {
   /** Fixes the worker count, or leaves it to the planner if {@code workerCount} is null. */
   record Scale(@Nullable Integer workerCount) implements AdminMessage {}
 
-  /** The leader's HTTP response. Any other coordinator closes the connection instead. */
+  /** What a coordinator that does not lead is waiting for. It then closes the connection. */
+  record Waiting(List<String> reasons) implements AdminMessage {}
+
+  /** The leader's HTTP response. */
   record Reply(int statusCode, String json) implements AdminMessage {
     static Reply createSuccess(Object body) {
       return new Reply(HttpURLConnection.HTTP_OK, Json.MAPPER.writeValueAsString(body));

@@ -10,7 +10,7 @@ import java.net.HttpURLConnection;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
-/** A coordinator's side of the admin API. It answers only while it is the leader. */
+/** A coordinator's side of the admin API. It serves requests only while it is the leader. */
 public final class AdminService {
   private final EventLoop loop;
   private final Coordinator coordinator;
@@ -30,7 +30,7 @@ public final class AdminService {
     switch (request) {
       case AdminMessage.GetStatus _ -> sendStatus(connection);
       case AdminMessage.Scale(Integer workerCount) -> setWorkerCount(connection, workerCount);
-      case Reply _ -> connection.close();
+      case Reply _, AdminMessage.Waiting _ -> connection.close();
     }
   }
 
@@ -38,9 +38,10 @@ public final class AdminService {
     loop.whenSucceeded(
         coordinator.getStatus(),
         status -> {
-          if (status.isLeader()) {
-            connection.send(Reply.createSuccess(status));
-          }
+          connection.send(
+              status.isLeader()
+                  ? Reply.createSuccess(status)
+                  : new AdminMessage.Waiting(status.waits()));
           connection.close();
         });
   }

@@ -11,7 +11,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /**
  * One request on its way to the leader. It goes to every coordinator at once, so that one which is
@@ -19,11 +22,11 @@ import java.util.concurrent.CompletableFuture;
  */
 final class LeaderRelay implements Receiver<AdminMessage> {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
-  private static final Reply NO_LEADER =
-      Reply.createError(HttpURLConnection.HTTP_UNAVAILABLE, "the coordinators have no leader");
 
   private final CompletableFuture<Reply> reply = new CompletableFuture<>();
   private final List<Connection<AdminMessage>> connections = new ArrayList<>();
+
+  private final Set<String> waitReasons = new TreeSet<>();
 
   private LeaderRelay() {}
 
@@ -38,7 +41,7 @@ final class LeaderRelay implements Receiver<AdminMessage> {
             connection.send(request);
             relay.connections.add(connection);
           }
-          loop.schedule(TIMEOUT, () -> relay.finish(NO_LEADER));
+          loop.schedule(TIMEOUT, relay::finishWithoutLeader);
         });
     return relay.reply;
   }
@@ -47,14 +50,24 @@ final class LeaderRelay implements Receiver<AdminMessage> {
   public void onMessage(Connection<AdminMessage> connection, AdminMessage message) {
     if (message instanceof Reply answer) {
       finish(answer);
+    } else if (message instanceof AdminMessage.Waiting(List<String> reasons)) {
+      waitReasons.addAll(reasons);
     }
   }
 
   @Override
   public void onClose(Connection<AdminMessage> connection) {
     if (connections.stream().noneMatch(Connection::isOpen)) {
-      finish(NO_LEADER);
+      finishWithoutLeader();
     }
+  }
+
+  private void finishWithoutLeader() {
+    String reasons =
+        waitReasons.stream().map(reason -> "; " + reason).collect(Collectors.joining());
+    finish(
+        Reply.createError(
+            HttpURLConnection.HTTP_UNAVAILABLE, "the coordinators have no leader" + reasons));
   }
 
   private void finish(Reply answer) {

@@ -26,15 +26,22 @@ final class Node {
   private final NodeOptions options;
   private final EventLoop replicaLoop;
   private final Network network;
+  private final ClusterIdFile clusterIdFile;
   private final @Nullable WorkerRole workerRole;
   private final EventLoop controlLoop;
   private final Disk logDisk;
 
-  Node(NodeOptions options, EventLoop replicaLoop, Network network, @Nullable WorkerRole workerRole)
+  Node(
+      NodeOptions options,
+      EventLoop replicaLoop,
+      Network network,
+      ClusterIdFile clusterIdFile,
+      @Nullable WorkerRole workerRole)
       throws IOException {
     this.options = options;
     this.replicaLoop = replicaLoop;
     this.network = network;
+    this.clusterIdFile = clusterIdFile;
     this.workerRole = workerRole;
     controlLoop = workerRole != null ? workerRole.getEnvironment().loop() : replicaLoop;
     logDisk = new LocalDisk(options.dataDirectory.resolve("log"));
@@ -42,6 +49,11 @@ final class Node {
 
   /** Joins the cluster as a new incarnation, and returns once it is fenced and has stopped. */
   void runIncarnation() throws IOException {
+    // This comes first, since a node deletes the files that its cluster does not refer to.
+    clusterIdFile.storeClusterId(
+        CoordinatorClient.fetchView(controlLoop, network, options.getCoordinatorAddresses())
+            .join()
+            .clusterId());
     var self = new Incarnation(options.getNodeId(), new SecureRandom().nextLong());
     LogReplica replica =
         CompletableFuture.supplyAsync(

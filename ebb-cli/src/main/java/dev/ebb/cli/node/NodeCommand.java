@@ -20,7 +20,7 @@ import dev.ebb.cluster.system.NettyEventLoop;
 import dev.ebb.cluster.system.NettyNetwork;
 import dev.ebb.coordinator.Coordinator;
 import dev.ebb.coordinator.CoordinatorConfig;
-import dev.ebb.coordinator.consensus.RatisConfig;
+import dev.ebb.coordinator.consensus.ClusterIdentity;
 import dev.ebb.coordinator.consensus.RatisConsensus;
 import dev.ebb.coordinator.provision.Provisioner;
 import dev.ebb.coordinator.provision.StandbyPoolProvisioner;
@@ -75,6 +75,7 @@ public final class NodeCommand implements Callable<Integer> {
 
   private Node startNode() {
     try {
+      var clusterIdFile = new ClusterIdFile(options.dataDirectory);
       ObjectStore store = storeOptions.openStore();
       var replicaLoop = new NettyEventLoop("replica", Failures::halt);
       var bindAddress = new Address(options.bindHost, options.getInternalPort());
@@ -84,19 +85,20 @@ public final class NodeCommand implements Callable<Integer> {
               ? new WorkerRole(options, network, store, memoryOptions.getCacheBytes(1))
               : null;
       if (options.hasRole(Role.COORDINATOR)) {
-        startCoordinator(network, store);
+        startCoordinator(network, store, clusterIdFile);
       }
       if (workerRole != null) {
-        workerRole.loadTopology();
+        workerRole.loadTopology(clusterIdFile);
       }
-      return new Node(options, replicaLoop, network, workerRole);
+      return new Node(options, replicaLoop, network, clusterIdFile, workerRole);
     } catch (IOException | UncheckedIOException | IllegalArgumentException failure) {
       throw new ConfigurationException(String.valueOf(failure.getMessage()), failure);
     }
   }
 
   /** Returns once the cluster's deployment is known to be the one that the options describe. */
-  private void startCoordinator(Network network, ObjectStore store) throws IOException {
+  private void startCoordinator(Network network, ObjectStore store, ClusterIdentity identity)
+      throws IOException {
     WorkerRange workers = scalingOptions.getWorkerRange(DEFAULT_MAX_WORKERS);
     var config =
         new CoordinatorConfig(workers.min(), workers.max(), scalingOptions.getLatencyLimit());
@@ -105,10 +107,7 @@ public final class NodeCommand implements Callable<Integer> {
     var loop = new NettyEventLoop("coordinator", Failures::halt);
     var httpAddress = new Address(options.bindHost, options.httpPort);
     var admin = new AdminServer(httpAddress, loop, network, options.getCoordinatorAddresses());
-    var raftConfig =
-        new RatisConfig(
-            options.getNodeId(), options.getRaftAddresses(), options.dataDirectory.resolve("raft"));
-    var consensus = new RatisConsensus(loop, raftConfig);
+    var consensus = new RatisConsensus(loop, network, options.createRaftConfig(), identity);
     Coordinator coordinator =
         awaitStart(
             Coordinator.start(

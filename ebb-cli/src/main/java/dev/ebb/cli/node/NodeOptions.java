@@ -4,13 +4,14 @@ import dev.ebb.cli.options.ConfigurationException;
 import dev.ebb.cli.options.Ports;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
+import dev.ebb.coordinator.consensus.RatisConfig;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -125,12 +126,14 @@ final class NodeOptions {
     return List.copyOf(coordinators.values());
   }
 
-  Map<NodeId, Address> getRaftAddresses() {
-    return coordinators.entrySet().stream()
-        .collect(
-            Collectors.toMap(
-                entry -> new NodeId(entry.getKey()),
-                entry -> new Address(entry.getValue().host(), entry.getValue().port() + 1)));
+  RatisConfig createRaftConfig() {
+    var peers = new TreeMap<NodeId, RatisConfig.Peer>();
+    coordinators.forEach(
+        (peerId, address) ->
+            peers.put(
+                new NodeId(peerId),
+                new RatisConfig.Peer(address, new Address(address.host(), address.port() + 1))));
+    return new RatisConfig(getNodeId(), peers, dataDirectory.resolve("raft"));
   }
 
   private InetAddress resolveBindHost() {

@@ -3,13 +3,14 @@ package dev.ebb.cli.node;
 import dev.ebb.cli.options.ConfigurationException;
 import dev.ebb.cli.options.Failures;
 import dev.ebb.cluster.Address;
+import dev.ebb.cluster.control.ControlMessage;
 import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.control.CoordinatorClient;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.io.ObjectStore;
-import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.system.LocalDisk;
 import dev.ebb.cluster.system.NettyEventLoop;
+import dev.ebb.coordinator.consensus.ClusterIdentity;
 import dev.ebb.gateway.kafka.KafkaBatchDecoder;
 import dev.ebb.gateway.kafka.KafkaGateway;
 import dev.ebb.worker.Worker;
@@ -55,14 +56,14 @@ final class WorkerRole {
   }
 
   /** Loads the cluster's pipeline, so that the worker can serve as soon as it has joined. */
-  void loadTopology() throws IOException {
-    Deployment deployment =
-        CoordinatorClient.fetchDeployment(
-                loop, environment.network(), options.getCoordinatorAddresses())
+  void loadTopology(ClusterIdentity identity) throws IOException {
+    ControlMessage.View view =
+        CoordinatorClient.fetchView(loop, environment.network(), options.getCoordinatorAddresses())
             .join();
+    identity.checkClusterId(view.clusterId());
     Path scratchDirectory = Files.createDirectories(options.dataDirectory.resolve("deployment"));
     try {
-      topology = Deployments.load(environment.objectStore(), deployment, scratchDirectory);
+      topology = Deployments.load(environment.objectStore(), view.deployment(), scratchDirectory);
     } catch (NoSuchFileException failure) {
       throw new ConfigurationException(
           "--store is not this cluster's object store: it lacks " + failure.getFile(), failure);

@@ -70,6 +70,23 @@ class AdminServerTest {
   }
 
   @Test
+  void reportsWhyThereIsNoLeader() throws IOException {
+    var follower = new NettyNetwork(loop, ANY_PORT, ANY_PORT.host());
+    follower.listen(
+        AdminMessage.PROTOCOL,
+        loop,
+        (connection, _) -> {
+          connection.send(new AdminMessage.Waiting(List.of("node-2 does not vote")));
+          connection.close();
+        });
+    try (var leaderless = new AdminServer(ANY_PORT, loop, leader, List.of(follower.getAddress()));
+        var client = new AdminClient(leaderless.getUrl())) {
+      assertThatThrownBy(client::getStatus)
+          .hasMessage("the coordinators have no leader; node-2 does not vote");
+    }
+  }
+
+  @Test
   void reportsThatThereIsNoLeader() {
     leader.close();
     try (var leaderless = new AdminServer(ANY_PORT, loop, leader, List.of(leader.getAddress()));

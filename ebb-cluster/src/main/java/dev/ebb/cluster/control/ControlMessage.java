@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed interface ControlMessage {
   Protocol<ControlMessage> PROTOCOL =
-      new Protocol<>("control", 1, Codecs.ofSealed(ControlMessage.class));
+      new Protocol<>("control", 2, Codecs.ofSealed(ControlMessage.class));
 
   /** The period of a node's {@link Heartbeat}s. */
   Duration HEARTBEAT_INTERVAL = Duration.ofMillis(500);
@@ -41,7 +41,7 @@ public sealed interface ControlMessage {
   record DescribeLog(long requestId, Incarnation writer) implements ControlMessage {}
 
   /** The leader's first message, whose {@code content} has every member and route. */
-  record View(Deployment deployment, Update content) implements ControlMessage {}
+  record View(String clusterId, Deployment deployment, Update content) implements ControlMessage {}
 
   /**
    * The members and routes that changed since the previous message, and answers that are based on

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public interface ControlPlane extends MetadataClient {
   Member getSelf();
 
+  /** Returns the random id that the cluster got with its deployment. */
+  String getClusterId();
+
   Deployment getDeployment();
 
   /** Returns the latest known route, or null before the first assignment. Its epoch never falls. */

@@ -48,7 +48,7 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
   private final Map<TaskId, Route> routes = new HashMap<>();
   private final Map<Long, Request> requests = new LinkedHashMap<>();
   private final List<Listener> listeners = new ArrayList<>();
-  private final CompletableFuture<Deployment> deployment = new CompletableFuture<>();
+  private final CompletableFuture<View> firstView = new CompletableFuture<>();
   private Duration flushInterval = Duration.ZERO;
   private long nextRequestId;
   private @Nullable Member self;
@@ -80,27 +80,27 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
     loop.execute(
         () -> {
           var client = new CoordinatorClient(loop, network, coordinators, descriptor);
-          loop.whenSucceeded(client.deployment, _ -> client.submitJoin(isStandby, joined));
+          loop.whenSucceeded(client.firstView, _ -> client.submitJoin(isStandby, joined));
         });
     return joined;
   }
 
-  /** Reads the cluster's deployment without joining, waiting for as long as it has no leader. */
-  public static CompletableFuture<Deployment> fetchDeployment(
+  /** Reads the leader's view without joining, waiting for as long as there is no leader. */
+  public static CompletableFuture<View> fetchView(
       EventLoop loop, Network network, List<Address> coordinators) {
-    var deployment = new CompletableFuture<Deployment>();
+    var firstView = new CompletableFuture<View>();
     Consumer<ControlMessage> consumer =
         message -> {
           if (message instanceof View view) {
-            deployment.complete(view.deployment());
+            firstView.complete(view);
           }
         };
     loop.execute(
         () -> {
           var leader = new LeaderConnection(loop, network, coordinators, null, consumer);
-          loop.whenComplete(deployment, _ -> leader.close(), _ -> leader.close());
+          loop.whenComplete(firstView, _ -> leader.close(), _ -> leader.close());
         });
-    return deployment;
+    return firstView;
   }
 
   @Override
@@ -109,8 +109,13 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
   }
 
   @Override
+  public String getClusterId() {
+    return firstView.resultNow().clusterId();
+  }
+
+  @Override
   public Deployment getDeployment() {
-    return deployment.resultNow();
+    return firstView.resultNow().deployment();
   }
 
   @Override
@@ -226,7 +231,7 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
       case View view -> {
         requests.values().forEach(request -> leader.send(request.message()));
         applyUpdate(view.content());
-        deployment.complete(view.deployment());
+        firstView.complete(view);
       }
       case Update update -> applyUpdate(update);
       case Migrate(TaskId task, int epoch, Incarnation target) ->

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * has just taken effect is accepted again without a second effect.
  */
 public sealed interface Command {
-  /** Sets the pipeline of a new cluster. Rejected if the cluster has another. */
-  record Deploy(Deployment deployment) implements Command {}
+  /** Sets the id and the pipeline of a new cluster. Rejected if it has another pipeline. */
+  record Deploy(String clusterId, Deployment deployment) implements Command {}
 
   /**
    * Admits a new incarnation, and fences the node's previous one.

@@ -1,6 +1,7 @@
 package dev.ebb.coordinator.consensus;
 
 import dev.ebb.cluster.NodeId;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,11 @@ public interface Consensus extends AutoCloseable {
    * the entry may still be committed. The caller has one proposal outstanding at most.
    */
   CompletableFuture<byte[]> propose(byte[] entry);
+
+  /** Returns why this coordinator cannot take its full part in elections yet, if it cannot. */
+  default Optional<String> describeWait() {
+    return Optional.empty();
+  }
 
   @Override
   void close();

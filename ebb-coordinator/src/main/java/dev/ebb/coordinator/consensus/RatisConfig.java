@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -18,7 +19,6 @@ import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
-import org.apache.ratis.rpc.SupportedRpcType;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.RaftServerConfigKeys.Log;
 import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
@@ -29,13 +29,16 @@ import org.apache.ratis.util.TimeDuration;
 /**
  * The settings of one Raft member.
  *
- * @param peers the Raft address of every coordinator, {@code self} included; Raft has its own port
+ * @param peers the addresses of every coordinator, {@code self} included
  * @param snapshotIntervalEntries the number of log entries between two snapshots
  */
 public record RatisConfig(
-    NodeId self, Map<NodeId, Address> peers, Path directory, int snapshotIntervalEntries) {
+    NodeId self, Map<NodeId, Peer> peers, Path directory, int snapshotIntervalEntries) {
   static final RaftGroupId GROUP_ID =
       RaftGroupId.valueOf(UUID.fromString("ebb00000-0000-4000-8000-000000000001"));
+
+  /** A coordinator's address on the {@code Network}, and that of Raft's own port. */
+  public record Peer(Address nodeAddress, Address raftAddress) {}
 
   public RatisConfig {
     if (!peers.containsKey(self)) {
@@ -44,7 +47,7 @@ public record RatisConfig(
     peers = Map.copyOf(peers);
   }
 
-  public RatisConfig(NodeId self, Map<NodeId, Address> peers, Path directory) {
+  public RatisConfig(NodeId self, Map<NodeId, Peer> peers, Path directory) {
     this(self, peers, directory, 2048);
   }
 
@@ -56,23 +59,34 @@ public record RatisConfig(
     return new NodeId(Integer.parseInt(peer.toString()));
   }
 
+  Address getRaftAddress() {
+    return Objects.requireNonNull(peers.get(self)).raftAddress();
+  }
+
+  SortedMap<NodeId, Address> getOtherNodeAddresses() {
+    var addresses = new TreeMap<NodeId, Address>();
+    peers.forEach((node, peer) -> addresses.put(node, peer.nodeAddress()));
+    addresses.remove(self);
+    return addresses;
+  }
+
   RaftGroup createGroup() {
     var group = new ArrayList<RaftPeer>();
     new TreeMap<>(peers)
         .forEach(
-            (node, address) ->
+            (node, peer) ->
                 group.add(
                     RaftPeer.newBuilder()
                         .setId(toPeerId(node))
-                        .setAddress(address.toString())
+                        .setAddress(peer.raftAddress().toString())
                         .build()));
     return RaftGroup.valueOf(GROUP_ID, group);
   }
 
   RaftProperties createProperties() {
     var properties = new RaftProperties();
-    Address address = Objects.requireNonNull(peers.get(self));
-    RaftConfigKeys.Rpc.setType(properties, SupportedRpcType.NETTY);
+    Address address = getRaftAddress();
+    RaftConfigKeys.Rpc.setType(properties, new GuardedTransport());
     NettyConfigKeys.Server.setHost(properties, address.host());
     NettyConfigKeys.Server.setPort(properties, address.port());
     // NIO needs no native library, which the shaded Netty would unpack at every start.

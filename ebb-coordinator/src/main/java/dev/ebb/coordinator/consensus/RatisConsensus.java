@@ -1,10 +1,14 @@
 package dev.ebb.coordinator.consensus;
 
+import dev.ebb.cluster.io.Cancellable;
+import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.io.Network;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.apache.ratis.protocol.ClientId;
@@ -14,29 +18,45 @@ import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 
-/** Raft, by Apache Ratis. It uses threads, sockets and files of its own. */
+/**
+ * Raft, by Apache Ratis, which uses threads, sockets and files of its own. A member does not trust
+ * its disk to be current: at every start it surveys the others for a {@link RaftFloor}.
+ */
 public final class RatisConsensus implements Consensus {
   /** Ratis does not announce every change of role, nor that it has stopped after an error. */
   private static final Duration ROLE_POLL_INTERVAL = Duration.ofMillis(200);
 
   private final EventLoop loop;
+  private final Network network;
   private final RatisConfig config;
+  private final ClusterIdentity identity;
+  private final RaftFloor floor = new RaftFloor();
   private final ClientId clientId = ClientId.randomId();
   private volatile @Nullable Server server;
   private volatile boolean isClosed;
   private Leadership leadership = Leadership.UNKNOWN;
+  private @Nullable PeerSurvey survey;
+  private @Nullable Cancellable surveyListener;
   private long nextCallId;
 
   private record Server(
-      RaftServer raft, DivisionInfo info, RatisStateMachine stateMachine, Replica replica) {}
+      RaftServer raft,
+      RaftServer.Division division,
+      RatisStateMachine stateMachine,
+      Replica replica) {}
 
-  public RatisConsensus(EventLoop loop, RatisConfig config) {
+  public RatisConsensus(
+      EventLoop loop, Network network, RatisConfig config, ClusterIdentity identity) {
     this.loop = loop;
+    this.network = network;
     this.config = config;
+    this.identity = identity;
   }
 
   @Override
@@ -47,9 +67,27 @@ public final class RatisConsensus implements Consensus {
               server = started;
               if (isClosed) {
                 close();
+              } else {
+                loop.execute(() -> startSurvey(started));
               }
               pollRole();
             });
+  }
+
+  @Override
+  public Optional<String> describeWait() {
+    Server running = server;
+    RaftPosition floorPosition = floor.getPosition();
+    if (running == null || survey == null) {
+      return Optional.empty();
+    }
+    if (floorPosition == null) {
+      return Optional.of(config.self() + " does not vote: " + survey.describeWait());
+    }
+    return readPosition(running).isLogBehind(floorPosition)
+        ? Optional.of(
+            config.self() + " votes only for a log that reaches " + floorPosition.getLastEntry())
+        : Optional.empty();
   }
 
   @Override
@@ -75,6 +113,7 @@ public final class RatisConsensus implements Consensus {
   @Override
   public void close() {
     isClosed = true;
+    loop.execute(this::stopSurvey);
     Server running = server;
     if (running != null) {
       running.stateMachine().detach();
@@ -93,6 +132,7 @@ public final class RatisConsensus implements Consensus {
             .setServerId(RatisConfig.toPeerId(config.self()))
             .setGroup(config.createGroup())
             .setProperties(config.createProperties())
+            .setParameters(GuardedTransport.createParameters(floor))
             .setStateMachine(stateMachine)
             .setOption(RaftStorage.StartupOption.RECOVER)
             .build();
@@ -103,11 +143,52 @@ public final class RatisConsensus implements Consensus {
       raft.close();
       throw new IOException(
           "cannot start Raft at %s in %s: %s"
-              .formatted(config.peers().get(config.self()), config.directory(), e.getCause()),
+              .formatted(config.getRaftAddress(), config.directory(), e.getCause()),
           e);
     }
-    return new Server(
-        raft, raft.getDivision(RatisConfig.GROUP_ID).getInfo(), stateMachine, replica);
+    return new Server(raft, raft.getDivision(RatisConfig.GROUP_ID), stateMachine, replica);
+  }
+
+  private void startSurvey(Server running) {
+    surveyListener =
+        network.listen(
+            SurveyMessage.PROTOCOL, loop, (connection, _) -> answerQuery(connection, running));
+    survey =
+        new PeerSurvey(loop, network, config.getOtherNodeAddresses(), identity, floor::setPosition);
+  }
+
+  private void stopSurvey() {
+    if (survey != null && surveyListener != null) {
+      survey.close();
+      surveyListener.cancel();
+    }
+  }
+
+  private void answerQuery(Connection<SurveyMessage> connection, Server running) {
+    if (isClosed) {
+      return;
+    }
+    RaftPosition floorPosition = floor.getPosition();
+    RaftPosition position =
+        readPosition(running)
+            .mergeWith(Objects.requireNonNullElse(floorPosition, RaftPosition.INITIAL));
+    connection.send(
+        new SurveyMessage.Answer(
+            config.self(),
+            identity.getClusterId(),
+            position,
+            floorPosition != null,
+            leadership.isLocal() && leadership.term() == position.term()));
+  }
+
+  /** Derives the last entry as Ratis does for a candidate, which it is later compared with. */
+  private static RaftPosition readPosition(Server running) {
+    TermIndex lastEntry = running.division().getRaftLog().getLastEntryTermIndex();
+    if (lastEntry == null) {
+      SnapshotInfo snapshot = running.stateMachine().getLatestSnapshot();
+      lastEntry = snapshot == null ? TermIndex.INITIAL_VALUE : snapshot.getTermIndex();
+    }
+    return new RaftPosition(running.division().getInfo().getCurrentTerm(), lastEntry);
   }
 
   private byte[] extractResult(RaftClientReply reply) {
@@ -129,7 +210,7 @@ public final class RatisConsensus implements Consensus {
     if (running == null) {
       return;
     }
-    DivisionInfo info = running.info();
+    DivisionInfo info = running.division().getInfo();
     boolean isAlive = info.isAlive();
     if (isClosed) {
       return;

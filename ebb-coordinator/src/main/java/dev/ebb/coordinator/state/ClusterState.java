@@ -22,12 +22,13 @@ import org.jspecify.annotations.Nullable;
 /** The cluster's metadata. The same commands in the same order give the same state. */
 public final class ClusterState {
   private static final VersionedCodec<Snapshot> SNAPSHOT_CODEC =
-      new VersionedCodec<>("coordinator snapshot", 1, Codecs.ofRecord(Snapshot.class));
+      new VersionedCodec<>("coordinator snapshot", 2, Codecs.ofRecord(Snapshot.class));
 
   private final Membership membership;
   private final LogDirectory logs;
   private final OwnershipTable ownerships;
   private long version;
+  private String clusterId;
   private @Nullable Deployment deployment;
   private @Nullable Integer fixedWorkerCount;
   private RecordUsage usage;
@@ -37,6 +38,7 @@ public final class ClusterState {
 
   record Snapshot(
       long version,
+      String clusterId,
       @Nullable Deployment deployment,
       Membership.Snapshot membership,
       List<LogMetadata> logs,
@@ -49,6 +51,7 @@ public final class ClusterState {
     this(
         new Snapshot(
             0,
+            "",
             null,
             Membership.Snapshot.EMPTY,
             List.of(),
@@ -59,6 +62,7 @@ public final class ClusterState {
 
   private ClusterState(Snapshot snapshot) {
     version = snapshot.version();
+    clusterId = snapshot.clusterId();
     deployment = snapshot.deployment();
     membership = new Membership(snapshot.membership());
     logs = new LogDirectory(snapshot.logs());
@@ -76,6 +80,7 @@ public final class ClusterState {
     return SNAPSHOT_CODEC.toByteArray(
         new Snapshot(
             version,
+            clusterId,
             deployment,
             membership.createSnapshot(),
             listLogs(),
@@ -87,7 +92,7 @@ public final class ClusterState {
   public Outcome apply(Command command) {
     version++;
     return switch (command) {
-      case Command.Deploy deploy -> deploy(deploy.deployment());
+      case Command.Deploy deploy -> deploy(deploy.clusterId(), deploy.deployment());
       case Command.Join join -> join(join);
       case Command.SetStatus change -> membership.setStatus(change.member(), change.status());
       case Command.ChangeLog change -> changeLog(change.change());
@@ -110,6 +115,11 @@ public final class ClusterState {
   /** Returns the number of commands that were applied, rejected ones too. */
   public long getVersion() {
     return version;
+  }
+
+  /** Returns an empty string until the cluster has a deployment. */
+  public String getClusterId() {
+    return clusterId;
   }
 
   public @Nullable Deployment getDeployment() {
@@ -168,8 +178,9 @@ public final class ClusterState {
         .anyMatch(replica -> replica.node().equals(node));
   }
 
-  private Outcome deploy(Deployment proposed) {
+  private Outcome deploy(String proposedId, Deployment proposed) {
     if (deployment == null) {
+      clusterId = proposedId;
       deployment = proposed;
       proposed.listTasks().forEach(ownerships::createTask);
     }

@@ -42,15 +42,16 @@ class ClusterStateTest {
 
   @BeforeEach
   void assignTaskToA() {
-    assertAccepted(new Deploy(createDeployment(2)));
+    assertAccepted(new Deploy("first", createDeployment(2)));
     List.of(A, B, C).forEach(worker -> assertAccepted(createJoin(worker, false)));
     assertAccepted(new AssignTask(TASK, 0, A));
   }
 
   @Test
   void rejectsAnotherDeployment() {
-    assertAccepted(new Deploy(createDeployment(2)));
-    assertRejected(new Deploy(createDeployment(3)));
+    assertAccepted(new Deploy("second", createDeployment(2)));
+    assertThat(state.getClusterId()).isEqualTo("first");
+    assertRejected(new Deploy("second", createDeployment(3)));
     assertThat(getRecord().owner()).isEqualTo(A);
   }
 

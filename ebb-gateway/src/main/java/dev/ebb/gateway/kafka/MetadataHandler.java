@@ -18,7 +18,6 @@ import org.apache.kafka.common.requests.MetadataResponse;
 
 /** Describes the workers, the topics and their leaders. It never creates a topic. */
 final class MetadataHandler {
-  private static final String CLUSTER_ID = "ebb";
   private static final short FIRST_VERSION_WITH_LOOKUP_BY_ID = 12;
 
   private final TopicService service;
@@ -30,7 +29,7 @@ final class MetadataHandler {
   }
 
   void handleRequest(MetadataRequestData request, Exchange exchange) {
-    var response = new MetadataResponseData().setClusterId(CLUSTER_ID);
+    var response = new MetadataResponseData().setClusterId(service.getClusterId());
     service.getBrokers().forEach(broker -> addBroker(broker, response));
     if (request.topics() == null || (exchange.getVersion() == 0 && request.topics().isEmpty())) {
       service.getTopics().forEach(topic -> addTopic(topic, response));

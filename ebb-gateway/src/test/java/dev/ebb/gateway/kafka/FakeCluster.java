@@ -153,6 +153,11 @@ final class FakeCluster implements AfterEachCallback {
     }
 
     @Override
+    public String getClusterId() {
+      return "test-cluster";
+    }
+
+    @Override
     public List<TopicDescriptor> getTopics() {
       return List.of(
           new TopicDescriptor(INPUT, true, PARTITION_COUNT),

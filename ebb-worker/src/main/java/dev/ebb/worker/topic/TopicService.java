@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What a gateway needs from its worker. Calls and callbacks are on the worker's loop. */
 public interface TopicService {
+  String getClusterId();
+
   List<TopicDescriptor> getTopics();
 
   /** Returns the workers that clients can connect to. */

@@ -1,0 +1,121 @@
+package dev.ebb.coordinator.consensus;
+
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.netty.NettyFactory;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcFactory;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.rpc.SupportedRpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ratis's Netty transport, for members whose disks may be old. Ratis has no hook for votes, so the
+ * {@link RaftFloor} checks the requests here, in both directions. Ratis instantiates this class by
+ * its name.
+ */
+final class GuardedTransport implements RpcType {
+  private static final String FLOOR_KEY = "ebb.floor";
+
+  static Parameters createParameters(RaftFloor floor) {
+    var parameters = new Parameters();
+    parameters.put(FLOOR_KEY, floor, RaftFloor.class);
+    return parameters;
+  }
+
+  @Override
+  public String name() {
+    return GuardedTransport.class.getName();
+  }
+
+  @Override
+  public RpcFactory newFactory(Parameters parameters) {
+    return new Factory(new NettyFactory(parameters), parameters.get(FLOOR_KEY, RaftFloor.class));
+  }
+
+  private static final class Factory implements ServerFactory {
+    private final NettyFactory netty;
+    private final RaftFloor floor;
+    private final Map<RaftPeerId, FollowerInfo> followers = new ConcurrentHashMap<>();
+
+    Factory(NettyFactory netty, RaftFloor floor) {
+      this.netty = netty;
+      this.floor = floor;
+    }
+
+    @Override
+    public RpcType getRpcType() {
+      return SupportedRpcType.NETTY;
+    }
+
+    @Override
+    public RaftServerRpc newRaftServerRpc(RaftServer server) {
+      RaftServer inbound = createProxy(RaftServer.class, server, result -> result);
+      return createProxy(RaftServerRpc.class, netty.newRaftServerRpc(inbound), this::correctResult);
+    }
+
+    @Override
+    public LogAppender newLogAppender(
+        RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
+      followers.put(follower.getId(), follower);
+      return netty.newLogAppender(server, leader, follower);
+    }
+
+    private <T> T createProxy(
+        Class<T> type, T target, UnaryOperator<@Nullable Object> resultMapper) {
+      InvocationHandler handler =
+          (_, method, arguments) -> {
+            if (arguments != null && arguments[0] != null) {
+              floor.checkRequest(arguments[0]);
+            }
+            try {
+              return resultMapper.apply(method.invoke(target, arguments));
+            } catch (InvocationTargetException failure) {
+              throw Objects.requireNonNull(failure.getCause());
+            }
+          };
+      return type.cast(
+          Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+    }
+
+    private @Nullable Object correctResult(@Nullable Object result) {
+      if (result instanceof AppendEntriesReplyProto reply) {
+        RaftPeerId sender = RaftPeerId.valueOf(reply.getServerReply().getReplyId());
+        return correctReply(reply, Objects.requireNonNull(followers.get(sender)));
+      }
+      return result;
+    }
+  }
+
+  /** Keeps the leader's match index of {@code follower} true. It runs on the appender's thread. */
+  private static AppendEntriesReplyProto correctReply(
+      AppendEntriesReplyProto reply, FollowerInfo follower) {
+    if (reply.getResult() == AppendResult.SUCCESS && reply.getIsHearbeat()) {
+      // The reply names the end of the follower's log, and Ratis would count all of it as matching,
+      // even an uncommitted tail from an earlier term.
+      return reply.toBuilder().setNextIndex(follower.getNextIndex()).build();
+    }
+    if (reply.getResult() == AppendResult.INCONSISTENCY
+        && reply.getNextIndex() <= follower.getMatchIndex()) {
+      // The follower has lost entries, and Ratis would keep resuming after the match index. This is
+      // the only call that lowers it.
+      follower.setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
+    }
+    return reply;
+  }
+}

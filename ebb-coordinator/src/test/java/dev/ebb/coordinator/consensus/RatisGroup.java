@@ -1,0 +1,171 @@
+package dev.ebb.coordinator.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.ebb.cluster.Address;
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.system.NettyEventLoop;
+import dev.ebb.cluster.system.NettyNetwork;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.awaitility.core.ConditionFactory;
+
+/** Three real Ratis members on loopback, which replicate a counter. */
+final class RatisGroup implements AutoCloseable {
+  private static final int SNAPSHOT_INTERVAL_ENTRIES = 16;
+  private static final String HOST = "127.0.0.1";
+
+  final Map<NodeId, RatisConfig.Peer> addresses = new TreeMap<>();
+  final Map<NodeId, Peer> peers = new TreeMap<>();
+
+  private final Path directory;
+  private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+
+  RatisGroup(Path directory) throws IOException {
+    this.directory = directory;
+    var ports = new LinkedHashSet<Integer>();
+    while (ports.size() < 6) {
+      try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+        ports.add(socket.getLocalPort());
+      }
+    }
+    while (!ports.isEmpty()) {
+      addresses.put(
+          new NodeId(addresses.size()),
+          new RatisConfig.Peer(
+              new Address(HOST, ports.removeFirst()), new Address(HOST, ports.removeFirst())));
+    }
+  }
+
+  static ConditionFactory createWait() {
+    return await()
+        .atMost(Duration.ofSeconds(60))
+        .pollDelay(Duration.ZERO)
+        .pollInterval(Duration.ofMillis(10));
+  }
+
+  Path getDirectory(NodeId node) {
+    return directory.resolve(node.toString());
+  }
+
+  void startPeer(NodeId node) throws IOException {
+    var peer = new Peer(node);
+    peers.put(node, peer);
+    peer.consensus.start(peer).join();
+  }
+
+  void startStoppedPeers() throws IOException {
+    for (NodeId node : addresses.keySet()) {
+      if (!peers.containsKey(node)) {
+        startPeer(node);
+      }
+    }
+  }
+
+  void stopPeer(NodeId node) {
+    Peer peer = peers.remove(node);
+    peer.consensus.close();
+    peer.loop.close();
+  }
+
+  void stopPeers() {
+    List.copyOf(peers.keySet()).forEach(this::stopPeer);
+  }
+
+  Peer waitForLeader() {
+    return createWait()
+        .until(
+            () -> peers.values().stream().filter(peer -> peer.isLeader).findFirst(),
+            Optional::isPresent)
+        .orElseThrow();
+  }
+
+  List<NodeId> listFollowers() {
+    NodeId leader = waitForLeader().node;
+    return peers.keySet().stream().filter(node -> !node.equals(leader)).toList();
+  }
+
+  void waitForAllPeers(long count) {
+    createWait().until(() -> peers.values().stream().allMatch(peer -> peer.count == count));
+  }
+
+  /** Commits the numbers up to {@code count}, retrying like a coordinator after a failure. */
+  void commitThrough(long count, int entryBytes) {
+    for (long number = waitForLeader().count + 1; number <= count; number++) {
+      byte[] entry = ByteBuffer.allocate(entryBytes).putLong(number).array();
+      byte[] result =
+          createWait()
+              .ignoreExceptions()
+              .until(() -> waitForLeader().consensus.propose(entry).get(), Objects::nonNull);
+      assertThat(ByteBuffer.wrap(result).getLong()).isEqualTo(number);
+    }
+  }
+
+  @Override
+  public void close() {
+    stopPeers();
+    assertThat(failures).isEmpty();
+  }
+
+  /** A replica that counts consecutive numbers, and stops at a gap. */
+  final class Peer implements Consensus.Replica {
+    final NodeId node;
+    final NettyEventLoop loop;
+    final RatisConsensus consensus;
+    volatile long count;
+    volatile long restoredCount;
+    volatile boolean isLeader;
+
+    Peer(NodeId node) throws IOException {
+      this.node = node;
+      loop = new NettyEventLoop(node.toString(), failures::add);
+      consensus =
+          new RatisConsensus(
+              loop,
+              new NettyNetwork(loop, addresses.get(node).nodeAddress(), HOST),
+              new RatisConfig(node, addresses, getDirectory(node), SNAPSHOT_INTERVAL_ENTRIES),
+              new TestIdentity(null));
+    }
+
+    Optional<String> describeWait() {
+      return CompletableFuture.supplyAsync(consensus::describeWait, loop).join();
+    }
+
+    @Override
+    public byte[] apply(byte[] entry) {
+      if (ByteBuffer.wrap(entry).getLong() == count + 1) {
+        count++;
+      }
+      return createSnapshot();
+    }
+
+    @Override
+    public byte[] createSnapshot() {
+      return ByteBuffer.allocate(Long.BYTES).putLong(count).array();
+    }
+
+    @Override
+    public void restoreSnapshot(byte[] snapshot) {
+      restoredCount = ByteBuffer.wrap(snapshot).getLong();
+      count = restoredCount;
+    }
+
+    @Override
+    public void onLeadershipChanged(Consensus.Leadership leadership) {
+      isLeader = leadership.isLocal();
+    }
+  }
+}

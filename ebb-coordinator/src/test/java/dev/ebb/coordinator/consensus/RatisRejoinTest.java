@@ -1,0 +1,112 @@
+package dev.ebb.coordinator.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ebb.cluster.NodeId;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import org.apache.ratis.util.FileUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Members that return with an old or an empty disk. */
+class RatisRejoinTest {
+  /** Longer than an election takes. */
+  private static final Duration OBSERVATION_PERIOD = Duration.ofMillis(1800);
+
+  @TempDir Path directory;
+  @TempDir Path backupDirectory;
+
+  private RatisGroup group;
+
+  @BeforeEach
+  void startGroup() throws IOException {
+    group = new RatisGroup(directory);
+    group.startStoppedPeers();
+    group.commitThrough(3, 8);
+    group.waitForAllPeers(3);
+  }
+
+  @AfterEach
+  void closeGroup() {
+    group.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitsForTheOnlyMemberThatHasTheCommittedEntries(boolean isDiskEmpty) throws IOException {
+    NodeId leader = group.waitForLeader().node;
+    NodeId lagging = group.listFollowers().getFirst();
+    NodeId restored = group.listFollowers().getLast();
+    if (!isDiskEmpty) {
+      copyFiles(group.getDirectory(restored), backupDirectory);
+    }
+    group.stopPeer(lagging);
+    group.commitThrough(8, 8);
+    group.stopPeers();
+    restoreBackup(restored);
+
+    group.startPeer(lagging);
+    group.startPeer(restored);
+    RatisGroup.createWait()
+        .during(OBSERVATION_PERIOD)
+        .until(() -> group.peers.values().stream().noneMatch(peer -> peer.isLeader));
+    assertThat(group.peers.get(restored).describeWait().orElseThrow())
+        .endsWith("no answer from [" + leader + "]");
+
+    // The other two are a quorum whose logs agree, but both now know of a longer one.
+    group.startPeer(leader);
+    assertThat(group.waitForLeader().node).isEqualTo(leader);
+    group.waitForAllPeers(8);
+  }
+
+  @Test
+  void catchesUpUnderALiveLeaderAndVotesAgain() throws IOException {
+    // The backup ends with an entry that is never committed, and that a later term overwrites.
+    RatisGroup.Peer firstLeader = group.waitForLeader();
+    NodeId restored = firstLeader.node;
+    group.listFollowers().forEach(group::stopPeer);
+    assertThatThrownBy(() -> firstLeader.consensus.propose(new byte[Long.BYTES]).join());
+    group.stopPeers();
+    copyFiles(group.getDirectory(restored), backupDirectory);
+    FileUtils.deleteFully(group.getDirectory(restored));
+
+    group.startStoppedPeers();
+    group.commitThrough(8, 8);
+    group.waitForAllPeers(8);
+    NodeId leader = group.waitForLeader().node;
+
+    group.stopPeer(restored);
+    restoreBackup(restored);
+    group.startPeer(restored);
+    group.commitThrough(9, 8);
+    group.waitForAllPeers(9);
+    assertThat(group.peers.get(restored).describeWait()).isEmpty();
+
+    group.stopPeer(leader);
+    group.commitThrough(10, 8);
+    group.waitForAllPeers(10);
+  }
+
+  private void restoreBackup(NodeId node) throws IOException {
+    FileUtils.deleteFully(group.getDirectory(node));
+    copyFiles(backupDirectory, group.getDirectory(node));
+  }
+
+  private static void copyFiles(Path source, Path target) throws IOException {
+    try (var files = Files.walk(source)) {
+      for (Path file : files.toList()) {
+        Files.copy(
+            file, target.resolve(source.relativize(file)), StandardCopyOption.REPLACE_EXISTING);
+      }
+    }
+  }
+}
