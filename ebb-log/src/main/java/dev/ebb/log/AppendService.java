@@ -56,7 +56,7 @@ final class AppendService implements Receiver<AppendMessage> {
       return;
     }
     loop.whenComplete(
-        segments.createSegment(request.segment()),
+        segments.createSegment(request.segment(), /* isCopy= */ false),
         _ -> connection.send(new AppendMessage.Created(number)),
         failure -> connection.send(new AppendMessage.Refused(number, failure.toString())));
   }

@@ -268,7 +268,7 @@ final class LogSealer implements AutoCloseable {
     if (response == null) {
       return "does not respond";
     }
-    return response.extents().containsKey(segment.number())
+    return response.findOriginalExtent(segment.number()) != null
         ? "has restarted and may have an old disk"
         : "has lost the segment";
   }

@@ -17,9 +17,18 @@ sealed interface RecoveryMessage {
   /** Stops all further acknowledgements in the segments of {@code writer} with these numbers. */
   record Seal(Incarnation writer, List<Long> numbers) implements RecoveryMessage {}
 
-  /** Gives the durable extent, by number, of each requested segment that {@code replica} has. */
-  record Sealed(Incarnation replica, Map<Long, Segment.Extent> extents)
-      implements RecoveryMessage {}
+  /**
+   * Gives the durable extent, by number, of each requested segment that {@code replica} has.
+   *
+   * @param copiedNumbers the segments whose file a {@link Copy} created
+   */
+  record Sealed(Incarnation replica, Map<Long, Segment.Extent> extents, List<Long> copiedNumbers)
+      implements RecoveryMessage {
+    /** Leaves out a copy, which may be unfinished and so says nothing about the segment's end. */
+    Segment.@Nullable Extent findOriginalExtent(long number) {
+      return copiedNumbers.contains(number) ? null : extents.get(number);
+    }
+  }
 
   /**
    * Asks for the first entries of {@code extent}, with the parts of {@code tag} or, if null, all.

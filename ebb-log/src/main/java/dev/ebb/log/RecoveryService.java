@@ -55,16 +55,20 @@ final class RecoveryService implements Receiver<RecoveryMessage> {
 
   private CompletableFuture<RecoveryMessage> sealSegments(RecoveryMessage.Seal request) {
     var extents = new TreeMap<Long, Segment.Extent>();
+    var copiedNumbers = new ArrayList<Long>();
     var lookups = new ArrayList<CompletableFuture<?>>();
     for (long number : request.numbers()) {
       StoredSegment segment = segments.findSegment(new SegmentId(request.writer(), number));
       if (segment != null) {
         segment.seal();
+        if (segment.isCopy()) {
+          copiedNumbers.add(number);
+        }
         lookups.add(segment.findExtent().thenAccept(extent -> extents.put(number, extent)));
       }
     }
     return CompletableFuture.allOf(lookups.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> new RecoveryMessage.Sealed(self, extents));
+        .thenApply(_ -> new RecoveryMessage.Sealed(self, extents, copiedNumbers));
   }
 
   private CompletableFuture<RecoveryMessage> readEntries(RecoveryMessage.Read request) {
@@ -82,7 +86,7 @@ final class RecoveryService implements Receiver<RecoveryMessage> {
     CompletableFuture<StoredSegment> target =
         existing != null
             ? CompletableFuture.completedFuture(existing)
-            : segments.createSegment(request.segment());
+            : segments.createSegment(request.segment(), /* isCopy= */ true);
     return target
         .thenCompose(
             segment ->

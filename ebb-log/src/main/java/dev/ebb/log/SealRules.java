@@ -32,7 +32,7 @@ final class SealRules {
       RecoveryMessage.Sealed response = responses.get(replica.node());
       if (response != null) {
         responseCount++;
-        Segment.Extent extent = response.extents().get(segment.number());
+        Segment.Extent extent = response.findOriginalExtent(segment.number());
         if (extent != null) {
           (response.replica().equals(replica) ? unrestarted : restarted).add(extent);
         }

@@ -26,8 +26,9 @@ final class SegmentFormat {
    *
    * @param salt random, and repeated in each entry, so that a recycled file's old entries are
    *     invalid
+   * @param isCopy whether a copy created the file, and not the segment's writer
    */
-  record FileHeader(SegmentId segment, long salt) {}
+  record FileHeader(SegmentId segment, long salt, boolean isCopy) {}
 
   /** Describes a stored part, whose payload starts {@code offset} bytes after the entry's start. */
   record PartHeader(long tag, int offset, int length, int checksum) {}
@@ -44,6 +45,7 @@ final class SegmentFormat {
     buffer.position(Integer.BYTES);
     buffer.putInt(MAGIC).putInt(VERSION).putInt(writer.node().value()).putLong(writer.token());
     buffer.putLong(header.segment().number()).putLong(header.salt());
+    buffer.put((byte) (header.isCopy() ? 1 : 0));
     return addChecksum(buffer.array());
   }
 
@@ -59,7 +61,8 @@ final class SegmentFormat {
           "log file " + fileName + " has format version " + version + ", expected " + VERSION);
     }
     var writer = new Incarnation(new NodeId(buffer.getInt()), buffer.getLong());
-    return new FileHeader(new SegmentId(writer, buffer.getLong()), buffer.getLong());
+    return new FileHeader(
+        new SegmentId(writer, buffer.getLong()), buffer.getLong(), buffer.get() != 0);
   }
 
   static byte[] encodeEntryHeader(Entry entry, long salt, long index) {

@@ -48,11 +48,11 @@ final class SegmentTable implements AutoCloseable {
   }
 
   /** Durably stores an empty segment. The future fails if the segment exists. */
-  CompletableFuture<StoredSegment> createSegment(SegmentId id) {
+  CompletableFuture<StoredSegment> createSegment(SegmentId id, boolean isCopy) {
     if (segments.containsKey(id) || !pendingCreations.add(id)) {
       return CompletableFuture.failedFuture(new IOException(id + " already exists"));
     }
-    var header = new FileHeader(id, loop.getRandom().nextLong());
+    var header = new FileHeader(id, loop.getRandom().nextLong(), isCopy);
     return loop.offload(() -> store.createFile(header))
         .whenComplete((_, _) -> pendingCreations.remove(id))
         .thenApply(this::addSegment);

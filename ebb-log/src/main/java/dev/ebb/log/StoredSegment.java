@@ -64,6 +64,10 @@ final class StoredSegment {
     isSealed = true;
   }
 
+  boolean isCopy() {
+    return file.header().isCopy();
+  }
+
   boolean isIdle() {
     return runningBatch == null && readCount == 0;
   }

@@ -117,6 +117,32 @@ class SealTest {
   }
 
   @Test
+  void waitsForLastReplicaAfterUnfinishedCopiesToEmptyDisks() {
+    // The writer uses up its spare, whose absence from both disks would also stop the seal.
+    cluster.metadata.setAvailable(false);
+    cluster.runForMs(6000);
+    List<TestCluster.Node> wipedNodes = List.of(writerNode, firstPeer);
+    for (TestCluster.Node node : wipedNodes) {
+      node.crash();
+      node.machine.wipeDisks();
+      cluster.simulation.partition(node.machine, secondPeer.machine);
+    }
+    cluster.metadata.setAvailable(true);
+    // The leader asks both nodes for a copy. Each creates a file, and cannot fetch the entries.
+    wipedNodes.forEach(TestCluster.Node::start);
+    cluster.runForMs(10_000);
+    secondPeer.machine.pause();
+    cluster.runForMs(30_000);
+
+    assertThat(cluster.getLog(writer).isSealed()).isFalse();
+    assertThat(cluster.describeWaits().getFirst())
+        .contains("node-0 has lost", "node-1 has lost", "node-2 does not respond");
+    cluster.simulation.heal();
+    secondPeer.machine.resume();
+    cluster.assertAcknowledgedEntriesAreReadable(writer);
+  }
+
+  @Test
   void waitsWhenAllDisksAreEmpty() {
     for (TestCluster.Node node : cluster.nodes) {
       node.crash();
