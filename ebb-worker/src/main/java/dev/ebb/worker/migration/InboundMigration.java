@@ -8,6 +8,7 @@ import dev.ebb.worker.ownership.OwnedTask;
 import dev.ebb.worker.ownership.TaskTable;
 import dev.ebb.worker.ownership.WorkerServices;
 import dev.ebb.worker.task.Task;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The target's side of a migration. It builds the task's store, then commits the next epoch. */
@@ -16,6 +17,7 @@ final class InboundMigration {
   private final TaskTable table;
   private final Connection<MigrationMessage> connection;
   private final MigrationMessage.Offer offer;
+  private @Nullable CompletableFuture<TaskStore> opening;
   private @Nullable TaskStore store;
   private boolean isEnded;
 
@@ -39,18 +41,24 @@ final class InboundMigration {
   }
 
   void start() {
+    opening =
+        worker.stateEngine().open(offer.task(), offer.epoch() + 1, offer.runs(), offer.source());
     worker
         .loop()
-        .whenSucceeded(
-            worker
-                .stateEngine()
-                .open(offer.task(), offer.epoch() + 1, offer.runs(), offer.source()),
+        .whenComplete(
+            opening,
             opened -> {
               if (isEnded) {
                 opened.close();
               } else {
                 store = opened;
                 connection.send(new MigrationMessage.Ready());
+              }
+            },
+            failure -> {
+              if (!isEnded) {
+                throw new IllegalStateException(
+                    "cannot open the store of " + offer.task(), failure);
               }
             });
   }
@@ -98,6 +106,10 @@ final class InboundMigration {
   void cancel() {
     isEnded = true;
     connection.close();
+    if (opening != null) {
+      // The runs may be deleted from now on, and the engine would retry them without limit.
+      opening.cancel(false);
+    }
     if (store != null) {
       store.close();
       store = null;
