@@ -1,5 +1,7 @@
 package dev.ebb.api;
 
+import dev.ebb.api.state.StatePrefetcher;
+
 /**
  * A stage with state and timers for each key. Each call is a transaction: if it throws, its state
  * changes, timers and outputs are undone, and the record becomes a dead letter. The engine may also
@@ -8,6 +10,12 @@ package dev.ebb.api;
 @FunctionalInterface
 public interface KeyedProcessFunction<K, I, O> {
   void process(I record, KeyedContext<K, O> context);
+
+  /**
+   * Names the map and blob entries that {@link #process} will use for {@code record}, so that a
+   * whole batch waits for memory once. It affects only speed. Value state needs no such hint.
+   */
+  default void prefetchState(I record, StatePrefetcher prefetcher) {}
 
   /** Runs once for each timer, under the key that set it. */
   default void onTimer(long timeMs, KeyedContext<K, O> context) {}

@@ -86,6 +86,16 @@ final class CachedTaskStore implements TaskStore {
   }
 
   @Override
+  public void addPrefetch(Encoder key, int valueOffset) {
+    cache.addPrefetch(key, valueOffset);
+  }
+
+  @Override
+  public void runPrefetches() {
+    cache.runPrefetches();
+  }
+
+  @Override
   public void commit() {
     cache.commit();
     reader.onCommit();

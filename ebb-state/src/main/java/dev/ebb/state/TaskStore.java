@@ -40,6 +40,12 @@ public interface TaskStore extends AutoCloseable {
   /** Removes the value of {@code key}, without reading the disk. */
   void remove(Encoder key);
 
+  /** Notes that the value of {@code key} will soon be read at {@code valueOffset}. A hint only. */
+  void addPrefetch(Encoder key, int valueOffset);
+
+  /** Loads the noted entries into the CPU's cache, together. It reads no file. */
+  void runPrefetches();
+
   /** Ends the transaction and keeps its writes. */
   void commit();
 

@@ -30,7 +30,7 @@ public final class CacheEntry {
   private static final int VALUE_LENGTH_OFFSET = 4;
   private static final int STATE_OFFSET = 8;
   private static final int USAGE_OFFSET = 12;
-  private static final int KEY_OFFSET = 16;
+  static final int KEY_OFFSET = 16;
   private static final int COUNT_SHIFT = 17;
   private static final int TIME_SHIFT = 19;
   private static final int MAX_FREE_SPARE_BYTES = 64;

@@ -48,6 +48,22 @@ final class HashIndex {
     }
   }
 
+  /** Returns the address of the slot at which a search for {@code hash} starts. */
+  long getFirstSlotAddress(long hash) {
+    return getTable(hash).address + ((int) hash & slotMask) * (long) Long.BYTES;
+  }
+
+  /** Like {@link #find}, but reads no entry, and so may return that of another key. */
+  long findCandidate(long hash) {
+    Table table = getTable(hash);
+    for (int index = (int) hash & slotMask; ; index = (index + 1) & slotMask) {
+      long slot = table.getSlot(index);
+      if (slot == 0 || ((slot ^ hash) & TAG_MASK) == 0) {
+        return getEntry(slot);
+      }
+    }
+  }
+
   /** Adds {@code entry}, whose {@code key} is absent. */
   void insert(Encoder key, long entry) {
     long hash = computeHash(key);
@@ -177,7 +193,7 @@ final class HashIndex {
     return directory[(int) (hash >>> Integer.SIZE) & (directory.length - 1)];
   }
 
-  private long computeHash(Encoder key) {
+  long computeHash(Encoder key) {
     return KeyHash.compute(key.getArray(), 0, key.getSize(), seed);
   }
 

@@ -14,6 +14,7 @@ public final class SharedCache {
   private static final int MAX_PAGES_PER_SWEEP = 256;
 
   final NativeMemory memory = new NativeMemory();
+  final Prefetcher prefetcher = new Prefetcher();
   final int pageBytes;
   final long hashSeed;
 

@@ -36,6 +36,14 @@ public final class TaskCache {
     return entry;
   }
 
+  public void addPrefetch(Encoder key, int valueOffset) {
+    shared.prefetcher.add(index, key, valueOffset);
+  }
+
+  public void runPrefetches() {
+    shared.prefetcher.loadEntries(index);
+  }
+
   /** Caches what the runs hold for {@code key}, which is not cached, and returns the entry. */
   public long insertClean(Encoder key, byte[] value, int offset, int length) {
     long entry = createEntry(key, length, shared.getTime());

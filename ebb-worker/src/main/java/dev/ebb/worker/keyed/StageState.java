@@ -6,11 +6,12 @@ import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
+import dev.ebb.api.state.StatePrefetcher;
 import dev.ebb.api.state.ValueState;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one stage in one task, as seen by the current key. */
-public final class StageState {
+public final class StageState implements StatePrefetcher {
   private final TaskState state;
   private final String stageName;
   private final Codec<Object> keyCodec;
@@ -67,6 +68,25 @@ public final class StageState {
         : addHandle(
             descriptor,
             new StoredBlobs<>(openTable("blob", descriptor.name()), descriptor.nameCodec()));
+  }
+
+  /** Hints at the current key's entries in the value states that the stage has used lately. */
+  public void prefetchValues() {
+    for (int index = 1; index < recentHandleCount; index += 2) {
+      if (recentHandles[index] instanceof StoredValue<?> value) {
+        value.table().select().addPrefetch(0);
+      }
+    }
+  }
+
+  @Override
+  public <M> void prefetch(MapState.Descriptor<M, ?> descriptor, M mapKey) {
+    ((StoredMap<M, ?>) getHandle(descriptor)).selectMapping(mapKey).addPrefetch(0);
+  }
+
+  @Override
+  public <M> void prefetch(BlobState.Descriptor<M> descriptor, M name, int offset) {
+    ((StoredBlobs<M>) getHandle(descriptor)).select(name).addPrefetch(offset);
   }
 
   private KeyedTable openTable(String kind, String stateName) {

@@ -25,7 +25,7 @@ record StoredBlobs<M>(KeyedTable table, Codec<M> nameCodec) implements BlobState
     select(name).remove();
   }
 
-  private TaskState select(M name) {
+  TaskState select(M name) {
     return table.select(0, nameCodec, name);
   }
 }

@@ -107,7 +107,7 @@ final class StoredMap<M, V> implements MapState<M, V> {
     }
   }
 
-  private TaskState selectMapping(M mapKey) {
+  TaskState selectMapping(M mapKey) {
     return table.select(MAPPINGS, keyCodec, mapKey);
   }
 

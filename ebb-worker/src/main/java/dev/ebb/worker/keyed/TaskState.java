@@ -73,6 +73,11 @@ public final class TaskState {
     return store.read(key, offset, target, length);
   }
 
+  /** See {@link TaskStore#addPrefetch}. */
+  public void addPrefetch(int valueOffset) {
+    store.addPrefetch(key, valueOffset);
+  }
+
   public <V> void put(Codec<V> codec, V newValue) {
     value.clear();
     codec.encode(newValue, value);

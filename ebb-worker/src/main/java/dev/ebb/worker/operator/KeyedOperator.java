@@ -12,6 +12,7 @@ import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
 import dev.ebb.api.state.ValueState;
 import dev.ebb.state.StateUnavailableException;
+import dev.ebb.worker.deploy.Edge;
 import dev.ebb.worker.keyed.StageState;
 import dev.ebb.worker.keyed.TimerQueue;
 import java.util.Objects;
@@ -37,6 +38,20 @@ final class KeyedOperator extends Operator implements KeyedContext<Object, Objec
   void process(@Nullable Object key, Object record) {
     setKey(Objects.requireNonNull(key));
     function.process(record, this);
+  }
+
+  @Override
+  void prepareBatch(RecordQueue<Edge> batch) {
+    try {
+      for (int index = 0; index < batch.size(); index++) {
+        state.setCurrentKey(Objects.requireNonNull(batch.getKey(index)));
+        state.prefetchValues();
+        function.prefetchState(batch.getRecord(index), state);
+      }
+    } catch (Exception | AssertionError ignored) {
+      // A hint must not change the outcome. If the record is at fault, its call fails too.
+    }
+    chain.state.getStore().runPrefetches();
   }
 
   @Override

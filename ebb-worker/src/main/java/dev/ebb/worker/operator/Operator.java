@@ -45,6 +45,9 @@ abstract class Operator implements Context<Object> {
   /** Calls the user's function, which may throw anything. */
   abstract void process(@Nullable Object key, Object record);
 
+  /** Prepares for the calls of a batch. It must have no visible effect. */
+  void prepareBatch(RecordQueue<Edge> batch) {}
+
   /** Returns a time before which {@link #fireTimer} has nothing to do. */
   long getWakeupTimeMs() {
     return Long.MAX_VALUE;
@@ -84,6 +87,9 @@ abstract class Operator implements Context<Object> {
     if (inputs.size() == 0) {
       return true;
     }
+    if (nextInputIndex == 0) {
+      prepareBatch(inputs);
+    }
     while (nextInputIndex < inputs.size()) {
       Object key = inputs.getKey(nextInputIndex);
       Object record = inputs.getRecord(nextInputIndex);
@@ -92,7 +98,7 @@ abstract class Operator implements Context<Object> {
         chain.state.getStore().commit();
       } catch (StateUnavailableException e) {
         abortCall();
-        prefetchRemainingInputs();
+        startRemoteReads();
         throw e;
       } catch (Exception | AssertionError e) {
         abortCall();
@@ -163,7 +169,7 @@ abstract class Operator implements Context<Object> {
   }
 
   /** Runs and undoes the later calls, so that their remote reads overlap with the first one. */
-  private void prefetchRemainingInputs() {
+  private void startRemoteReads() {
     for (int index = nextInputIndex + 1; index < inputs.size(); index++) {
       try {
         process(inputs.getKey(index), inputs.getRecord(index));

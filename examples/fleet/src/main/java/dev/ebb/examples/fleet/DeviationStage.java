@@ -10,6 +10,7 @@ import dev.ebb.api.OutputTag;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.state.BlobState;
+import dev.ebb.api.state.StatePrefetcher;
 import dev.ebb.api.state.ValueState;
 import dev.ebb.examples.fleet.event.Candidate;
 import dev.ebb.examples.fleet.event.DriverSample;
@@ -53,6 +54,15 @@ final class DeviationStage implements KeyedProcessFunction<Integer, Geofenced, D
     }
   }
 
+  @Override
+  public void prefetchState(Geofenced event, StatePrefetcher prefetcher) {
+    if (event instanceof GeofencedPosition geofenced) {
+      int waypoint = geofenced.enriched().position().waypoint();
+      prefetcher.prefetch(
+          LEGS, waypoint / Leg.POINT_COUNT, findFirstPointIndex(waypoint) * POINT_BYTES);
+    }
+  }
+
   private void processPosition(
       GeofencedPosition geofenced, KeyedContext<Integer, DriverSample> context) {
     EnrichedPosition enriched = geofenced.enriched();
@@ -91,15 +101,19 @@ final class DeviationStage implements KeyedProcessFunction<Integer, Geofenced, D
 
   /** Reads only the points around the waypoint: at most 48 of the leg's 2,048 bytes. */
   private long measureDeviation(EnrichedPosition enriched, BlobState<Integer> legs) {
-    int legNumber = enriched.position().waypoint() / Leg.POINT_COUNT;
-    int pointIndex = enriched.position().waypoint() % Leg.POINT_COUNT;
-    int firstIndex = Math.max(0, pointIndex - POINTS_BEHIND);
-    int lastIndex = Math.min(Leg.POINT_COUNT - 1, pointIndex + POINTS_AHEAD);
+    int waypoint = enriched.position().waypoint();
+    int legNumber = waypoint / Leg.POINT_COUNT;
+    int firstIndex = findFirstPointIndex(waypoint);
+    int lastIndex = Math.min(Leg.POINT_COUNT - 1, waypoint % Leg.POINT_COUNT + POINTS_AHEAD);
     int length = (lastIndex - firstIndex + 1) * POINT_BYTES;
     if (legs.read(legNumber, firstIndex * POINT_BYTES, nearbyPoints, length) < 0) {
       return DriverSample.UNROUTED;
     }
     return enriched.projection().measureDistance(new Bytes(nearbyPoints, 0, length));
+  }
+
+  private static int findFirstPointIndex(int waypoint) {
+    return Math.max(0, waypoint % Leg.POINT_COUNT - POINTS_BEHIND);
   }
 
   /** Returns whether this position brings the run to {@link #ALERTING_RUN_LENGTH}. */
