@@ -21,18 +21,20 @@ public final class DemoCommand implements Callable<Integer> {
    * Fractions of the peak rate. The ramp is gentler than that of the specification's day, which at
    * this speed would be shorter than the warm-up of a new worker's JVM.
    */
-  private static final RateProfile DAY = RateProfile.parse("0:0.1,5:0.15,50:1,70:1,85:0.1,120:0.1");
+  private static final RateProfile DAY = RateProfile.parse("0:0.1,10:0.1,55:1,70:1,85:0.1,135:0.1");
 
   private static final Duration WARM_UP = Duration.ofSeconds(25);
   private static final int TRUCK_COUNT = 4_000;
   private static final int LEG_COUNT = 4;
-  private static final int MIN_WORKERS = 3;
+
+  /** With fewer CPUs, three workers would already hold the peak, so the night runs on one. */
+  private static final int MIN_CPUS_FOR_THREE_WORKERS = 10;
 
   /** Costly user code lets a low event rate, and so a cheap generator, occupy several workers. */
   private static final Duration POSITION_COST = Duration.ofNanos(100_000);
 
   /** The cores that are left to the generator, the JIT compilers and the workers' base load. */
-  private static final double RESERVED_CORES = 1;
+  private static final double RESERVED_CORES = 0.5;
 
   /** The share of the other cores that user code takes at the peak. */
   private static final double PEAK_UTILIZATION = 0.5;
@@ -47,14 +49,15 @@ public final class DemoCommand implements Callable<Integer> {
     int cpuCount = Runtime.getRuntime().availableProcessors();
     double peakCores =
         Math.clamp(PEAK_UTILIZATION * (cpuCount - RESERVED_CORES), MIN_PEAK_CORES, MAX_PEAK_CORES);
-    int maxWorkers = Math.max(MIN_WORKERS + 1, (int) Math.ceil(2 * peakCores));
+    int minWorkers = cpuCount >= MIN_CPUS_FOR_THREE_WORKERS ? 3 : 1;
+    int maxWorkers = Math.max(minWorkers + 1, (int) Math.ceil(2 * peakCores));
     double peakRate = peakCores * 1e9 / POSITION_COST.toNanos();
     var workload =
         new Workload(
             FleetOptions.createSeed(), TRUCK_COUNT, LEG_COUNT, WARM_UP, DAY.scale(1, peakRate));
 
     var arguments = new ArrayList<String>();
-    arguments.addAll(List.of("--min-workers", Integer.toString(MIN_WORKERS)));
+    arguments.addAll(List.of("--min-workers", Integer.toString(minWorkers)));
     arguments.addAll(List.of("--max-workers", Integer.toString(maxWorkers)));
     arguments.addAll(StageWork.calibrate(POSITION_COST).toArguments());
     LocalCluster.Config config = cluster.createConfig(maxWorkers, arguments);
