@@ -48,6 +48,7 @@ final class BatchValidator {
         header.producerEpoch(),
         header.baseSequence(),
         header.recordCount(),
+        header.computeFingerprint(payload),
         payload);
   }
 

@@ -15,7 +15,7 @@ import java.util.zip.CRC32C;
 record Manifest(TaskSnapshot snapshot, List<RunFile> runs) {
   static final Manifest EMPTY = new Manifest(TaskSnapshot.EMPTY, List.of());
 
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final Codec<Manifest> CODEC = Codecs.ofRecord(Manifest.class);
 
   /** Returns the version, the manifest, and a CRC32C of both. */

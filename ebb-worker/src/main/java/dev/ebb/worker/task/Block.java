@@ -16,7 +16,7 @@ import java.util.List;
  * @param checksums of earlier blocks that were processed since the last block was logged
  */
 public record Block(long number, long timeMs, List<Input> inputs, List<Checksums> checksums) {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final Codec<Block> CODEC = Codecs.ofRecord(Block.class);
 
   /** A checksum of each stage's outputs from one block. */

@@ -56,6 +56,9 @@ final class BlockReader {
       handoffs.reset(payload.array(), payload.offset(), payload.length());
       return;
     }
+    if (payload.length() == 0) {
+      return;
+    }
     try {
       messages = batchDecoder.decodeBatch(payload).iterator();
     } catch (DecodingException e) {

@@ -105,6 +105,8 @@ final class Ingress {
     if (verdict == InputPositions.Verdict.NEXT) {
       task.admit(request.input);
       admittedRecords += batch.recordCount();
+    } else if (verdict == InputPositions.Verdict.RENUMBERED) {
+      task.admit(new Input.Produced(batch.removePayload(), request.input.originTimeMs()));
     }
     // The other answers rest on earlier inputs, which may not be durable yet, so they wait too.
     ProduceResult result =

@@ -28,8 +28,8 @@ public record TaskSnapshot(
   public record ProducerPosition(
       long producerId, short epoch, int nextSequence, List<BatchOffset> recentBatches) {}
 
-  /** The offset that a producer's batch received. */
-  public record BatchOffset(int baseSequence, long baseOffset) {}
+  /** The offset that a producer's batch received, and the batch's latest epoch and sequence. */
+  public record BatchOffset(short epoch, int baseSequence, long fingerprint, long baseOffset) {}
 
   /** The next slice that the task admits from {@code source}. */
   public record SourcePosition(TaskId source, long nextSequence) {}

@@ -40,6 +40,34 @@ class InputPositionsTest {
   }
 
   @Test
+  void recognizesBatchesThatAreSentAgainUnderNewEpochs() {
+    admit(createBatch(0, 0, 10, 'a'));
+    admit(createBatch(0, 10, 5, 'b'));
+    admit(createBatch(0, 15, 3, 'c'));
+    admit(createBatch(0, 18, 2, 'd'));
+
+    admit(createBatch(1, 0, 5, 'b'), Verdict.RENUMBERED);
+    admit(createBatch(1, 5, 3, 'c'), Verdict.RENUMBERED);
+    assertThat(positions.classify(createBatch(1, 5, 3, 'c'))).isEqualTo(Verdict.DUPLICATE);
+    admit(createBatch(2, 0, 3, 'c'), Verdict.RENUMBERED);
+    admit(createBatch(2, 3, 2, 'd'), Verdict.RENUMBERED);
+    admit(createBatch(2, 5, 1, 'e'));
+
+    assertThat(positions.findOffset(createBatch(2, 0, 3, 'c'))).isEqualTo(15);
+    assertThat(positions.findOffset(createBatch(2, 5, 1, 'e'))).isEqualTo(20);
+  }
+
+  @Test
+  void admitsIdenticalBatchesThatAreNotRetries() {
+    admit(createBatch(0, 0, 1, 'a'));
+    admit(createBatch(0, 1, 1, 'a'));
+    admit(createBatch(0, 2, 1, 'b'));
+
+    admit(createBatch(1, 0, 1, 'a'));
+    admit(createBatch(1, 1, 1, 'b'));
+  }
+
+  @Test
   void wrapsSequenceAfterMaximum() {
     admit(createBatch(0, 0, Integer.MAX_VALUE - 2));
     admit(createBatch(0, Integer.MAX_VALUE - 2, 5));
@@ -50,11 +78,20 @@ class InputPositionsTest {
   }
 
   private void admit(ProducerBatch batch) {
-    assertThat(positions.classify(batch)).isEqualTo(Verdict.NEXT);
+    admit(batch, Verdict.NEXT);
+  }
+
+  private void admit(ProducerBatch batch, Verdict expected) {
+    assertThat(positions.classify(batch)).isEqualTo(expected);
     positions.advance(new Input.Produced(batch, 0));
   }
 
   private static ProducerBatch createBatch(int epoch, int baseSequence, int recordCount) {
-    return new ProducerBatch(1, (short) epoch, baseSequence, recordCount, Bytes.EMPTY);
+    return createBatch(epoch, baseSequence, recordCount, ((long) epoch << 32) + baseSequence);
+  }
+
+  private static ProducerBatch createBatch(
+      int epoch, int baseSequence, int recordCount, long fingerprint) {
+    return new ProducerBatch(1, (short) epoch, baseSequence, recordCount, fingerprint, Bytes.EMPTY);
   }
 }

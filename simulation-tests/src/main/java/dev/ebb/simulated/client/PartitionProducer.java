@@ -36,7 +36,9 @@ final class PartitionProducer extends PartitionClient {
   void flushMessages() {
     if (isConnected() && !unsent.isEmpty() && unacknowledged.size() < MAX_BATCHES_IN_FLIGHT) {
       var payload = Bytes.wrap(SimulatedNode.BATCH_CODEC.toByteArray(unsent));
-      var batch = new ProducerBatch(PRODUCER_ID, (short) 0, nextSequence, unsent.size(), payload);
+      var batch =
+          new ProducerBatch(
+              PRODUCER_ID, (short) 0, nextSequence, unsent.size(), payload.hashCode(), payload);
       nextSequence += unsent.size();
       unsent.clear();
       unacknowledged.add(batch);
