@@ -42,6 +42,7 @@ public final class Worker implements AutoCloseable {
   private final Migrations migrations;
   private final TopicService topicService;
   private final Cancellable reporting;
+  private final Cancellable isolationCheck;
   private Cancellable nextTick;
   private boolean isClosed;
 
@@ -82,7 +83,12 @@ public final class Worker implements AutoCloseable {
     receiver =
         new HandoffReceiver(taskServices, network, control.getSelf().getNodeId(), table::getTask);
     migrations = new Migrations(services, table);
-    topicService = new WorkerTopicService(loop, control, topology, table);
+    var isolation =
+        new IsolationDetector(
+            control::isLeaderResponsive, () -> !table.isEmpty(), groupCommit::probeLog);
+    isolationCheck =
+        loop.schedulePeriodically(IsolationDetector.CHECK_INTERVAL, isolation::checkConnectivity);
+    topicService = new WorkerTopicService(loop, control, topology, table, isolation);
     reporting =
         loop.schedulePeriodically(
             REPORT_INTERVAL, () -> control.sendReport(metrics.takeReport(table.takeReports())));
@@ -103,6 +109,7 @@ public final class Worker implements AutoCloseable {
     isClosed = true;
     nextTick.cancel();
     reporting.cancel();
+    isolationCheck.cancel();
     receiver.close();
     table.close();
     migrations.close();

@@ -39,14 +39,21 @@ final class WorkerTopicService implements TopicService {
   private final EventLoop loop;
   private final ControlPlane control;
   private final TaskTable table;
+  private final IsolationDetector isolation;
   private final List<TopicDescriptor> topics = new ArrayList<>();
   private final Map<String, List<TaskId>> partitionsByTopic = new HashMap<>();
   private int producerCount;
 
-  WorkerTopicService(EventLoop loop, ControlPlane control, Topology topology, TaskTable table) {
+  WorkerTopicService(
+      EventLoop loop,
+      ControlPlane control,
+      Topology topology,
+      TaskTable table,
+      IsolationDetector isolation) {
     this.loop = loop;
     this.control = control;
     this.table = table;
+    this.isolation = isolation;
     List<TaskId> tasks = control.getDeployment().listTasks();
     for (Chain chain : topology.graph().getChains()) {
       List<TaskId> shards = tasks.stream().filter(task -> task.chain() == chain.index()).toList();
@@ -61,6 +68,11 @@ final class WorkerTopicService implements TopicService {
   @Override
   public String getClusterId() {
     return control.getClusterId();
+  }
+
+  @Override
+  public boolean isIsolated() {
+    return isolation.isIsolated();
   }
 
   @Override

@@ -31,6 +31,9 @@ public interface ControlPlane extends MetadataClient {
   /** Reads an ownership record that is no older than the task's route. The future never fails. */
   CompletableFuture<Ownership> describeTask(TaskId task);
 
+  /** Returns whether a leader has been heard from within the last few heartbeat intervals. */
+  boolean isLeaderResponsive();
+
   /** Sends {@code report} to the leader, or discards it if there is none. */
   void sendReport(WorkerReport report);
 

@@ -164,6 +164,11 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
   }
 
   @Override
+  public boolean isLeaderResponsive() {
+    return leader.isLeaderResponsive();
+  }
+
+  @Override
   public void sendReport(WorkerReport report) {
     if (leader.isLeaderResponsive()) {
       leader.send(new Report(report));

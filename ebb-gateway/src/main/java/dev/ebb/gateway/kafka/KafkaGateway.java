@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -31,12 +32,15 @@ import org.slf4j.LoggerFactory;
 public final class KafkaGateway implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(KafkaGateway.class);
   private static final Duration TIMEOUT_CHECK_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration ISOLATION_CHECK_INTERVAL = Duration.ofMillis(250);
 
   private final NettyEventLoop loop;
   private final Set<ClientConnection> connections = new LinkedHashSet<>();
   private final Channel listener;
   private final int port;
   private final Cancellable timeoutCheck;
+  private final Cancellable isolationCheck;
+  private BooleanSupplier isIsolated = () -> false;
   private @Nullable Function<Channel, ClientConnection> connectionFactory;
 
   private KafkaGateway(NettyEventLoop loop, String bindHost, int port) {
@@ -66,6 +70,8 @@ public final class KafkaGateway implements AutoCloseable {
     this.timeoutCheck =
         loop.schedulePeriodically(
             TIMEOUT_CHECK_INTERVAL, () -> forEachConnection(ClientConnection::closeIfTimedOut));
+    this.isolationCheck =
+        loop.schedulePeriodically(ISOLATION_CHECK_INTERVAL, this::disconnectIfIsolated);
   }
 
   /**
@@ -92,6 +98,7 @@ public final class KafkaGateway implements AutoCloseable {
     runOnLoop(
         () -> {
           forEachConnection(ClientConnection::close);
+          isIsolated = service::isIsolated;
           // A new budget, because the previous worker may never complete its requests.
           var budget = new MemoryBudget();
           var parser = new RequestParser(loop, service, localNode, budget);
@@ -103,6 +110,7 @@ public final class KafkaGateway implements AutoCloseable {
   @Override
   public void close() {
     timeoutCheck.cancel();
+    isolationCheck.cancel();
     runOnLoop(
         () -> {
           connectionFactory = null;
@@ -112,7 +120,7 @@ public final class KafkaGateway implements AutoCloseable {
   }
 
   private void acceptConnection(Channel channel) {
-    if (connectionFactory == null) {
+    if (connectionFactory == null || isIsolated.getAsBoolean()) {
       var _ = channel.close(); // The client tries its next bootstrap address, or this one again.
     } else if (connections.size() >= Limits.MAX_CONNECTIONS) {
       LOGGER.warn(
@@ -123,6 +131,14 @@ public final class KafkaGateway implements AutoCloseable {
       connections.add(connection);
       channel.pipeline().addLast(connection);
       var _ = channel.closeFuture().addListener(_ -> connections.remove(connection));
+    }
+  }
+
+  /** After an error code instead, a client would ask this same worker for metadata. */
+  private void disconnectIfIsolated() {
+    if (isIsolated.getAsBoolean() && !connections.isEmpty()) {
+      LOGGER.warn("Disconnecting all clients: neither a leader nor the log responds");
+      forEachConnection(ClientConnection::close);
     }
   }
 

@@ -68,6 +68,18 @@ class ClientConnectionTest {
   }
 
   @Test
+  void disconnectsClientsWhileWorkerIsIsolated() throws IOException {
+    assertResponsive();
+    cluster.setIsolated(true);
+    client.assertDisconnected();
+    client.close();
+
+    cluster.setIsolated(false);
+    connectClient();
+    assertResponsive();
+  }
+
+  @Test
   void reassemblesFragmentedFrame() throws IOException {
     for (byte next : client.prepareFrame(createProduceRequest(0, encodeValue(0, "value")), 11)) {
       client.sendBytes(new byte[] {next});

@@ -46,6 +46,7 @@ final class FakeCluster implements AfterEachCallback {
   private final List<Broker> brokers = new ArrayList<>();
   private final List<FakePartition> partitions = new ArrayList<>();
   private long nextProducerId;
+  private boolean isIsolated;
 
   FakeCluster() {
     for (int partition = 0; partition < PARTITION_COUNT; partition++) {
@@ -61,6 +62,10 @@ final class FakeCluster implements AfterEachCallback {
 
   int getPort(int node) {
     return gateways.get(node).getPort();
+  }
+
+  void setIsolated(boolean isIsolated) {
+    runOnLoop(() -> this.isIsolated = isIsolated);
   }
 
   void restartWorker(int node) {
@@ -150,6 +155,11 @@ final class FakeCluster implements AfterEachCallback {
 
     Worker(int node) {
       this.node = node;
+    }
+
+    @Override
+    public boolean isIsolated() {
+      return isIsolated;
     }
 
     @Override

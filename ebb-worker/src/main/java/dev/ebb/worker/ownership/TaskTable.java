@@ -40,6 +40,10 @@ public final class TaskTable implements AutoCloseable {
     return owned == null ? null : owned.getTask();
   }
 
+  public boolean isEmpty() {
+    return tasks.isEmpty();
+  }
+
   /** Returns whether this worker neither has the task nor is in the course of acquiring it. */
   public boolean isAbsent(TaskId id) {
     return !tasks.containsKey(id)

@@ -74,6 +74,12 @@ public final class GroupCommit implements AutoCloseable {
     }
   }
 
+  /** Appends an empty entry, and runs {@code callback} once it is durable. */
+  public void probeLog(Runnable callback) {
+    commit(); // Admitted inputs rely on getNextIndex().
+    outstandingEntries.add(new Entry(log.append(List.of()), new ArrayList<>(List.of(callback))));
+  }
+
   public void onMembersChanged() {
     log.onMembersChanged();
   }

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 public interface TopicService {
   String getClusterId();
 
+  /** Returns whether the worker has lost contact with the cluster, so clients should leave it. */
+  boolean isIsolated();
+
   List<TopicDescriptor> getTopics();
 
   /** Returns the workers that clients can connect to. */
