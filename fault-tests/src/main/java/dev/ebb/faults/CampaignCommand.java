@@ -71,7 +71,7 @@ final class CampaignCommand implements Callable<Integer> {
             hasDedicatedCoordinators || hasCoordinatorOutage);
     Path historyFile = directory.resolve("history.jsonl");
     try (var history = new History(historyFile)) {
-      cluster.getNodes().forEach(NodeProcess::startProcess);
+      cluster.startNodes();
       if (!Polling.waitUntil(
           options.getRecoveryTimeout(),
           () -> cluster.getAdmin().fetchStatus().filter(cluster::isHealthy).isPresent())) {
@@ -99,6 +99,7 @@ final class CampaignCommand implements Callable<Integer> {
       nemesis.injectFaults(faultCount, kinds);
     } catch (TimeoutException failure) {
       history.appendError(String.valueOf(failure.getMessage()));
+      cluster.startNodes();
     }
     cluster.getAdmin().fetchStatus().ifPresent(status -> System.out.println(status.migrations()));
     workload.finishRun(timeout);

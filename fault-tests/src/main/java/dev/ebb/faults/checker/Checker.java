@@ -17,9 +17,17 @@ import java.util.TreeMap;
 
 /** Takes a history's entries in order, and reports the promises that they violate. */
 public final class Checker {
-  /** The errors by which the Java producer reports that an outage outlasted its timeouts. */
+  /**
+   * The errors by which the Java producer reports that an outage outlasted its timeouts. If the
+   * delivery timeout is first noticed on a retriable error, it reports that error.
+   */
   private static final Set<String> TIMEOUT_ERRORS =
-      Set.of("TimeoutException", "BufferExhaustedException");
+      Set.of(
+          "TimeoutException",
+          "BufferExhaustedException",
+          "NetworkException",
+          "NotLeaderOrFollowerException",
+          "NotEnoughReplicasException");
 
   private final Report report = new Report();
   private final Map<EventId, EventRecord> events = new LinkedHashMap<>();

@@ -105,6 +105,14 @@ public final class Cluster {
     return status.isReady() && memberCount == nodes.size();
   }
 
+  /** Ends every fault, and starts the nodes that are not running. */
+  public void startNodes() {
+    network.unblockLinks();
+    setStoreAvailable(true);
+    nodes.forEach(NodeProcess::resumeProcess);
+    nodes.forEach(NodeProcess::startProcess);
+  }
+
   /** Points the store's path at its directory, or at a device, below which every access fails. */
   public void setStoreAvailable(boolean isAvailable) {
     try {

@@ -6,9 +6,11 @@ import dev.ebb.faults.cluster.VirtualNetwork;
 import dev.ebb.faults.history.History;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Injects one fault at a time, and ends it. The cluster's recovery may still be running then. */
 final class FaultInjector {
@@ -16,6 +18,11 @@ final class FaultInjector {
   private static final List<Integer> OUTAGE_DURATIONS_MS = List.of(300, 1200, 2900, 4000, 5000);
 
   private static final List<Integer> RESTART_DELAYS_MS = List.of(0, 0, 500, 2500);
+
+  @FunctionalInterface
+  interface Wait {
+    void await() throws InterruptedException, TimeoutException;
+  }
 
   private final Cluster cluster;
   private final VirtualNetwork network;
@@ -31,16 +38,22 @@ final class FaultInjector {
     selector = new VictimSelector(cluster, random);
   }
 
-  /** Returns false if the fault needs a migration, and none started. */
-  boolean injectFault(FaultKind kind) throws InterruptedException {
+  /**
+   * Returns false if the fault has no victim, because no migration started or no backup exists.
+   *
+   * @param failover if not null, the fault lasts until this returns as well
+   */
+  boolean injectFault(FaultKind kind, @Nullable Wait failover)
+      throws InterruptedException, TimeoutException {
     List<NodeProcess> victims = selectVictims(kind);
     if (victims.isEmpty()) {
       return false;
     }
     NodeProcess victim = victims.getFirst();
-    int outageMs = selector.selectAny(OUTAGE_DURATIONS_MS);
+    Wait outage = createWait(OUTAGE_DURATIONS_MS, failover);
+    Wait restartDelay = createWait(RESTART_DELAYS_MS, failover);
     String name = kind.name().toLowerCase(Locale.ROOT);
-    history.appendFault(name, victims.toString());
+    history.appendFault(name, victims + (failover != null ? " until failover" : ""));
     switch (kind) {
       case KILL_WORKER,
           KILL_LEADER,
@@ -49,25 +62,25 @@ final class FaultInjector {
           KILL_LEADER_IN_MIGRATION,
           KILL_TWO,
           KILL_ALL ->
-          restartNodes(victims, () -> createBackup(victim));
-      case EMPTY_DISK -> restartNodes(victims, victim::deleteData);
-      case OLD_DISK -> restartNodes(victims, victim::restoreBackup);
+          restartNodes(victims, restartDelay, () -> createBackup(victim));
+      case EMPTY_DISK -> restartNodes(victims, restartDelay, victim::deleteData);
+      case OLD_DISK -> restartNodes(victims, restartDelay, victim::restoreBackup);
       case PAUSE_WORKER, PAUSE_LEADER, PAUSE_IN_MIGRATION -> {
         victim.pauseProcess();
-        Thread.sleep(outageMs);
+        outage.await();
         victim.resumeProcess();
       }
       case ISOLATE_WORKER, ISOLATE_LEADER, ISOLATE_IN_MIGRATION ->
           partitionNodes(
-              outageMs, (source, target) -> source.equals(victim) || target.equals(victim));
+              outage, (source, target) -> source.equals(victim) || target.equals(victim));
       case PARTITION_ONE_WAY -> {
         boolean isOutbound = random.nextBoolean();
-        partitionNodes(outageMs, (source, target) -> victim.equals(isOutbound ? source : target));
+        partitionNodes(outage, (source, target) -> victim.equals(isOutbound ? source : target));
       }
-      case PARTITION_RANDOM_LINKS -> partitionNodes(outageMs, (_, _) -> random.nextInt(5) == 0);
+      case PARTITION_RANDOM_LINKS -> partitionNodes(outage, (_, _) -> random.nextInt(5) == 0);
       case DROP_CLIENT_RESPONSES -> {
         network.blockLink(victim.getId(), VirtualNetwork.CLIENT_HOST);
-        Thread.sleep(outageMs);
+        outage.await();
         network.unblockLinks();
       }
       case RESET_CONNECTIONS, RESET_IN_MIGRATION -> {
@@ -80,13 +93,23 @@ final class FaultInjector {
         cluster.setStoreAvailable(false);
         // The tasks of a worker that fails now have to wait for their checkpoints.
         victim.pauseProcess();
-        Thread.sleep(outageMs);
+        outage.await();
         victim.resumeProcess();
         Thread.sleep(random.nextInt(1000, 5000));
         cluster.setStoreAvailable(true);
       }
     }
     return true;
+  }
+
+  private Wait createWait(List<Integer> durationsMs, @Nullable Wait failover) {
+    int durationMs = selector.selectAny(durationsMs);
+    return () -> {
+      Thread.sleep(durationMs);
+      if (failover != null) {
+        failover.await();
+      }
+    };
   }
 
   private List<NodeProcess> selectVictims(FaultKind kind) throws InterruptedException {
@@ -107,8 +130,7 @@ final class FaultInjector {
       case KILL_TWO -> addOtherNode(selector.selectWorker());
       case EMPTY_DISK, OLD_DISK -> {
         List<NodeProcess> candidates =
-            cluster.getWorkers().stream()
-                .filter(node -> !cluster.getCoordinators().contains(node))
+            cluster.getNodes().stream()
                 .filter(node -> kind == FaultKind.EMPTY_DISK || node.hasBackup())
                 .toList();
         if (candidates.isEmpty()) {
@@ -129,15 +151,15 @@ final class FaultInjector {
     return List.of(node, selector.selectOtherNode(node));
   }
 
-  private void restartNodes(List<NodeProcess> victims, Runnable whileStopped)
-      throws InterruptedException {
+  private void restartNodes(List<NodeProcess> victims, Wait delay, Runnable whileStopped)
+      throws InterruptedException, TimeoutException {
     // Pausing is quicker than killing, so the nodes fail at nearly the same time.
     if (victims.size() > 1) {
       victims.forEach(NodeProcess::pauseProcess);
     }
     victims.forEach(NodeProcess::killProcess);
     whileStopped.run();
-    Thread.sleep(selector.selectAny(RESTART_DELAYS_MS));
+    delay.await();
     victims.forEach(NodeProcess::startProcess);
   }
 
@@ -148,8 +170,8 @@ final class FaultInjector {
     }
   }
 
-  private void partitionNodes(int durationMs, BiPredicate<NodeProcess, NodeProcess> isBlocked)
-      throws InterruptedException {
+  private void partitionNodes(Wait outage, BiPredicate<NodeProcess, NodeProcess> isBlocked)
+      throws InterruptedException, TimeoutException {
     for (NodeProcess source : cluster.getNodes()) {
       for (NodeProcess target : cluster.getNodes()) {
         if (isBlocked.test(source, target)) {
@@ -157,7 +179,7 @@ final class FaultInjector {
         }
       }
     }
-    Thread.sleep(durationMs);
+    outage.await();
     network.unblockLinks();
   }
 }

@@ -44,6 +44,23 @@ public enum FaultKind {
     return name().contains("MIGRATION");
   }
 
+  /** Returns whether a healthy cluster must resume processing while this fault still lasts. */
+  boolean allowsFailover() {
+    return switch (this) {
+      case KILL_TWO,
+          KILL_ALL,
+          PARTITION_RANDOM_LINKS,
+          DROP_CLIENT_RESPONSES,
+          RESET_CONNECTIONS,
+          RESET_IN_MIGRATION,
+          EMPTY_DISK,
+          OLD_DISK,
+          STORE_OUTAGE ->
+          false;
+      default -> true;
+    };
+  }
+
   boolean losesData() {
     return this == EMPTY_DISK || this == OLD_DISK;
   }

@@ -55,6 +55,7 @@ public final class Nemesis {
     int injectedCount = 0;
     while (injectedCount < faultCount) {
       boolean hasLostData = false;
+      boolean isHealthy = true;
       for (int count = random.nextInt(MAX_OVERLAPPING_FAULTS);
           count >= 0 && injectedCount < faultCount;
           count--) {
@@ -66,14 +67,17 @@ public final class Nemesis {
           // A process that is starting exits if it cannot reach the store.
           awaitRecovery();
         }
-        if (!kind.needsMigration()) {
+        boolean awaitsFailover = isHealthy && kind.allowsFailover() && random.nextBoolean();
+        // Migrations make clients refresh their metadata, which would help them to fail over.
+        if (!kind.needsMigration() && !awaitsFailover) {
           cluster
               .getAdmin()
               .requestWorkerCount(random.nextInt(Cluster.MIN_WORKERS, Cluster.MAX_WORKERS + 1));
           Thread.sleep(random.nextInt(700));
         }
         restartCrashedNodes();
-        if (injector.injectFault(kind)) {
+        if (injector.injectFault(kind, awaitsFailover ? this::awaitOutputs : null)) {
+          isHealthy = false;
           injectedCount++;
           hasLostData |= kind.losesData();
         }
@@ -131,14 +135,18 @@ public final class Nemesis {
   private void awaitRecovery() throws InterruptedException, TimeoutException {
     Instant start = Instant.now();
     awaitStatus("a healthy cluster", cluster::isHealthy);
-    if (!workload.awaitSentEvents(recoveryTimeout)) {
-      throw createTimeout("the outputs of the events sent");
-    }
+    awaitOutputs();
     System.out.printf(
         "%s recovered in %d ms: %s%n",
         Instant.now(),
         Duration.between(start, Instant.now()).toMillis(),
         workload.describeProgress());
+  }
+
+  private void awaitOutputs() throws InterruptedException, TimeoutException {
+    if (!workload.awaitSentEvents(recoveryTimeout)) {
+      throw createTimeout("the outputs of the events sent");
+    }
   }
 
   private void awaitStatus(String description, Predicate<Status> condition)
