@@ -1,5 +1,7 @@
 package dev.ebb.cli;
 
+import dev.ebb.cli.admin.AcceptLossCommand;
+import dev.ebb.cli.admin.ResumeCommand;
 import dev.ebb.cli.admin.ScaleCommand;
 import dev.ebb.cli.admin.StatusCommand;
 import dev.ebb.cli.local.LocalCommand;
@@ -22,7 +24,14 @@ import picocli.CommandLine.ScopeType;
     sortOptions = false,
     abbreviateSynopsis = true,
     scope = ScopeType.INHERIT,
-    subcommands = {LocalCommand.class, NodeCommand.class, StatusCommand.class, ScaleCommand.class})
+    subcommands = {
+      LocalCommand.class,
+      NodeCommand.class,
+      StatusCommand.class,
+      ScaleCommand.class,
+      ResumeCommand.class,
+      AcceptLossCommand.class
+    })
 public final class Main {
   private Main() {}
 

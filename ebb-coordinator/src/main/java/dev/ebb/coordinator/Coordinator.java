@@ -10,11 +10,9 @@ import dev.ebb.coordinator.consensus.Consensus;
 import dev.ebb.coordinator.consensus.Consensus.Leadership;
 import dev.ebb.coordinator.provision.Provisioner;
 import dev.ebb.coordinator.state.ClusterState;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
-import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -38,7 +36,6 @@ public final class Coordinator implements AutoCloseable {
   private final ControlServer server;
   private final UsageMeter usage;
   private final CompletableFuture<Deployment> deployment = new CompletableFuture<>();
-  private final Queue<CompletableFuture<Void>> scaleRequests = new ArrayDeque<>();
   private ClusterState state = new ClusterState();
   private Leadership leadership = Leadership.UNKNOWN;
   private @Nullable NodeId previousLeader;
@@ -109,15 +106,25 @@ public final class Coordinator implements AutoCloseable {
         loop);
   }
 
-  /**
-   * Fixes the number of workers, or leaves it to the planner if {@code workerCount} is empty. The
-   * future completes when the choice is stored, and fails with {@link NotLeaderException} or {@link
-   * IllegalArgumentException}.
-   */
+  /** Fixes the number of workers, or leaves it to the planner if {@code workerCount} is empty. */
   public CompletableFuture<Void> scale(OptionalInt workerCount) {
+    return submit(new OperatorRequest.Scale(workerCount.isEmpty() ? null : workerCount.getAsInt()));
+  }
+
+  /**
+   * Carries out an operator's request. The future completes when it is stored, and fails with
+   * {@link NotLeaderException} or {@link IllegalArgumentException}.
+   */
+  public CompletableFuture<Void> submit(OperatorRequest request) {
     var stored = new CompletableFuture<Void>();
     loop.execute(
-        () -> proposeWorkerCount(workerCount.isEmpty() ? null : workerCount.getAsInt(), stored));
+        () -> {
+          if (leader == null) {
+            stored.completeExceptionally(new NotLeaderException(leadership.leader()));
+          } else {
+            leader.getOperatorService().submit(request, stored);
+          }
+        });
     return stored;
   }
 
@@ -131,22 +138,6 @@ public final class Coordinator implements AutoCloseable {
           server.close();
         });
     consensus.close();
-  }
-
-  private void proposeWorkerCount(@Nullable Integer workerCount, CompletableFuture<Void> stored) {
-    // Workers beyond the number of tasks would have nothing to do.
-    int limit = Math.max(config.maxWorkers(), state.getOwnerships().getRecords().size());
-    if (leader == null || proposer == null) {
-      stored.completeExceptionally(new NotLeaderException(leadership.leader()));
-    } else if (workerCount != null && (workerCount < 1 || workerCount > limit)) {
-      stored.completeExceptionally(
-          new IllegalArgumentException(
-              "the worker count must be from 1 to " + limit + ", but is " + workerCount));
-    } else {
-      scaleRequests.add(stored);
-      proposer.propose(
-          new Command.SetWorkerCount(workerCount), _ -> scaleRequests.remove().complete(null));
-    }
   }
 
   private void startLeading() {
@@ -182,10 +173,6 @@ public final class Coordinator implements AutoCloseable {
       proposer.close();
       proposer = null;
     }
-    for (CompletableFuture<Void> request : scaleRequests) {
-      request.completeExceptionally(new NotLeaderException(null));
-    }
-    scaleRequests.clear();
   }
 
   private final class StateReplica implements Consensus.Replica {

@@ -47,6 +47,7 @@ final class Leader implements AutoCloseable {
   private final MigrationScheduler migrations;
   private final Provisioning provisioning;
   private final Scaler scaler;
+  private final OperatorService operatorService;
   private final List<Cancellable> timers;
   private Plan plan;
 
@@ -73,6 +74,7 @@ final class Leader implements AutoCloseable {
     migrations = new MigrationScheduler(loop, state, reports, sessions::send);
     provisioning = new Provisioning(loop, membership, proposer, provisioner, sessions::isConnected);
     scaler = new Scaler(loop, state, proposer, provisioning);
+    operatorService = new OperatorService(state, proposer, reports, logMaintenance, config);
     plan = createPlan();
     timers =
         List.of(
@@ -83,6 +85,10 @@ final class Leader implements AutoCloseable {
 
   Sessions getSessions() {
     return sessions;
+  }
+
+  OperatorService getOperatorService() {
+    return operatorService;
   }
 
   /** Reacts to an entry that has just been applied. */
@@ -117,6 +123,7 @@ final class Leader implements AutoCloseable {
     detector.close();
     logMaintenance.close();
     provisioning.close();
+    operatorService.close();
   }
 
   private static boolean isSeal(Command command) {

@@ -63,6 +63,14 @@ public final class LogMaintenance implements AutoCloseable {
     newSealers.forEach(LogSealer::start);
   }
 
+  /** Seals {@code writer}'s log with the copies that respond, if it is waiting for others. */
+  public void acceptLoss(Incarnation writer) {
+    LogSealer sealer = sealers.get(writer);
+    if (sealer != null) {
+      sealer.acceptLoss();
+    }
+  }
+
   /** Returns why logs are still unsealed, and why repairs have failed. */
   public List<String> describeWaits() {
     var waits = new ArrayList<String>();

@@ -17,10 +17,15 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Reads the parts with one tag from a range of a log, in order. It retries until it is closed. */
 public final class LogReader implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(LogReader.class);
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
   private final EventLoop loop;
@@ -33,6 +38,7 @@ public final class LogReader implements AutoCloseable {
   private @Nullable LogMetadata knownLog;
   private long nextIndex;
   private String waitReason = "";
+  private boolean isLossAccepted;
   private boolean isClosed;
 
   /**
@@ -66,6 +72,11 @@ public final class LogReader implements AutoCloseable {
       readEntries(knownLog);
     }
     return next;
+  }
+
+  /** Makes the reader skip the rest of a segment when no replica can serve its next entry. */
+  public void acceptLoss() {
+    isLossAccepted = true;
   }
 
   /** Returns why {@link #readNext} is delayed, or an empty string. */
@@ -113,7 +124,7 @@ public final class LogReader implements AutoCloseable {
       client.readFromAny(
           listSources(log, new Segment.Extent(nextIndex, endIndex)),
           entries -> onEntries(log, entries),
-          this::retryLater);
+          reason -> onReadFailed(log, reason));
     }
   }
 
@@ -161,6 +172,27 @@ public final class LogReader implements AutoCloseable {
     } else {
       complete(payloads);
     }
+  }
+
+  private void onReadFailed(LogMetadata log, String reason) {
+    if (!isLossAccepted) {
+      retryLater(reason);
+      return;
+    }
+    long boundaryIndex =
+        log.segments().stream()
+            .flatMap(segment -> Stream.ofNullable(segment.extent()))
+            .flatMapToLong(extent -> LongStream.of(extent.startIndex(), extent.endIndex()))
+            .filter(index -> index > nextIndex)
+            .reduce(range.endIndex(), Math::min);
+    LOG.warn(
+        "Skipping the entries from {} until {} of the log of {}: {}",
+        nextIndex,
+        boundaryIndex,
+        range.writer(),
+        reason);
+    nextIndex = boundaryIndex;
+    readEntries(log);
   }
 
   private void complete(List<Bytes> payloads) {

@@ -52,6 +52,7 @@ final class LogSealer implements AutoCloseable {
   private int pollCount;
   private boolean isStopped;
   private boolean isRejected;
+  private boolean isLossAccepted;
 
   LogSealer(EventLoop loop, Network network, MetadataClient metadata, LogMetadata log) {
     this.loop = loop;
@@ -72,6 +73,10 @@ final class LogSealer implements AutoCloseable {
   /** Returns whether this attempt can still seal the log, whose metadata is now {@code latest}. */
   boolean isValidFor(LogMetadata latest) {
     return !isRejected && listOpenSegments(latest).equals(openSegments);
+  }
+
+  void acceptLoss() {
+    isLossAccepted = true;
   }
 
   List<String> describeWaits() {
@@ -134,6 +139,9 @@ final class LogSealer implements AutoCloseable {
     for (Segment segment : openSegments) {
       Segment.Extent extent =
           SealRules.decideExtent(segment, responses, pollCount >= POLLS_UNTIL_GONE);
+      if (isLossAccepted && (extent == null || listHolders(segment, extent).isEmpty())) {
+        extent = SealRules.findLongestExtent(segment, responses);
+      }
       if (extent == null) {
         waitReasons.add(describeUndecided(segment));
         continue;
@@ -242,7 +250,12 @@ final class LogSealer implements AutoCloseable {
             .flatMap(segment -> Stream.ofNullable(segment.extent()))
             .filter(extent -> !extent.isEmpty())
             .toList();
-    long endIndex = SealRules.findFirstGap(log.startIndex(), extents);
+    long endIndex =
+        isLossAccepted
+            ? extents.stream()
+                .mapToLong(Segment.Extent::endIndex)
+                .reduce(log.startIndex(), Math::max)
+            : SealRules.findFirstGap(log.startIndex(), extents);
     // A segment starts at the durable end, so every entry before its start was acknowledged.
     if (extents.stream().anyMatch(extent -> extent.startIndex() > endIndex)) {
       waitReasons.add("no replica that has responded has acknowledged entry " + endIndex);

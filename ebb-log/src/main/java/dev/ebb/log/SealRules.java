@@ -50,6 +50,17 @@ final class SealRules {
     return isDecidable ? Collections.max(restarted, BY_LENGTH) : null;
   }
 
+  /**
+   * Returns the most of {@code segment} that any of {@code responses} has, which may be nothing.
+   */
+  static Segment.Extent findLongestExtent(
+      Segment segment, Map<NodeId, RecoveryMessage.Sealed> responses) {
+    return responses.values().stream()
+        .map(response -> response.extents().getOrDefault(segment.number(), Segment.Extent.EMPTY))
+        .max(BY_LENGTH)
+        .orElse(Segment.Extent.EMPTY);
+  }
+
   /** Returns the first index from {@code startIndex} on that none of {@code extents} contains. */
   static long findFirstGap(long startIndex, List<Segment.Extent> extents) {
     long index = startIndex;

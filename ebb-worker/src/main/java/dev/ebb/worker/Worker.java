@@ -7,6 +7,7 @@ import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
+import dev.ebb.cluster.metadata.Command;
 import dev.ebb.state.StateEngine;
 import dev.ebb.worker.deploy.Topology;
 import dev.ebb.worker.handoff.HandoffReceiver;
@@ -23,6 +24,7 @@ import dev.ebb.worker.task.WorkerMetrics;
 import dev.ebb.worker.topic.TopicService;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One incarnation of a worker, on one event loop. Once per flush interval it logs what its tasks
@@ -31,6 +33,7 @@ import java.util.List;
  */
 public final class Worker implements AutoCloseable {
   private static final Duration REPORT_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration CRASH_REPORT_TIMEOUT = Duration.ofSeconds(3);
 
   private final EventLoop loop;
   private final ControlPlane control;
@@ -44,6 +47,7 @@ public final class Worker implements AutoCloseable {
   private final Cancellable reporting;
   private final Cancellable isolationCheck;
   private Cancellable nextTick;
+  private @Nullable IllegalStateException crash;
   private boolean isClosed;
 
   /** Starts the worker. Call it on the environment's loop, which is also {@code control}'s. */
@@ -54,7 +58,9 @@ public final class Worker implements AutoCloseable {
     var metrics = new WorkerMetrics(loop, network, environment.cpuNanos());
     groupCommit = new GroupCommit(loop, network, control, control.getSelf().getIncarnation());
     sender = new HandoffSender(loop, network, control, metrics);
-    var scheduler = new TaskScheduler(loop, metrics, control::getFlushInterval, sender::onIdle);
+    var scheduler =
+        new TaskScheduler(
+            loop, metrics, control::getFlushInterval, sender::onIdle, this::reportCrash);
     var taskServices =
         new TaskServices(
             loop,
@@ -126,7 +132,30 @@ public final class Worker implements AutoCloseable {
     sender.tick();
   }
 
+  /** The error may have interrupted any update, so nothing but the report follows it. */
+  private void reportCrash(TaskId task, Error error) {
+    crash = new IllegalStateException(task + " failed with " + error, error);
+    // The command fences this worker, and that ends the process.
+    var _ =
+        control.submit(
+            new Command.RecordCrash(
+                task, control.getSelf().getIncarnation(), error.getClass().getName()));
+    loop.schedule(CRASH_REPORT_TIMEOUT, this::throwIfCrashed);
+    close();
+  }
+
+  private void throwIfCrashed() {
+    if (crash != null) {
+      throw crash;
+    }
+  }
+
   private final class ControlListener implements ControlPlane.Listener {
+    @Override
+    public void onFenced() {
+      throwIfCrashed();
+    }
+
     @Override
     public void onRoutesChanged(List<Route> routes) {
       for (Route route : routes) {

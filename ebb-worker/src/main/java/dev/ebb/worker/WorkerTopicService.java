@@ -1,5 +1,6 @@
 package dev.ebb.worker;
 
+import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.Stage;
 import dev.ebb.cluster.TaskId;
@@ -124,16 +125,7 @@ final class WorkerTopicService implements TopicService {
       long offset,
       int maxBytes,
       Consumer<FetchResult> callback) {
-    // An offset past the end may come from a later owner, of which this worker has not heard yet.
-    readPartition(
-        topic,
-        partition,
-        callback,
-        output ->
-            offset > output.getEndOffset()
-                ? new FetchResult.NotLeader()
-                : new FetchResult.Records(
-                    offset, output.read(offset, maxBytes), 0, output.getEndOffset()));
+    readPartition(topic, partition, callback, output -> readRecords(output, offset, maxBytes));
   }
 
   @Override
@@ -155,6 +147,18 @@ final class WorkerTopicService implements TopicService {
       return task.getOutputPartition(topic.name()).watch(callback);
     }
     return loop.schedule(Duration.ZERO, callback);
+  }
+
+  private static FetchResult readRecords(OutputPartition output, long offset, int maxBytes) {
+    if (offset > output.getEndOffset()) {
+      // The offset may come from a later owner, of which this worker has not heard yet.
+      return new FetchResult.NotLeader();
+    }
+    long baseOffset = output.skipGap(offset);
+    List<Message> messages = output.read(baseOffset, maxBytes);
+    // A reader has caught up if only a gap lies ahead of it.
+    long endOffset = messages.isEmpty() ? offset : output.getEndOffset();
+    return new FetchResult.Records(baseOffset, messages, 0, endOffset);
   }
 
   private void readPartition(

@@ -1,6 +1,7 @@
 package dev.ebb.cli.admin;
 
 import dev.ebb.cli.options.ConfigurationException;
+import dev.ebb.cluster.metadata.Waiver;
 import dev.ebb.coordinator.ClusterStatus;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -49,16 +50,28 @@ public final class AdminClient implements AutoCloseable {
 
   /** Fixes the worker count, or leaves it to the planner if {@code workerCount} is null. */
   void setWorkerCount(@Nullable Integer workerCount) throws IOException, InterruptedException {
-    Map<String, Object> body = Map.of("workers", workerCount == null ? "auto" : workerCount);
-    send(
-        HttpRequest.newBuilder(url.resolve("/scale"))
-            .header("Content-Type", Json.CONTENT_TYPE)
-            .POST(BodyPublishers.ofString(Json.MAPPER.writeValueAsString(body))));
+    post("/scale", Map.of("workers", workerCount == null ? "auto" : workerCount));
+  }
+
+  void resumeTask(String task, Waiver waiver) throws IOException, InterruptedException {
+    post("/resume", Map.of("task", task, "accept", waiver.name()));
+  }
+
+  void acceptLoss(String log) throws IOException, InterruptedException {
+    post("/accept-loss", Map.of("log", log));
   }
 
   @Override
   public void close() {
     client.shutdownNow();
+  }
+
+  private void post(String path, Map<String, Object> body)
+      throws IOException, InterruptedException {
+    send(
+        HttpRequest.newBuilder(url.resolve(path))
+            .header("Content-Type", Json.CONTENT_TYPE)
+            .POST(BodyPublishers.ofString(Json.MAPPER.writeValueAsString(body))));
   }
 
   private JsonNode send(HttpRequest.Builder request) throws IOException, InterruptedException {

@@ -2,10 +2,10 @@ package dev.ebb.cli.admin;
 
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.io.Protocol;
+import dev.ebb.coordinator.OperatorRequest;
 import java.net.HttpURLConnection;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** What an admin server and a coordinator say to each other: one request per connection. */
 sealed interface AdminMessage {
@@ -13,8 +13,7 @@ sealed interface AdminMessage {
 
   record GetStatus() implements AdminMessage {}
 
-  /** Fixes the worker count, or leaves it to the planner if {@code workerCount} is null. */
-  record Scale(@Nullable Integer workerCount) implements AdminMessage {}
+  record Submit(OperatorRequest request) implements AdminMessage {}
 
   /** What a coordinator that does not lead is waiting for. It then closes the connection. */
   record Waiting(List<String> reasons) implements AdminMessage {}

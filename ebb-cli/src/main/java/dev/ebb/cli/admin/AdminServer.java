@@ -6,6 +6,7 @@ import dev.ebb.cli.admin.AdminMessage.Reply;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
+import dev.ebb.coordinator.OperatorRequest;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
@@ -16,13 +17,9 @@ import java.util.function.Function;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
-/** Serves {@code GET /status} and {@code POST /scale} by relaying them to the leader. */
+/** Serves the admin API by relaying its requests to the leader. */
 public final class AdminServer implements AutoCloseable {
   private static final int MAX_BODY_BYTES = 4096;
-  private static final Reply INVALID_SCALE_BODY =
-      Reply.createError(
-          HttpURLConnection.HTTP_BAD_REQUEST,
-          "the body must be {\"workers\": N} with N >= 1, or {\"workers\": \"auto\"}");
 
   private final Function<AdminMessage, Reply> leader;
   private final HttpServer server;
@@ -51,10 +48,13 @@ public final class AdminServer implements AutoCloseable {
       Reply reply =
           switch (route) {
             case "GET /status" -> leader.apply(new AdminMessage.GetStatus());
-            case "POST /scale" -> handleScale(exchange);
+            case "POST /scale" -> relayRequest(exchange, RequestParser::parseScale);
+            case "POST /resume" -> relayRequest(exchange, RequestParser::parseResume);
+            case "POST /accept-loss" -> relayRequest(exchange, RequestParser::parseAcceptLoss);
             default ->
                 Reply.createError(
-                    HttpURLConnection.HTTP_NOT_FOUND, "the routes are GET /status and POST /scale");
+                    HttpURLConnection.HTTP_NOT_FOUND,
+                    "the routes are GET /status, and POST /scale, /resume and /accept-loss");
           };
       byte[] body = (reply.json() + "\n").getBytes(StandardCharsets.UTF_8);
       exchange.getResponseHeaders().set("Content-Type", Json.CONTENT_TYPE);
@@ -63,7 +63,8 @@ public final class AdminServer implements AutoCloseable {
     }
   }
 
-  private Reply handleScale(HttpExchange exchange) throws IOException {
+  private Reply relayRequest(HttpExchange exchange, Function<JsonNode, OperatorRequest> parser)
+      throws IOException {
     // A web page of another origin cannot make a browser send this content type.
     String contentType = exchange.getRequestHeaders().getFirst("Content-Type");
     if (contentType == null
@@ -71,20 +72,23 @@ public final class AdminServer implements AutoCloseable {
       return Reply.createError(
           HttpURLConnection.HTTP_UNSUPPORTED_TYPE, "Content-Type must be " + Json.CONTENT_TYPE);
     }
-    JsonNode workers;
+    byte[] body = exchange.getRequestBody().readNBytes(MAX_BODY_BYTES);
+    OperatorRequest request;
     try {
-      workers =
-          Json.MAPPER
-              .readTree(exchange.getRequestBody().readNBytes(MAX_BODY_BYTES))
-              .path("workers");
+      request = parser.apply(parseJson(body));
+    } catch (IllegalArgumentException refusal) {
+      return Reply.createError(
+          HttpURLConnection.HTTP_BAD_REQUEST, String.valueOf(refusal.getMessage()));
+    }
+    return leader.apply(new AdminMessage.Submit(request));
+  }
+
+  /** Treats malformed JSON as an absent body, so that the error names the expected fields. */
+  private static JsonNode parseJson(byte[] body) {
+    try {
+      return Json.MAPPER.readTree(body);
     } catch (JacksonException _) {
-      return INVALID_SCALE_BODY;
+      return Json.MAPPER.missingNode();
     }
-    if (workers.isInt() && workers.intValue() >= 1) {
-      return leader.apply(new AdminMessage.Scale(workers.intValue()));
-    }
-    return workers.isString() && workers.stringValue().equals("auto")
-        ? leader.apply(new AdminMessage.Scale(null))
-        : INVALID_SCALE_BODY;
   }
 }

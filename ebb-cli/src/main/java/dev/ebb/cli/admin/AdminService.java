@@ -6,9 +6,8 @@ import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.coordinator.Coordinator;
+import dev.ebb.coordinator.OperatorRequest;
 import java.net.HttpURLConnection;
-import java.util.OptionalInt;
-import org.jspecify.annotations.Nullable;
 
 /** A coordinator's side of the admin API. It serves requests only while it is the leader. */
 public final class AdminService {
@@ -29,7 +28,7 @@ public final class AdminService {
   private void handleRequest(Connection<AdminMessage> connection, AdminMessage request) {
     switch (request) {
       case AdminMessage.GetStatus _ -> sendStatus(connection);
-      case AdminMessage.Scale(Integer workerCount) -> setWorkerCount(connection, workerCount);
+      case AdminMessage.Submit submit -> submitRequest(connection, submit.request());
       case Reply _, AdminMessage.Waiting _ -> connection.close();
     }
   }
@@ -46,9 +45,9 @@ public final class AdminService {
         });
   }
 
-  private void setWorkerCount(Connection<AdminMessage> connection, @Nullable Integer workerCount) {
+  private void submitRequest(Connection<AdminMessage> connection, OperatorRequest request) {
     loop.whenComplete(
-        coordinator.scale(workerCount == null ? OptionalInt.empty() : OptionalInt.of(workerCount)),
+        coordinator.submit(request),
         _ -> sendStatus(connection),
         failure -> {
           if (failure instanceof IllegalArgumentException) {

@@ -50,16 +50,22 @@ class AdminServerTest {
       delimiter = '|',
       textBlock =
           """
-          application/json | {"workers": 5}      | 200 | {"worker_count":5}
-          application/json | {"workers": "auto"} | 200 | {"worker_count":null}
-          application/json | {"workers": 0}      | 400 | N >= 1
-          application/json | {"workers":         | 400 | N >= 1
-          text/plain       | {"workers": 5}      | 415 | Content-Type
+          /scale       | application/json | {"workers": 5}      | 200 | {"worker_count":5}
+          /scale       | application/json | {"workers": "auto"} | 200 | {"worker_count":null}
+          /scale       | application/json | {"workers": 0}      | 400 | N >= 1
+          /scale       | application/json | {"workers":         | 400 | N >= 1
+          /scale       | text/plain       | {"workers": 5}      | 415 | Content-Type
+          /resume      | application/json | {"task": "t"}       | 200 | "task":"t","waiver":"NONE"
+          /resume      | application/json | {"task": "t", "accept": "loss"} | 200 | "waiver":"LOSS"
+          /resume      | application/json | {"task": "t", "accept": "all"}  | 400 | but is
+          /accept-loss | application/json | {"log": "l"}        | 200 | {"log":"l"}
+          /accept-loss | application/json | {"log": 2}          | 400 | must have a string
           """)
   void relaysOnlyValidRequestsToTheLeader(
-      String contentType, String body, int expectedCode, String expectedText) throws Exception {
+      String path, String contentType, String body, int expectedCode, String expectedText)
+      throws Exception {
     var request =
-        HttpRequest.newBuilder(server.getUrl().resolve("/scale"))
+        HttpRequest.newBuilder(server.getUrl().resolve(path))
             .header("Content-Type", contentType)
             .POST(BodyPublishers.ofString(body));
     try (var client = HttpClient.newHttpClient()) {

@@ -73,4 +73,15 @@ public sealed interface Command {
 
   /** Stores the leader's totals, so that they survive an election. */
   record RecordUsage(long workerMillis, int maxMigrationPauseMs) implements Command {}
+
+  /**
+   * Fences {@code owner}, which met a JVM error while it ran {@code task}, and counts the crash.
+   */
+  record RecordCrash(TaskId task, Incarnation owner, String error) implements Command {}
+
+  /** Clears a task's crashes, and grants {@code waiver} until its next checkpoint. */
+  record ResumeTask(TaskId task, Waiver waiver) implements Command {}
+
+  /** Grants {@link Waiver#LOSS} to each task whose recovery would read {@code writer}'s log. */
+  record AcceptLoss(Incarnation writer) implements Command {}
 }

@@ -17,4 +17,9 @@ public record Ownership(
     int epoch,
     @Nullable Incarnation owner,
     @Nullable String checkpoint,
-    List<LogRange> ranges) {}
+    List<LogRange> ranges,
+    TaskFaults faults) {
+  public Ownership withFaults(TaskFaults newFaults) {
+    return new Ownership(task, epoch, owner, checkpoint, ranges, newFaults);
+  }
+}

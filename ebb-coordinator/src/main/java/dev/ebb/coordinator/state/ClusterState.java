@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** The cluster's metadata. The same commands in the same order give the same state. */
 public final class ClusterState {
   private static final VersionedCodec<Snapshot> SNAPSHOT_CODEC =
-      new VersionedCodec<>("coordinator snapshot", 2, Codecs.ofRecord(Snapshot.class));
+      new VersionedCodec<>("coordinator snapshot", 3, Codecs.ofRecord(Snapshot.class));
 
   private final Membership membership;
   private final LogDirectory logs;
@@ -103,6 +103,9 @@ public final class ClusterState {
       case Command.AllocateWorker allocate -> membership.allocate(allocate.node());
       case Command.ReleaseWorker release -> releaseWorker(release.node());
       case Command.SetWorkerCount change -> setWorkerCount(change.workerCount());
+      case Command.RecordCrash crash -> ownerships.recordCrash(crash);
+      case Command.ResumeTask resume -> ownerships.resume(resume);
+      case Command.AcceptLoss accept -> ownerships.acceptLoss(accept.writer());
       case RecordUsage totals -> recordUsage(totals);
     };
   }

@@ -6,6 +6,7 @@ import static dev.ebb.coordinator.state.Outcomes.reject;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.Route;
+import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Command.AssignTask;
 import dev.ebb.cluster.metadata.Command.CommitCheckpoint;
 import dev.ebb.cluster.metadata.Command.RetainTask;
@@ -15,6 +16,8 @@ import dev.ebb.cluster.metadata.LogRange;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.cluster.metadata.Outcome;
 import dev.ebb.cluster.metadata.Ownership;
+import dev.ebb.cluster.metadata.TaskFaults;
+import dev.ebb.cluster.metadata.Waiver;
 import dev.ebb.log.LogDirectory;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -26,6 +29,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The ownership record of every task. It truncates each log to what the records refer to. */
@@ -87,13 +91,24 @@ public final class OwnershipTable {
     return neededIndexes.containsKey(writer);
   }
 
+  /** Returns the tasks that need {@code writer}'s log, except those that it is still running. */
+  public List<Ownership> listReplayingTasks(Incarnation writer) {
+    Predicate<LogRange> isReplayed =
+        range ->
+            range.writer().equals(writer)
+                && (range.endIndex() != LogRange.OPEN || membership.isFenced(writer));
+    return records.values().stream()
+        .filter(record -> record.ranges().stream().anyMatch(isReplayed))
+        .toList();
+  }
+
   /** Returns the number of completed migrations. */
   public long getTransferCount() {
     return transferCount;
   }
 
   void createTask(TaskId task) {
-    insert(new Ownership(task, 0, null, null, List.of()));
+    insert(new Ownership(task, 0, null, null, List.of(), TaskFaults.NONE));
   }
 
   Outcome assign(AssignTask command) {
@@ -154,9 +169,11 @@ public final class OwnershipTable {
             record.epoch(),
             owner,
             command.checkpoint(),
-            List.of(new LogRange(owner, startIndex, LogRange.OPEN)));
+            List.of(new LogRange(owner, startIndex, LogRange.OPEN)),
+            TaskFaults.NONE);
     int epochDifference = record.epoch() - command.expectedEpoch();
-    if (committed.equals(record) && (epochDifference == 0 || epochDifference == 1)) {
+    if (committed.equals(record.withFaults(TaskFaults.NONE))
+        && (epochDifference == 0 || epochDifference == 1)) {
       return ACCEPTED;
     }
     if (epochDifference != 0) {
@@ -167,6 +184,29 @@ public final class OwnershipTable {
           record.task() + " has checkpoint " + record.checkpoint() + ", not " + command.parent());
     }
     replace(record, committed);
+    return ACCEPTED;
+  }
+
+  Outcome recordCrash(Command.RecordCrash command) {
+    Ownership record = records.get(command.task());
+    if (record != null && !membership.isFenced(command.owner())) {
+      insert(record.withFaults(record.faults().addCrash(command.error())));
+    }
+    return membership.setStatus(command.owner(), Member.Status.FENCED);
+  }
+
+  Outcome resume(Command.ResumeTask command) {
+    Ownership record = records.get(command.task());
+    if (record == null) {
+      return reject(command.task() + " is not in the deployment");
+    }
+    insert(record.withFaults(record.faults().clearCrashes().addWaiver(command.waiver())));
+    return ACCEPTED;
+  }
+
+  Outcome acceptLoss(Incarnation writer) {
+    listReplayingTasks(writer)
+        .forEach(record -> insert(record.withFaults(record.faults().addWaiver(Waiver.LOSS))));
     return ACCEPTED;
   }
 
@@ -224,7 +264,9 @@ public final class OwnershipTable {
 
   private Outcome beginEpoch(Ownership record, Incarnation owner, List<LogRange> ranges) {
     int epoch = record.epoch() + 1;
-    replace(record, new Ownership(record.task(), epoch, owner, record.checkpoint(), ranges));
+    replace(
+        record,
+        new Ownership(record.task(), epoch, owner, record.checkpoint(), ranges, record.faults()));
     changedRoutes.put(record.task(), new Route(record.task(), epoch, owner));
     return ACCEPTED;
   }

@@ -28,6 +28,8 @@ import dev.ebb.cluster.metadata.Member.Status;
 import dev.ebb.cluster.metadata.Outcome;
 import dev.ebb.cluster.metadata.Ownership;
 import dev.ebb.cluster.metadata.Segment;
+import dev.ebb.cluster.metadata.TaskFaults;
+import dev.ebb.cluster.metadata.Waiver;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -101,8 +103,37 @@ class ClusterStateTest {
     assertThat(getRecord())
         .isEqualTo(
             new Ownership(
-                TASK, 3, B, null, List.of(new LogRange(A, 0, 5), new LogRange(B, 3, OPEN))));
+                TASK,
+                3,
+                B,
+                null,
+                List.of(new LogRange(A, 0, 5), new LogRange(B, 3, OPEN)),
+                TaskFaults.NONE));
     assertThat(state.getOwnerships().getTransferCount()).isEqualTo(1);
+  }
+
+  @Test
+  void crashFencesTheOwnerAndCountsOnce() {
+    var crash = new Command.RecordCrash(TASK, A, "OutOfMemoryError");
+    assertAccepted(crash);
+    assertAccepted(crash);
+    assertThat(state.getMembership().isFenced(A)).isTrue();
+    assertThat(getRecord().faults()).isEqualTo(new TaskFaults(1, "OutOfMemoryError", Waiver.NONE));
+  }
+
+  @Test
+  void waiverLastsUntilTheNextCheckpoint() {
+    assertAccepted(new Command.AcceptLoss(A));
+    assertThat(getRecord().faults().waiver()).isEqualTo(Waiver.NONE);
+
+    assertAccepted(new TransferTask(TASK, 1, B, 5, 0));
+    assertAccepted(new Command.AcceptLoss(A));
+    assertAccepted(new Command.ResumeTask(TASK, Waiver.DIVERGENCE));
+    state = ClusterState.fromSnapshot(state.createSnapshot());
+    assertThat(getRecord().faults().waiver()).isEqualTo(Waiver.LOSS);
+
+    assertAccepted(new Command.CommitCheckpoint(TASK, 2, B, null, "manifest", 0));
+    assertThat(getRecord().faults()).isEqualTo(TaskFaults.NONE);
   }
 
   @Test

@@ -40,6 +40,7 @@ final class PartitionReader {
   private Errors error = Errors.NONE;
   private @Nullable Leader newLeader;
   private @Nullable Cancellable watch;
+  private long baseOffset;
   private int size;
 
   PartitionReader(
@@ -52,6 +53,7 @@ final class PartitionReader {
     this.directory = directory;
     this.topic = topic;
     this.request = request;
+    baseOffset = request.fetchOffset();
     this.response = response;
   }
 
@@ -102,7 +104,7 @@ final class PartitionReader {
   void completeResponse(FetchResponseData fetchResponse, short version) {
     cancelWatch();
     if (!messages.isEmpty()) { // An error that followed the records recurs in the next request.
-      response.setRecords(BatchEncoder.encodeBatch(request.fetchOffset(), messages, size));
+      response.setRecords(BatchEncoder.encodeBatch(baseOffset, messages, size));
       return;
     }
     response.setErrorCode(error.code());
@@ -124,6 +126,9 @@ final class PartitionReader {
     }
     error = Errors.NONE;
     long offset = records.baseOffset();
+    if (messages.isEmpty()) {
+      baseOffset = Math.max(baseOffset, offset); // The requested offset may be in a gap.
+    }
     for (Message message : records.messages()) {
       if (offset++ == getNextOffset()) {
         int newSize = Math.max(size, BatchHeader.SIZE_BYTES) + BatchEncoder.estimateSize(message);
@@ -152,7 +157,7 @@ final class PartitionReader {
   }
 
   private long getNextOffset() {
-    return request.fetchOffset() + messages.size();
+    return baseOffset + messages.size();
   }
 
   private void cancelWatch() {

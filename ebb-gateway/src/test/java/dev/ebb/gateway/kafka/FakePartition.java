@@ -21,6 +21,7 @@ final class FakePartition {
   int leaderNode;
   int leaderEpoch;
   int startOffset;
+  int gapEndOffset;
   int remainingRefusalCount;
   int readCount;
   boolean withholdsAcknowledgements;
@@ -74,7 +75,7 @@ final class FakePartition {
     if (!isServedBy(node) || offset > messages.size()) {
       return new FetchResult.NotLeader();
     }
-    int start = Math.max((int) offset, startOffset);
+    int start = Math.max((int) offset, Math.max(startOffset, gapEndOffset));
     int end = start;
     for (int size = 0; end < messages.size() && size < maxBytes; end++) {
       Bytes value = messages.get(end).value();

@@ -63,6 +63,16 @@ class FetchProtocolTest {
   }
 
   @Test
+  void continuesAfterAGapInTheOffsets() throws IOException {
+    cluster.appendValues(0, List.of("a", "b", "c"));
+    cluster.updatePartition(0, partition -> partition.gapEndOffset = 2);
+    client.sendRequest(createRequest(0), 16);
+    FetchResponseData response = client.readResponse(FetchResponseData.class);
+    var records = (MemoryRecords) response.responses().getFirst().partitions().getFirst().records();
+    assertThat(records.records()).extracting(record -> record.offset()).containsExactly(2L);
+  }
+
+  @Test
   void returnsLessThanMinBytesAfterMaxWait() throws IOException {
     cluster.appendValues(0, List.of("small"));
     client.sendRequest(createRequest(0, 1).setMinBytes(1000).setMaxWaitMs(20), 16);

@@ -9,10 +9,18 @@ import java.util.List;
 /** The messages of one connection, whose frames both sides number from 0. */
 sealed interface HandoffMessage {
   Protocol<HandoffMessage> PROTOCOL =
-      new Protocol<>("handoff", 1, Codecs.ofSealed(HandoffMessage.class));
+      new Protocol<>("handoff", 2, Codecs.ofSealed(HandoffMessage.class));
 
-  /** The slices of all channels between two workers, for one flush. */
-  record Frame(NodeId sender, List<Input.Slice> slices, boolean needsPromptReceipt)
+  /**
+   * The slices of all channels between two workers, for one flush.
+   *
+   * @param oldestIndexes the retransmitted slices whose channels have no earlier slice left
+   */
+  record Frame(
+      NodeId sender,
+      List<Input.Slice> slices,
+      List<Integer> oldestIndexes,
+      boolean needsPromptReceipt)
       implements HandoffMessage {}
 
   /** Names the slices of a frame that were not admitted. It precedes that frame's receipt. */

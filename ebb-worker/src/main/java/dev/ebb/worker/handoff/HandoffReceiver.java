@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -68,10 +69,11 @@ public final class HandoffReceiver implements AutoCloseable {
 
     void receiveFrame(HandoffMessage.Frame frame) {
       var refusedIndexes = new ArrayList<Integer>();
+      Set<Integer> oldestIndexes = Set.copyOf(frame.oldestIndexes());
       for (int index = 0; index < frame.slices().size(); index++) {
         Input.Slice slice = frame.slices().get(index);
         Task task = tasks.apply(slice.target());
-        if (task == null || !task.offerSlice(slice)) {
+        if (task == null || !task.offerSlice(slice, oldestIndexes.contains(index))) {
           refusedIndexes.add(index);
         } else if (!frame.sender().equals(self)) {
           services.metrics().addRemoteRecords(slice.recordCount());

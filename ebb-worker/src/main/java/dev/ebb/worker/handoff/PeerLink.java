@@ -31,6 +31,7 @@ final class PeerLink implements Receiver<HandoffMessage> {
   private long receivedFrameCount;
   private List<Input.Slice> openSlices = new ArrayList<>();
   private List<@Nullable SentSlice> openReferences = new ArrayList<>();
+  private List<Integer> oldestIndexes = new ArrayList<>();
   private int openBytes;
   private boolean needsPromptReceipt;
 
@@ -51,6 +52,9 @@ final class PeerLink implements Receiver<HandoffMessage> {
   }
 
   void add(Channel channel, Input.Slice slice) {
+    if (channel.isRetryingOldestSlice()) {
+      oldestIndexes.add(openSlices.size());
+    }
     openSlices.add(slice);
     openReferences.add(new SentSlice(channel, slice.sequence(), channel.getAttempt()));
     openBytes += slice.payload().length();
@@ -64,10 +68,11 @@ final class PeerLink implements Receiver<HandoffMessage> {
     if (openSlices.isEmpty()) {
       return;
     }
-    connection.send(new HandoffMessage.Frame(self, openSlices, needsPromptReceipt));
+    connection.send(new HandoffMessage.Frame(self, openSlices, oldestIndexes, needsPromptReceipt));
     framesInFlight.add(new SentFrame(loop.getNanoTime(), openReferences));
     openSlices = new ArrayList<>();
     openReferences = new ArrayList<>();
+    oldestIndexes = new ArrayList<>();
     openBytes = 0;
     needsPromptReceipt = false;
   }

@@ -53,6 +53,9 @@ final class TaskCheckpointer {
   }
 
   boolean isDue(long nowNanos) {
+    if (task.isAwaitingCheckpoint()) {
+      return !owned.isLocked();
+    }
     return task.isRunning()
         && !owned.isLocked()
         && (nowNanos - dueNanos >= 0
@@ -98,6 +101,9 @@ final class TaskCheckpointer {
                 () -> {
                   committedBlockNumber = manifest.snapshot().nextBlockNumber();
                   collectGarbage(name, manifest);
+                  if (task.isAwaitingCheckpoint()) {
+                    task.resume();
+                  }
                 }));
   }
 

@@ -2,24 +2,34 @@ package dev.ebb.worker.ownership;
 
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.Route;
+import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.metadata.LogRange;
 import dev.ebb.cluster.metadata.Ownership;
+import dev.ebb.cluster.metadata.TaskFaults;
+import dev.ebb.cluster.metadata.Waiver;
 import dev.ebb.log.LogReader;
 import dev.ebb.worker.task.Block;
 import dev.ebb.worker.task.Task;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Rebuilds a task from its ownership record: loads the checkpoint, then replays the log ranges. */
+/**
+ * Rebuilds a task from its ownership record: loads the checkpoint, then replays the log ranges.
+ * While it cannot go on, it watches that record for an operator's decision.
+ */
 final class TaskRecovery implements AutoCloseable {
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
   /** Learns of a recovery's progress. */
   interface Listener {
     /** Receives the task, which is still to replay. */
     void onLoaded(OwnedTask task);
 
-    void onLogRead(TaskId task);
+    /** Reports, with some delay, that the task serves. */
+    void onRecovered(TaskId task);
   }
 
   private final Route route;
@@ -27,6 +37,12 @@ final class TaskRecovery implements AutoCloseable {
   private final Listener listener;
   private final ArrayDeque<LogRange> ranges = new ArrayDeque<>();
   private @Nullable LogReader reader;
+  private @Nullable Task loadedTask;
+  private @Nullable Cancellable poller;
+  private TaskFaults faults = TaskFaults.NONE;
+  private boolean isReadingOwnership;
+  private boolean hasStartedLoading;
+  private boolean isLogRead;
   private boolean isClosed;
 
   TaskRecovery(Route route, WorkerServices worker, Listener listener) {
@@ -36,30 +52,83 @@ final class TaskRecovery implements AutoCloseable {
   }
 
   void start() {
-    whenSucceeded(
-        worker.control().describeTask(route.task()),
-        ownership -> {
-          // A later epoch means that this worker is fenced, which it is about to learn.
-          if (ownership.epoch() == route.epoch()) {
-            // The last range is in this worker's own log, and has nothing for the task yet.
-            ranges.addAll(ownership.ranges().subList(0, ownership.ranges().size() - 1));
-            worker
-                .checkpointStore()
-                .readManifest(ownership.checkpoint(), manifest -> openStore(ownership, manifest));
-          }
-        });
+    poller = worker.loop().schedulePeriodically(POLL_INTERVAL, this::poll);
+    readOwnership();
+  }
+
+  /** Returns whether the task is still to be loaded, or to receive blocks. */
+  boolean isReading() {
+    return !isLogRead;
+  }
+
+  boolean isStoppedByCrashes() {
+    return !hasStartedLoading && faults.isCrashLimitReached();
   }
 
   String describeProgress() {
+    if (isStoppedByCrashes()) {
+      return "it crashed its worker %d times, the last time with %s"
+          .formatted(faults.crashCount(), faults.lastError());
+    }
     return reader == null ? "loading the checkpoint" : reader.describeWait();
   }
 
   @Override
   public void close() {
     isClosed = true;
+    if (poller != null) {
+      poller.cancel();
+    }
     if (reader != null) {
       reader.close();
     }
+  }
+
+  private void poll() {
+    boolean isWaitingForLog = reader != null && !reader.describeWait().isEmpty();
+    if (loadedTask != null && loadedTask.isServing()) {
+      listener.onRecovered(route.task());
+    } else if (!isReadingOwnership
+        && (isStoppedByCrashes()
+            || isWaitingForLog
+            || (loadedTask != null && loadedTask.isStopped()))) {
+      readOwnership();
+    }
+  }
+
+  private void readOwnership() {
+    isReadingOwnership = true;
+    whenSucceeded(
+        worker.control().describeTask(route.task()),
+        ownership -> {
+          isReadingOwnership = false;
+          // A later epoch means that this worker is fenced, which it is about to learn.
+          if (ownership.epoch() == route.epoch()) {
+            faults = ownership.faults();
+            applyWaiver();
+            if (!hasStartedLoading && !faults.isCrashLimitReached()) {
+              loadCheckpoint(ownership);
+            }
+          }
+        });
+  }
+
+  private void applyWaiver() {
+    if (reader != null && faults.waiver() == Waiver.LOSS) {
+      reader.acceptLoss();
+    }
+    if (loadedTask != null) {
+      loadedTask.grantWaiver(faults.waiver());
+    }
+  }
+
+  private void loadCheckpoint(Ownership ownership) {
+    hasStartedLoading = true;
+    // The last range is in this worker's own log, and has nothing for the task yet.
+    ranges.addAll(ownership.ranges().subList(0, ownership.ranges().size() - 1));
+    worker
+        .checkpointStore()
+        .readManifest(ownership.checkpoint(), manifest -> openStore(ownership, manifest));
   }
 
   private void openStore(Ownership ownership, Manifest manifest) {
@@ -71,6 +140,8 @@ final class TaskRecovery implements AutoCloseable {
         store -> {
           store.activate();
           var task = new Task(route.task(), worker.taskServices(), store, manifest.snapshot());
+          loadedTask = task;
+          applyWaiver();
           listener.onLoaded(new OwnedTask(task, route.epoch(), ownership.checkpoint()));
           replayNextRange(task);
         });
@@ -80,7 +151,7 @@ final class TaskRecovery implements AutoCloseable {
     LogRange range = ranges.poll();
     if (range == null) {
       task.finishReplay();
-      listener.onLogRead(task.getId());
+      isLogRead = true;
       return;
     }
     reader =
@@ -90,6 +161,7 @@ final class TaskRecovery implements AutoCloseable {
             worker.control(),
             range,
             Block.getLogTag(task.getId()));
+    applyWaiver();
     readBlocks(task, reader);
   }
 

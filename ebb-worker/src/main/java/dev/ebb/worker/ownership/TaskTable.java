@@ -112,13 +112,16 @@ public final class TaskTable implements AutoCloseable {
     recoveries.forEach(
         (id, recovery) -> {
           TaskReport report = reports.get(id);
-          if (report == null || report.phase() == TaskReport.Phase.RECOVERING) {
+          if (recovery.isReading()
+              && (report == null || report.phase() == TaskReport.Phase.RECOVERING)) {
             long stateBytes = report == null ? 0 : report.stateBytes();
             reports.put(
                 id,
                 new TaskReport(
                     id,
-                    TaskReport.Phase.RECOVERING,
+                    recovery.isStoppedByCrashes()
+                        ? TaskReport.Phase.STOPPED
+                        : TaskReport.Phase.RECOVERING,
                     recovery.describeProgress(),
                     0,
                     0,
@@ -153,7 +156,7 @@ public final class TaskTable implements AutoCloseable {
               }
 
               @Override
-              public void onLogRead(TaskId task) {
+              public void onRecovered(TaskId task) {
                 endRecovery(task);
               }
             });

@@ -69,6 +69,11 @@ public final class Channel {
     burst = Math.min(2 * burst, MAX_BURST);
   }
 
+  /** Returns whether the slice in transmission follows a refusal, and is the oldest one left. */
+  public boolean isRetryingOldestSlice() {
+    return burst == 1 && sent.size() == 1;
+  }
+
   /** Returns true if nothing is left to send. The channel then queues itself again when needed. */
   public boolean dequeueIfIdle() {
     isQueued = !unsent.isEmpty() && !outbox.isClosed();
@@ -97,6 +102,10 @@ public final class Channel {
             addSlice(
                 new Input.Slice(
                     source, target, nextSequence++, recordCount, originTimeMs, records)));
+  }
+
+  void skipAhead() {
+    nextSequence = Discontinuity.skipAhead(nextSequence);
   }
 
   long getNextSequence() {

@@ -39,12 +39,24 @@ final class InputPositions {
     snapshot.sources().forEach(source -> nextSequences.put(source.source(), source.nextSequence()));
   }
 
-  Verdict classify(Input.Slice slice) {
+  Verdict classify(Input.Slice slice, boolean isOldest) {
     long nextSequence = nextSequences.getLong(slice.source());
     if (slice.sequence() == nextSequence) {
       return Verdict.NEXT;
     }
-    return slice.sequence() < nextSequence ? Verdict.DUPLICATE : Verdict.AFTER_GAP;
+    if (slice.sequence() < nextSequence) {
+      return Verdict.DUPLICATE;
+    }
+    // A gap before the sender's oldest slice never closes. Only a waiver at either end excuses it.
+    boolean isGapAccepted =
+        Discontinuity.hasSkipped(nextIngressOffset)
+            || Discontinuity.isFirstAfterSkip(slice.sequence());
+    return isOldest && isGapAccepted ? Verdict.NEXT : Verdict.AFTER_GAP;
+  }
+
+  /** Starts a {@link Discontinuity}. */
+  void skipAhead() {
+    nextIngressOffset = Discontinuity.skipAhead(nextIngressOffset);
   }
 
   Verdict classify(ProducerBatch batch) {

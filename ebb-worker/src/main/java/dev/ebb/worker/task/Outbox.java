@@ -57,12 +57,7 @@ final class Outbox {
   }
 
   void append(int targetChain, int targetShard, Encoder record) {
-    Channel channel = channelsByTarget[targetChain][targetShard];
-    if (channel == null) {
-      channel =
-          openChannel(
-              new TaskSnapshot.ChannelSnapshot(new TaskId(targetChain, targetShard), 0, List.of()));
-    }
+    Channel channel = getChannel(targetChain, targetShard);
     if (channel.unreleased.isEmpty()) {
       unreleasedChannels.add(channel);
     }
@@ -74,6 +69,14 @@ final class Outbox {
   void release(long originTimeMs) {
     unreleasedChannels.forEach(channel -> channel.release(task, originTimeMs));
     unreleasedChannels.clear();
+  }
+
+  void skipAhead() {
+    for (int chain = 0; chain < channelsByTarget.length; chain++) {
+      for (int shard = 0; shard < channelsByTarget[chain].length; shard++) {
+        getChannel(chain, shard).skipAhead();
+      }
+    }
   }
 
   boolean blocksProcessing() {
@@ -142,6 +145,14 @@ final class Outbox {
     if (!isClosed) {
       onProgress.run();
     }
+  }
+
+  private Channel getChannel(int targetChain, int targetShard) {
+    Channel channel = channelsByTarget[targetChain][targetShard];
+    return channel != null
+        ? channel
+        : openChannel(
+            new TaskSnapshot.ChannelSnapshot(new TaskId(targetChain, targetShard), 0, List.of()));
   }
 
   private Channel openChannel(TaskSnapshot.ChannelSnapshot snapshot) {

@@ -49,7 +49,7 @@ public final class OutputPartition {
   }
 
   /**
-   * Returns whole chunks from {@code offset} on, until they exceed {@code maxBytes}.
+   * Returns whole chunks from {@code offset} on, until they exceed {@code maxBytes} or reach a gap.
    *
    * @throws dev.ebb.state.StateUnavailableException if a chunk must be fetched first
    */
@@ -63,12 +63,31 @@ public final class OutputPartition {
           readChunk(
               chunk,
               (messageOffset, message) -> {
-                if (messageOffset >= offset) {
+                if (messageOffset == offset + messages.size()) {
                   messages.add(message);
                 }
               });
     }
     return messages;
+  }
+
+  /**
+   * Returns the offset of the next record if {@code offset} is in the gap of a {@link
+   * Discontinuity}, and otherwise {@code offset}.
+   *
+   * @throws dev.ebb.state.StateUnavailableException if a chunk must be fetched first
+   */
+  public long skipGap(long offset) {
+    long chunk =
+        Discontinuity.hasSkipped(endOffset)
+            ? findChunk(header -> header.endOffset > offset)
+            : chunkCount;
+    if (chunk == chunkCount) {
+      return offset;
+    }
+    var offsets = new LongArrayList();
+    readChunk(chunk, (messageOffset, _) -> offsets.add(messageOffset.longValue()));
+    return Math.max(offset, offsets.getLong(0));
   }
 
   /**
@@ -101,6 +120,10 @@ public final class OutputPartition {
   void append(long timestampMs, Encoder message) {
     unreleased.append(message);
     maxTimestampMs = Math.max(maxTimestampMs, timestampMs);
+  }
+
+  void skipAhead() {
+    endOffset = Discontinuity.skipAhead(endOffset);
   }
 
   /** Makes the records of the finished block readable. */

@@ -2,6 +2,7 @@ package dev.ebb.worker.task;
 
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.TaskReport;
+import dev.ebb.cluster.metadata.Waiver;
 import dev.ebb.state.StateUnavailableException;
 import dev.ebb.state.TaskStore;
 import dev.ebb.worker.keyed.TaskState;
@@ -33,6 +34,8 @@ public final class Task {
     REPLAYING,
     /** Has all those blocks, and is still processing them. */
     CATCHING_UP,
+    /** Has caught up under a {@link Waiver}. No other replay could arrive at the same state. */
+    AWAITING_CHECKPOINT,
     RUNNING,
     /** Neither admits nor processes, while a migration is decided. */
     FROZEN,
@@ -40,6 +43,9 @@ public final class Task {
     STOPPED,
     CLOSED
   }
+
+  /** Why the task has stopped, and how it goes on if an operator grants {@code requiredWaiver}. */
+  private record Stop(String reason, Waiver requiredWaiver, Phase phase, Runnable continuation) {}
 
   private final TaskId id;
   private final TaskServices services;
@@ -53,7 +59,8 @@ public final class Task {
   private final ChainExecutor executor;
   private final ArrayDeque<Runnable> betweenBlocksActions = new ArrayDeque<>();
   private Phase phase = Phase.REPLAYING;
-  private String stopReason = "";
+  private Waiver waiver = Waiver.NONE;
+  private @Nullable Stop stop;
   private @Nullable BlockReader currentBlock;
   private @Nullable Runnable onReplayStarved;
   private boolean isWaitingForStore;
@@ -95,6 +102,14 @@ public final class Task {
     return phase == Phase.RUNNING;
   }
 
+  public boolean isStopped() {
+    return phase == Phase.STOPPED;
+  }
+
+  public boolean isAwaitingCheckpoint() {
+    return phase == Phase.AWAITING_CHECKPOINT;
+  }
+
   /**
    * Returns whether the task is as current as any earlier owner was, so that clients may use it.
    */
@@ -111,9 +126,13 @@ public final class Task {
     ingress.offer(batch, callback);
   }
 
-  /** Offers a slice. Returns true if the log will hold it at the next commit, or already does. */
-  public boolean offerSlice(Input.Slice slice) {
-    InputPositions.Verdict verdict = positions.classify(slice);
+  /**
+   * Offers a slice. Returns true if the log will hold it at the next commit, or already does.
+   *
+   * @param isOldest whether the sender is known to have no earlier slice left
+   */
+  public boolean offerSlice(Input.Slice slice, boolean isOldest) {
+    InputPositions.Verdict verdict = positions.classify(slice, isOldest);
     if (verdict == InputPositions.Verdict.NEXT && hasCapacity()) {
       admit(slice);
       return true;
@@ -134,11 +153,14 @@ public final class Task {
   /** Adds blocks from an earlier owner's log, and runs {@code onStarved} when it needs more. */
   public void replay(List<Block> blocks, Runnable onStarved) {
     for (Block block : blocks) {
-      if (block.number() > inbox.getNextBlockNumber()) {
-        stop("the log lacks block " + inbox.getNextBlockNumber());
+      if (block.number() > inbox.getNextBlockNumber() && waiver != Waiver.LOSS) {
+        stop(
+            "the log lacks block " + inbox.getNextBlockNumber(),
+            Waiver.LOSS,
+            () -> replay(blocks, onStarved));
         return;
       }
-      if (block.number() == inbox.getNextBlockNumber()) {
+      if (block.number() >= inbox.getNextBlockNumber()) {
         block.inputs().forEach(positions::advance);
         verifier.expect(block);
         inbox.addDurable(block);
@@ -187,18 +209,22 @@ public final class Task {
     logChecksums(services.loop().getWallTimeMs());
   }
 
-  /** Starts a task that was frozen, here or on the worker that sent its snapshot. */
+  /** Starts a task that was frozen, here or on its previous owner, or that awaited a checkpoint. */
   public void resume() {
     phase = Phase.RUNNING;
     advance();
   }
 
-  /** Stops the task for good on this worker, and shows {@code reason} in the cluster's status. */
-  public void stop(String reason) {
-    LOGGER.error("{} stopped: {}", id, reason);
-    phase = Phase.STOPPED;
-    stopReason = reason;
-    ingress.redirectAll();
+  /** Relaxes the replay of a task that does not serve yet, and continues it if it had stopped. */
+  public void grantWaiver(Waiver granted) {
+    waiver = granted;
+    Stop previous = stop;
+    if (isStopped() && previous != null && granted.includes(previous.requiredWaiver())) {
+      stop = null;
+      phase = previous.phase();
+      previous.continuation().run();
+      services.scheduler().schedule(this);
+    }
   }
 
   public void close() {
@@ -212,7 +238,7 @@ public final class Task {
   public TaskReport takeReport() {
     TaskReport.Phase reportedPhase =
         switch (phase) {
-          case REPLAYING, CATCHING_UP -> TaskReport.Phase.RECOVERING;
+          case REPLAYING, CATCHING_UP, AWAITING_CHECKPOINT -> TaskReport.Phase.RECOVERING;
           case RUNNING -> TaskReport.Phase.RUNNING;
           case FROZEN -> TaskReport.Phase.MIGRATING;
           case STOPPED, CLOSED -> TaskReport.Phase.STOPPED;
@@ -221,7 +247,7 @@ public final class Task {
         new TaskReport(
             id,
             reportedPhase,
-            stopReason,
+            stop == null ? "" : stop.reason(),
             ingress.takeAdmittedRecords(),
             processedRecords,
             executionNanos - reportedExecutionNanos,
@@ -303,7 +329,7 @@ public final class Task {
     return switch (phase) {
       case REPLAYING -> verifier.hasReadPast(block.number());
       case CATCHING_UP, RUNNING -> true;
-      case FROZEN, STOPPED, CLOSED -> false;
+      case AWAITING_CHECKPOINT, FROZEN, STOPPED, CLOSED -> false;
     };
   }
 
@@ -328,16 +354,22 @@ public final class Task {
 
   private void finishBlock(Block block) {
     int divergentStage = verifier.findDivergentStage(block.number(), executor.getChecksums());
-    if (divergentStage >= 0) {
+    if (divergentStage >= 0 && waiver == Waiver.NONE) {
       String stageName = services.topology().getChain(id).stages().get(divergentStage).name();
       stop(
           "the replay of block "
               + block.number()
               + " gave other outputs at stage '"
               + stageName
-              + "'; that stage or an earlier one is not deterministic");
-      return;
+              + "'; that stage or an earlier one is not deterministic",
+          Waiver.DIVERGENCE,
+          () -> releaseBlock(block));
+    } else {
+      releaseBlock(block);
     }
+  }
+
+  private void releaseBlock(Block block) {
     long nowMs = services.loop().getWallTimeMs();
     long originTimeMs = block.timeMs();
     for (Input input : block.inputs()) {
@@ -357,13 +389,29 @@ public final class Task {
     Block block = inbox.peekDurable();
     Runnable onStarved = onReplayStarved;
     if (phase == Phase.CATCHING_UP && block == null) {
-      phase = Phase.RUNNING;
+      finishRecovery();
     } else if (phase == Phase.REPLAYING
         && onStarved != null
         && (block == null || !verifier.hasReadPast(block.number()))) {
       onReplayStarved = null;
       onStarved.run();
     }
+  }
+
+  private void finishRecovery() {
+    if (waiver == Waiver.NONE) {
+      phase = Phase.RUNNING;
+      return;
+    }
+    phase = Phase.AWAITING_CHECKPOINT;
+    positions.skipAhead();
+    outputs.skipAhead(services.topology().getChain(id));
+  }
+
+  private void stop(String reason, Waiver requiredWaiver, Runnable continuation) {
+    LOGGER.error("{} stopped: {}", id, reason);
+    stop = new Stop(reason, requiredWaiver, phase, continuation);
+    phase = Phase.STOPPED;
   }
 
   private void waitForStore(Consumer<Runnable> registration) {

@@ -1,7 +1,10 @@
 package dev.ebb.worker.task;
 
+import dev.ebb.api.Pipeline;
+import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.worker.deploy.Chain;
 import dev.ebb.worker.keyed.TaskState;
 import dev.ebb.worker.operator.ChainOutput;
 import java.util.LinkedHashMap;
@@ -52,6 +55,15 @@ final class TaskOutputs implements ChainOutput {
         notifyWatchers(partition);
       }
     }
+  }
+
+  /** Starts a {@link Discontinuity} in every channel and topic, used so far or not. */
+  void skipAhead(Chain chain) {
+    outbox.skipAhead();
+    getPartition(Pipeline.DEAD_LETTER_TOPIC).skipAhead();
+    chain.stages().stream()
+        .filter(stage -> stage.operation() instanceof Stage.Sink)
+        .forEach(stage -> getPartition(stage.name()).skipAhead());
   }
 
   List<TaskSnapshot.OutputPosition> takeSnapshot() {

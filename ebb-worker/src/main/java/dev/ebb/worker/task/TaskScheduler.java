@@ -1,8 +1,10 @@
 package dev.ebb.worker.task;
 
+import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.EventLoop;
 import java.time.Duration;
 import java.util.LinkedHashSet;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -14,18 +16,29 @@ public final class TaskScheduler {
   private final WorkerMetrics metrics;
   private final Supplier<Duration> flushInterval;
   private final Runnable onIdle;
+  private final BiConsumer<TaskId, Error> onError;
   private final LinkedHashSet<Task> runnableTasks = new LinkedHashSet<>();
   private boolean isScheduled;
   private long busyStartNanos;
   private long lastSliceEndNanos;
 
-  /** {@code onIdle} runs each time that the last runnable task has finished. */
+  /**
+   * Creates an idle scheduler.
+   *
+   * @param onIdle runs each time that the last runnable task has finished
+   * @param onError receives a JVM error that a task met; no task runs after that
+   */
   public TaskScheduler(
-      EventLoop loop, WorkerMetrics metrics, Supplier<Duration> flushInterval, Runnable onIdle) {
+      EventLoop loop,
+      WorkerMetrics metrics,
+      Supplier<Duration> flushInterval,
+      Runnable onIdle,
+      BiConsumer<TaskId, Error> onError) {
     this.loop = loop;
     this.metrics = metrics;
     this.flushInterval = flushInterval;
     this.onIdle = onIdle;
+    this.onError = onError;
   }
 
   void schedule(Task task) {
@@ -44,7 +57,12 @@ public final class TaskScheduler {
     BooleanSupplier shouldYield = () -> loop.getNanoTime() - deadlineNanos >= 0;
     while (!runnableTasks.isEmpty() && nowNanos - deadlineNanos < 0) {
       Task task = runnableTasks.removeFirst();
-      task.run(shouldYield);
+      try {
+        task.run(shouldYield);
+      } catch (Error error) {
+        onError.accept(task.getId(), error);
+        return;
+      }
       long startNanos = nowNanos;
       nowNanos = loop.getNanoTime();
       task.addExecutionNanos(nowNanos - startNanos);

@@ -34,8 +34,8 @@ public interface TopicService {
 
   /**
    * Reads a partition of an output topic from {@code offset}: about {@code maxBytes}, but at least
-   * one record if there is any. It calls {@code callback} once, possibly before returning, and does
-   * not wait for new records.
+   * one record if there is any. If {@code offset} is in a gap, the records are those after it. It
+   * calls {@code callback} once, possibly before returning, and does not wait for new records.
    */
   void fetch(
       TopicDescriptor topic,

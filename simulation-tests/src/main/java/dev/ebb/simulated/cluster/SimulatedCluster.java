@@ -7,6 +7,7 @@ import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.coordinator.ClusterStatus;
 import dev.ebb.coordinator.Coordinator;
+import dev.ebb.coordinator.OperatorRequest;
 import dev.ebb.coordinator.state.ClusterState;
 import dev.ebb.simulation.Simulation;
 import dev.ebb.worker.deploy.StageGraph;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
@@ -110,6 +112,11 @@ public final class SimulatedCluster {
     if (coordinator != null) {
       var _ = coordinator.scale(OptionalInt.of(workerCount));
     }
+  }
+
+  /** Runs until the leader has stored {@code request}, and throws if it refuses. */
+  public void submit(OperatorRequest request) {
+    simulation.await(Objects.requireNonNull(getLeader().getCoordinator()).submit(request));
   }
 
   public void waitForStatus(String expectation, Predicate<ClusterStatus> condition) {

@@ -1,0 +1,45 @@
+package dev.ebb.cli.admin;
+
+import dev.ebb.cluster.metadata.Waiver;
+import dev.ebb.coordinator.OperatorRequest;
+import tools.jackson.databind.JsonNode;
+
+/** Reads the bodies of the admin API. Each method throws {@link IllegalArgumentException}. */
+final class RequestParser {
+  private RequestParser() {}
+
+  static OperatorRequest parseScale(JsonNode body) {
+    JsonNode workers = body.path("workers");
+    if (workers.isInt() && workers.intValue() >= 1) {
+      return new OperatorRequest.Scale(workers.intValue());
+    }
+    if (workers.isString() && workers.stringValue().equals("auto")) {
+      return new OperatorRequest.Scale(null);
+    }
+    throw new IllegalArgumentException(
+        "the body must be {\"workers\": N} with N >= 1, or {\"workers\": \"auto\"}");
+  }
+
+  static OperatorRequest parseResume(JsonNode body) {
+    String task = getString(body, "task");
+    String accepted = body.has("accept") ? getString(body, "accept") : "none";
+    for (Waiver waiver : Waiver.values()) {
+      if (waiver.name().equalsIgnoreCase(accepted)) {
+        return new OperatorRequest.ResumeTask(task, waiver);
+      }
+    }
+    throw new IllegalArgumentException(
+        "\"accept\" must be \"none\", \"divergence\" or \"loss\", but is \"" + accepted + "\"");
+  }
+
+  static OperatorRequest parseAcceptLoss(JsonNode body) {
+    return new OperatorRequest.AcceptLoss(getString(body, "log"));
+  }
+
+  private static String getString(JsonNode body, String field) {
+    if (!body.path(field).isString()) {
+      throw new IllegalArgumentException("the body must have a string in \"" + field + "\"");
+    }
+    return body.path(field).stringValue();
+  }
+}

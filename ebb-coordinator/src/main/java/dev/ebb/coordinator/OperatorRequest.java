@@ -1,0 +1,24 @@
+package dev.ebb.coordinator;
+
+import dev.ebb.cluster.metadata.Waiver;
+import org.jspecify.annotations.Nullable;
+
+/** What an operator can ask the leader to do. */
+public sealed interface OperatorRequest {
+  /** Fixes the number of workers, or leaves it to the planner if {@code workerCount} is null. */
+  record Scale(@Nullable Integer workerCount) implements OperatorRequest {}
+
+  /**
+   * Resumes a task that is stopped or cannot finish its recovery.
+   *
+   * @param task the task's name, as the status shows it
+   */
+  record ResumeTask(String task, Waiver waiver) implements OperatorRequest {}
+
+  /**
+   * Seals a log with the copies that are left, and lets its tasks skip what cannot be read.
+   *
+   * @param log the name of the log's writer, as the status shows it
+   */
+  record AcceptLoss(String log) implements OperatorRequest {}
+}

@@ -1,0 +1,131 @@
+package dev.ebb.coordinator;
+
+import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.control.Route;
+import dev.ebb.cluster.control.TaskReport;
+import dev.ebb.cluster.control.TaskReport.Phase;
+import dev.ebb.cluster.metadata.Command;
+import dev.ebb.cluster.metadata.LogMetadata;
+import dev.ebb.cluster.metadata.Ownership;
+import dev.ebb.cluster.metadata.Waiver;
+import dev.ebb.coordinator.state.ClusterState;
+import dev.ebb.log.LogMaintenance;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Checks an operator's requests against what the leader knows, and commits them. */
+final class OperatorService implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(OperatorService.class);
+
+  private final ClusterState state;
+  private final Proposer proposer;
+  private final Reports reports;
+  private final LogMaintenance logMaintenance;
+  private final CoordinatorConfig config;
+  private final Queue<CompletableFuture<Void>> uncommitted = new ArrayDeque<>();
+
+  OperatorService(
+      ClusterState state,
+      Proposer proposer,
+      Reports reports,
+      LogMaintenance logMaintenance,
+      CoordinatorConfig config) {
+    this.state = state;
+    this.proposer = proposer;
+    this.reports = reports;
+    this.logMaintenance = logMaintenance;
+    this.config = config;
+  }
+
+  /** Completes {@code result} when the request is stored, or fails it. */
+  void submit(OperatorRequest request, CompletableFuture<Void> result) {
+    Command command;
+    try {
+      command = createCommand(request);
+    } catch (IllegalArgumentException refusal) {
+      result.completeExceptionally(refusal);
+      return;
+    }
+    LOG.info("The operator requests {}", command);
+    uncommitted.add(result);
+    proposer.propose(
+        command,
+        _ -> {
+          // Only now, so that no task replays the shortened log without its waiver.
+          if (command instanceof Command.AcceptLoss(Incarnation writer)) {
+            logMaintenance.acceptLoss(writer);
+          }
+          uncommitted.remove().complete(null);
+        });
+  }
+
+  @Override
+  public void close() {
+    uncommitted.forEach(result -> result.completeExceptionally(new NotLeaderException(null)));
+    uncommitted.clear();
+  }
+
+  private Command createCommand(OperatorRequest request) {
+    return switch (request) {
+      case OperatorRequest.Scale(Integer workerCount) -> createScale(workerCount);
+      case OperatorRequest.ResumeTask(String task, Waiver waiver) -> createResume(task, waiver);
+      case OperatorRequest.AcceptLoss(String log) -> createAcceptLoss(log);
+    };
+  }
+
+  private Command createScale(@Nullable Integer workerCount) {
+    // Workers beyond the number of tasks would have nothing to do.
+    int limit = Math.max(config.maxWorkers(), state.getOwnerships().getRecords().size());
+    if (workerCount != null && (workerCount < 1 || workerCount > limit)) {
+      throw new IllegalArgumentException(
+          "the worker count must be from 1 to " + limit + ", but is " + workerCount);
+    }
+    return new Command.SetWorkerCount(workerCount);
+  }
+
+  private Command createResume(String taskName, Waiver waiver) {
+    Ownership record =
+        state.getOwnerships().getRecords().stream()
+            .filter(candidate -> candidate.task().toString().equals(taskName))
+            .findFirst()
+            .orElseThrow(() -> new IllegalArgumentException("no task is named '" + taskName + "'"));
+    Phase phase = findPhase(record);
+    if (phase != Phase.STOPPED && !(phase == Phase.RECOVERING && waiver == Waiver.LOSS)) {
+      throw new IllegalArgumentException(taskName + " is not stopped");
+    }
+    if (waiver == Waiver.NONE && !record.faults().isCrashLimitReached()) {
+      throw new IllegalArgumentException(
+          taskName + " resumes only if its divergence or loss is accepted");
+    }
+    return new Command.ResumeTask(record.task(), waiver);
+  }
+
+  private Command createAcceptLoss(String logName) {
+    LogMetadata log =
+        state.listLogs().stream()
+            .filter(candidate -> candidate.writer().toString().equals(logName))
+            .findFirst()
+            .orElseThrow(() -> new IllegalArgumentException("no log is named '" + logName + "'"));
+    boolean isAwaitingSeal = !log.isSealed() && state.getMembership().isFenced(log.writer());
+    boolean isAwaitingRead =
+        state.getOwnerships().listReplayingTasks(log.writer()).stream()
+            .map(this::findPhase)
+            .anyMatch(phase -> phase == Phase.RECOVERING || phase == Phase.STOPPED);
+    if (!isAwaitingSeal && !isAwaitingRead) {
+      throw new IllegalArgumentException("nothing waits for the log of " + logName);
+    }
+    return new Command.AcceptLoss(log.writer());
+  }
+
+  private @Nullable Phase findPhase(Ownership record) {
+    TaskReport report =
+        record.owner() == null
+            ? null
+            : reports.getTaskReport(new Route(record.task(), record.epoch(), record.owner()));
+    return report == null ? null : report.phase();
+  }
+}

@@ -1,0 +1,26 @@
+package dev.ebb.worker.task;
+
+/**
+ * The jump in a task's sequence numbers and offsets after an accepted divergence or loss. The
+ * abandoned history may have used any of the next numbers, and a receiver that has seen them would
+ * take new records for duplicates.
+ */
+final class Discontinuity {
+  /** Far more than a task can use between two checkpoints. */
+  private static final long STRIDE = 1L << 44;
+
+  private Discontinuity() {}
+
+  /** Returns the number that replaces {@code nextNumber}. */
+  static long skipAhead(long nextNumber) {
+    return (nextNumber / STRIDE + 1) * STRIDE;
+  }
+
+  static boolean isFirstAfterSkip(long number) {
+    return number % STRIDE == 0;
+  }
+
+  static boolean hasSkipped(long number) {
+    return number >= STRIDE;
+  }
+}
