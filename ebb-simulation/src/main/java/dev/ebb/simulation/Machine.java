@@ -26,6 +26,7 @@ public final class Machine {
   private @Nullable Runnable onCrashDuringSync;
   private long clockOffsetMs;
   private long maxIoDelayNanos;
+  private int preemptionPeriod;
   private boolean isPaused;
 
   Machine(String host, Scheduler scheduler, Fabric fabric) {
@@ -92,9 +93,9 @@ public final class Machine {
 
   /**
    * Runs {@code crash} in place of this process's next sync of a file, so that it falls between a
-   * write and its sync. It must end the process.
+   * write and its sync. It must end the process. Null cancels an earlier call.
    */
-  public void crashDuringNextSync(Runnable crash) {
+  public void crashDuringNextSync(@Nullable Runnable crash) {
     onCrashDuringSync = crash;
   }
 
@@ -130,6 +131,17 @@ public final class Machine {
   /** Deletes every file of every disk. */
   public void wipeDisks() {
     disks.values().forEach(SimulatedDisk::wipe);
+  }
+
+  /**
+   * Makes about one in {@code readCount} clock reads take milliseconds, which ends a time slice.
+   */
+  public void setPreemptionPeriod(int readCount) {
+    preemptionPeriod = readCount;
+  }
+
+  boolean drawPreemption() {
+    return preemptionPeriod > 0 && scheduler.getRandom().nextInt(preemptionPeriod) == 0;
   }
 
   long getClockOffsetMs() {

@@ -20,6 +20,7 @@ final class SimulatedLoop implements EventLoop {
   /** Timers take time, so that an action that keeps rescheduling itself lets the clock advance. */
   private static final long MIN_TIMER_NANOS = 20_000;
 
+  private static final long PREEMPTION_NANOS = 2_000_000;
   private static final long OFFLOAD_NANOS = 100_000;
   private static final long LOW_PRIORITY_OFFLOAD_NANOS = 500_000;
 
@@ -39,8 +40,9 @@ final class SimulatedLoop implements EventLoop {
 
   @Override
   public long getNanoTime() {
-    busyNanos += CLOCK_READ_NANOS;
-    return scheduler.advanceClock(CLOCK_READ_NANOS);
+    long elapsedNanos = machine.drawPreemption() ? PREEMPTION_NANOS : CLOCK_READ_NANOS;
+    busyNanos += elapsedNanos;
+    return scheduler.advanceClock(elapsedNanos);
   }
 
   @Override

@@ -116,7 +116,8 @@ public final class Simulation {
     return future.join();
   }
 
-  private boolean tryRunUntil(BooleanSupplier condition, Duration timeout) {
+  /** Like {@link #runUntil}, and returns whether {@code condition} holds. */
+  public boolean tryRunUntil(BooleanSupplier condition, Duration timeout) {
     long deadlineNanos = scheduler.getNowNanos() + timeout.toNanos();
     while (!condition.getAsBoolean()) {
       if (!scheduler.runNext(deadlineNanos)) {

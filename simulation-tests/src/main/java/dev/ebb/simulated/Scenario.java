@@ -9,16 +9,16 @@ import dev.ebb.simulated.cluster.SimulatedCluster;
 import dev.ebb.simulated.cluster.SimulatedNode;
 import dev.ebb.simulated.fault.Chooser;
 import dev.ebb.simulated.fault.Faults;
-import dev.ebb.simulated.fault.MigrationStep;
 import dev.ebb.simulated.fault.Schedules;
+import dev.ebb.simulated.workload.BackpressureWorkload;
 import dev.ebb.simulated.workload.DiamondWorkload;
 import dev.ebb.simulated.workload.HashChainWorkload;
-import dev.ebb.simulated.workload.NondeterministicWorkload;
 import dev.ebb.simulated.workload.TimerWorkload;
 import dev.ebb.simulated.workload.Workload;
 import dev.ebb.simulated.workload.WriteHeavyWorkload;
 import dev.ebb.simulation.Simulation;
 import java.time.Duration;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,7 +26,6 @@ import org.slf4j.LoggerFactory;
 /** One run: a cluster, a workload and faults, all of which follow from the simulation's seed. */
 final class Scenario {
   private static final Logger LOG = LoggerFactory.getLogger(Scenario.class);
-  private static final int SCHEDULE_COUNT = 4;
 
   private final Simulation simulation;
   private final SimulatedCluster cluster;
@@ -47,21 +46,22 @@ final class Scenario {
   /** Draws a scenario and runs it. Any exception or error means that the seed has failed. */
   static void runRandomScenario(Simulation simulation) {
     RandomGenerator random = simulation.getRandom();
+    ClusterConfig config = ClusterConfig.draw(random);
+    if (random.nextInt(20) == 0) {
+      new DivergenceScenario(simulation, config).runAndCountStoppedTasks();
+      return;
+    }
     Workload workload =
         switch (random.nextInt(13)) {
           case 0, 1, 2 -> new HashChainWorkload();
           case 3, 4, 5 -> new DiamondWorkload();
           case 6, 7, 8 -> new TimerWorkload();
           case 9, 10, 11 -> new WriteHeavyWorkload();
-          default -> new NondeterministicWorkload();
+          default -> new BackpressureWorkload();
         };
-    var scenario = new Scenario(simulation, ClusterConfig.draw(random), workload);
-    if (workload instanceof NondeterministicWorkload) {
-      scenario.verifyDivergenceIsDetected();
-    } else {
-      scenario.runSchedules();
-      scenario.verifyCompletion();
-    }
+    var scenario = new Scenario(simulation, config, workload);
+    scenario.runSchedules();
+    scenario.verifyCompletion();
   }
 
   SimulatedCluster getCluster() {
@@ -81,38 +81,27 @@ final class Scenario {
     require(client.isComplete(), "further outputs arrived after the expected ones");
   }
 
-  /**
-   * Crashes an owner once its outputs are old enough for their checksums to be in the log. The
-   * replay must then give the same outputs, or stop and name the stage.
-   */
-  void verifyDivergenceIsDetected() {
-    simulation.runFor(chooser.drawDuration(200, 3000));
-    chooser.changeWorkerCount();
-    SimulatedNode victim =
-        MigrationStep.HANDOVER
-            .runUntilReached(cluster)
-            .map(MigrationStep.Migration::target)
-            .orElseGet(chooser::chooseOwner);
-    client.setActiveKeyCount(0);
-    cluster.waitUntil("all outputs arrive", client::isComplete);
-    simulation.runFor(Duration.ofMillis(300));
-    faults.crashNode(victim, Duration.ofMillis(500));
-    simulation.runFor(Duration.ofSeconds(3));
-    cluster.waitForStatus(
-        "all tasks run or stop",
-        status -> status.tasks().running() + status.tasks().stopped() == status.tasks().total());
-    cluster.tryWaitUntil(client.startConsumers(), Duration.ofSeconds(2));
-    String stage = "stage '" + NondeterministicWorkload.STAGE_NAME + "'";
-    cluster.waitForStatus(
-        "each stopped task names " + stage,
-        status ->
-            status.tasks().stopped() == 0
-                || status.waits().stream().anyMatch(reason -> reason.contains(stage)));
+  /** In some runs, widens the windows between the steps of every protocol. */
+  private void slowDownEnvironment() {
+    RandomGenerator random = simulation.getRandom();
+    List<SimulatedNode> nodes = cluster.listNodes(_ -> true);
+    if (random.nextInt(3) == 0) {
+      faults.delayLinks(nodes, nodes, chooser.drawDuration(1, 30), Faults.UNTIL_REPAIRED);
+    }
+    if (random.nextInt(3) == 0) {
+      Duration maxDelay = chooser.drawDuration(1, 50);
+      nodes.forEach(node -> faults.delayIo(node, maxDelay, Faults.UNTIL_REPAIRED));
+    }
+    if (random.nextInt(3) == 0) {
+      nodes.forEach(node -> node.getMachine().setPreemptionPeriod(100));
+    }
   }
 
   private void runSchedules() {
+    slowDownEnvironment();
     var schedules = new Schedules(cluster, client, faults);
-    for (int count = 0; count < SCHEDULE_COUNT; count++) {
+    // The longer runs reach merges, repairs and the reuse of segment files.
+    for (int count = simulation.getRandom().nextInt(10) == 0 ? 12 : 4; count > 0; count--) {
       simulation.runFor(chooser.drawDuration(200, 5000));
       schedules.runSchedule(schedules.drawKind());
     }

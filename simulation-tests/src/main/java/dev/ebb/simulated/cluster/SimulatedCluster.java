@@ -97,11 +97,11 @@ public final class SimulatedCluster {
   /** Returns the leader's status, or nothing if it is down or paused. */
   public Optional<ClusterStatus> findStatus() {
     Coordinator coordinator = getLeader().getCoordinator();
-    if (coordinator == null) {
+    if (coordinator == null || getLeader().getMachine().isPaused()) {
       return Optional.empty();
     }
     CompletableFuture<ClusterStatus> status = coordinator.getStatus();
-    simulation.runFor(Duration.ofMillis(1));
+    simulation.tryRunUntil(status::isDone, POLL_INTERVAL);
     return status.isDone() ? Optional.of(status.join()) : Optional.empty();
   }
 

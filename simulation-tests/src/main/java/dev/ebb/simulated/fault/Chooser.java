@@ -38,7 +38,7 @@ public final class Chooser {
     int presentCount = cluster.readMetadata().getMembership().getAllocatedNodes().size();
     cluster.scale(
         chooseElement(
-            IntStream.rangeClosed(2, cluster.getConfig().workerCount())
+            IntStream.rangeClosed(1, cluster.getConfig().workerCount())
                 .filter(count -> count != presentCount)
                 .boxed()
                 .toList()));

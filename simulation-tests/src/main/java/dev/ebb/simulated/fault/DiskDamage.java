@@ -79,22 +79,26 @@ final class DiskDamage {
             });
   }
 
+  /** Returns whether a segment may still have a damaged replica. */
+  boolean affectsLog() {
+    return !Collections.disjoint(damagedReplicas, listReplicasInUse());
+  }
+
   /** Returns whether the previous damage is to the same node, or no longer matters. */
   private boolean tryReserve(SimulatedNode node) {
-    ClusterState metadata = cluster.readMetadata();
-    List<Incarnation> replicasInUse = listReplicasInUse(metadata);
-    if (!node.equals(damagedNode) && !Collections.disjoint(damagedReplicas, replicasInUse)) {
+    if (!node.equals(damagedNode) && affectsLog()) {
       return false;
     }
     damagedNode = node;
-    replicasInUse.stream()
+    listReplicasInUse().stream()
         .filter(replica -> replica.node().equals(node.getId()))
         .forEach(damagedReplicas::add);
     return true;
   }
 
   /** Includes the live members, for which a segment may be about to be registered. */
-  private static List<Incarnation> listReplicasInUse(ClusterState metadata) {
+  private List<Incarnation> listReplicasInUse() {
+    ClusterState metadata = cluster.readMetadata();
     var replicas = new ArrayList<Incarnation>();
     for (LogMetadata log : metadata.listLogs()) {
       log.segments().forEach(segment -> replicas.addAll(segment.replicas()));

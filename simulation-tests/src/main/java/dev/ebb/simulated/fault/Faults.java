@@ -22,6 +22,9 @@ import org.slf4j.LoggerFactory;
  * at once, so faults overlap.
  */
 public final class Faults {
+  /** A duration that only {@link #repairAll} ends. */
+  public static final Duration UNTIL_REPAIRED = Duration.ofDays(1);
+
   private static final Logger LOG = LoggerFactory.getLogger(Faults.class);
 
   private final SimulatedCluster cluster;
@@ -52,8 +55,10 @@ public final class Faults {
     register("crash of " + node, downtime, node::start);
   }
 
-  /** Cuts the power between the node's next write and its sync. */
+  /** Cuts the power between a write and its sync, if the node has one within {@code downtime}. */
   void crashDuringSync(SimulatedNode node, Duration downtime) {
+    register(
+        "wait for a sync on " + node, downtime, () -> node.getMachine().crashDuringNextSync(null));
     node.getMachine()
         .crashDuringNextSync(
             () -> {
@@ -74,11 +79,12 @@ public final class Faults {
   }
 
   /** Holds the traffic from {@code sources} to {@code targets}. */
-  void blockLinks(List<SimulatedNode> sources, List<SimulatedNode> targets, Duration duration) {
+  public void blockLinks(
+      List<SimulatedNode> sources, List<SimulatedNode> targets, Duration duration) {
     changeLinks("block", sources, targets, duration, simulation::blockLink);
   }
 
-  void delayLinks(
+  public void delayLinks(
       List<SimulatedNode> sources,
       List<SimulatedNode> targets,
       Duration maxDelay,
@@ -96,7 +102,7 @@ public final class Faults {
     node.getMachine().resetConnections();
   }
 
-  void delayIo(SimulatedNode node, Duration maxDelay, Duration duration) {
+  public void delayIo(SimulatedNode node, Duration maxDelay, Duration duration) {
     register(
         "I/O delay of up to " + maxDelay + " on " + node,
         duration,

@@ -7,16 +7,13 @@ import dev.ebb.coordinator.ClusterStatus;
 import dev.ebb.simulated.client.SimulatedClient;
 import dev.ebb.simulated.cluster.SimulatedCluster;
 import dev.ebb.simulated.cluster.SimulatedNode;
-import dev.ebb.simulated.workload.Event;
 import dev.ebb.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,7 +31,9 @@ public final class Schedules {
     PAUSED_OWNER(2),
     STALE_DISK_DURING_FAILOVER(3),
     POWER_LOSS(2),
-    IDLE_TASKS(1);
+    IDLE_TASKS(1),
+    PERMANENT_NODE_FAILURE(1),
+    COORDINATOR_OUTAGE(1);
 
     private final int weight;
 
@@ -44,24 +43,24 @@ public final class Schedules {
   }
 
   private final SimulatedCluster cluster;
-  private final SimulatedClient client;
   private final Simulation simulation;
   private final RandomGenerator random;
   private final Chooser chooser;
   private final Faults faults;
   private final DiskDamage damage;
   private final RandomFaults randomFaults;
+  private final ProgressChecks progress;
   private final List<SimulatedNode> coordinators;
 
   public Schedules(SimulatedCluster cluster, SimulatedClient client, Faults faults) {
     this.cluster = cluster;
-    this.client = client;
     this.faults = faults;
     simulation = cluster.getSimulation();
     random = simulation.getRandom();
     chooser = new Chooser(cluster);
     damage = new DiskDamage(cluster, faults);
     randomFaults = new RandomFaults(cluster, faults, damage);
+    progress = new ProgressChecks(cluster, client, faults, damage);
     coordinators = cluster.listNodes(SimulatedNode::isCoordinator);
   }
 
@@ -84,7 +83,9 @@ public final class Schedules {
       case PAUSED_OWNER -> pauseOwner();
       case STALE_DISK_DURING_FAILOVER -> restoreStaleDisk();
       case POWER_LOSS -> cutAllPower();
-      case IDLE_TASKS -> verifyTruncationWithIdleTasks();
+      case IDLE_TASKS -> progress.verifyTruncationWithIdleTasks();
+      case PERMANENT_NODE_FAILURE -> progress.verifyProgressWithoutNode();
+      case COORDINATOR_OUTAGE -> progress.verifyProgressWithoutCoordinators();
     }
   }
 
@@ -217,31 +218,5 @@ public final class Schedules {
         node.getStateDisk().wipe();
       }
     }
-  }
-
-  /**
-   * While all keys but one are idle, every log must still be truncated past its closed segments.
-   */
-  private void verifyTruncationWithIdleTasks() {
-    faults.repairAll();
-    client.setActiveKeyCount(1);
-    simulation.runFor(Duration.ofSeconds(8));
-    Set<ClosedSegment> oldSegments = listClosedSegments();
-    cluster.waitUntil(
-        "the closed log segments are truncated",
-        () -> Collections.disjoint(oldSegments, listClosedSegments()));
-    client.setActiveKeyCount(Event.KEY_COUNT);
-  }
-
-  private record ClosedSegment(Incarnation writer, long number) {}
-
-  private Set<ClosedSegment> listClosedSegments() {
-    return cluster.readMetadata().listLogs().stream()
-        .flatMap(
-            log ->
-                log.segments().stream()
-                    .filter(segment -> !segment.isOpen())
-                    .map(segment -> new ClosedSegment(log.writer(), segment.number())))
-        .collect(Collectors.toSet());
   }
 }

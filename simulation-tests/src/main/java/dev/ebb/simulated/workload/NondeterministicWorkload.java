@@ -3,16 +3,24 @@ package dev.ebb.simulated.workload;
 import dev.ebb.api.KeyType;
 import dev.ebb.api.Message;
 import dev.ebb.api.Stream;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
- * Has a stage that reads a counter outside the task's state. It does so for only some events, so a
- * replay often matches up to its last blocks.
+ * Has a stage that reads a counter outside the task's state. It does so only for the events that
+ * arrive after {@link #startDiverging}, so a replay can match up to its very last block.
  */
 public final class NondeterministicWorkload implements Workload {
   public static final String STAGE_NAME = "impure";
 
   private final SequenceChecker results = new SequenceChecker(_ -> true);
+  private final Set<Event> deterministicEvents = new HashSet<>();
+  private boolean isDiverging;
   private long hiddenCounter;
+
+  public void startDiverging() {
+    isDiverging = true;
+  }
 
   @Override
   public void defineStages(Stream<Event> events) {
@@ -33,8 +41,9 @@ public final class NondeterministicWorkload implements Workload {
   }
 
   private Event addCounter(Event event) {
-    return (event.key() + event.sequence()) % 20 == 0
-        ? event.withValues(0, ++hiddenCounter)
-        : event;
+    if (!isDiverging) {
+      deterministicEvents.add(event);
+    }
+    return deterministicEvents.contains(event) ? event : event.withValues(0, ++hiddenCounter);
   }
 }

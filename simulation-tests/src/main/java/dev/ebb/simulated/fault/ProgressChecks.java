@@ -1,0 +1,118 @@
+package dev.ebb.simulated.fault;
+
+import static dev.ebb.simulated.fault.Faults.UNTIL_REPAIRED;
+
+import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.metadata.Member;
+import dev.ebb.coordinator.state.ClusterState;
+import dev.ebb.simulated.client.SimulatedClient;
+import dev.ebb.simulated.cluster.SimulatedCluster;
+import dev.ebb.simulated.cluster.SimulatedNode;
+import dev.ebb.simulated.workload.Event;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Checks the progress that the cluster promises while one fault lasts, or while tasks are idle. */
+final class ProgressChecks {
+  private final SimulatedCluster cluster;
+  private final SimulatedClient client;
+  private final Faults faults;
+  private final DiskDamage damage;
+  private final Chooser chooser;
+
+  private record ClosedSegment(Incarnation writer, long number) {}
+
+  ProgressChecks(
+      SimulatedCluster cluster, SimulatedClient client, Faults faults, DiskDamage damage) {
+    this.damage = damage;
+    this.cluster = cluster;
+    this.client = client;
+    this.faults = faults;
+    chooser = new Chooser(cluster);
+  }
+
+  /**
+   * While all keys but one are idle, every log must still be truncated past its closed segments.
+   */
+  void verifyTruncationWithIdleTasks() {
+    faults.repairAll();
+    client.setActiveKeyCount(1);
+    cluster.getSimulation().runFor(Duration.ofSeconds(8));
+    Set<ClosedSegment> oldSegments = listClosedSegments();
+    cluster.waitUntil(
+        "the closed log segments are truncated",
+        () -> Collections.disjoint(oldSegments, listClosedSegments()));
+    client.setActiveKeyCount(Event.KEY_COUNT);
+  }
+
+  /** A node that never returns must not stop a cluster that has a quorum and intact logs. */
+  void verifyProgressWithoutNode() {
+    waitForFullRedundancy();
+    SimulatedNode node = chooser.chooseNode();
+    if (damage.affectsLog()
+        || (node.isCoordinator() && cluster.getConfig().coordinatorCount() == 1)) {
+      return;
+    }
+    switch (cluster.getSimulation().getRandom().nextInt(4)) {
+      case 0 -> faults.pauseNode(node, UNTIL_REPAIRED);
+      case 1 -> faults.partitionNode(node, cluster.listNodes(_ -> true), UNTIL_REPAIRED);
+      default -> faults.crashNode(node, UNTIL_REPAIRED);
+    }
+    verifyOutputsArrive("without " + node);
+  }
+
+  /** Events must flow without the coordinators, if two other nodes can hold the logs. */
+  void verifyProgressWithoutCoordinators() {
+    waitForFullRedundancy();
+    long workerCount =
+        cluster.readMetadata().getMembership().listRunningWorkers().stream()
+            .filter(member -> member.status() == Member.Status.ACTIVE)
+            .count();
+    if (cluster.getConfig().areCoordinatorsWorkers() || workerCount < 2) {
+      return;
+    }
+    for (SimulatedNode node : cluster.listNodes(SimulatedNode::isCoordinator)) {
+      faults.crashNode(node, UNTIL_REPAIRED);
+    }
+    verifyOutputsArrive("without the coordinators");
+  }
+
+  private void verifyOutputsArrive(String circumstance) {
+    cluster.getSimulation().runFor(chooser.drawDuration(500, 7000));
+    client.setActiveKeyCount(0);
+    cluster.waitUntil("all outputs arrive " + circumstance, client::isComplete);
+    client.setActiveKeyCount(Event.KEY_COUNT);
+    faults.repairAll();
+  }
+
+  /** Waits until no earlier fault or scaling has an effect left. */
+  private void waitForFullRedundancy() {
+    faults.repairAll();
+    cluster.getSimulation().runFor(Duration.ofSeconds(4));
+    cluster.waitForStatus(
+        "all tasks run, and all log replicas are on running nodes",
+        status ->
+            status.isReady()
+                && status.migrations().inProgress() == 0
+                && hasOnlyRunningReplicas(cluster.readMetadata()));
+  }
+
+  private static boolean hasOnlyRunningReplicas(ClusterState metadata) {
+    return metadata.listLogs().stream()
+        .flatMap(log -> log.segments().stream())
+        .flatMap(segment -> segment.replicas().stream())
+        .noneMatch(metadata.getMembership()::isFenced);
+  }
+
+  private Set<ClosedSegment> listClosedSegments() {
+    return cluster.readMetadata().listLogs().stream()
+        .flatMap(
+            log ->
+                log.segments().stream()
+                    .filter(segment -> !segment.isOpen())
+                    .map(segment -> new ClosedSegment(log.writer(), segment.number())))
+        .collect(Collectors.toSet());
+  }
+}
