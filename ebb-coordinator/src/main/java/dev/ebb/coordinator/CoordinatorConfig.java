@@ -2,6 +2,7 @@ package dev.ebb.coordinator;
 
 import dev.ebb.planner.ScalingPolicy;
 import java.time.Duration;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,9 +15,13 @@ public record CoordinatorConfig(int minWorkers, int maxWorkers, Duration latency
     var _ = new ScalingPolicy(minWorkers, maxWorkers, latencyLimit, Duration.ZERO); // Validates.
   }
 
-  ScalingPolicy createPolicy(@Nullable Integer fixedWorkerCount, Duration provisioningDelay) {
-    return fixedWorkerCount == null
-        ? new ScalingPolicy(minWorkers, maxWorkers, latencyLimit, provisioningDelay)
-        : new ScalingPolicy(fixedWorkerCount, fixedWorkerCount, latencyLimit, provisioningDelay);
+  /** Returns the operator's limits, raised to {@code requiredWorkerCount} where they are lower. */
+  ScalingPolicy createPolicy(
+      @Nullable Integer fixedWorkerCount, int requiredWorkerCount, Duration provisioningDelay) {
+    return new ScalingPolicy(
+        Math.max(requiredWorkerCount, Objects.requireNonNullElse(fixedWorkerCount, minWorkers)),
+        Math.max(requiredWorkerCount, Objects.requireNonNullElse(fixedWorkerCount, maxWorkers)),
+        latencyLimit,
+        provisioningDelay);
   }
 }

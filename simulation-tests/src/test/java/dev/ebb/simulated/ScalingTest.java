@@ -50,6 +50,20 @@ class ScalingTest {
         .hasSize(scenario.getCluster().findStatus().orElseThrow().tasks().total());
   }
 
+  @Test
+  void keepsSecondWorkerForLogIfNoOtherNodeExists() {
+    var config = new ClusterConfig(1, true, 4, 4, true, 1 << 20);
+    var scenario = new Scenario(simulation, config, new HashChainWorkload());
+
+    scenario.getCluster().scale(1);
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(scenario.getCluster().findStatus().orElseThrow().nodes())
+        .filteredOn(node -> node.state().equals("active"))
+        .hasSize(2);
+    scenario.verifyCompletion();
+  }
+
   private Scenario startScenario(boolean isChainingEnabled) {
     var config = new ClusterConfig(1, false, 6, 6, isChainingEnabled, 1 << 20);
     var scenario = new Scenario(simulation, config, new WriteHeavyWorkload());
