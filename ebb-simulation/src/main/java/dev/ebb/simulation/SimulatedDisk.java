@@ -34,11 +34,14 @@ public final class SimulatedDisk implements Disk {
     isFull = newValue;
   }
 
-  /** Inverts one bit of each file that has content, with the given {@code probability}. */
-  public void corruptFiles(double probability, RandomGenerator random) {
+  /** Inverts {@code bitCount} random bits in each of a random subset of the files. */
+  public void corruptFiles(int bitCount, RandomGenerator random) {
+    double probability = random.nextDouble(0.2, 1.2);
     for (FileContent content : files.values()) {
       if (random.nextDouble() < probability) {
-        content.corruptBit(random);
+        for (int count = 0; count < bitCount; count++) {
+          content.corruptBit(random);
+        }
       }
     }
   }

@@ -12,6 +12,7 @@ import dev.ebb.simulated.fault.Faults;
 import dev.ebb.simulated.fault.Schedules;
 import dev.ebb.simulated.workload.BackpressureWorkload;
 import dev.ebb.simulated.workload.DiamondWorkload;
+import dev.ebb.simulated.workload.Event;
 import dev.ebb.simulated.workload.HashChainWorkload;
 import dev.ebb.simulated.workload.TimerWorkload;
 import dev.ebb.simulated.workload.Workload;
@@ -32,6 +33,7 @@ final class Scenario {
   private final SimulatedClient client;
   private final Faults faults;
   private final Chooser chooser;
+  private final Schedules schedules;
 
   /** Starts a cluster and its client. */
   Scenario(Simulation simulation, ClusterConfig config, Workload workload) {
@@ -41,6 +43,7 @@ final class Scenario {
     client = new SimulatedClient(cluster, workload);
     faults = new Faults(cluster);
     chooser = new Chooser(cluster);
+    schedules = new Schedules(cluster, client, faults);
   }
 
   /** Draws a scenario and runs it. Any exception or error means that the seed has failed. */
@@ -62,6 +65,9 @@ final class Scenario {
     var scenario = new Scenario(simulation, config, workload);
     scenario.runSchedules();
     scenario.verifyCompletion();
+    if (random.nextInt(4) == 0) {
+      scenario.verifySafetyBeyondFaultLimit();
+    }
   }
 
   SimulatedCluster getCluster() {
@@ -79,6 +85,16 @@ final class Scenario {
     cluster.waitForStatus("all tasks run", ClusterStatus::isReady);
     cluster.waitUntil("all outputs can be read again", client.startConsumers());
     require(client.isComplete(), "further outputs arrived after the expected ones");
+  }
+
+  /** Requires no progress. The client still checks every record that it gets. */
+  private void verifySafetyBeyondFaultLimit() {
+    client.setActiveKeyCount(Event.KEY_COUNT);
+    simulation.runFor(chooser.drawDuration(500, 6000));
+    if (schedules.tryLoseTwoDisks()) {
+      simulation.runFor(Duration.ofSeconds(12));
+      cluster.tryWaitUntil(client.startConsumers(), Duration.ofSeconds(3));
+    }
   }
 
   /** In some runs, widens the windows between the steps of every protocol. */
@@ -99,7 +115,6 @@ final class Scenario {
 
   private void runSchedules() {
     slowDownEnvironment();
-    var schedules = new Schedules(cluster, client, faults);
     // The longer runs reach merges, repairs and the reuse of segment files.
     for (int count = simulation.getRandom().nextInt(10) == 0 ? 12 : 4; count > 0; count--) {
       simulation.runFor(chooser.drawDuration(200, 5000));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ebb.coordinator.ClusterStatus;
 import dev.ebb.simulated.cluster.ClusterConfig;
 import dev.ebb.simulated.cluster.SimulatedCluster;
+import dev.ebb.simulated.workload.HashChainWorkload;
 import dev.ebb.simulated.workload.WriteHeavyWorkload;
 import dev.ebb.simulation.Simulation;
 import java.io.IOException;

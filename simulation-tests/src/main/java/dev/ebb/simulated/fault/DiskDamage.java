@@ -61,14 +61,14 @@ final class DiskDamage {
   void corruptLog(SimulatedNode node) {
     if (tryReserve(node)) {
       LOG.info("Corrupting the log files of {}", node);
-      node.getLogDisk().corruptFiles(random.nextDouble(), random);
+      node.getLogDisk().corruptFiles(drawBitCount(), random);
     }
   }
 
   /** A worker halts if the only copy of a run is corrupt, and its supervisor then restarts it. */
   void corruptState(SimulatedNode node) {
     LOG.info("Corrupting the state files of {}", node);
-    node.getStateDisk().corruptFiles(random.nextDouble(), random);
+    node.getStateDisk().corruptFiles(drawBitCount(), random);
     node.getMachine()
         .setFailureHandler(
             failure -> {
@@ -82,6 +82,10 @@ final class DiskDamage {
   /** Returns whether a segment may still have a damaged replica. */
   boolean affectsLog() {
     return !Collections.disjoint(damagedReplicas, listReplicasInUse());
+  }
+
+  private int drawBitCount() {
+    return 1 << random.nextInt(7);
   }
 
   /** Returns whether the previous damage is to the same node, or no longer matters. */

@@ -82,6 +82,30 @@ final class RandomFaults {
     }
   }
 
+  /** Makes {@code victim} fail, or seem to {@code peers} to have failed. */
+  void failNode(SimulatedNode victim, List<SimulatedNode> peers) {
+    Duration duration = chooser.drawDuration(100, 9000);
+    switch (cluster.getSimulation().getRandom().nextInt(10)) {
+      case 0 -> faults.pauseNode(victim, duration);
+      case 1 -> faults.partitionNode(victim, peers, duration);
+      case 2 -> faults.blockLinks(List.of(victim), peers, duration);
+      case 3 -> faults.resetConnections(victim);
+      case 4 -> faults.crashDuringSync(victim, duration);
+      case 5 -> damage.crashAndReplaceDisks(victim, victim.getMachine()::wipeDisks, duration);
+      default -> faults.crashNode(victim, duration);
+    }
+  }
+
+  /** Corrupts the node's log files, or restarts it without them. */
+  void damageLog(SimulatedNode node) {
+    if (cluster.getSimulation().getRandom().nextBoolean()) {
+      damage.corruptLog(node);
+    } else {
+      damage.crashAndReplaceDisks(
+          node, node.getMachine()::wipeDisks, chooser.drawDuration(1, 3000));
+    }
+  }
+
   /** A task's time never goes back, so its timers wait for as long as a forward jump was wrong. */
   private Duration drawClockOffset() {
     return cluster.getSimulation().getRandom().nextBoolean()

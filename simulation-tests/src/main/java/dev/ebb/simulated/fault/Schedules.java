@@ -21,6 +21,9 @@ import org.slf4j.LoggerFactory;
 public final class Schedules {
   private static final Logger LOG = LoggerFactory.getLogger(Schedules.class);
 
+  private static final List<String> RECOVERY_MESSAGES =
+      List.of("Seal", "Sealed", "Copy", "Copied", "Read", "Entries", "DescribeTask", "Create");
+
   /** The schedules, each with its relative frequency. */
   public enum Kind {
     RANDOM_FAULTS(8),
@@ -30,6 +33,7 @@ public final class Schedules {
     DELAYED_CHECKPOINT_COMMIT(2),
     PAUSED_OWNER(2),
     STALE_DISK_DURING_FAILOVER(3),
+    FAULTS_DURING_RECOVERY(5),
     POWER_LOSS(2),
     IDLE_TASKS(1),
     PERMANENT_NODE_FAILURE(1),
@@ -82,11 +86,32 @@ public final class Schedules {
       case DELAYED_CHECKPOINT_COMMIT -> delayCheckpointCommit();
       case PAUSED_OWNER -> pauseOwner();
       case STALE_DISK_DURING_FAILOVER -> restoreStaleDisk();
+      case FAULTS_DURING_RECOVERY -> interruptRecovery();
       case POWER_LOSS -> cutAllPower();
       case IDLE_TASKS -> progress.verifyTruncationWithIdleTasks();
       case PERMANENT_NODE_FAILURE -> progress.verifyProgressWithoutNode();
       case COORDINATOR_OUTAGE -> progress.verifyProgressWithoutCoordinators();
     }
+  }
+
+  /**
+   * Empties the disks of a writer and of one of its replicas, which is more than the log survives.
+   * Tasks may then wait for good, but must not guess. Returns false if another disk is damaged.
+   */
+  public boolean tryLoseTwoDisks() {
+    if (damage.affectsLog()) {
+      return false;
+    }
+    Incarnation writer = chooser.chooseWriter();
+    var nodes = new ArrayList<>(chooser.listReplicas(writer).stream().limit(1).toList());
+    nodes.add(cluster.getNode(writer.node()));
+    LOG.info("Emptying the disks of {}", nodes);
+    for (SimulatedNode node : nodes) {
+      faults.crashNode(node, chooser.drawDuration(10, 3000));
+      node.getMachine().wipeDisks();
+    }
+    failAtRecoveryMessages();
+    return true;
   }
 
   private void injectRandomFaults() {
@@ -109,9 +134,7 @@ public final class Schedules {
         .ifPresent(
             migration -> {
               LOG.info("{} has reached step {}", migration, step);
-              // Without the delay, the step's message is still in flight.
-              simulation.runFor(
-                  Duration.ofNanos(random.nextBoolean() ? 0 : random.nextInt(1_500_000)));
+              runForPartOfStep();
               do {
                 failParticipant(migration);
               } while (random.nextInt(4) == 0);
@@ -121,15 +144,42 @@ public final class Schedules {
   private void failParticipant(MigrationStep.Migration migration) {
     List<SimulatedNode> participants =
         List.of(migration.source(), migration.target(), cluster.getLeader());
-    SimulatedNode victim = chooser.chooseElement(participants);
-    Duration duration = chooser.drawDuration(200, 6000);
-    switch (random.nextInt(8)) {
-      case 0 -> faults.pauseNode(victim, duration);
-      case 1 -> faults.partitionNode(victim, participants, duration);
-      case 2 -> faults.blockLinks(List.of(victim), participants, duration);
-      case 3 -> faults.resetConnections(victim);
-      default -> faults.crashNode(victim, duration);
+    randomFaults.failNode(chooser.chooseElement(participants), participants);
+  }
+
+  /** Starts a failover, and fails the sender or the receiver of some of its messages. */
+  private void interruptRecovery() {
+    if (random.nextBoolean()) {
+      restoreStaleDisk();
+    } else {
+      Incarnation writer = chooser.chooseWriter();
+      chooser.listReplicas(writer).stream().limit(1).forEach(randomFaults::damageLog);
+      Triggers.runUntilMessage(cluster, sent -> Triggers.hasType(sent, "Append"));
+      faults.crashNode(cluster.getNode(writer.node()), chooser.drawDuration(100, 10_000));
     }
+    failAtRecoveryMessages();
+  }
+
+  private void failAtRecoveryMessages() {
+    for (int count = random.nextInt(1, 5); count > 0; count--) {
+      List<String> types = RECOVERY_MESSAGES.stream().filter(_ -> random.nextInt(3) == 0).toList();
+      Triggers.runUntilMessage(
+              cluster, sent -> types.stream().anyMatch(type -> Triggers.hasType(sent, type)))
+          .ifPresent(
+              sent -> {
+                List<SimulatedNode> ends =
+                    List.of(
+                        Triggers.getNode(cluster, sent.sourceHost()),
+                        Triggers.getNode(cluster, sent.targetHost()));
+                runForPartOfStep();
+                randomFaults.failNode(chooser.chooseElement(ends), ends);
+              });
+    }
+  }
+
+  /** Leaves the last message in flight, or gives its receiver time to start on it. */
+  private void runForPartOfStep() {
+    simulation.runFor(Duration.ofNanos(random.nextBoolean() ? 0 : random.nextInt(1_500_000)));
   }
 
   /** The writer is replaced, and then loses a replica, so it moves on to a spare segment. */
