@@ -23,8 +23,10 @@ final class Balancer {
   private static final double STOP_GAP = 0.1;
   private static final double MIN_MEAN_LOAD = 0.15;
 
-  /** A cold worker speeds up by itself, so it keeps its tasks until it is nearly saturated. */
-  private static final double COLD_OVERLOAD = 0.95;
+  /**
+   * An unsettled worker speeds up by itself, so it keeps its tasks until it is nearly saturated.
+   */
+  private static final double UNSETTLED_OVERLOAD = 0.95;
 
   // A move must lower the load by this much, or by this fraction of the source's load per task.
   private static final double MIN_GAIN = 0.01;
@@ -111,7 +113,9 @@ final class Balancer {
   }
 
   private boolean shouldUnload(RankedBin source, double meanLoad, double targetLoad) {
-    if (!source.bin().getCapacity().isWarm() && source.load() < COLD_OVERLOAD && !hasEmptyBin()) {
+    if (!source.bin().getCapacity().isSettled()
+        && source.load() < UNSETTLED_OVERLOAD
+        && !hasEmptyBin()) {
       return false;
     }
     double startGap = source.load() > targetLoad ? OVERLOADED_START_GAP : START_GAP;

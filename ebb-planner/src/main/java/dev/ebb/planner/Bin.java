@@ -23,7 +23,7 @@ final class Bin {
    * @param residualLoad observed load that the model does not explain
    */
   record Capacity(
-      double speed, double residualLoad, boolean isWarm, long memoryBytes, long diskBytes) {}
+      double speed, double residualLoad, boolean isSettled, long memoryBytes, long diskBytes) {}
 
   private final Capacity capacity;
   private final List<TaskProfile> tasks = new ArrayList<>();

@@ -68,8 +68,11 @@ final class ClusterStatistics {
     } else {
       previousPlacement.forEach(
           (task, owner) -> {
-            if (!snapshot.placement().containsKey(task) && !owners.contains(owner)) {
+            NodeId newOwner = snapshot.placement().get(task);
+            if (newOwner == null && !owners.contains(owner)) {
               workers.remove(owner);
+            } else if (newOwner != null && !newOwner.equals(owner)) {
+              getWorker(newOwner).recordAdoption();
             }
           });
     }

@@ -64,7 +64,7 @@ final class PlacementPlanner {
           new Bin.Capacity(
               worker.getSpeed(),
               worker.getResidualLoad(),
-              worker.isWarm(),
+              worker.isWarm() && worker.isSettled(),
               slot.memoryBytes(),
               slot.diskBytes()));
     }
@@ -126,7 +126,7 @@ final class PlacementPlanner {
     if (peakLoad <= request.targetLoad()
         || request.nowSeconds() < nextRepackSeconds
         || request.workers().stream()
-            .anyMatch(slot -> statistics.getWorker(slot.node()).isWarmingUp())) {
+            .anyMatch(slot -> !statistics.getWorker(slot.node()).isSettled())) {
       return placement;
     }
     nextRepackSeconds = request.nowSeconds() + REPACK_INTERVAL_SECONDS;

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 final class WorkerStatistics {
   static final double WARM_UP_SECONDS = 20;
 
+  /** How long a worker that got a task stays slower, as it copies and reads the task's files. */
+  private static final double SETTLING_SECONDS = 20;
+
   private static final double INITIAL_SLOWDOWN = 8;
 
   /**
@@ -29,6 +32,7 @@ final class WorkerStatistics {
   private long reportNanos;
   private double ageSeconds;
   private double warmUpSeconds;
+  private double secondsSinceAdoption = SETTLING_SECONDS;
   private double speed = 1 / INITIAL_SLOWDOWN;
   private double residualLoad;
   private double load;
@@ -48,6 +52,7 @@ final class WorkerStatistics {
     saturatedReportCount = wasSaturated ? saturatedReportCount + 1 : 0;
     double seconds = Math.min(Rates.toSeconds(report.intervalNanos()), REPORT_TIMEOUT_SECONDS);
     ageSeconds += seconds;
+    secondsSinceAdoption += seconds;
     warmUpSeconds += seconds * Math.min(1, executionLoad / WARM_UP_EXECUTION_LOAD);
   }
 
@@ -82,6 +87,15 @@ final class WorkerStatistics {
 
   boolean isWarm() {
     return warmUpSeconds >= WARM_UP_SECONDS;
+  }
+
+  void recordAdoption() {
+    secondsSinceAdoption = 0;
+  }
+
+  /** Returns false while the worker's load is expected to fall by itself. */
+  boolean isSettled() {
+    return !isWarmingUp() && secondsSinceAdoption >= SETTLING_SECONDS;
   }
 
   boolean isWarmingUp() {

@@ -2,6 +2,7 @@ package dev.ebb.state;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.io.DiskFile;
+import dev.ebb.state.storage.LoopLoad;
 import dev.ebb.state.storage.RemoteReader;
 import java.io.IOException;
 import java.time.Duration;
@@ -15,29 +16,36 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Copies runs to the local disk at a limited rate. Each task's newest run comes first, and among
- * tasks the shortest remainder, because small new runs hold the hot entries.
+ * Copies runs to the local disk at a rate that follows the worker's spare capacity. Each task's
+ * newest run comes first, and among tasks the shortest remainder, because small new runs hold the
+ * hot entries.
  */
 final class Downloader {
   private static final Logger LOG = LoggerFactory.getLogger(Downloader.class);
   private static final int CHUNK_BYTES = 1 << 20;
   private static final int MAX_CHUNK_COUNT = 4;
 
-  /** About 33 MB/s. */
-  private static final long NANOS_PER_BYTE = 30;
+  // From 33 MB/s down to 4 MB/s. On a small VM, the top rate takes half of the core.
+  private static final double MIN_NANOS_PER_BYTE = 30;
+  private static final double MAX_NANOS_PER_BYTE = 250;
+  private static final double SPEED_UP_FACTOR = 1.05;
+  private static final double SLOW_DOWN_FACTOR = 1.5;
 
   private static final Duration DISK_RETRY_DELAY = Duration.ofSeconds(10);
 
   private final StateServices services;
+  private final LoopLoad load;
 
   /** The tasks, each with the action to run when one of its runs has become local. */
   private final Map<RunSet, Runnable> tasks = new LinkedHashMap<>();
 
   private final Set<Run> busyRuns = new HashSet<>();
+  private double nanosPerByte = MAX_NANOS_PER_BYTE;
   private long nextStartNanos;
   private boolean isWaiting;
 
-  Downloader(StateServices services) {
+  Downloader(StateServices services, LoopLoad load) {
+    this.load = load;
     this.services = services;
     nextStartNanos = services.loop().getNanoTime();
   }
@@ -92,7 +100,9 @@ final class Downloader {
     run.localFile.retain();
     RemoteReader.Request request =
         run.createRequest(chunk.firstBlock(), chunk.endBlock(), chunk.runSet().peer);
-    nextStartNanos = now + request.length() * NANOS_PER_BYTE;
+    double factor = load.hasSpareCapacity() ? 1 / SPEED_UP_FACTOR : SLOW_DOWN_FACTOR;
+    nanosPerByte = Math.clamp(nanosPerByte * factor, MIN_NANOS_PER_BYTE, MAX_NANOS_PER_BYTE);
+    nextStartNanos = now + (long) (request.length() * nanosPerByte);
     services
         .remoteReader()
         .read(

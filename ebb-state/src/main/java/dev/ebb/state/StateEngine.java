@@ -12,6 +12,7 @@ import dev.ebb.state.cache.TaskCache;
 import dev.ebb.state.storage.AsyncSemaphore;
 import dev.ebb.state.storage.Background;
 import dev.ebb.state.storage.LocalFiles;
+import dev.ebb.state.storage.LoopLoad;
 import dev.ebb.state.storage.PeerClient;
 import dev.ebb.state.storage.PeerMessage;
 import dev.ebb.state.storage.PeerServer;
@@ -76,9 +77,10 @@ public final class StateEngine implements AutoCloseable {
     cache = new SharedCache(cacheBytes, loop.getRandom().nextLong());
     cache.setNanoTime(loop.getNanoTime());
     memory = new MemoryManager(cache, cacheBytes);
-    downloader = new Downloader(services);
+    var load = new LoopLoad(loop);
+    downloader = new Downloader(services, load);
     reclaimer = new DiskReclaimer(services, memory::listStores);
-    listener = network.listen(PeerMessage.PROTOCOL, loop, new PeerServer(files, background));
+    listener = network.listen(PeerMessage.PROTOCOL, loop, new PeerServer(files, background, load));
     ticker = loop.schedulePeriodically(TICK_PERIOD, this::onTick);
   }
 

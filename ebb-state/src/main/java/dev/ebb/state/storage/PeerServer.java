@@ -12,13 +12,18 @@ public final class PeerServer implements Receiver<PeerMessage> {
   private static final int MAX_READ_COUNT = 64;
   private static final int MAX_BUFFERED_BYTES = 16 << 20;
 
+  /** Reads above this size copy a file in the background, and no task waits for them. */
+  private static final int BULK_READ_BYTES = 64 << 10;
+
   private final LocalFiles files;
+  private final LoopLoad load;
   private final Background background;
   private int readCount;
   private long readBytes;
 
-  public PeerServer(LocalFiles files, Background background) {
+  public PeerServer(LocalFiles files, Background background, LoopLoad load) {
     this.files = files;
+    this.load = load;
     this.background = background;
   }
 
@@ -34,6 +39,7 @@ public final class PeerServer implements Receiver<PeerMessage> {
     Consumer<Bytes> respond =
         content -> connection.send(new ReadResponse(request.requestId(), content));
     if (readCount == MAX_READ_COUNT
+        || (length > BULK_READ_BYTES && !load.hasSpareCapacity())
         || readBytes + connection.getQueuedBytes() + length > MAX_BUFFERED_BYTES) {
       respond.accept(Bytes.EMPTY);
       return;
