@@ -1,7 +1,7 @@
 package dev.ebb.api.codec;
 
 /** The input is not a valid encoding. */
-public final class DecodingException extends RuntimeException {
+public class DecodingException extends RuntimeException {
   public DecodingException(String message) {
     super(message);
   }

@@ -11,7 +11,6 @@ import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.system.LocalDisk;
 import dev.ebb.cluster.system.NettyEventLoop;
 import dev.ebb.coordinator.consensus.ClusterIdentity;
-import dev.ebb.gateway.kafka.KafkaBatchDecoder;
 import dev.ebb.gateway.kafka.KafkaGateway;
 import dev.ebb.worker.Worker;
 import dev.ebb.worker.WorkerEnvironment;
@@ -42,7 +41,7 @@ final class WorkerRole {
             network,
             new LocalDisk(options.dataDirectory.resolve("state")),
             store,
-            new KafkaBatchDecoder(),
+            gateway.getBatchDecoder(),
             cacheBytes,
             new ServingCpuClock()::getNanos);
   }

@@ -15,18 +15,35 @@ import org.apache.kafka.common.record.internal.BaseRecords;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
 
-/** Checks a produced batch as far as is possible without decompressing it. */
+/** Checks and decodes a produced batch, so that the log holds only batches that can be decoded. */
 final class BatchValidator {
   private static final int MAX_REMEMBERED_REJECTIONS = 4096;
 
+  private final KafkaBatchDecoder decoder;
   private final LinkedHashSet<BatchHeader> rejectedOnce = new LinkedHashSet<>();
+  private long excessBytes;
+
+  BatchValidator(KafkaBatchDecoder decoder) {
+    this.decoder = decoder;
+  }
+
+  /** A batch in the form that is logged, and its records. */
+  record ValidBatch(ProducerBatch logged, DecodedBatch decoded) {}
+
+  /**
+   * Returns the total of {@link DecodedBatch#getExcessBytes}, in which a failure counts as the
+   * largest batch.
+   */
+  long getExcessBytes() {
+    return excessBytes;
+  }
 
   /**
    * Returns the batch in {@code records}, copied out of the request's frame.
    *
    * @throws ApiException with the error for the client
    */
-  ProducerBatch validateBatch(@Nullable BaseRecords records) {
+  ValidBatch validateBatch(@Nullable BaseRecords records) {
     if (!(records instanceof MemoryRecords memoryRecords)) {
       throw new InvalidRecordException("the partition has no record batch");
     }
@@ -40,16 +57,31 @@ final class BatchValidator {
     }
     try {
       checkHeader(header, payload.length());
+      var logged =
+          new ProducerBatch(
+              header.producerId(),
+              header.producerEpoch(),
+              header.baseSequence(),
+              header.recordCount(),
+              header.computeFingerprint(payload),
+              payload);
+      return new ValidBatch(logged, decodeRecords(header, payload));
     } catch (ApiException e) {
       throw deferFirstRejection(header, e);
     }
-    return new ProducerBatch(
-        header.producerId(),
-        header.producerEpoch(),
-        header.baseSequence(),
-        header.recordCount(),
-        header.computeFingerprint(payload),
-        payload);
+  }
+
+  private DecodedBatch decodeRecords(BatchHeader header, Bytes payload) {
+    try {
+      DecodedBatch decoded = decoder.decode(header, payload);
+      excessBytes += decoded.getExcessBytes();
+      return decoded;
+    } catch (DecodingException e) {
+      excessBytes += Limits.MAX_EXPANDED_BATCH_BYTES;
+      throw e instanceof ExpansionLimitException
+          ? new RecordBatchTooLargeException(e.getMessage(), e)
+          : new InvalidRecordException(e.getMessage(), e);
+    }
   }
 
   private static BatchHeader parseHeader(Bytes payload) {

@@ -32,20 +32,23 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private final Channel channel;
   private final RequestParser parser;
   private final MemoryBudget budget;
+  private final ConnectionTimeouts timeouts;
 
   /** The exchanges whose responses have not been passed to the channel, in request order. */
   private final Deque<PendingExchange> exchanges = new ArrayDeque<>();
 
   private ByteBuf input = Unpooled.EMPTY_BUFFER;
 
-  /** The memory of the request at the head of {@link #input}, once its size is known. */
+  /** The memory of the request at the head of {@link #input}, once enough of it has arrived. */
   private MemoryBudget.@Nullable Reservation nextReservation;
 
   // A request is in flight until the socket has accepted its response.
   private int requestsInFlight;
   private long bytesInFlight;
 
-  private long lastProgressNanos;
+  private long unsentBytes;
+
+  private boolean isSuspended;
   private boolean isResumeScheduled;
   private boolean isClosed;
 
@@ -54,11 +57,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     this.channel = channel;
     this.parser = parser;
     this.budget = budget;
-    this.lastProgressNanos = loop.getNanoTime();
+    this.timeouts = new ConnectionTimeouts(budget);
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
+    timeouts.onBytesReceived(((ByteBuf) message).readableBytes());
     input =
         ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), input, (ByteBuf) message);
     readRequests();
@@ -79,15 +83,23 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     closeAfterFailure(cause);
   }
 
-  /** Frees the resources of a client that has stopped sending a request, or has vanished. */
+  /** Frees the resources of a client that has stalled or vanished. */
   void closeIfTimedOut() {
-    boolean isReadingRequest = nextReservation != null && nextReservation.isGranted();
-    Duration timeout = isReadingRequest ? Limits.REQUEST_READ_TIMEOUT : Limits.IDLE_TIMEOUT;
-    if (loop.getNanoTime() - lastProgressNanos > timeout.toNanos()) {
-      LOGGER.info(
-          "Closing the connection from {}: no progress for {}", channel.remoteAddress(), timeout);
-      close();
+    boolean isReadingRequest = input.isReadable() && channel.config().isAutoRead();
+    int reservedBytes = isReadingRequest && nextReservation != null ? nextReservation.getSize() : 0;
+    String reason = timeouts.check(isReadingRequest, reservedBytes, unsentBytes);
+    if (reason != null) {
+      close(reason);
     }
+  }
+
+  long getUnsentBytes() {
+    return isClosed ? 0 : unsentBytes;
+  }
+
+  void close(String reason) {
+    LOGGER.info("Closing the connection from {}: {}", channel.remoteAddress(), reason);
+    close();
   }
 
   void close() {
@@ -140,7 +152,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   }
 
   private boolean isAtLimit() {
-    return requestsInFlight >= Limits.MAX_REQUESTS_IN_FLIGHT_PER_CONNECTION
+    return isSuspended
+        || (requestsInFlight > 0 && budget.isParsedMemoryExhausted())
+        || requestsInFlight >= Limits.MAX_REQUESTS_IN_FLIGHT_PER_CONNECTION
         || bytesInFlight >= Limits.MAX_BYTES_IN_FLIGHT_PER_CONNECTION;
   }
 
@@ -150,9 +164,15 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       if (isAtLimit() || input.readableBytes() < SIZE_AND_API_KEY_BYTES) {
         return false;
       }
+      int declaredSize = peekRequestSize();
+      // A bare size prefix must not take memory from other clients.
+      if (input.readableBytes() - Integer.BYTES
+          < Math.min(declaredSize, Limits.GUARANTEED_BYTES_PER_CONNECTION)) {
+        return false;
+      }
+      input.skipBytes(Integer.BYTES);
       nextReservation =
-          budget.reserveRequest(readRequestSize(), requestsInFlight == 0, this::scheduleResume);
-      lastProgressNanos = loop.getNanoTime();
+          budget.reserveRequest(declaredSize, requestsInFlight == 0, this::scheduleResume);
     }
     MemoryBudget.Reservation reservation = nextReservation;
     int size = reservation.getSize();
@@ -160,6 +180,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       return false;
     }
     Request request = parser.parseRequest(input.readSlice(size).nioBuffer());
+    if (!reservation.tryAddParsedBytes(request.heapBytes())) {
+      throw new InvalidRequestException("too many requests with many partitions are in flight");
+    }
+    timeouts.onRequestReceived();
     if (!exchanges.isEmpty()) {
       exchanges.getLast().interrupt();
     }
@@ -172,9 +196,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     return true;
   }
 
-  private int readRequestSize() {
-    int size = input.readInt();
-    boolean isProduce = input.getShort(input.readerIndex()) == ApiKeys.PRODUCE.id;
+  private int peekRequestSize() {
+    int size = input.getInt(input.readerIndex());
+    boolean isProduce = input.getShort(input.readerIndex() + Integer.BYTES) == ApiKeys.PRODUCE.id;
     int maxSize = isProduce ? Limits.MAX_PRODUCE_REQUEST_BYTES : Limits.MAX_OTHER_REQUEST_BYTES;
     if (size <= 0 || size > maxSize) {
       throw new InvalidRequestException(
@@ -199,7 +223,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
           () -> {
             writeResponses();
             isResumeScheduled = false;
-            lastProgressNanos = loop.getNanoTime();
             readRequests();
           });
     }
@@ -223,6 +246,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private void finishWrite(int size) {
     requestsInFlight--;
     bytesInFlight -= size;
+    unsentBytes -= size;
+    timeouts.onResponseWritten();
     budget.addResponseBytes(-size);
     scheduleResume();
   }
@@ -259,12 +284,24 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
 
     @Override
+    public void suspendReads(Duration duration) {
+      isSuspended = true;
+      loop.schedule(
+          duration,
+          () -> {
+            isSuspended = false;
+            scheduleResume();
+          });
+    }
+
+    @Override
     public void sendResponse(ApiMessage response) {
       interruptAction = null;
       reservation.release();
       try {
         responseFrame = ResponseEncoder.encodeResponse(header, version, response);
         bytesInFlight += responseFrame.remaining() - reservation.getSize();
+        unsentBytes += responseFrame.remaining();
         budget.addResponseBytes(responseFrame.remaining());
         scheduleResume();
       } catch (RuntimeException e) { // The caller may be the worker, which must not fail with it.

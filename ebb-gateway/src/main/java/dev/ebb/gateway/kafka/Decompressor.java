@@ -170,8 +170,7 @@ final class Decompressor {
 
   private static void checkExpandedSize(long size) {
     if (size > Limits.MAX_EXPANDED_BATCH_BYTES) {
-      throw new DecodingException(
-          "the batch expands to more than " + Limits.MAX_EXPANDED_BATCH_BYTES + " bytes");
+      throw new ExpansionLimitException();
     }
   }
 }

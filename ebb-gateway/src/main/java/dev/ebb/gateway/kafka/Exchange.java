@@ -1,5 +1,6 @@
 package dev.ebb.gateway.kafka;
 
+import java.time.Duration;
 import org.apache.kafka.common.protocol.ApiMessage;
 
 /** A handler's view of one request on a connection. */
@@ -11,6 +12,9 @@ interface Exchange {
 
   /** Returns false once the connection has closed. A handler then starts no further work. */
   boolean isOpen();
+
+  /** Starts no further request of this connection for {@code duration}. */
+  void suspendReads(Duration duration);
 
   /** Completes the exchange. A handler calls it once, even if the connection has closed. */
   void sendResponse(ApiMessage response);

@@ -49,6 +49,7 @@ final class FetchHandler {
     Errors unknownTopicError =
         usesTopicIds ? Errors.UNKNOWN_TOPIC_ID : Errors.UNKNOWN_TOPIC_OR_PARTITION;
     var readers = new ArrayList<PartitionReader>();
+    var validator = new ReadValidator();
     boolean hasError = false;
     for (FetchTopic requestedTopic : request.topics()) {
       TopicDescriptor topic =
@@ -64,7 +65,7 @@ final class FetchHandler {
         Errors error =
             topic == null
                 ? unknownTopicError
-                : TopicDirectory.checkReadable(topic, requested.partition());
+                : validator.checkPartition(topic, requested.partition());
         var partition =
             new PartitionData()
                 .setPartitionIndex(requested.partition())

@@ -11,18 +11,21 @@ import java.util.List;
  *
  * <p>An instance reuses its buffers, so it belongs to one thread.
  */
-public final class KafkaBatchDecoder implements BatchDecoder {
+final class KafkaBatchDecoder implements BatchDecoder {
   private final Decompressor decompressor = new Decompressor();
 
   @Override
   public List<Message> decodeBatch(Bytes payload) {
-    var header = BatchHeader.parse(payload);
+    return decode(BatchHeader.parse(payload), payload).messages();
+  }
+
+  DecodedBatch decode(BatchHeader header, Bytes payload) {
     var body =
         new Bytes(
             payload.array(),
             payload.offset() + BatchHeader.SIZE_BYTES,
             payload.length() - BatchHeader.SIZE_BYTES);
-    return new RecordParser(header, decompressor.decompress(header.getCompression(), body))
-        .parseRecords();
+    var parser = new RecordParser(header, decompressor.decompress(header.getCompression(), body));
+    return new DecodedBatch(payload, parser.parseRecords(), parser.estimateHeapBytes());
   }
 }

@@ -4,6 +4,7 @@ import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.system.NettyEventLoop;
+import dev.ebb.worker.topic.BatchDecoder;
 import dev.ebb.worker.topic.TopicService;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -31,11 +33,11 @@ import org.slf4j.LoggerFactory;
  */
 public final class KafkaGateway implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(KafkaGateway.class);
-  private static final Duration TIMEOUT_CHECK_INTERVAL = Duration.ofSeconds(5);
   private static final Duration ISOLATION_CHECK_INTERVAL = Duration.ofMillis(250);
 
   private final NettyEventLoop loop;
   private final Set<ClientConnection> connections = new LinkedHashSet<>();
+  private final PendingBatches pendingBatches = new PendingBatches();
   private final Channel listener;
   private final int port;
   private final Cancellable timeoutCheck;
@@ -68,8 +70,7 @@ public final class KafkaGateway implements AutoCloseable {
     this.listener = binding.channel();
     this.port = ((InetSocketAddress) listener.localAddress()).getPort();
     this.timeoutCheck =
-        loop.schedulePeriodically(
-            TIMEOUT_CHECK_INTERVAL, () -> forEachConnection(ClientConnection::closeIfTimedOut));
+        loop.schedulePeriodically(ConnectionTimeouts.CHECK_INTERVAL, this::checkTimeouts);
     this.isolationCheck =
         loop.schedulePeriodically(ISOLATION_CHECK_INTERVAL, this::disconnectIfIsolated);
   }
@@ -89,6 +90,13 @@ public final class KafkaGateway implements AutoCloseable {
   }
 
   /**
+   * Returns the decoder for the worker on this gateway's loop. It reuses the gateway's decoding.
+   */
+  public BatchDecoder getBatchDecoder() {
+    return pendingBatches;
+  }
+
+  /**
    * Serves the topics of a worker on this gateway's loop, and closes the connections of the
    * previous one.
    *
@@ -100,8 +108,8 @@ public final class KafkaGateway implements AutoCloseable {
           forEachConnection(ClientConnection::close);
           isIsolated = service::isIsolated;
           // A new budget, because the previous worker may never complete its requests.
-          var budget = new MemoryBudget();
-          var parser = new RequestParser(loop, service, localNode, budget);
+          var budget = new MemoryBudget(this::closeSlowestReader);
+          var parser = new RequestParser(loop, service, localNode, budget, pendingBatches);
           connectionFactory = channel -> new ClientConnection(loop, channel, parser, budget);
         });
   }
@@ -117,6 +125,19 @@ public final class KafkaGateway implements AutoCloseable {
           forEachConnection(ClientConnection::close);
           var _ = listener.close();
         });
+  }
+
+  void checkTimeouts() {
+    forEachConnection(ClientConnection::closeIfTimedOut);
+  }
+
+  private void closeSlowestReader() {
+    connections.stream()
+        .max(Comparator.comparingLong(ClientConnection::getUnsentBytes))
+        .filter(connection -> connection.getUnsentBytes() > Limits.GUARANTEED_BYTES_PER_CONNECTION)
+        .ifPresent(
+            connection ->
+                connection.close("it has the most unsent bytes, and memory is exhausted"));
   }
 
   private void acceptConnection(Channel channel) {

@@ -9,14 +9,16 @@ final class Limits {
   static final int MAX_CONNECTIONS = 4096;
   static final int MAX_PRODUCE_REQUEST_BYTES = 16 * MIB;
   static final int MAX_OTHER_REQUEST_BYTES = MIB;
-  static final int MAX_PARTITIONS_PER_PRODUCE_REQUEST = 65_536;
+  static final int MAX_REQUEST_HEADER_BYTES = 64 * 1024;
+  static final int MAX_FIELDS_PER_REQUEST = 200_000;
+  static final int MAX_STRINGS_PER_REQUEST = 1024;
 
   static final int MAX_BATCH_BYTES = 4 * MIB;
-  static final int MAX_EXPANDED_BATCH_BYTES = 64 * MIB;
+  static final int MAX_EXPANDED_BATCH_BYTES = 16 * MIB;
 
   // A decoded record or header takes far more memory than its smallest encoding.
   static final int MAX_RECORDS_PER_BATCH = 250_000;
-  static final int MAX_HEADERS_PER_BATCH = 1_000_000;
+  static final int MAX_HEADERS_PER_BATCH = 250_000;
 
   static final int MAX_FETCH_BYTES = 4 * MIB;
   static final Duration MAX_FETCH_WAIT = Duration.ofSeconds(30);
@@ -24,13 +26,24 @@ final class Limits {
   static final int MAX_REQUESTS_IN_FLIGHT_PER_CONNECTION = 16;
   static final int MAX_BYTES_IN_FLIGHT_PER_CONNECTION = 16 * MIB;
   static final int MAX_REQUEST_BYTES_IN_FLIGHT = 64 * MIB;
+  static final int MAX_PARSED_BYTES_IN_FLIGHT = 64 * MIB;
+  static final int MAX_LARGE_BATCH_BYTES_IN_FLIGHT = 96 * MIB;
   static final int MAX_RESPONSE_BYTES_IN_FLIGHT = 32 * MIB;
+
+  /**
+   * Responses that cannot shrink may exceed their total, and past this one they cost a connection.
+   */
+  static final int HARD_MAX_RESPONSE_BYTES_IN_FLIGHT = 128 * MIB;
 
   /** The request or response size that a connection can use even when the totals are exhausted. */
   static final int GUARANTEED_BYTES_PER_CONNECTION = 16 * 1024;
 
   static final Duration REQUEST_READ_TIMEOUT = Duration.ofSeconds(30);
   static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
+
+  // These apply only while other connections need the memory.
+  static final Duration STALLED_READ_TIMEOUT = Duration.ofSeconds(1);
+  static final Duration STALLED_WRITE_TIMEOUT = Duration.ofSeconds(5);
 
   private Limits() {}
 }

@@ -25,6 +25,7 @@ final class ListOffsetsHandler {
 
   void handleRequest(ListOffsetsRequestData request, Exchange exchange) {
     var lookup = new Lookup(exchange);
+    var validator = new ReadValidator();
     for (ListOffsetsTopic requestedTopic : request.topics()) {
       TopicDescriptor topic = directory.findTopic(requestedTopic.name());
       var topicResponse = new ListOffsetsTopicResponse().setName(requestedTopic.name());
@@ -34,7 +35,9 @@ final class ListOffsetsHandler {
             new ListOffsetsPartitionResponse().setPartitionIndex(requested.partitionIndex());
         topicResponse.partitions().add(partition);
         Errors error =
-            topic == null ? Errors.UNKNOWN_TOPIC_OR_PARTITION : checkQuery(topic, requested);
+            topic == null
+                ? Errors.UNKNOWN_TOPIC_OR_PARTITION
+                : checkQuery(validator, topic, requested);
         partition.setErrorCode(error.code());
         if (topic != null && error == Errors.NONE) {
           lookup.findOffset(topic, requested.timestamp(), partition);
@@ -44,11 +47,12 @@ final class ListOffsetsHandler {
     lookup.completeStep();
   }
 
-  private static Errors checkQuery(TopicDescriptor topic, ListOffsetsPartition query) {
+  private static Errors checkQuery(
+      ReadValidator validator, TopicDescriptor topic, ListOffsetsPartition query) {
     // Lower values are special queries of versions that the gateway does not advertise.
     return query.timestamp() < ListOffsetsRequest.EARLIEST_TIMESTAMP
         ? Errors.UNSUPPORTED_VERSION
-        : TopicDirectory.checkReadable(topic, query.partitionIndex());
+        : validator.checkPartition(topic, query.partitionIndex());
   }
 
   /** The lookups of one request. */

@@ -6,8 +6,15 @@ import java.util.Deque;
 /** Bounds the memory of requests and responses in flight, over all connections. */
 final class MemoryBudget {
   private final Deque<Reservation> waitingReservations = new ArrayDeque<>();
+  private final Runnable onResponseOverflow;
   private long requestBytes;
+  private long parsedBytes;
   private long responseBytes;
+
+  /** {@code onResponseOverflow} runs whenever responses grow past their hard limit. */
+  MemoryBudget(Runnable onResponseOverflow) {
+    this.onResponseOverflow = onResponseOverflow;
+  }
 
   /**
    * Reserves memory for a request. Requests wait in arrival order, so that a large one cannot
@@ -27,14 +34,33 @@ final class MemoryBudget {
     return reservation;
   }
 
-  void addResponseBytes(int delta) {
-    responseBytes += delta;
+  boolean hasWaitingRequests() {
+    return !waitingReservations.isEmpty();
   }
 
-  /** Returns how large a fetch response may be now. Slow consumers never block producers. */
-  int getMaxFetchBytes() {
+  boolean isParsedMemoryExhausted() {
+    return parsedBytes >= Limits.MAX_PARSED_BYTES_IN_FLIGHT;
+  }
+
+  /** Counts encoded responses, and the records that fetches have collected. */
+  void addResponseBytes(int delta) {
+    responseBytes += delta;
+    if (delta > 0 && responseBytes > Limits.HARD_MAX_RESPONSE_BYTES_IN_FLIGHT) {
+      onResponseOverflow.run();
+    }
+  }
+
+  boolean areFetchesLimited() {
+    return getMaxFetchBytes(0) < Limits.MAX_FETCH_BYTES;
+  }
+
+  /**
+   * Returns how large a fetch that holds {@code collectedBytes} may become. Slow consumers never
+   * block producers.
+   */
+  int getMaxFetchBytes(int collectedBytes) {
     return Math.clamp(
-        Limits.MAX_RESPONSE_BYTES_IN_FLIGHT - responseBytes,
+        Limits.MAX_RESPONSE_BYTES_IN_FLIGHT - responseBytes + collectedBytes,
         Limits.GUARANTEED_BYTES_PER_CONNECTION,
         Limits.MAX_FETCH_BYTES);
   }
@@ -56,6 +82,7 @@ final class MemoryBudget {
     private final int size;
     private final Runnable onGranted;
     private boolean isGranted;
+    private int parsedSize;
 
     private Reservation(int size, Runnable onGranted) {
       this.size = size;
@@ -70,11 +97,22 @@ final class MemoryBudget {
       return isGranted;
     }
 
+    /** Adds the memory of the parsed request, or returns false. A small one is always added. */
+    boolean tryAddParsedBytes(int byteCount) {
+      if (byteCount > Limits.GUARANTEED_BYTES_PER_CONNECTION && isParsedMemoryExhausted()) {
+        return false;
+      }
+      parsedSize = byteCount;
+      parsedBytes += byteCount;
+      return true;
+    }
+
     /** Returns the memory, or stops waiting for it. Further calls have no effect. */
     void release() {
       if (isGranted) {
         isGranted = false;
         requestBytes -= size;
+        parsedBytes -= parsedSize;
       } else {
         waitingReservations.remove(this);
       }

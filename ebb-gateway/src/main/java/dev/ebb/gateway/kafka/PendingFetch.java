@@ -79,6 +79,7 @@ final class PendingFetch {
 
   private void finishRead(int addedBytes) {
     size += addedBytes;
+    budget.addResponseBytes(addedBytes);
     isAwaitingRead = false;
     if (isInsideReadCall) {
       return; // The loop in continuePass() goes on, without recursion.
@@ -137,6 +138,7 @@ final class PendingFetch {
   }
 
   private void sendResponse() {
+    budget.addResponseBytes(-size);
     readers.forEach(reader -> reader.completeResponse(response, exchange.getVersion()));
     exchange.sendResponse(response);
   }
@@ -150,7 +152,7 @@ final class PendingFetch {
   }
 
   private int getMaxBytes() {
-    return Math.clamp(bounds.maxBytes(), 1, budget.getMaxFetchBytes());
+    return Math.clamp(bounds.maxBytes(), 1, budget.getMaxFetchBytes(size));
   }
 
   private Duration getRemainingWait() {

@@ -1,11 +1,13 @@
 package dev.ebb.gateway.kafka;
 
+import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
-import dev.ebb.worker.topic.ProducerBatch;
+import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.TopicService;
 import dev.ebb.worker.topic.TopicService.TopicDescriptor;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.errors.InvalidTopicException;
@@ -24,14 +26,26 @@ final class ProduceHandler {
   private static final Logger LOGGER = LoggerFactory.getLogger(ProduceHandler.class);
   private static final Duration WARNING_INTERVAL = Duration.ofSeconds(10);
 
+  /**
+   * Several times the decoding time, so that a stream of compression bombs cannot fill the loop.
+   */
+  private static final Duration PAUSE_PER_EXCESS_MIB = Duration.ofMillis(10);
+
   private final EventLoop loop;
   private final TopicService service;
   private final TopicDirectory directory;
-  private final BatchValidator validator = new BatchValidator();
+  private final BatchValidator validator;
+  private final PendingBatches pendingBatches;
   private long nextWarningNanos;
 
-  ProduceHandler(EventLoop loop, TopicService service, TopicDirectory directory) {
+  ProduceHandler(
+      EventLoop loop,
+      TopicService service,
+      TopicDirectory directory,
+      PendingBatches pendingBatches) {
     this.loop = loop;
+    this.pendingBatches = pendingBatches;
+    this.validator = new BatchValidator(pendingBatches.getDecoder());
     this.service = service;
     this.directory = directory;
     this.nextWarningNanos = loop.getNanoTime();
@@ -40,6 +54,7 @@ final class ProduceHandler {
   void handleRequest(ProduceRequestData request, Exchange exchange) {
     checkRequest(request);
     var pending = new PendingProduce(loop, directory, exchange);
+    long initialExcessBytes = validator.getExcessBytes();
     for (TopicProduceData topicData : request.topicData()) {
       TopicDescriptor topic = directory.findTopic(topicData.name());
       List<PartitionProduceResponse> responses = pending.addTopic(topicData.name());
@@ -48,30 +63,52 @@ final class ProduceHandler {
         responses.add(response);
         try {
           TopicDescriptor input = checkWritable(topic, data.index());
-          ProducerBatch batch = validator.validateBatch(data.records());
-          service.produce(input, data.index(), batch, pending.expectResult(input, response));
+          if (validator.getExcessBytes() - initialExcessBytes < Limits.MAX_EXPANDED_BATCH_BYTES) {
+            offerBatch(
+                input,
+                data.index(),
+                validator.validateBatch(data.records()),
+                pending.expectResult(input, response));
+          } else {
+            pending.expectResult(input, response).accept(new ProduceResult.Refused());
+          }
         } catch (ApiException e) {
           response.setErrorCode(Errors.forException(e).code()).setErrorMessage(e.getMessage());
           logRejection(exchange, e);
         }
       }
     }
+    long excessMib = (validator.getExcessBytes() - initialExcessBytes) >> 20;
+    if (excessMib > 0) {
+      exchange.suspendReads(PAUSE_PER_EXCESS_MIB.multipliedBy(excessMib));
+    }
     pending.completeStep();
+  }
+
+  private void offerBatch(
+      TopicDescriptor topic,
+      int partition,
+      BatchValidator.ValidBatch batch,
+      Consumer<ProduceResult> callback) {
+    if (!pendingBatches.hasCapacity(batch.decoded())) {
+      callback.accept(new ProduceResult.Refused());
+      return;
+    }
+    Cancellable registration = pendingBatches.add(batch.decoded());
+    service.produce(
+        topic,
+        partition,
+        batch.logged(),
+        result -> {
+          registration.cancel();
+          callback.accept(result);
+        });
   }
 
   private static void checkRequest(ProduceRequestData request) {
     if (request.acks() == 0) { // The client reads no response, so only a disconnect can tell it.
       throw new InvalidRequestException(
           "acks=0 is not supported: set enable.idempotence=true and acks=all");
-    }
-    int partitionCount = 0;
-    for (TopicProduceData topic : request.topicData()) {
-      partitionCount += Math.max(1, topic.partitionData().size());
-    }
-    if (partitionCount > Limits.MAX_PARTITIONS_PER_PRODUCE_REQUEST) {
-      throw new InvalidRequestException(
-          "the request has %d partitions, but the limit is %d"
-              .formatted(partitionCount, Limits.MAX_PARTITIONS_PER_PRODUCE_REQUEST));
     }
   }
 

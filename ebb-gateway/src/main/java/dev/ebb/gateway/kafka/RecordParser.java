@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class RecordParser {
   private static final int MIN_RECORD_BYTES = 7;
   private static final int MIN_HEADER_BYTES = 2;
+  private static final int HEAP_BYTES_PER_RECORD_OR_HEADER = 80;
 
   private final BatchHeader header;
   private final byte[] array;
@@ -38,6 +39,12 @@ final class RecordParser {
           (limit - position) + " bytes follow the " + recordCount + " declared records");
     }
     return Arrays.asList(messages);
+  }
+
+  /** Returns the memory that the parsed records take, with the array that they refer to. */
+  long estimateHeapBytes() {
+    int objectCount = header.recordCount() + Limits.MAX_HEADERS_PER_BATCH - remainingHeaderCount;
+    return array.length + (long) objectCount * HEAP_BYTES_PER_RECORD_OR_HEADER;
   }
 
   private Message parseRecord() {

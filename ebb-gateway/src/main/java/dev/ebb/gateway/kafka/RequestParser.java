@@ -26,11 +26,16 @@ final class RequestParser {
   private final Map<ApiKeys, Api<?>> apis = new TreeMap<>();
   private final ApiVersionsHandler apiVersions = new ApiVersionsHandler();
 
-  RequestParser(EventLoop loop, TopicService service, NodeId localNode, MemoryBudget budget) {
+  RequestParser(
+      EventLoop loop,
+      TopicService service,
+      NodeId localNode,
+      MemoryBudget budget,
+      PendingBatches pendingBatches) {
     var directory = new TopicDirectory(service, localNode);
     var metadata = new MetadataHandler(service, directory);
     var initProducerId = new InitProducerIdHandler(service);
-    var produce = new ProduceHandler(loop, service, directory);
+    var produce = new ProduceHandler(loop, service, directory, pendingBatches);
     var fetch = new FetchHandler(loop, service, directory, budget);
     var listOffsets = new ListOffsetsHandler(service, directory);
     var findCoordinator = new FindCoordinatorHandler();
@@ -63,14 +68,18 @@ final class RequestParser {
    * @throws InvalidRequestException if it is malformed, or of an API or version not advertised
    */
   Request parseRequest(ByteBuffer frame) {
-    RequestHeader header = RequestHeader.parse(frame);
+    ByteBuffer prefix =
+        frame.slice().limit(Math.min(frame.remaining(), Limits.MAX_REQUEST_HEADER_BYTES));
+    RequestHeader header = RequestHeader.parse(prefix);
     short version = header.apiVersion();
     Api<?> api = apis.get(header.apiKey());
     if (api != null && version >= api.minVersion() && version <= api.maxVersion()) {
-      return new Request(header, version, api.parseBody(frame, version));
+      var body = new RequestReader(frame.position(frame.position() + prefix.position()));
+      Consumer<Exchange> handler = api.parseBody(body, version);
+      return new Request(header, version, body.estimateHeapBytes(), handler);
     }
     if (header.apiKey() == ApiKeys.API_VERSIONS) {
-      return new Request(header, (short) 0, apiVersions::handleUnsupportedVersion);
+      return new Request(header, (short) 0, 0, apiVersions::handleUnsupportedVersion);
     }
     throw new InvalidRequestException(
         "version " + version + " of API " + header.apiKey().name + " is not supported");
@@ -91,9 +100,9 @@ final class RequestParser {
       int maxVersion,
       BiFunction<ByteBufferAccessor, Short, T> parser,
       BiConsumer<T, Exchange> handler) {
-    Consumer<Exchange> parseBody(ByteBuffer frame, short version) {
+    Consumer<Exchange> parseBody(RequestReader reader, short version) {
       try {
-        T body = parser.apply(new ByteBufferAccessor(frame), version);
+        T body = parser.apply(reader, version);
         return exchange -> handler.accept(body, exchange);
       } catch (RuntimeException e) { // The generated parsers throw no more specific type.
         throw new InvalidRequestException("the request body is malformed: " + e, e);

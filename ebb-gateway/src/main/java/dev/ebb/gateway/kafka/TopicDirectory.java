@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.function.Predicate;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /** Finds topics by name or id, and tells where their partitions are. */
@@ -71,17 +70,5 @@ final class TopicDirectory {
 
   static boolean hasPartition(TopicDescriptor topic, int partition) {
     return partition >= 0 && partition < topic.partitionCount();
-  }
-
-  /**
-   * Returns why a partition cannot be read, or {@link Errors#NONE}. Read responses carry no
-   * message, and the Java consumer retries every ListOffsets error except the authorization
-   * failure.
-   */
-  static Errors checkReadable(TopicDescriptor topic, int partition) {
-    if (topic.isInput()) {
-      return Errors.TOPIC_AUTHORIZATION_FAILED;
-    }
-    return hasPartition(topic, partition) ? Errors.NONE : Errors.UNKNOWN_TOPIC_OR_PARTITION;
   }
 }

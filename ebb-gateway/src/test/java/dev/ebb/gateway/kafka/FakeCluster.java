@@ -49,12 +49,12 @@ final class FakeCluster implements AfterEachCallback {
   private boolean isIsolated;
 
   FakeCluster() {
-    for (int partition = 0; partition < PARTITION_COUNT; partition++) {
-      partitions.add(new FakePartition(loop));
-    }
     for (int node = 0; node < 2; node++) {
       gateways.add(KafkaGateway.bind(loop, "127.0.0.1", 0));
       brokers.add(new Broker(new NodeId(node), new Address("127.0.0.1", getPort(node))));
+    }
+    for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+      partitions.add(new FakePartition(loop, node -> gateways.get(node).getBatchDecoder()));
     }
     restartWorker(0);
     restartWorker(1);
@@ -66,6 +66,13 @@ final class FakeCluster implements AfterEachCallback {
 
   void setIsolated(boolean isIsolated) {
     runOnLoop(() -> this.isIsolated = isIsolated);
+  }
+
+  /** Has the gateways check their timeouts as often as they would in {@code duration}. */
+  void advanceTimeouts(Duration duration) {
+    for (long count = duration.dividedBy(ConnectionTimeouts.CHECK_INTERVAL); count > 0; count--) {
+      runOnLoop(() -> gateways.forEach(KafkaGateway::checkTimeouts));
+    }
   }
 
   void restartWorker(int node) {

@@ -3,6 +3,7 @@ package dev.ebb.gateway.kafka;
 import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.worker.topic.BatchDecoder;
 import dev.ebb.worker.topic.FetchResult;
 import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 
 /** An in-memory partition with the sequence rules of a worker. It belongs to one loop. */
 final class FakePartition {
@@ -27,11 +29,12 @@ final class FakePartition {
   boolean withholdsAcknowledgements;
 
   private final EventLoop loop;
-  private final KafkaBatchDecoder decoder = new KafkaBatchDecoder();
+  private final IntFunction<BatchDecoder> decoders;
   private final Map<Long, Producer> producers = new HashMap<>();
   private boolean isPaused;
 
-  FakePartition(EventLoop loop) {
+  FakePartition(EventLoop loop, IntFunction<BatchDecoder> decoders) {
+    this.decoders = decoders;
     this.loop = loop;
   }
 
@@ -111,7 +114,7 @@ final class FakePartition {
         batch.producerId(),
         new Producer(batch.producerEpoch(), expectedSequence + batch.recordCount()));
     long baseOffset = messages.size();
-    append(decoder.decodeBatch(batch.payload()));
+    append(decoders.apply(leaderNode).decodeBatch(batch.payload()));
     return new ProduceResult.Acknowledged(baseOffset);
   }
 

@@ -1,5 +1,6 @@
 package dev.ebb.gateway.kafka;
 
+
 import static dev.ebb.gateway.kafka.FakeCluster.INPUT;
 import static dev.ebb.gateway.kafka.FakeCluster.OUTPUT;
 import static dev.ebb.gateway.kafka.FakeCluster.PARTITION_COUNT;
@@ -121,15 +122,26 @@ class JavaClientTest {
     assertThat(cluster.getValues(0)).isEqualTo(expected);
   }
 
-  @Test
-  void continuesAfterOversizedRecord() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void continuesAfterOversizedRecord(boolean isCompressed) {
+    String compression = isCompressed ? "zstd" : "none";
+    int valueLength = isCompressed ? Limits.MAX_EXPANDED_BATCH_BYTES : Limits.MAX_BATCH_BYTES;
     String nextBatchValue = "after".repeat(100);
     try (var producer =
-        cluster.createProducer(Map.of("max.request.size", 8 << 20, "linger.ms", 10_000))) {
+        cluster.createProducer(
+            Map.of(
+                "max.request.size",
+                20 << 20,
+                "linger.ms",
+                10_000,
+                "compression.type",
+                compression))) {
       producer.send(new ProducerRecord<>(INPUT, 0, null, "before"));
-      var oversized =
-          producer.send(new ProducerRecord<>(INPUT, 0, null, "x".repeat(Limits.MAX_BATCH_BYTES)));
-      producer.send(new ProducerRecord<>(INPUT, 0, null, "tiny")); // Shares the oversized batch.
+      var oversized = producer.send(new ProducerRecord<>(INPUT, 0, null, "x".repeat(valueLength)));
+      if (!isCompressed) {
+        producer.send(new ProducerRecord<>(INPUT, 0, null, "tiny")); // Shares the oversized batch.
+      }
       producer.send(new ProducerRecord<>(INPUT, 0, null, nextBatchValue));
       producer.flush();
       assertThatThrownBy(oversized::get).hasCauseInstanceOf(RecordBatchTooLargeException.class);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.DecodingException;
+import dev.ebb.simulation.Fuzzer;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -57,13 +58,13 @@ class KafkaBatchDecoderTest {
     var otherDecoder = new KafkaBatchDecoder();
     byte[] original = createBatch(compression, 5, 60);
     int rejectionCount = 0;
-    for (int i = 0; i < 2000; i++) {
-      int length =
-          i % 4 == 0 ? random.nextInt(BatchHeader.SIZE_BYTES, original.length) : original.length;
+    var fuzzer = new Fuzzer();
+    int inputCount = Fuzzer.scaleCount(2000);
+    for (int i = 0; i < inputCount; i++) {
+      byte[] mutated = fuzzer.mutate(original);
       byte[] batch =
           Batches.editBatch(
-              Arrays.copyOf(original, length),
-              buffer -> buffer.put(random.nextInt(length), (byte) random.nextInt()));
+              Arrays.copyOf(mutated, Math.max(mutated.length, BatchHeader.SIZE_BYTES)), _ -> {});
       decoder.decodeBatch(Bytes.wrap(createBatch(compression, 1, 500))); // Changes the buffer.
       List<Message> messages;
       try {
@@ -74,7 +75,7 @@ class KafkaBatchDecoderTest {
       }
       assertThat(messages).isEqualTo(otherDecoder.decodeBatch(Bytes.wrap(batch)));
     }
-    assertThat(rejectionCount).isBetween(500, 1999);
+    assertThat(rejectionCount).isBetween(inputCount / 4, inputCount - 1);
   }
 
   @Test

@@ -103,6 +103,20 @@ class ProduceProtocolTest {
   }
 
   @Test
+  void rejectsMalformedRecordsBeforeLoggingThemAndAcceptsNoLaterBatch() throws IOException {
+    byte[] malformed =
+        editBatch(encodeValue(0, "value"), buffer -> buffer.put(BatchHeader.SIZE_BYTES, (byte) 2));
+
+    assertThat(getError(malformed)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    assertThat(getError(encodeValue(1, "next"))).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    var rejection = getOnlyPartition(produceBatch(0, malformed));
+
+    assertThat(rejection.errorCode()).isEqualTo(Errors.INVALID_RECORD.code());
+    assertThat(rejection.errorMessage()).contains("a record declares length 1");
+    assertThat(cluster.getValues(0)).isEmpty();
+  }
+
+  @Test
   void disconnectsProducerWithoutAcknowledgements() throws IOException {
     client.sendRequest(createProduceRequest(0, encodeValue(0, "value")).setAcks((short) 0), 11);
     client.assertDisconnected();

@@ -3,8 +3,12 @@ package dev.ebb.gateway.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.DataInputStream;
+import java.io.EOFException;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -22,7 +26,10 @@ final class RawClient implements AutoCloseable {
   private int nextCorrelationId;
 
   RawClient(int port) throws IOException {
-    socket = new Socket("127.0.0.1", port);
+    socket = new Socket();
+    // A small window, so that unread responses remain in the gateway.
+    socket.setReceiveBufferSize(64 << 10);
+    socket.connect(new InetSocketAddress("127.0.0.1", port));
     socket.setSoTimeout(20_000);
     socket.setTcpNoDelay(true);
     input = new DataInputStream(socket.getInputStream());
@@ -59,7 +66,26 @@ final class RawClient implements AutoCloseable {
   }
 
   void assertDisconnected() throws IOException {
-    assertThat(input.read()).isEqualTo(-1);
+    assertThat(readUntilDisconnected()).isZero();
+  }
+
+  /** Returns the number of bytes that arrive before the end of the stream or a reset. */
+  long readUntilDisconnected() throws IOException {
+    try {
+      return input.transferTo(OutputStream.nullOutputStream());
+    } catch (SocketException _) {
+      return 0;
+    }
+  }
+
+  /** Returns whether the next response arrives whole. */
+  boolean skipResponse() throws IOException {
+    try {
+      input.skipNBytes(input.readInt());
+      return true;
+    } catch (EOFException | SocketException _) {
+      return false;
+    }
   }
 
   @Override

@@ -1,0 +1,10 @@
+package dev.ebb.gateway.kafka;
+
+import dev.ebb.api.codec.DecodingException;
+
+/** A batch decodes to more bytes than the limit allows. */
+final class ExpansionLimitException extends DecodingException {
+  ExpansionLimitException() {
+    super("the batch expands to more than " + Limits.MAX_EXPANDED_BATCH_BYTES + " bytes");
+  }
+}
