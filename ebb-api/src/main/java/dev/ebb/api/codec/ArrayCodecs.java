@@ -51,7 +51,7 @@ final class ArrayCodecs {
 
     @Override
     public int[] decode(Decoder decoder) {
-      var values = new int[decoder.readLength()];
+      var values = new int[decoder.reserveElements(decoder.readLength())];
       for (int index = 0; index < values.length; index++) {
         values[index] = Primitives.readInt(decoder);
       }
@@ -70,7 +70,7 @@ final class ArrayCodecs {
 
     @Override
     public long[] decode(Decoder decoder) {
-      var values = new long[decoder.readLength()];
+      var values = new long[decoder.reserveElements(decoder.readLength())];
       for (int index = 0; index < values.length; index++) {
         values[index] = Primitives.readLong(decoder);
       }

@@ -68,7 +68,7 @@ final class ContainerCodecs {
 
     @Override
     public List<T> decode(Decoder decoder) {
-      int elementCount = decoder.readLength();
+      int elementCount = decoder.reserveElements(decoder.readLength());
       if (elementCount == 0) {
         return List.of();
       }
@@ -103,7 +103,9 @@ final class ContainerCodecs {
 
     @Override
     public Map<K, V> decode(Decoder decoder) {
-      int entryCount = Primitives.readTag(Integer.MAX_VALUE, "entry count of a map", decoder);
+      int entryCount =
+          decoder.reserveElements(
+              Primitives.readTag(Integer.MAX_VALUE, "entry count of a map", decoder));
       var map = new LinkedHashMap<K, V>();
       for (int index = 0; index < entryCount; index++) {
         K key = keyCodec.decode(decoder);

@@ -5,8 +5,19 @@ public final class Decoder {
   private byte[] array;
   private int position;
   private int limit;
+  private long remainingElementCount;
 
   public Decoder(Bytes bytes) {
+    this(bytes, Long.MAX_VALUE);
+  }
+
+  /**
+   * Creates a decoder for untrusted input, in which one byte can become an object.
+   *
+   * @param maxElementCount limits the total over all lists, maps and arrays of numbers
+   */
+  public Decoder(Bytes bytes, long maxElementCount) {
+    remainingElementCount = maxElementCount;
     array = bytes.array();
     position = bytes.offset();
     limit = position + bytes.length();
@@ -70,6 +81,19 @@ public final class Decoder {
 
   public int getRemaining() {
     return limit - position;
+  }
+
+  /** Returns {@code elementCount}, after charging it to this decoder's limit. */
+  int reserveElements(int elementCount) {
+    if (elementCount > remainingElementCount) {
+      throw new DecodingException(
+          elementCount
+              + " elements exceed the "
+              + remainingElementCount
+              + " that the limit leaves");
+    }
+    remainingElementCount -= elementCount;
+    return elementCount;
   }
 
   private int advance(int byteCount) {

@@ -241,4 +241,14 @@ class CodecsTest {
     assertThat(decoder.getRemaining()).isZero();
     return decoded;
   }
+
+  @Test
+  void limitsTheElementsOfNestedLists() {
+    Codec<List<List<Long>>> codec = Codecs.ofList(Codecs.ofList(Codecs.LONG));
+    Bytes encoded = Bytes.wrap(codec.toByteArray(List.of(List.of(1L, 2L), List.of(3L))));
+
+    assertThat(codec.decode(new Decoder(encoded, 5))).hasSize(2);
+    assertThatThrownBy(() -> codec.decode(new Decoder(encoded, 4)))
+        .isInstanceOf(DecodingException.class);
+  }
 }

@@ -7,6 +7,9 @@ public interface Network {
   /** The largest encoded message. */
   int MAX_MESSAGE_BYTES = 64 << 20;
 
+  /** The most elements in all of a message's lists, maps and arrays of numbers. */
+  int MAX_MESSAGE_ELEMENTS = 2_000_000;
+
   /** Returns the address at which other nodes reach this one. */
   Address getAddress();
 

@@ -44,6 +44,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private final Map<String, Listener<?>> listeners = new ConcurrentHashMap<>();
 
   private final TrafficCounter traffic = new TrafficCounter();
+  private final FrameBudget frameBudget = new FrameBudget();
   private final NettyEventLoop acceptLoop;
   private final Channel serverChannel;
   private final Address address;
@@ -101,7 +102,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
       var listener = (Listener<M>) listeners.get(createGreeting(protocol));
       return LoopbackConnection.connect(endpoint, listener);
     }
-    var connection = new SocketConnection<>(endpoint, traffic);
+    var connection = new SocketConnection<>(endpoint, traffic, frameBudget);
     loop.whenComplete(
         // Resolving a host name blocks.
         loop.offload(() -> new InetSocketAddress(target.host(), target.port())),
@@ -160,11 +161,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
             channel.deregister().addListener(_ -> moveToListener(channel, listener));
           }
         };
-    channel.pipeline().addLast(new FrameDecoder(MAX_GREETING_BYTES, greetingConsumer));
+    channel.pipeline().addLast(new FrameDecoder(MAX_GREETING_BYTES, frameBudget, greetingConsumer));
   }
 
   private <M> void moveToListener(Channel channel, Listener<M> listener) {
-    var connection = new SocketConnection<>(listener.getEndpoint(), traffic);
+    var connection = new SocketConnection<>(listener.getEndpoint(), traffic, frameBudget);
     EventLoopGroup targetLoop = connection.endpoint.loop().getNettyLoop();
     ChannelFuture registration = targetLoop.register(channel);
     registration.addListener(

@@ -24,14 +24,16 @@ final class SocketConnection<M> extends AbstractConnection<M> {
   private static final ThreadLocal<Encoder> ENCODER = ThreadLocal.withInitial(Encoder::new);
 
   private final TrafficCounter traffic;
+  private final FrameBudget frameBudget;
   private final List<ByteBuf> unflushedFrames = new ArrayList<>();
   private @Nullable Channel channel;
   private boolean isEstablished;
   private long queuedBytes;
 
-  SocketConnection(Endpoint<M> endpoint, TrafficCounter traffic) {
+  SocketConnection(Endpoint<M> endpoint, TrafficCounter traffic, FrameBudget frameBudget) {
     super(endpoint);
     this.traffic = traffic;
+    this.frameBudget = frameBudget;
   }
 
   /** Returns {@code content} with its length prefix. */
@@ -45,7 +47,9 @@ final class SocketConnection<M> extends AbstractConnection<M> {
   /** Starts to read from {@code newChannel}, which is registered with this connection's loop. */
   void attach(Channel newChannel) {
     channel = newChannel;
-    newChannel.pipeline().addLast(new FrameDecoder(Network.MAX_MESSAGE_BYTES, this::onFrame));
+    newChannel
+        .pipeline()
+        .addLast(new FrameDecoder(Network.MAX_MESSAGE_BYTES, frameBudget, this::onFrame));
     newChannel.closeFuture().addListener(_ -> abort());
   }
 
@@ -124,7 +128,7 @@ final class SocketConnection<M> extends AbstractConnection<M> {
       return;
     }
     traffic.recordMessage(Integer.BYTES + frame.length);
-    var decoder = new Decoder(Bytes.wrap(frame));
+    var decoder = new Decoder(Bytes.wrap(frame), Network.MAX_MESSAGE_ELEMENTS);
     M message = endpoint.protocol().codec().decode(decoder);
     if (decoder.getRemaining() > 0) {
       throw new DecodingException(decoder.getRemaining() + " bytes follow the message");

@@ -6,7 +6,6 @@ import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.worker.topic.BatchDecoder;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**

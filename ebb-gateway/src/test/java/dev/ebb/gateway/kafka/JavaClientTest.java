@@ -1,6 +1,5 @@
 package dev.ebb.gateway.kafka;
 
-
 import static dev.ebb.gateway.kafka.FakeCluster.INPUT;
 import static dev.ebb.gateway.kafka.FakeCluster.OUTPUT;
 import static dev.ebb.gateway.kafka.FakeCluster.PARTITION_COUNT;

@@ -22,6 +22,13 @@ public record Topology(StageGraph graph, List<Integer> shardCounts) {
             .toList());
   }
 
+  public boolean hasTask(TaskId task) {
+    return task.chain() >= 0
+        && task.chain() < shardCounts.size()
+        && task.shard() >= 0
+        && task.shard() < getShardCount(task.chain());
+  }
+
   public Chain getChain(TaskId task) {
     return graph.getChains().get(task.chain());
   }

@@ -1,5 +1,6 @@
 package dev.ebb.worker.handoff;
 
+import dev.ebb.api.codec.DecodingException;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.Cancellable;
@@ -16,9 +17,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Offers incoming slices to their tasks, and acknowledges whole frames once they are durable. */
 public final class HandoffReceiver implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HandoffReceiver.class);
+
   /** A receipt only frees the sender's memory, so one can wait to cover several frames. */
   private static final Duration RECEIPT_DELAY = Duration.ofMillis(200);
 
@@ -26,6 +31,7 @@ public final class HandoffReceiver implements AutoCloseable {
   private final NodeId self;
   private final Function<TaskId, @Nullable Task> tasks;
   private final Map<Connection<HandoffMessage>, Session> sessions = new HashMap<>();
+  private final SliceValidator validator;
   private final Cancellable listener;
 
   public HandoffReceiver(
@@ -33,6 +39,7 @@ public final class HandoffReceiver implements AutoCloseable {
     this.services = services;
     this.self = self;
     this.tasks = tasks;
+    validator = new SliceValidator(services.topology());
     listener =
         network.listen(
             HandoffMessage.PROTOCOL,
@@ -40,8 +47,11 @@ public final class HandoffReceiver implements AutoCloseable {
             new Receiver<>() {
               @Override
               public void onMessage(Connection<HandoffMessage> connection, HandoffMessage message) {
-                if (message instanceof HandoffMessage.Frame frame) {
+                if (message instanceof HandoffMessage.Frame frame && isValid(frame)) {
                   sessions.computeIfAbsent(connection, Session::new).receiveFrame(frame);
+                } else {
+                  connection.close();
+                  onClose(connection);
                 }
               }
 
@@ -55,6 +65,16 @@ public final class HandoffReceiver implements AutoCloseable {
   @Override
   public void close() {
     listener.cancel();
+  }
+
+  private boolean isValid(HandoffMessage.Frame frame) {
+    try {
+      frame.slices().forEach(validator::validate);
+      return true;
+    } catch (DecodingException e) {
+      LOGGER.warn("Refusing a frame from {}: {}", frame.sender(), e.getMessage());
+      return false;
+    }
   }
 
   private final class Session {

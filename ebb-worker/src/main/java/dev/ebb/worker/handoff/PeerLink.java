@@ -87,22 +87,32 @@ final class PeerLink implements Receiver<HandoffMessage> {
   @Override
   public void onMessage(Connection<HandoffMessage> source, HandoffMessage message) {
     switch (message) {
-      case HandoffMessage.Refusal refusal -> {
+      case HandoffMessage.Refusal refusal when namesSentSlices(refusal) -> {
         SentFrame frame = framesInFlight.get((int) (refusal.frameNumber() - receivedFrameCount));
         refusal.sliceIndexes().forEach(index -> reportFailure(frame.slices.set(index, null)));
       }
-      case HandoffMessage.Receipt receipt -> {
+      case HandoffMessage.Receipt receipt
+          when receipt.frameCount() <= receivedFrameCount + framesInFlight.size() -> {
         for (; receivedFrameCount < receipt.frameCount(); receivedFrameCount++) {
           acknowledgeFrame(framesInFlight.removeFirst());
         }
       }
-      case HandoffMessage.Frame _ -> close();
+      default -> close();
     }
   }
 
   @Override
   public void onClose(Connection<HandoffMessage> source) {
     close();
+  }
+
+  private boolean namesSentSlices(HandoffMessage.Refusal refusal) {
+    long frameIndex = refusal.frameNumber() - receivedFrameCount;
+    if (frameIndex < 0 || frameIndex >= framesInFlight.size()) {
+      return false;
+    }
+    int sliceCount = framesInFlight.get((int) frameIndex).slices.size();
+    return refusal.sliceIndexes().stream().allMatch(index -> index >= 0 && index < sliceCount);
   }
 
   private static void acknowledgeFrame(SentFrame frame) {
