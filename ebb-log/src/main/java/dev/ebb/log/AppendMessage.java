@@ -7,15 +7,26 @@ import dev.ebb.cluster.io.Protocol;
 /** What a writer and a replica send each other, over one lasting connection. */
 sealed interface AppendMessage {
   Protocol<AppendMessage> PROTOCOL =
-      new Protocol<>("log-append", 1, Codecs.ofSealed(AppendMessage.class));
+      new Protocol<>("log-append", 2, Codecs.ofSealed(AppendMessage.class));
 
   /** Asks {@code replica} to store an empty segment durably. It is never sent twice. */
   record Create(Incarnation replica, SegmentId segment) implements AppendMessage {}
 
   record Created(long number) implements AppendMessage {}
 
-  /** Adds entry {@code index} to a segment whose first entry is {@code startIndex}. */
-  record Append(Incarnation replica, SegmentId segment, long startIndex, long index, Entry entry)
+  /**
+   * Adds entry {@code index} to a segment whose first entry is {@code startIndex}.
+   *
+   * @param acknowledgedEndIndex the end of the segment's entries that all its replicas have
+   *     acknowledged, or 0 if there are none
+   */
+  record Append(
+      Incarnation replica,
+      SegmentId segment,
+      long startIndex,
+      long acknowledgedEndIndex,
+      long index,
+      Entry entry)
       implements AppendMessage {}
 
   /** Reports that the segment's entries below {@code endIndex} are durable on this replica. */

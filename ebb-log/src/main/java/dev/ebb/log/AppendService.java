@@ -38,6 +38,7 @@ final class AppendService implements Receiver<AppendMessage> {
       connection.send(new AppendMessage.Refused(number, "it is not open on " + self));
       return;
     }
+    segment.setAcknowledgedEndIndex(request.acknowledgedEndIndex());
     loop.whenComplete(
         segment.append(request.startIndex(), request.index(), request.entry()),
         // A seal during the write has reported an end that excludes this entry.

@@ -148,9 +148,14 @@ final class LogSealer implements AutoCloseable {
       }
       List<Incarnation> holders = listHolders(segment, extent);
       if (!extent.isEmpty() && holders.size() < Placement.MIN_REPLICA_COUNT) {
-        waitReasons.add("segment " + segment.number() + " is complete only on " + holders);
+        waitReasons.add(
+            "segment "
+                + segment.number()
+                + (holders.isEmpty()
+                    ? " is corrupt in every copy"
+                    : " is complete only on " + holders));
         if (mayCopy) {
-          copySegment(segment, extent, holders.getFirst().node());
+          copySegment(segment, extent, listSources(segment, holders));
         }
       }
       closedSegments.add(new Segment(segment.number(), listReplicas(segment, holders), extent));
@@ -183,9 +188,20 @@ final class LogSealer implements AutoCloseable {
     return Stream.concat(holders.stream(), fencedReplicas).toList();
   }
 
-  private void copySegment(Segment segment, Segment.Extent extent, NodeId source) {
+  /** Returns the holders, then the nodes whose partial or corrupt copies may fill their gaps. */
+  private List<NodeId> listSources(Segment segment, List<Incarnation> holders) {
+    Stream<Incarnation> others =
+        responses.values().stream()
+            .filter(response -> response.extents().containsKey(segment.number()))
+            .map(RecoveryMessage.Sealed::replica);
+    return Stream.concat(holders.stream(), others).map(Incarnation::node).distinct().toList();
+  }
+
+  private void copySegment(Segment segment, Segment.Extent extent, List<NodeId> sources) {
     NodeId target =
-        copyingSegments.contains(segment.number()) ? null : chooseTarget(segment, source);
+        copyingSegments.contains(segment.number())
+            ? null
+            : chooseTarget(segment, sources.getFirst());
     if (target == null) {
       return;
     }
@@ -195,7 +211,7 @@ final class LogSealer implements AutoCloseable {
         new RecoveryMessage.Copy(
             new SegmentId(log.writer(), segment.number()),
             extent,
-            List.of(Members.getAddress(metadata, source)),
+            sources.stream().map(source -> Members.getAddress(metadata, source)).toList(),
             false),
         RecoveryMessage.Copied.class,
         _ -> {

@@ -201,6 +201,10 @@ public final class LogWriter implements AutoCloseable {
     if (segment == null || segment.getNumber() != number) {
       return;
     }
+    if (!segment.getReplicas().contains(replica) || endIndex > segment.getSentEndIndex()) {
+      peers.reportFailure(replica, "it acknowledged entries that it was not sent");
+      return;
+    }
     unacknowledgedBytes -= segment.recordAcknowledgement(replica, endIndex);
     long newEndIndex = segment.getDurableExtent().endIndex();
     if (newEndIndex > durableEndIndex) {
@@ -237,6 +241,15 @@ public final class LogWriter implements AutoCloseable {
     @Override
     public void onFailure(Incarnation replica) {
       updatePlan();
+    }
+
+    @Override
+    public void onUnwritable(Incarnation replica) {
+      // As after a refusal. The segment itself may be what fills the disk.
+      if (segment != null && segment.getReplicas().contains(replica)) {
+        leaveSegment(segment);
+        advance();
+      }
     }
 
     @Override

@@ -107,6 +107,14 @@ final class OpenSegment {
   }
 
   private void sendAppend(Incarnation replica, long index, Entry entry) {
-    peers.send(replica, new AppendMessage.Append(replica, id, startIndex, index, entry));
+    peers.send(
+        replica,
+        new AppendMessage.Append(
+            replica,
+            id,
+            startIndex,
+            durableEndIndex > startIndex ? durableEndIndex : 0,
+            index,
+            entry));
   }
 }

@@ -34,6 +34,9 @@ final class Peers implements AutoCloseable {
 
     void onFailure(Incarnation replica);
 
+    /** Reports that a failed replica answers probes, but cannot write. */
+    void onUnwritable(Incarnation replica);
+
     /** Reports that {@code replica} is responsive again. Earlier messages to it may be lost. */
     void onRecovery(Incarnation replica);
   }
@@ -117,6 +120,7 @@ final class Peers implements AutoCloseable {
         listener.onRecovery(replica);
       } else {
         restartTimer(PROBE_DELAY, this::sendProbe);
+        listener.onUnwritable(replica);
       }
     }
 

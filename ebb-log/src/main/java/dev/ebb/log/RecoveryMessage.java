@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** The requests that seal, read and copy segments, and their responses: one pair per connection. */
 sealed interface RecoveryMessage {
   Protocol<RecoveryMessage> PROTOCOL =
-      new Protocol<>("log-recovery", 1, Codecs.ofSealed(RecoveryMessage.class));
+      new Protocol<>("log-recovery", 2, Codecs.ofSealed(RecoveryMessage.class));
 
   /** Stops all further acknowledgements in the segments of {@code writer} with these numbers. */
   record Seal(Incarnation writer, List<Long> numbers) implements RecoveryMessage {}
@@ -20,9 +20,14 @@ sealed interface RecoveryMessage {
   /**
    * Gives the durable extent, by number, of each requested segment that {@code replica} has.
    *
+   * @param recoverableEndIndexes for each of them, {@link SegmentIndex.Scan#recoverableEndIndex}
    * @param copiedNumbers the segments whose file a {@link Copy} created
    */
-  record Sealed(Incarnation replica, Map<Long, Segment.Extent> extents, List<Long> copiedNumbers)
+  record Sealed(
+      Incarnation replica,
+      Map<Long, Segment.Extent> extents,
+      Map<Long, Long> recoverableEndIndexes,
+      List<Long> copiedNumbers)
       implements RecoveryMessage {
     /** Leaves out a copy, which may be unfinished and so says nothing about the segment's end. */
     Segment.@Nullable Extent findOriginalExtent(long number) {

@@ -56,6 +56,7 @@ final class RecoveryService implements Receiver<RecoveryMessage> {
   private CompletableFuture<RecoveryMessage> sealSegments(RecoveryMessage.Seal request) {
     var extents = new TreeMap<Long, Segment.Extent>();
     var copiedNumbers = new ArrayList<Long>();
+    var recoverableEndIndexes = new TreeMap<Long, Long>();
     var lookups = new ArrayList<CompletableFuture<?>>();
     for (long number : request.numbers()) {
       StoredSegment segment = segments.findSegment(new SegmentId(request.writer(), number));
@@ -64,11 +65,19 @@ final class RecoveryService implements Receiver<RecoveryMessage> {
         if (segment.isCopy()) {
           copiedNumbers.add(number);
         }
-        lookups.add(segment.findExtent().thenAccept(extent -> extents.put(number, extent)));
+        lookups.add(
+            segment
+                .findExtent()
+                .thenAccept(
+                    extent -> {
+                      extents.put(number, extent);
+                      recoverableEndIndexes.put(number, segment.getRecoverableEndIndex());
+                    }));
       }
     }
     return CompletableFuture.allOf(lookups.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> new RecoveryMessage.Sealed(self, extents, copiedNumbers));
+        .thenApply(
+            _ -> new RecoveryMessage.Sealed(self, extents, recoverableEndIndexes, copiedNumbers));
   }
 
   private CompletableFuture<RecoveryMessage> readEntries(RecoveryMessage.Read request) {

@@ -28,10 +28,15 @@ final class SealRules {
     var unrestarted = new ArrayList<Segment.Extent>();
     var restarted = new ArrayList<Segment.Extent>();
     int responseCount = 0;
+    long recoverableEndIndex = 0;
     for (Incarnation replica : segment.replicas()) {
       RecoveryMessage.Sealed response = responses.get(replica.node());
       if (response != null) {
         responseCount++;
+        recoverableEndIndex =
+            Math.max(
+                recoverableEndIndex,
+                response.recoverableEndIndexes().getOrDefault(segment.number(), 0L));
         Segment.Extent extent = response.findOriginalExtent(segment.number());
         if (extent != null) {
           (response.replica().equals(replica) ? unrestarted : restarted).add(extent);
@@ -47,7 +52,18 @@ final class SealRules {
         responseCount == segment.replicas().size()
             ? !restarted.isEmpty()
             : isSilentReplicaGone && restarted.size() >= 2;
-    return isDecidable ? Collections.max(restarted, BY_LENGTH) : null;
+    return isDecidable
+        ? extendOverCorruption(Collections.max(restarted, BY_LENGTH), recoverableEndIndex)
+        : null;
+  }
+
+  /** Returns null if the first entry, which gives the start, is corrupt in every copy. */
+  private static Segment.@Nullable Extent extendOverCorruption(
+      Segment.Extent longest, long recoverableEndIndex) {
+    if (recoverableEndIndex <= longest.endIndex()) {
+      return longest;
+    }
+    return longest.isEmpty() ? null : new Segment.Extent(longest.startIndex(), recoverableEndIndex);
   }
 
   /**

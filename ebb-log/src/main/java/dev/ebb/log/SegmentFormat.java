@@ -15,11 +15,11 @@ final class SegmentFormat {
   /** The file header fills the first block, and the first entry follows it. */
   static final int FILE_HEADER_BYTES = DiskFile.ALIGNMENT;
 
-  /** The checksum, the part count, the salt and the index, which precede the part headers. */
-  static final int ENTRY_PREFIX_BYTES = 24;
+  /** The checksum, the part count, the salt, the acknowledged end and the index. */
+  static final int ENTRY_PREFIX_BYTES = 32;
 
   private static final int MAGIC = 0x4562624C; // "EbbL"
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   /**
    * The identity of a file's present content.
@@ -65,11 +65,13 @@ final class SegmentFormat {
         new SegmentId(writer, buffer.getLong()), buffer.getLong(), buffer.get() != 0);
   }
 
-  static byte[] encodeEntryHeader(Entry entry, long salt, long index) {
+  /** Stores {@code acknowledgedEndIndex}, which tells a corrupt earlier entry from a torn one. */
+  static byte[] encodeEntryHeader(Entry entry, long salt, long acknowledgedEndIndex, long index) {
     int partCount = entry.parts().size();
     ByteBuffer buffer =
         ByteBuffer.allocate(ENTRY_PREFIX_BYTES + partCount * Entry.PART_HEADER_BYTES);
-    buffer.position(Integer.BYTES).putInt(partCount).putLong(salt).putLong(index);
+    buffer.position(Integer.BYTES).putInt(partCount).putLong(salt);
+    buffer.putLong(acknowledgedEndIndex).putLong(index);
     for (Entry.Part part : entry.parts()) {
       buffer.putLong(part.tag()).putInt(part.payload().length()).putInt(part.checksum());
     }
@@ -89,6 +91,10 @@ final class SegmentFormat {
 
   static boolean isIntact(byte[] entryHeader) {
     return ByteBuffer.wrap(entryHeader).getInt() == computeChecksum(entryHeader);
+  }
+
+  static long decodeAcknowledgedEndIndex(byte[] entryHeader) {
+    return ByteBuffer.wrap(entryHeader).getLong(ENTRY_PREFIX_BYTES - 2 * Long.BYTES);
   }
 
   static long decodeIndex(byte[] entryHeader) {

@@ -9,11 +9,14 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds and reads the entries of a segment file. It verifies each entry once, in a sequential scan
- * that stops at the first invalid one. A later read touches only the parts that it returns.
+ * Finds and reads the entries of a segment file. Entries start at block boundaries, and only their
+ * headers hold the file's salt, so a damaged entry hides no later one.
  *
  * <p>Calls block, and come from one thread at a time.
  */
@@ -21,39 +24,70 @@ final class SegmentIndex implements Closeable {
   /** A read stops once it has this many bytes. */
   private static final int READ_BYTES = 2 << 20;
 
-  private record Location(long position, byte[] header) {}
+  /**
+   * What a file of an earlier process holds.
+   *
+   * @param intactExtent the entries before the first torn or corrupt one
+   * @param intactEndPosition the position after those
+   * @param endPosition the position after the last entry that has an intact header
+   * @param recoverableEndIndex the end if corrupt entries that every replica has acknowledged are
+   *     replaced, or 0 if none is known to be acknowledged
+   */
+  record Scan(
+      Segment.Extent intactExtent,
+      long intactEndPosition,
+      long endPosition,
+      long recoverableEndIndex) {}
+
+  /** An entry whose header is intact. */
+  private record Location(long position, long endPosition, byte[] header) {
+    long getIndex() {
+      return SegmentFormat.decodeIndex(header);
+    }
+  }
 
   private final DiskFile file;
   private final long salt;
-  private final List<Location> locations = new ArrayList<>();
-  private long startIndex;
-  private long endPosition = SegmentFormat.FILE_HEADER_BYTES;
+  private final NavigableMap<Long, Location> locations = new TreeMap<>();
 
   SegmentIndex(DiskFile file, long salt) {
     this.file = file;
     this.salt = salt;
   }
 
-  /** Returns the entries that were found so far. */
-  Segment.Extent getExtent() {
-    return new Segment.Extent(startIndex, startIndex + locations.size());
-  }
-
-  /** Returns the position after the entries that were found so far. */
-  long getEndPosition() {
-    return endPosition;
-  }
-
-  /** Finds the valid entries below {@code endIndex} that lie before {@code limitPosition}. */
-  void scan(long endIndex, long limitPosition) throws IOException {
-    boolean isValid = true;
-    while (isValid && getExtent().endIndex() < endIndex) {
-      isValid = scanEntry(limitPosition);
+  /** Verifies the whole file. */
+  Scan scan() throws IOException {
+    long fileSize = file.getSize();
+    long intactCount = 0;
+    long intactEndIndex = 0;
+    long intactEndPosition = SegmentFormat.FILE_HEADER_BYTES;
+    long endPosition = intactEndPosition;
+    long acknowledgedEndIndex = 0;
+    for (Location entry = findNextEntry(endPosition, fileSize);
+        entry != null;
+        entry = findNextEntry(endPosition, fileSize)) {
+      boolean isNext =
+          entry.position() == intactEndPosition
+              && (intactCount == 0 || entry.getIndex() == intactEndIndex);
+      if (isNext && readEntry(entry, null) != null) {
+        intactCount++;
+        intactEndIndex = entry.getIndex() + 1;
+        intactEndPosition = entry.endPosition();
+      }
+      endPosition = entry.endPosition();
+      acknowledgedEndIndex =
+          Math.max(acknowledgedEndIndex, SegmentFormat.decodeAcknowledgedEndIndex(entry.header()));
     }
+    return new Scan(
+        new Segment.Extent(intactEndIndex - intactCount, intactEndIndex),
+        intactEndPosition,
+        endPosition,
+        acknowledgedEndIndex == 0 ? 0 : findIntactEnd(acknowledgedEndIndex));
   }
 
   /**
-   * Returns the first entries of {@code extent}, with the parts of {@code tag} or, if null, all.
+   * Returns the first entries of {@code extent} that lie before {@code limitPosition}, with the
+   * parts of {@code tag} or, if null, all.
    */
   List<Entry> read(Segment.Extent extent, @Nullable Long tag, long limitPosition)
       throws IOException {
@@ -62,8 +96,8 @@ final class SegmentIndex implements Closeable {
     for (long index = extent.startIndex();
         index < extent.endIndex() && byteCount < READ_BYTES;
         index++) {
-      scan(index + 1, limitPosition);
-      Entry entry = getExtent().contains(index) ? readEntry(index, tag) : null;
+      Location location = findEntry(index, limitPosition);
+      Entry entry = location == null ? null : readEntry(location, tag);
       if (entry == null) {
         break;
       }
@@ -71,7 +105,7 @@ final class SegmentIndex implements Closeable {
       byteCount += SegmentFormat.ENTRY_PREFIX_BYTES + entry.countBytes();
     }
     if (entries.isEmpty()) {
-      throw new IOException("entry " + extent.startIndex() + " is corrupt");
+      throw new IOException("entry " + extent.startIndex() + " is absent or corrupt");
     }
     return entries;
   }
@@ -81,51 +115,71 @@ final class SegmentIndex implements Closeable {
     file.close();
   }
 
-  private boolean scanEntry(long limitPosition) throws IOException {
-    long remainingBytes = limitPosition - endPosition;
-    if (remainingBytes < SegmentFormat.ENTRY_PREFIX_BYTES) {
-      return false;
+  private long findIntactEnd(long startIndex) throws IOException {
+    long index = startIndex;
+    Location entry = locations.get(index);
+    while (entry != null && readEntry(entry, null) != null) {
+      entry = locations.get(++index);
     }
-    byte[] prefix = readBytes(endPosition, SegmentFormat.ENTRY_PREFIX_BYTES);
+    return index;
+  }
+
+  /** Searches a gap again at every call, because a copy may have repaired it. */
+  private @Nullable Location findEntry(long index, long limitPosition) throws IOException {
+    Map.Entry<Long, Location> known = locations.floorEntry(index);
+    Location entry =
+        known != null
+            ? known.getValue()
+            : findNextEntry(SegmentFormat.FILE_HEADER_BYTES, limitPosition);
+    while (entry != null && entry.getIndex() < index) {
+      entry = findNextEntry(entry.endPosition(), limitPosition);
+    }
+    return entry != null && entry.getIndex() == index ? entry : null;
+  }
+
+  private @Nullable Location findNextEntry(long startPosition, long limitPosition)
+      throws IOException {
+    for (long position = startPosition;
+        position + DiskFile.ALIGNMENT <= limitPosition;
+        position += DiskFile.ALIGNMENT) {
+      Location entry = readHeader(position, limitPosition);
+      if (entry != null) {
+        locations.put(entry.getIndex(), entry);
+        return entry;
+      }
+    }
+    return null;
+  }
+
+  private @Nullable Location readHeader(long position, long limitPosition) throws IOException {
+    byte[] prefix = readBytes(position, SegmentFormat.ENTRY_PREFIX_BYTES);
     int headerSize = SegmentFormat.decodeEntryHeaderSize(prefix, salt);
-    if (headerSize < 0 || headerSize > remainingBytes) {
-      return false;
+    if (headerSize < 0 || headerSize > limitPosition - position) {
+      return null;
     }
-    byte[] header = readBytes(endPosition, headerSize);
-    long index = SegmentFormat.decodeIndex(header);
-    if (!SegmentFormat.isIntact(header)
-        || (!locations.isEmpty() && index != getExtent().endIndex())) {
-      return false;
+    byte[] header = readBytes(position, headerSize);
+    if (!SegmentFormat.isIntact(header)) {
+      return null;
     }
     long entrySize = headerSize;
     for (PartHeader part : SegmentFormat.decodePartHeaders(header)) {
-      entrySize += part.length();
-      if (entrySize > remainingBytes || !readPart(endPosition, part).isIntact()) {
-        return false;
-      }
+      entrySize += Integer.toUnsignedLong(part.length());
     }
-    startIndex = index - locations.size();
-    locations.add(new Location(endPosition, header));
-    endPosition += SegmentFormat.alignToBlock(entrySize);
-    return true;
+    long endPosition = position + SegmentFormat.alignToBlock(entrySize);
+    return endPosition <= limitPosition ? new Location(position, endPosition, header) : null;
   }
 
-  /** Returns null if the entry has become corrupt since it was scanned. */
-  private @Nullable Entry readEntry(long index, @Nullable Long tag) throws IOException {
-    Location location = locations.get(Math.toIntExact(index - startIndex));
+  /** Returns null if a requested part is corrupt. */
+  private @Nullable Entry readEntry(Location location, @Nullable Long tag) throws IOException {
     var parts = new ArrayList<Entry.Part>();
     for (PartHeader part : SegmentFormat.decodePartHeaders(location.header())) {
       if (tag == null || part.tag() == tag) {
-        parts.add(readPart(location.position(), part));
+        byte[] payload = readBytes(location.position() + part.offset(), part.length());
+        parts.add(new Entry.Part(part.tag(), part.checksum(), Bytes.wrap(payload)));
       }
     }
     var entry = new Entry(parts);
     return entry.isIntact() ? entry : null;
-  }
-
-  private Entry.Part readPart(long entryPosition, PartHeader part) throws IOException {
-    byte[] payload = readBytes(entryPosition + part.offset(), part.length());
-    return new Entry.Part(part.tag(), part.checksum(), Bytes.wrap(payload));
   }
 
   private byte[] readBytes(long position, int length) throws IOException {

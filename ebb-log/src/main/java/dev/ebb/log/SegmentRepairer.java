@@ -130,10 +130,12 @@ final class SegmentRepairer implements AutoCloseable {
       loop.execute(() -> endRepair(repair, reason));
       return;
     }
+    // The target is a source too: its file may have intact entries after a corrupt one.
     List<Address> sources =
         listNodes(segment).stream()
-            .filter(node -> !node.equals(target))
-            .sorted(Comparator.comparing(node -> node.status() == Member.Status.FENCED))
+            .sorted(
+                Comparator.comparing(
+                    node -> node.status() == Member.Status.FENCED || node.equals(target)))
             .map(node -> node.descriptor().address())
             .toList();
     client.call(

@@ -86,7 +86,12 @@ final class SegmentStore {
   }
 
   /** Durably writes {@code entries} at {@code position}, and returns the position after them. */
-  long writeEntries(SegmentFile file, long position, long firstIndex, List<Entry> entries)
+  long writeEntries(
+      SegmentFile file,
+      long position,
+      long firstIndex,
+      long acknowledgedEndIndex,
+      List<Entry> entries)
       throws IOException {
     long endPosition = position;
     for (Entry entry : entries) {
@@ -107,7 +112,9 @@ final class SegmentStore {
           long index = firstIndex;
           for (Entry entry : entries) {
             writer.write(
-                Bytes.wrap(SegmentFormat.encodeEntryHeader(entry, file.header().salt(), index++)));
+                Bytes.wrap(
+                    SegmentFormat.encodeEntryHeader(
+                        entry, file.header().salt(), acknowledgedEndIndex, index++)));
             for (Entry.Part part : entry.parts()) {
               writer.write(part.payload());
             }

@@ -1,7 +1,6 @@
 package dev.ebb.log;
 
 import dev.ebb.cluster.io.EventLoop;
-import dev.ebb.cluster.metadata.LogRange;
 import dev.ebb.cluster.metadata.Segment;
 import dev.ebb.log.SegmentStore.SegmentFile;
 import java.io.IOException;
@@ -29,6 +28,12 @@ final class StoredSegment {
 
   private Segment.Extent durableExtent = Segment.Extent.EMPTY;
   private long durablePosition = SegmentFormat.FILE_HEADER_BYTES;
+
+  /** In a damaged file, intact entries may follow the durable extent up to this position. */
+  private long scannedPosition;
+
+  private long recoverableEndIndex;
+  private long acknowledgedEndIndex;
   private long nextIndex;
   private @Nullable Batch runningBatch;
   private @Nullable Batch nextBatch;
@@ -66,6 +71,18 @@ final class StoredSegment {
 
   boolean isCopy() {
     return file.header().isCopy();
+  }
+
+  /**
+   * Returns {@link SegmentIndex.Scan#recoverableEndIndex} for a file of an earlier process, else 0.
+   */
+  long getRecoverableEndIndex() {
+    return recoverableEndIndex;
+  }
+
+  /** Sets the value that later entries store, from {@link AppendMessage.Append}. */
+  void setAcknowledgedEndIndex(long endIndex) {
+    acknowledgedEndIndex = endIndex;
   }
 
   boolean isIdle() {
@@ -108,18 +125,9 @@ final class StoredSegment {
   CompletableFuture<List<Entry>> read(Segment.Extent extent, @Nullable Long tag) {
     return findExtent()
         .thenCompose(
-            stored -> {
-              if (!stored.contains(extent.startIndex())) {
-                return CompletableFuture.failedFuture(
-                    new IOException(
-                        "it has only the entries from %d to %d"
-                            .formatted(stored.startIndex(), stored.endIndex())));
-              }
-              var available =
-                  new Segment.Extent(
-                      extent.startIndex(), Math.min(extent.endIndex(), stored.endIndex()));
-              long limitPosition = durablePosition;
-              return submitRead(() -> getOrOpenIndex().read(available, tag, limitPosition));
+            _ -> {
+              long limitPosition = Math.max(durablePosition, scannedPosition);
+              return submitRead(() -> getOrOpenIndex().read(extent, tag, limitPosition));
             });
   }
 
@@ -154,8 +162,10 @@ final class StoredSegment {
     }
     long position = durablePosition;
     long firstIndex = durableExtent.endIndex();
+    long knownEndIndex = acknowledgedEndIndex;
     loop.whenComplete(
-        loop.offload(() -> store.writeEntries(file, position, firstIndex, batch.entries())),
+        loop.offload(
+            () -> store.writeEntries(file, position, firstIndex, knownEndIndex, batch.entries())),
         endPosition -> {
           durablePosition = endPosition;
           durableExtent =
@@ -181,19 +191,17 @@ final class StoredSegment {
     return readQueue.submit(read).whenComplete((_, _) -> readCount--);
   }
 
-  private record Scan(Segment.Extent extent, long endPosition) {}
-
-  private Scan scanFile() throws IOException {
+  private SegmentIndex.Scan scanFile() throws IOException {
     // The earlier process may have stopped between a write and its sync.
     file.content().sync();
-    SegmentIndex openIndex = getOrOpenIndex();
-    openIndex.scan(LogRange.OPEN, file.content().getSize());
-    return new Scan(openIndex.getExtent(), openIndex.getEndPosition());
+    return getOrOpenIndex().scan();
   }
 
-  private boolean adoptScan(Scan scan) {
-    durableExtent = scan.extent();
-    durablePosition = scan.endPosition();
+  private boolean adoptScan(SegmentIndex.Scan scan) {
+    durableExtent = scan.intactExtent();
+    durablePosition = scan.intactEndPosition();
+    scannedPosition = scan.endPosition();
+    recoverableEndIndex = scan.recoverableEndIndex();
     nextIndex = durableExtent.endIndex();
     return true;
   }

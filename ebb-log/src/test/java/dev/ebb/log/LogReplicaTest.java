@@ -70,7 +70,7 @@ class LogReplicaTest {
   private CompletableFuture<AppendMessage> appendEntry(
       Incarnation replica, long index, Entry entry) {
     return send(
-        AppendMessage.PROTOCOL, new AppendMessage.Append(replica, SEGMENT, 10, index, entry));
+        AppendMessage.PROTOCOL, new AppendMessage.Append(replica, SEGMENT, 10, 0, index, entry));
   }
 
   private Segment.Extent sealSegment() {
