@@ -72,7 +72,11 @@ public final class AdminServer implements AutoCloseable {
       return Reply.createError(
           HttpURLConnection.HTTP_UNSUPPORTED_TYPE, "Content-Type must be " + Json.CONTENT_TYPE);
     }
-    byte[] body = exchange.getRequestBody().readNBytes(MAX_BODY_BYTES);
+    byte[] body = exchange.getRequestBody().readNBytes(MAX_BODY_BYTES + 1);
+    if (body.length > MAX_BODY_BYTES) {
+      return Reply.createError(
+          HttpURLConnection.HTTP_ENTITY_TOO_LARGE, "the body exceeds " + MAX_BODY_BYTES + " bytes");
+    }
     OperatorRequest request;
     try {
       request = parser.apply(parseJson(body));

@@ -6,11 +6,21 @@ import dev.ebb.cli.options.ConfigurationException;
 import dev.ebb.cluster.Address;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.concurrent.Executors;
 
 /** Starts the JDK's HTTP server. */
 public final class HttpServers {
-  private static final int THREAD_COUNT = 8;
+  static final int MAX_CONNECTIONS = 128;
+  static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+  private static final int MAX_HEADER_BYTES = 16 << 10;
+
+  static {
+    // The JDK reads these when it creates its first server, and has no other way to set them.
+    System.setProperty("jdk.httpserver.maxConnections", Integer.toString(MAX_CONNECTIONS));
+    System.setProperty("sun.net.httpserver.maxReqTime", Long.toString(REQUEST_TIMEOUT.toSeconds()));
+    System.setProperty("sun.net.httpserver.maxReqHeaderSize", Integer.toString(MAX_HEADER_BYTES));
+  }
 
   private HttpServers() {}
 
@@ -19,9 +29,9 @@ public final class HttpServers {
     try {
       var socketAddress = new InetSocketAddress(address.host(), address.port());
       HttpServer server = HttpServer.create(socketAddress, 0, "/", handler);
+      // A thread per connection, since an incomplete request blocks its thread until the timeout.
       server.setExecutor(
-          Executors.newFixedThreadPool(
-              THREAD_COUNT, Thread.ofPlatform().name("http-", 1).daemon().factory()));
+          Executors.newCachedThreadPool(Thread.ofPlatform().name("http-", 1).daemon().factory()));
       server.start();
       return server;
     } catch (IOException failure) {

@@ -6,12 +6,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.system.NettyEventLoop;
 import dev.ebb.cluster.system.NettyNetwork;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.Socket;
+import java.net.SocketException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -93,11 +99,50 @@ class AdminServerTest {
   }
 
   @Test
+  void refusesMalformedAndOversizedRequestsWhileOthersAreIncomplete() throws IOException {
+    var incomplete = new ArrayList<Socket>();
+    for (int count = 0; count < HttpServers.MAX_CONNECTIONS / 2; count++) {
+      incomplete.add(sendRaw("GET /sta"));
+    }
+    String post = "POST /scale HTTP/1.1\r\nContent-Type: application/json\r\nContent-Length: ";
+
+    assertThat(readStatusLine(sendRaw("\0\1\r\n\r\n"))).contains("400");
+    assertThat(readStatusLine(sendRaw(post + "-5\r\n\r\n"))).contains("400");
+    assertThat(readStatusLine(sendRaw(post + "4000\r\n\r\n" + "[".repeat(4000)))).contains("400");
+    assertThat(readStatusLine(sendRaw(post + "5000\r\n\r\n" + " ".repeat(5000)))).contains("413");
+    assertThat(
+            readStatusLine(sendRaw("GET / HTTP/1.1\r\nName: " + "x".repeat(20_000) + "\r\n\r\n")))
+        .isNull();
+    assertThat(readStatusLine(sendRaw("GET /status HTTP/1.1\r\n\r\n"))).contains("200");
+    for (Socket socket : incomplete) {
+      assertThat(readStatusLine(socket)).isNull();
+    }
+  }
+
+  @Test
   void reportsThatThereIsNoLeader() {
     leader.close();
     try (var leaderless = new AdminServer(ANY_PORT, loop, leader, List.of(leader.getAddress()));
         var client = new AdminClient(leaderless.getUrl())) {
       assertThatThrownBy(client::getStatus).hasMessage("the coordinators have no leader");
+    }
+  }
+
+  private Socket sendRaw(String request) throws IOException {
+    var socket = new Socket(server.getUrl().getHost(), server.getUrl().getPort());
+    socket.setSoTimeout((int) HttpServers.REQUEST_TIMEOUT.multipliedBy(6).toMillis());
+    socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
+    return socket;
+  }
+
+  /** Returns null if the server closes the connection instead. */
+  private static String readStatusLine(Socket socket) throws IOException {
+    try (socket) {
+      return new BufferedReader(
+              new InputStreamReader(socket.getInputStream(), StandardCharsets.US_ASCII))
+          .readLine();
+    } catch (SocketException _) {
+      return null;
     }
   }
 }
