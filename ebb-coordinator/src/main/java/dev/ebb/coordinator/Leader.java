@@ -27,9 +27,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** All that a coordinator does only while it leads. An instance lasts for one term. */
 final class Leader implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
+
   private static final Duration PLAN_INTERVAL = Duration.ofSeconds(1);
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(250);
   private static final Duration USAGE_INTERVAL = Duration.ofSeconds(2);
@@ -138,8 +142,12 @@ final class Leader implements AutoCloseable {
     report.migrationPausesMs().forEach(usage::recordMigrationPause);
     Member.Status status = state.getMembership().getStatus(worker);
     if (status == Member.Status.ACTIVE || status == Member.Status.DRAINING) {
-      reports.add(worker, report);
-      planner.observe(worker.node(), loop.getNanoTime(), report);
+      try {
+        planner.observe(worker.node(), loop.getNanoTime(), report);
+        reports.add(worker, report);
+      } catch (IllegalArgumentException e) {
+        LOG.warn("Ignoring a report: {}", e.getMessage());
+      }
     }
   }
 

@@ -19,6 +19,7 @@ public final class SimulatedDisk implements Disk {
   private Map<String, FileContent> syncedFiles = Map.of();
   private long capacityBytes = 100L << 30;
   private boolean isFull;
+  private List<SimulatedDisk> volume = List.of(this);
 
   SimulatedDisk(Runnable beforeSync) {
     this.beforeSync = beforeSync;
@@ -27,6 +28,12 @@ public final class SimulatedDisk implements Disk {
   /** Sets the capacity from which {@link #getUsableBytes} subtracts the size of the files. */
   public void setCapacityBytes(long newCapacityBytes) {
     capacityBytes = newCapacityBytes;
+  }
+
+  /** Makes the files of this directory and {@code other} count against the capacity of both. */
+  public void shareVolume(SimulatedDisk other) {
+    volume = List.of(this, other);
+    other.volume = volume;
   }
 
   /** While {@code newValue} is true, no byte is usable, and a write that extends a file fails. */
@@ -100,7 +107,12 @@ public final class SimulatedDisk implements Disk {
     return isFull
         ? 0
         : Math.max(
-            0, capacityBytes - files.values().stream().mapToLong(FileContent::getSize).sum());
+            0,
+            capacityBytes
+                - volume.stream()
+                    .flatMap(disk -> disk.files.values().stream())
+                    .mapToLong(FileContent::getSize)
+                    .sum());
   }
 
   void dropUnsyncedWrites() {

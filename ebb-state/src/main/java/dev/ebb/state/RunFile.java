@@ -4,6 +4,7 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.state.format.RunIndex;
 import dev.ebb.state.storage.LocalFile;
 import java.io.IOException;
+import java.util.regex.Pattern;
 
 /**
  * An immutable, sorted file of one task's entries.
@@ -13,6 +14,21 @@ import java.io.IOException;
  * @param indexChecksum their CRC32C, which also identifies the file's content
  */
 public record RunFile(String name, long sizeBytes, int indexBytes, int indexChecksum) {
+  private static final Pattern NAME = Pattern.compile("tasks/[\\w-]+/[\\w-]+\\.run");
+  private static final int MAX_INDEX_BYTES = 48 << 20;
+
+  /** Checks the values, which may come from a peer's message. */
+  public RunFile {
+    if (!NAME.matcher(name).matches()
+        || indexBytes < 1
+        || indexBytes > MAX_INDEX_BYTES
+        || sizeBytes <= indexBytes
+        || sizeBytes > Integer.MAX_VALUE) {
+      throw new IllegalArgumentException(
+          "'%s' with %d bytes and an index of %d is no run".formatted(name, sizeBytes, indexBytes));
+    }
+  }
+
   long getIndexPosition() {
     return sizeBytes - indexBytes;
   }

@@ -80,7 +80,12 @@ public interface TaskStore extends AutoCloseable {
    */
   CompletableFuture<StateExport> startExport();
 
-  /** Applies the next chunk of an export whose runs this store opened, before {@link #activate}. */
+  /**
+   * Applies the next chunk of an export whose runs this store opened, before {@link #activate}.
+   *
+   * @throws dev.ebb.api.codec.DecodingException if it is malformed, after which the caller must
+   *     close the store
+   */
   void importChunk(Bytes chunk);
 
   /** Lets the store write runs. Call it once this node owns the task. */

@@ -119,7 +119,8 @@ final class RemoteReadTest {
     cluster.setObjectStoreAvailable(false);
     var checkpoint = client.store.checkpoint();
     simulation.runFor(Duration.ofSeconds(1));
-    source.corruptFile(new RunFile(source.getDisk().listFiles().getLast(), 0, 0, 0), 3);
+    source.corruptFile(
+        new RunFile(source.getDisk().listFiles().getLast().replace('_', '/'), 2, 1, 0), 3);
     cluster.setObjectStoreAvailable(true);
 
     assertThatThrownBy(() -> simulation.await(checkpoint)).hasMessageContaining("no other copy");

@@ -1,6 +1,7 @@
 package dev.ebb.state.cache;
 
 import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.state.format.EntryCursor;
 
@@ -110,6 +111,10 @@ public final class TaskCache {
     var cursor = new EntryCursor();
     boolean isDirty = CacheExport.openChunk(chunk, cursor);
     while (cursor.advance()) {
+      if (cursor.getKeyLength() > CacheEntry.MAX_KEY_BYTES) {
+        throw new DecodingException(
+            "a state chunk has a key of " + cursor.getKeyLength() + " bytes");
+      }
       byte[] array = cursor.getArray();
       key.clear();
       key.writeRaw(array, cursor.getKeyOffset(), cursor.getKeyLength());

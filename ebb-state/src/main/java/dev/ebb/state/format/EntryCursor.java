@@ -2,9 +2,9 @@ package dev.ebb.state.format;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.Encoder;
 import java.util.Arrays;
-import java.util.Objects;
 
 /**
  * Iterates over encoded entries. An entry is the key's length and the value's length plus one, both
@@ -44,10 +44,14 @@ public final class EntryCursor {
     start = end;
     decoder.reset(array, start, limit - start);
     keyLength = decoder.readLength();
-    valueLength = Math.toIntExact(decoder.readVarLong() - 1);
+    long declaredLength = decoder.readVarLong() - 1;
     keyOffset = limit - decoder.getRemaining();
+    if (declaredLength < TOMBSTONE || Math.max(declaredLength, 0) > limit - getValueOffset()) {
+      throw new DecodingException(
+          "an entry's value length " + declaredLength + " exceeds its input");
+    }
+    valueLength = (int) declaredLength;
     end = getValueOffset() + Math.max(valueLength, 0);
-    Objects.checkFromToIndex(keyOffset, end, limit);
     return true;
   }
 

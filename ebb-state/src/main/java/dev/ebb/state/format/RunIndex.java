@@ -31,6 +31,9 @@ public final class RunIndex {
 
   /** Reads what {@link #encode} wrote. */
   public static RunIndex decode(Bytes bytes) {
+    if (bytes.length() < HEADER_BYTES) {
+      throw new DecodingException("run index has only " + bytes.length() + " bytes");
+    }
     ByteBuffer buffer = bytes.toByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
     int version = buffer.getInt();
     if (version != VERSION) {
@@ -38,11 +41,28 @@ public final class RunIndex {
     }
     int entryCount = buffer.getInt();
     int contentChecksum = buffer.getInt();
-    long[] lastHashes = new long[buffer.getInt()];
-    long[] filterWords = new long[buffer.getInt()];
+    int blockCount = buffer.getInt();
+    int wordCount = buffer.getInt();
+    if (blockCount < 1
+        || wordCount < 1
+        || (long) blockCount * (Long.BYTES + Integer.BYTES) + (long) wordCount * Long.BYTES
+            != buffer.remaining()) {
+      throw new DecodingException(
+          "run index of %d bytes declares %d blocks and %d filter words"
+              .formatted(bytes.length(), blockCount, wordCount));
+    }
+    long[] lastHashes = new long[blockCount];
+    long[] filterWords = new long[wordCount];
     int[] blockEnds = new int[lastHashes.length];
     buffer.asLongBuffer().get(lastHashes).get(filterWords);
     buffer.position(buffer.limit() - blockEnds.length * Integer.BYTES).asIntBuffer().get(blockEnds);
+    long previousEnd = 0;
+    for (int blockEnd : blockEnds) {
+      if (blockEnd - previousEnd <= CHECKSUM_BYTES) {
+        throw new DecodingException("run block at " + previousEnd + " ends at " + blockEnd);
+      }
+      previousEnd = blockEnd;
+    }
     return new RunIndex(
         entryCount, contentChecksum, lastHashes, blockEnds, new BloomFilter(filterWords));
   }

@@ -31,6 +31,7 @@ public final class PeerServer implements Receiver<PeerMessage> {
   public void onMessage(Connection<PeerMessage> connection, PeerMessage message) {
     if (!(message instanceof ReadRequest request)
         || request.position() < 0
+        || request.position() > Integer.MAX_VALUE
         || request.length() < 0) {
       connection.close();
       return;

@@ -1,5 +1,6 @@
 package dev.ebb.worker.migration;
 
+import dev.ebb.api.codec.DecodingException;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.Route;
@@ -14,9 +15,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The migrations from and to one worker. */
 public final class Migrations implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Migrations.class);
+
   private final WorkerServices worker;
   private final TaskTable table;
   private final Map<OwnedTask, OutboundMigration> outbound = new LinkedHashMap<>();
@@ -73,15 +78,13 @@ public final class Migrations implements AutoCloseable {
       InboundMigration migration = inbound.get(connection);
       switch (message) {
         case MigrationMessage.Offer offer when migration == null -> accept(connection, offer);
-        case MigrationMessage.Chunk chunk when migration != null -> migration.importChunk(chunk);
+        case MigrationMessage.Chunk chunk when migration != null ->
+            importChunk(connection, migration, chunk);
         case MigrationMessage.Handover handover when migration != null -> {
           inbound.remove(connection);
           migration.commit(handover);
         }
-        default -> {
-          onClose(connection);
-          connection.close();
-        }
+        default -> refuse(connection);
       }
     }
 
@@ -93,8 +96,27 @@ public final class Migrations implements AutoCloseable {
       }
     }
 
+    private void importChunk(
+        Connection<MigrationMessage> connection,
+        InboundMigration migration,
+        MigrationMessage.Chunk chunk) {
+      try {
+        migration.importChunk(chunk);
+      } catch (DecodingException e) {
+        LOGGER.warn("Refusing the migration of {}: {}", migration.getTask(), e.getMessage());
+        refuse(connection);
+      }
+    }
+
+    private void refuse(Connection<MigrationMessage> connection) {
+      onClose(connection);
+      connection.close();
+    }
+
     private void accept(Connection<MigrationMessage> connection, MigrationMessage.Offer offer) {
-      if (!offer.target().equals(worker.getIncarnation()) || !table.isAbsent(offer.task())) {
+      if (!offer.target().equals(worker.getIncarnation())
+          || !worker.taskServices().topology().hasTask(offer.task())
+          || !table.isAbsent(offer.task())) {
         connection.close();
         return;
       }

@@ -1,0 +1,35 @@
+package dev.ebb.worker.handoff;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.io.Network;
+import dev.ebb.simulation.Machine;
+import dev.ebb.simulation.Simulation;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class PeerLinkTest {
+  private final Simulation simulation = new Simulation(1);
+  private final Machine machine = simulation.addMachine("worker");
+
+  static List<HandoffMessage> listAnswersToUnsentFrames() {
+    return List.of(
+        new HandoffMessage.Receipt(1),
+        new HandoffMessage.Refusal(0, List.of()),
+        new HandoffMessage.Refusal(-1, List.of(0)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listAnswersToUnsentFrames")
+  void closesAfterAnAnswerToAnUnsentFrame(HandoffMessage answer) {
+    Network network = machine.getNetwork();
+    var link = new PeerLink(machine.getLoop(), network, new NodeId(1), network.getAddress());
+    assertThat(link.isHealthy(0)).isTrue();
+
+    link.onMessage(null, answer);
+
+    assertThat(link.isHealthy(0)).isFalse();
+  }
+}
