@@ -33,6 +33,9 @@ votes, but it loads its transport by class name, so a proxy around the Netty tra
 
 An answer includes the sender's own floor. A second lost disk during the catch-up then causes a wait and not a loss.
 
+With the filter disabled, the tests on real Ratis elect a leader without the committed entries, from an old disk and
+from an empty one.
+
 ## Two defects in Ratis's leader
 
 The test that restores a backup with an uncommitted tail under a live leader never finished at first.

@@ -103,7 +103,7 @@ final class GuardedTransport implements RpcType {
   }
 
   /** Keeps the leader's match index of {@code follower} true. It runs on the appender's thread. */
-  private static AppendEntriesReplyProto correctReply(
+  static AppendEntriesReplyProto correctReply(
       AppendEntriesReplyProto reply, FollowerInfo follower) {
     if (reply.getResult() == AppendResult.SUCCESS && reply.getIsHearbeat()) {
       // The reply names the end of the follower's log, and Ratis would count all of it as matching,

@@ -3,12 +3,25 @@ package dev.ebb.worker.task;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.codec.Bytes;
+import dev.ebb.cluster.TaskId;
 import dev.ebb.worker.task.InputPositions.Verdict;
 import dev.ebb.worker.topic.ProducerBatch;
 import org.junit.jupiter.api.Test;
 
 class InputPositionsTest {
   private final InputPositions positions = new InputPositions(TaskSnapshot.EMPTY);
+
+  @Test
+  void admitsASliceAfterAGapOnlyAtADiscontinuity() {
+    long skipped = Discontinuity.skipAhead(0);
+    assertThat(positions.classify(createSlice(5), true)).isEqualTo(Verdict.AFTER_GAP);
+    assertThat(positions.classify(createSlice(skipped), false)).isEqualTo(Verdict.AFTER_GAP);
+    assertThat(positions.classify(createSlice(skipped), true)).isEqualTo(Verdict.NEXT);
+
+    positions.skipAhead();
+    assertThat(positions.classify(createSlice(5), false)).isEqualTo(Verdict.AFTER_GAP);
+    assertThat(positions.classify(createSlice(5), true)).isEqualTo(Verdict.NEXT);
+  }
 
   @Test
   void refusesFirstBatchThatDoesNotStartAtZero() {
@@ -84,6 +97,10 @@ class InputPositionsTest {
   private void admit(ProducerBatch batch, Verdict expected) {
     assertThat(positions.classify(batch)).isEqualTo(expected);
     positions.advance(new Input.Produced(batch, 0));
+  }
+
+  private static Input.Slice createSlice(long sequence) {
+    return new Input.Slice(new TaskId(0, 0), new TaskId(1, 0), sequence, 1, 0, Bytes.EMPTY);
   }
 
   private static ProducerBatch createBatch(int epoch, int baseSequence, int recordCount) {
