@@ -23,6 +23,10 @@ final class ChainContext {
   final TaskId task;
   final Topology topology;
   final TaskState state;
+
+  /** Whether every call is undone, and only serves to find out which state it reads. */
+  final boolean isSpeculative;
+
   final ShardSelector shardSelector = new ShardSelector();
   long blockNumber;
   long timeMs;
@@ -30,8 +34,10 @@ final class ChainContext {
   private final ChainOutput output;
   private final Encoder scratch = new Encoder();
 
-  ChainContext(TaskId task, Topology topology, TaskState state, ChainOutput output) {
+  ChainContext(
+      TaskId task, Topology topology, TaskState state, ChainOutput output, boolean isSpeculative) {
     this.task = task;
+    this.isSpeculative = isSpeculative;
     this.topology = topology;
     this.state = state;
     this.output = output;

@@ -37,9 +37,26 @@ public final class ChainExecutor {
       TaskState state,
       ChainOutput output,
       List<CombineBuffer> combineBuffers) {
-    chain = new ChainContext(task, topology, state, output);
+    this(
+        new ChainContext(task, topology, state, output, /* isSpeculative= */ false),
+        combineBuffers);
+  }
+
+  /**
+   * Returns an executor that starts the remote reads of its inputs and has no other effect. It
+   * undoes each call, fires no timers, and never throws for state that is unavailable.
+   */
+  public static ChainExecutor createSpeculative(TaskId task, Topology topology, TaskState state) {
+    return new ChainExecutor(
+        new ChainContext(task, topology, state, ChainOutput.NONE, /* isSpeculative= */ true),
+        List.of());
+  }
+
+  private ChainExecutor(ChainContext chain, List<CombineBuffer> combineBuffers) {
+    this.chain = chain;
+    Topology topology = chain.topology;
     operators =
-        topology.getChain(task).stages().stream()
+        topology.getChain(chain.task).stages().stream()
             .map(stage -> createOperator(chain, stage))
             .toArray(Operator[]::new);
     for (Operator operator : operators) {
@@ -108,7 +125,7 @@ public final class ChainExecutor {
           return false;
         }
       }
-      if (!fireTimer()) {
+      if (chain.isSpeculative || !fireTimer()) {
         return true;
       }
       if (shouldYield.getAsBoolean()) {

@@ -93,17 +93,10 @@ abstract class Operator implements Context<Object> {
     while (nextInputIndex < inputs.size()) {
       Object key = inputs.getKey(nextInputIndex);
       Object record = inputs.getRecord(nextInputIndex);
-      try {
-        process(key, record);
-        chain.state.getStore().commit();
-      } catch (StateUnavailableException e) {
-        abortCall();
-        startRemoteReads();
-        throw e;
-      } catch (Exception | AssertionError e) {
-        abortCall();
-        chain.sendDeadLetter(
-            stage, key, record, inputs.getAttribute(nextInputIndex).input().codec(), e);
+      if (chain.isSpeculative) {
+        callSpeculatively(key, record);
+      } else {
+        call(key, record);
       }
       finishCall(key);
       if (++nextInputIndex % RECORDS_PER_CLOCK_READ == 0 && shouldYield.getAsBoolean()) {
@@ -168,15 +161,32 @@ abstract class Operator implements Context<Object> {
     emitted.add(null, Objects.requireNonNull(record, "the emitted record is null"), routers);
   }
 
-  /** Runs and undoes the later calls, so that their remote reads overlap with the first one. */
-  private void startRemoteReads() {
-    for (int index = nextInputIndex + 1; index < inputs.size(); index++) {
-      try {
-        process(inputs.getKey(index), inputs.getRecord(index));
-      } catch (StateUnavailableException | Exception | AssertionError ignored) {
-        // Only the real call's outcome counts.
-      }
+  private void call(@Nullable Object key, Object record) {
+    try {
+      process(key, record);
+      chain.state.getStore().commit();
+    } catch (StateUnavailableException e) {
       abortCall();
+      // The reads of the batch's later calls then overlap with this one.
+      for (int index = nextInputIndex + 1; index < inputs.size(); index++) {
+        callSpeculatively(inputs.getKey(index), inputs.getRecord(index));
+        abortCall();
+      }
+      throw e;
+    } catch (Exception | AssertionError e) {
+      abortCall();
+      chain.sendDeadLetter(
+          stage, key, record, inputs.getAttribute(nextInputIndex).input().codec(), e);
+    }
+  }
+
+  /** Undoes the call's writes, and keeps what it emitted if it returned. */
+  private void callSpeculatively(@Nullable Object key, Object record) {
+    try {
+      process(key, record);
+      chain.state.getStore().rollback();
+    } catch (StateUnavailableException | Exception | AssertionError e) {
+      abortCall(); // Only the real call's outcome counts.
     }
   }
 }

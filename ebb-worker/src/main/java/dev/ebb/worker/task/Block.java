@@ -44,6 +44,10 @@ public record Block(long number, long timeMs, List<Input> inputs, List<Checksums
     return encoder.asBytes();
   }
 
+  long countRecords() {
+    return inputs.stream().mapToLong(Input::recordCount).sum();
+  }
+
   int getSizeBytes() {
     int sizeBytes = 0;
     for (Input input : inputs) {

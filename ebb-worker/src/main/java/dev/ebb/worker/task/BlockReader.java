@@ -14,7 +14,7 @@ import java.util.Iterator;
  */
 final class BlockReader {
   /** Enough records to overlap many remote reads, and few enough to stay in the CPU's cache. */
-  private static final int BATCH_SIZE = 256;
+  static final int BATCH_SIZE = 256;
 
   private final Block block;
   private final BatchDecoder batchDecoder;

@@ -120,8 +120,7 @@ final class Inbox {
   long countDurableRecords() {
     return sealedBlocks.stream()
         .filter(block -> block.number() < durableEndNumber)
-        .flatMap(block -> block.inputs().stream())
-        .mapToLong(Input::recordCount)
+        .mapToLong(Block::countRecords)
         .sum();
   }
 }

@@ -57,6 +57,7 @@ public final class Task {
   private final TaskOutputs outputs;
   private final Ingress ingress;
   private final ChainExecutor executor;
+  private final Lookahead lookahead;
   private final ArrayDeque<Runnable> betweenBlocksActions = new ArrayDeque<>();
   private Phase phase = Phase.REPLAYING;
   private Waiver waiver = Waiver.NONE;
@@ -80,6 +81,7 @@ public final class Task {
     ingress = new Ingress(this, services, positions, inbox, outbox);
     executor =
         new ChainExecutor(id, services.topology(), state, outputs, snapshot.combineBuffers());
+    lookahead = new Lookahead(id, services, state);
   }
 
   public TaskId getId() {
@@ -288,19 +290,32 @@ public final class Task {
 
   /** Processes durable blocks until there are none, the task is blocked, or it should yield. */
   void run(BooleanSupplier shouldYield) {
-    try {
-      while (canProcess()) {
-        if (!getStore().isWritable()) {
-          waitForStore(getStore()::whenWritable);
-        } else if (!processBatch(shouldYield) || shouldYield.getAsBoolean()) {
-          services.scheduler().schedule(this);
-          return;
+    while (canProcess()) {
+      if (!getStore().isWritable()) {
+        waitForStore(getStore()::whenWritable);
+      } else if (lookahead.hasWork()) {
+        lookahead.runBatch(shouldYield);
+        waitForReadsAfterLookahead();
+      } else {
+        try {
+          processBatch(shouldYield);
+        } catch (StateUnavailableException e) {
+          lookahead.addBlocks(inbox.listSealedBlocks());
+          waitForReadsAfterLookahead();
         }
       }
-    } catch (StateUnavailableException e) {
-      waitForStore(getStore()::whenReadsComplete);
+      if (shouldYield.getAsBoolean()) {
+        services.scheduler().schedule(this);
+        return;
+      }
     }
     advanceRecovery();
+  }
+
+  private void waitForReadsAfterLookahead() {
+    if (!lookahead.hasWork()) {
+      waitForStore(getStore()::whenReadsComplete);
+    }
   }
 
   private void logChecksums(long nowMs) {
@@ -333,8 +348,8 @@ public final class Task {
     };
   }
 
-  /** Finishes the batch in progress, and offers the next. Returns false if it had to yield. */
-  private boolean processBatch(BooleanSupplier shouldYield) {
+  /** Finishes the batch in progress, and offers the next. It may stop early, to yield. */
+  private void processBatch(BooleanSupplier shouldYield) {
     if (currentBlock == null) {
       Block block = Objects.requireNonNull(inbox.peekDurable());
       currentBlock = new BlockReader(block, services.batchDecoder());
@@ -342,14 +357,13 @@ public final class Task {
     }
     BlockReader reader = currentBlock;
     if (!executor.drain(shouldYield)) {
-      return false;
+      return;
     }
     int recordCount = reader.offerBatch(executor);
     processedRecords += recordCount;
     if (recordCount == 0) {
       finishBlock(reader.getBlock());
     }
-    return true;
   }
 
   private void finishBlock(Block block) {

@@ -1,0 +1,67 @@
+package dev.ebb.worker.task;
+
+import dev.ebb.cluster.TaskId;
+import dev.ebb.worker.keyed.TaskState;
+import dev.ebb.worker.operator.ChainExecutor;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a stalled task's queued blocks without any effect, to start the remote reads that they will
+ * need. Otherwise each block would wait for its own round trips, and a task would fall behind for
+ * good once those take longer than a flush interval.
+ */
+final class Lookahead {
+  /** Bounds the CPU time that one stall spends on running records twice. */
+  private static final int MAX_RECORD_COUNT = 8192;
+
+  /** The stalled call has already started the reads of its own batch. */
+  private static final int MIN_STALLED_BLOCK_RECORDS = 2 * BlockReader.BATCH_SIZE;
+
+  private final TaskId task;
+  private final TaskServices services;
+  private final TaskState state;
+  private final ArrayDeque<BlockReader> blocks = new ArrayDeque<>();
+  private @Nullable ChainExecutor executor;
+  private long endBlockNumber;
+
+  Lookahead(TaskId task, TaskServices services, TaskState state) {
+    this.task = task;
+    this.services = services;
+    this.state = state;
+  }
+
+  /** Takes the blocks that it has not seen from {@code queued}, of which the first is stalled. */
+  void addBlocks(List<Block> queued) {
+    long recordCount = 0;
+    for (int index = 0; index < queued.size() && recordCount < MAX_RECORD_COUNT; index++) {
+      Block block = queued.get(index);
+      recordCount += block.countRecords();
+      if (block.number() >= endBlockNumber
+          && (index > 0 || recordCount >= MIN_STALLED_BLOCK_RECORDS)) {
+        blocks.add(new BlockReader(block, services.batchDecoder()));
+        endBlockNumber = block.number() + 1;
+      }
+    }
+  }
+
+  boolean hasWork() {
+    return !blocks.isEmpty();
+  }
+
+  /** Runs one batch, or as much of it as {@code shouldYield} allows. */
+  void runBatch(BooleanSupplier shouldYield) {
+    if (executor == null) {
+      executor = ChainExecutor.createSpeculative(task, services.topology(), state);
+    }
+    if (executor.drain(shouldYield)) {
+      BlockReader reader = blocks.getFirst();
+      executor.beginBlock(reader.getBlock().number(), reader.getBlock().timeMs());
+      if (reader.offerBatch(executor) == 0) {
+        blocks.removeFirst();
+      }
+    }
+  }
+}
