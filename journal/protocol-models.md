@@ -59,6 +59,12 @@ That is now the rule `LEARN_FENCE_BEFORE_OUTCOME`.
 - A channel ignores failures of earlier attempts, so slices can stay in flight with nobody watching them. The
   rewind for a new owner covers them, and without it `channel` hangs.
 
+## What the review missed
+
+It considered the Java producer's change of epoch after a timeout, and wrongly concluded that the client first
+waits for its batches in flight. The fault tests then showed duplicates. A model cannot find a false belief about
+a client.
+
 ## Not fixed
 
 A store cannot spill during an export. A task that fills half the cache meanwhile stops within a block, where it

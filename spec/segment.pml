@@ -133,7 +133,7 @@ inline restartWithFaultyDisk() {
   d_step { checkSealedSegment() }
 }
 
-/* SealRules.decideExtent, once it has stopped waiting for a silent replica. */
+/* SealRules.decideExtent, after its wait for a silent replica, and without extendOverCorruption. */
 inline decideExtent() {
   shortestUnrestarted = NONE;
   longestRestarted = NONE;
