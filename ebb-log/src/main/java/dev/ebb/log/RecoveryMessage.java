@@ -22,12 +22,14 @@ sealed interface RecoveryMessage {
    *
    * @param recoverableEndIndexes for each of them, {@link SegmentIndex.Scan#recoverableEndIndex}
    * @param copiedNumbers the segments whose file a {@link Copy} created
+   * @param damagedNumbers the segments in which a read has found a corrupt entry
    */
   record Sealed(
       Incarnation replica,
       Map<Long, Segment.Extent> extents,
       Map<Long, Long> recoverableEndIndexes,
-      List<Long> copiedNumbers)
+      List<Long> copiedNumbers,
+      List<Long> damagedNumbers)
       implements RecoveryMessage {
     /** Leaves out a copy, which may be unfinished and so says nothing about the segment's end. */
     Segment.@Nullable Extent findOriginalExtent(long number) {

@@ -57,6 +57,7 @@ final class RecoveryService implements Receiver<RecoveryMessage> {
     var extents = new TreeMap<Long, Segment.Extent>();
     var copiedNumbers = new ArrayList<Long>();
     var recoverableEndIndexes = new TreeMap<Long, Long>();
+    var damagedNumbers = new ArrayList<Long>();
     var lookups = new ArrayList<CompletableFuture<?>>();
     for (long number : request.numbers()) {
       StoredSegment segment = segments.findSegment(new SegmentId(request.writer(), number));
@@ -64,6 +65,9 @@ final class RecoveryService implements Receiver<RecoveryMessage> {
         segment.seal();
         if (segment.isCopy()) {
           copiedNumbers.add(number);
+        }
+        if (segment.isDamaged()) {
+          damagedNumbers.add(number);
         }
         lookups.add(
             segment
@@ -77,7 +81,9 @@ final class RecoveryService implements Receiver<RecoveryMessage> {
     }
     return CompletableFuture.allOf(lookups.toArray(CompletableFuture<?>[]::new))
         .thenApply(
-            _ -> new RecoveryMessage.Sealed(self, extents, recoverableEndIndexes, copiedNumbers));
+            _ ->
+                new RecoveryMessage.Sealed(
+                    self, extents, recoverableEndIndexes, copiedNumbers, damagedNumbers));
   }
 
   private CompletableFuture<RecoveryMessage> readEntries(RecoveryMessage.Read request) {

@@ -39,7 +39,11 @@ final class SealRules {
                 response.recoverableEndIndexes().getOrDefault(segment.number(), 0L));
         Segment.Extent extent = response.findOriginalExtent(segment.number());
         if (extent != null) {
-          (response.replica().equals(replica) ? unrestarted : restarted).add(extent);
+          // A damaged copy, like a restarted one, gives only a lower bound.
+          boolean isComplete =
+              response.replica().equals(replica)
+                  && !response.damagedNumbers().contains(segment.number());
+          (isComplete ? unrestarted : restarted).add(extent);
         }
       }
     }

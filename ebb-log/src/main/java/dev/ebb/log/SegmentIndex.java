@@ -46,6 +46,13 @@ final class SegmentIndex implements Closeable {
     }
   }
 
+  /** The file has no intact copy of a requested entry. */
+  static final class UnreadableEntryException extends IOException {
+    UnreadableEntryException(long index) {
+      super("entry " + index + " is absent or corrupt");
+    }
+  }
+
   private final DiskFile file;
   private final long salt;
   private final NavigableMap<Long, Location> locations = new TreeMap<>();
@@ -105,7 +112,7 @@ final class SegmentIndex implements Closeable {
       byteCount += SegmentFormat.ENTRY_PREFIX_BYTES + entry.countBytes();
     }
     if (entries.isEmpty()) {
-      throw new IOException("entry " + extent.startIndex() + " is absent or corrupt");
+      throw new UnreadableEntryException(extent.startIndex());
     }
     return entries;
   }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +24,7 @@ final class StoredSegment {
   /** Opened by the first read, and used only by the read queue's work. */
   private volatile @Nullable SegmentIndex index;
 
-  /** Null for a file of an earlier process, until it is first needed. */
+  /** Null for a file of an earlier process or a damaged one, until its extent is needed. */
   private @Nullable CompletableFuture<Boolean> recovery;
 
   private Segment.Extent durableExtent = Segment.Extent.EMPTY;
@@ -39,6 +40,7 @@ final class StoredSegment {
   private @Nullable Batch nextBatch;
   private int readCount;
   private boolean isSealed = true;
+  private boolean isDamaged;
 
   /** The entries of one write, and the durable extent after it. */
   private record Batch(List<Entry> entries, CompletableFuture<Segment.Extent> completion) {}
@@ -73,9 +75,7 @@ final class StoredSegment {
     return file.header().isCopy();
   }
 
-  /**
-   * Returns {@link SegmentIndex.Scan#recoverableEndIndex} for a file of an earlier process, else 0.
-   */
+  /** Returns {@link SegmentIndex.Scan#recoverableEndIndex} for a file that was scanned, else 0. */
   long getRecoverableEndIndex() {
     return recoverableEndIndex;
   }
@@ -83,6 +83,11 @@ final class StoredSegment {
   /** Sets the value that later entries store, from {@link AppendMessage.Append}. */
   void setAcknowledgedEndIndex(long endIndex) {
     acknowledgedEndIndex = endIndex;
+  }
+
+  /** Returns whether corruption has cut the extent short, perhaps before acknowledged entries. */
+  boolean isDamaged() {
+    return isDamaged;
   }
 
   boolean isIdle() {
@@ -99,9 +104,12 @@ final class StoredSegment {
 
   /**
    * Appends entry {@code entryIndex}, unless it is a duplicate, and completes once it is durable.
-   * For a file of an earlier process, {@link #findExtent} must have completed.
+   * For a file of an earlier process or a damaged one, {@link #findExtent} must have completed.
    */
   CompletableFuture<Segment.Extent> append(long startIndex, long entryIndex, Entry entry) {
+    if (recovery == null || recovery.state() != Future.State.SUCCESS) {
+      return CompletableFuture.failedFuture(new IOException("the segment must be scanned first"));
+    }
     if (durableExtent.isEmpty() && runningBatch == null) {
       durableExtent = new Segment.Extent(startIndex, startIndex);
       nextIndex = startIndex;
@@ -125,9 +133,17 @@ final class StoredSegment {
   CompletableFuture<List<Entry>> read(Segment.Extent extent, @Nullable Long tag) {
     return findExtent()
         .thenCompose(
-            _ -> {
+            stored -> {
               long limitPosition = Math.max(durablePosition, scannedPosition);
-              return submitRead(() -> getOrOpenIndex().read(extent, tag, limitPosition));
+              return submitRead(() -> getOrOpenIndex().read(extent, tag, limitPosition))
+                  .whenComplete(
+                      (_, failure) -> {
+                        if (failure != null
+                            && failure.getCause() instanceof SegmentIndex.UnreadableEntryException
+                            && stored.contains(extent.startIndex())) {
+                          markDamaged();
+                        }
+                      });
             });
   }
 
@@ -189,6 +205,16 @@ final class StoredSegment {
   private <T> CompletableFuture<T> submitRead(Callable<T> read) {
     readCount++;
     return readQueue.submit(read).whenComplete((_, _) -> readCount--);
+  }
+
+  /** Has the file scanned again, so that the replica stops claiming entries that it cannot read. */
+  private void markDamaged() {
+    isSealed = true;
+    // A write in progress would restore the extent. The next read then fails in the same way.
+    if (runningBatch == null && recovery != null && recovery.isDone()) {
+      isDamaged = true;
+      recovery = null;
+    }
   }
 
   private SegmentIndex.Scan scanFile() throws IOException {

@@ -2,6 +2,7 @@ package dev.ebb.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.metadata.Member;
 import java.io.IOException;
 import java.time.Duration;
@@ -52,6 +53,24 @@ class SealTest {
 
     assertThat(cluster.getLog(writer).segments())
         .allSatisfy(segment -> assertThat(segment.replicas()).contains(newNode.incarnation));
+    cluster.assertAcknowledgedEntriesAreReadable(writer);
+  }
+
+  @Test
+  void sealsLogWhoseOnlyUnrestartedReplicaIsCorrupt() {
+    // Only the second peer stores the last entries, so the seal must copy them from there.
+    List<TestCluster.Node> slowNodes = List.of(writerNode, firstPeer);
+    List<Cancellable> delays =
+        slowNodes.stream().map(node -> node.machine.delayIo(Duration.ofHours(1))).toList();
+    cluster.runForMs(40);
+    for (int round = 0; round < 10; round++) {
+      secondPeer.getDisk().corruptFiles(16, cluster.simulation.getRandom());
+    }
+    slowNodes.forEach(TestCluster.Node::crash);
+    delays.forEach(Cancellable::cancel);
+    slowNodes.forEach(TestCluster.Node::start);
+
+    cluster.waitUntilSealed(writer);
     cluster.assertAcknowledgedEntriesAreReadable(writer);
   }
 
