@@ -3,6 +3,7 @@ package dev.ebb.worker.migration;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.Connection;
+import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.io.Receiver;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Member;
@@ -35,6 +36,9 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
 
   private static final Duration COPY_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration PAUSE_TIMEOUT = Duration.ofMillis(800);
+
+  /** The handover is one message, and one block's outputs can exceed the outbox's limit. */
+  private static final long MAX_QUEUED_BYTES = Network.MAX_MESSAGE_BYTES / 2;
 
   private enum Step {
     COPYING,
@@ -150,6 +154,10 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
 
   private void freeze() {
     if (step != Step.COPYING || export == null || !task.isRunning()) {
+      return;
+    }
+    if (task.getQueuedBytes() > MAX_QUEUED_BYTES) {
+      abort("its queues hold " + task.getQueuedBytes() + " bytes, over " + MAX_QUEUED_BYTES);
       return;
     }
     step = Step.FROZEN;

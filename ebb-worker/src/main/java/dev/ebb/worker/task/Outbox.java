@@ -83,6 +83,10 @@ final class Outbox {
     return downstreamBytes >= services.limits().getOutboxBytes();
   }
 
+  long getSizeBytes() {
+    return downstreamBytes + siblingBytes;
+  }
+
   boolean blocksIngress() {
     return siblingBytes >= services.limits().getOutboxBytes();
   }

@@ -100,6 +100,11 @@ public final class Task {
     return executionNanos;
   }
 
+  /** Returns the size of the queued inputs and slices, all of which a snapshot holds. */
+  public long getQueuedBytes() {
+    return inbox.getSizeBytes() + outbox.getSizeBytes();
+  }
+
   public boolean isRunning() {
     return phase == Phase.RUNNING;
   }
