@@ -8,6 +8,7 @@ import dev.ebb.worker.ownership.OwnedTask;
 import dev.ebb.worker.ownership.TaskTable;
 import dev.ebb.worker.ownership.WorkerServices;
 import dev.ebb.worker.task.Task;
+import dev.ebb.worker.task.WarmUp;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +70,17 @@ final class InboundMigration {
       if (!chunk.isLastDelta()) {
         connection.send(new MigrationMessage.Ready());
       }
+    }
+  }
+
+  void runSample(WarmUp warmUp, WarmUp.Sample sample) {
+    if (store != null) {
+      warmUp.warmChain(
+          offer.task(),
+          store,
+          sample,
+          () -> isEnded,
+          () -> connection.send(new MigrationMessage.Ready()));
     }
   }
 

@@ -8,6 +8,7 @@ import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.Protocol;
 import dev.ebb.state.RunFile;
 import dev.ebb.worker.task.TaskSnapshot;
+import dev.ebb.worker.task.WarmUp;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,9 @@ sealed interface MigrationMessage {
    */
   record Handover(TaskSnapshot snapshot, @Nullable String checkpoint, long logEndIndex)
       implements MigrationMessage {}
+
+  /** Lets the target compile the task's code before the pause. It answers when it has. */
+  record Sample(WarmUp.Sample sample) implements MigrationMessage {}
 
   /** Says that the task runs on the target. */
   record Resumed() implements MigrationMessage {}

@@ -11,6 +11,7 @@ import dev.ebb.cluster.metadata.Member;
 import dev.ebb.worker.ownership.OwnedTask;
 import dev.ebb.worker.ownership.TaskTable;
 import dev.ebb.worker.ownership.WorkerServices;
+import dev.ebb.worker.task.WarmUp;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,11 +27,13 @@ public final class Migrations implements AutoCloseable {
   private final TaskTable table;
   private final Map<OwnedTask, OutboundMigration> outbound = new LinkedHashMap<>();
   private final Map<Connection<MigrationMessage>, InboundMigration> inbound = new LinkedHashMap<>();
+  private final WarmUp warmUp;
   private final Cancellable listener;
 
   public Migrations(WorkerServices worker, TaskTable table) {
     this.worker = worker;
     this.table = table;
+    warmUp = new WarmUp(worker.taskServices());
     listener =
         worker.network().listen(MigrationMessage.PROTOCOL, worker.loop(), new InboundReceiver());
   }
@@ -80,6 +83,8 @@ public final class Migrations implements AutoCloseable {
         case MigrationMessage.Offer offer when migration == null -> accept(connection, offer);
         case MigrationMessage.Chunk chunk when migration != null ->
             importChunk(connection, migration, chunk);
+        case MigrationMessage.Sample sample when migration != null ->
+            migration.runSample(warmUp, sample.sample());
         case MigrationMessage.Handover handover when migration != null -> {
           inbound.remove(connection);
           migration.commit(handover);

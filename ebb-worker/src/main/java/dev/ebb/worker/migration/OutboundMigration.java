@@ -14,6 +14,7 @@ import dev.ebb.worker.ownership.WorkerServices;
 import dev.ebb.worker.task.GroupCommit;
 import dev.ebb.worker.task.Task;
 import dev.ebb.worker.task.TaskSnapshot;
+import dev.ebb.worker.task.WarmUp;
 import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +59,9 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
   private @Nullable StateExport export;
   private @Nullable Connection<MigrationMessage> connection;
   private Cancellable timeout = () -> {};
+  private long initialExportBytes;
   private long copyBudgetBytes;
+  private boolean hasSentSample;
   private long freezeNanos;
 
   OutboundMigration(
@@ -124,7 +127,8 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
       return;
     }
     // A task that writes faster than the copy runs would never get down to a small delta.
-    copyBudgetBytes = 3 * export.getRemainingBytes();
+    initialExportBytes = export.getRemainingBytes();
+    copyBudgetBytes = 3 * initialExportBytes;
     connection =
         worker
             .network()
@@ -144,12 +148,18 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
       return;
     }
     setTimeout(COPY_TIMEOUT);
-    if (export.getRemainingBytes() <= CHUNK_BYTES || copyBudgetBytes <= 0) {
+    WarmUp.Sample sample = hasSentSample ? null : task.getSample();
+    if (export.getRemainingBytes() > CHUNK_BYTES && copyBudgetBytes > 0) {
+      copyBudgetBytes -= CHUNK_BYTES;
+      send(new MigrationMessage.Chunk(export.readChunk(CHUNK_BYTES), false));
+    } else if (sample != null) {
+      // The sample comes last, so that its calls find their state. The task writes on meanwhile.
+      hasSentSample = true;
+      copyBudgetBytes = Math.max(copyBudgetBytes, initialExportBytes);
+      send(new MigrationMessage.Sample(sample));
+    } else {
       task.runBetweenBlocks(this::freeze);
-      return;
     }
-    copyBudgetBytes -= CHUNK_BYTES;
-    send(new MigrationMessage.Chunk(export.readChunk(CHUNK_BYTES), false));
   }
 
   private void freeze() {

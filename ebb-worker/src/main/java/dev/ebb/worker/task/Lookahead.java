@@ -41,10 +41,14 @@ final class Lookahead {
       recordCount += block.countRecords();
       if (block.number() >= endBlockNumber
           && (index > 0 || recordCount >= MIN_STALLED_BLOCK_RECORDS)) {
-        blocks.add(new BlockReader(block, services.batchDecoder()));
-        endBlockNumber = block.number() + 1;
+        addBlock(block);
       }
     }
+  }
+
+  void addBlock(Block block) {
+    blocks.add(new BlockReader(block, services.batchDecoder()));
+    endBlockNumber = block.number() + 1;
   }
 
   boolean hasWork() {

@@ -63,6 +63,7 @@ public final class Task {
   private Waiver waiver = Waiver.NONE;
   private @Nullable Stop stop;
   private @Nullable BlockReader currentBlock;
+  private @Nullable Block sampleBlock;
   private @Nullable Runnable onReplayStarved;
   private boolean isWaitingForStore;
   private long processedRecords;
@@ -208,6 +209,11 @@ public final class Task {
         outputs.takeSnapshot(),
         state.getTableNames(),
         executor.takeSnapshot());
+  }
+
+  /** Returns the latest inputs that the task has processed, or null if there were none. */
+  public WarmUp.@Nullable Sample getSample() {
+    return sampleBlock == null ? null : new WarmUp.Sample(sampleBlock, state.getTableNames());
   }
 
   /** Stops admitting and processing until {@link #resume}. Call it between blocks. */
@@ -397,6 +403,7 @@ public final class Task {
     }
     outputs.release(originTimeMs);
     inbox.removeProcessed();
+    sampleBlock = block.inputs().isEmpty() ? sampleBlock : block;
     currentBlock = null;
     ingress.advance();
     while (!betweenBlocksActions.isEmpty()) {
