@@ -113,7 +113,7 @@ final class Balancer {
   }
 
   private boolean shouldUnload(RankedBin source, double meanLoad, double targetLoad) {
-    if (!source.bin().getCapacity().isSettled()
+    if (!source.bin().getCapacity().canUnload()
         && source.load() < UNSETTLED_OVERLOAD
         && !hasEmptyBin()) {
       return false;

@@ -21,9 +21,10 @@ final class Bin {
    * What a worker offers.
    *
    * @param residualLoad observed load that the model does not explain
+   * @param canUnload false while the worker copes, and its load is expected to fall by itself
    */
   record Capacity(
-      double speed, double residualLoad, boolean isSettled, long memoryBytes, long diskBytes) {}
+      double speed, double residualLoad, boolean canUnload, long memoryBytes, long diskBytes) {}
 
   private final Capacity capacity;
   private final List<TaskProfile> tasks = new ArrayList<>();

@@ -64,7 +64,7 @@ final class PlacementPlanner {
           new Bin.Capacity(
               worker.getSpeed(),
               worker.getResidualLoad(),
-              worker.isWarm() && worker.isSettled(),
+              worker.isSaturated() || (worker.isWarm() && worker.isSettled()),
               slot.memoryBytes(),
               slot.diskBytes()));
     }
