@@ -2,12 +2,15 @@ package dev.ebb.simulated;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ebb.api.codec.Bytes;
 import dev.ebb.simulated.cluster.ClusterConfig;
 import dev.ebb.simulated.cluster.SimulatedCluster;
 import dev.ebb.simulated.cluster.SimulatedNode;
 import dev.ebb.simulated.workload.WriteHeavyWorkload;
 import dev.ebb.simulation.Machine;
 import dev.ebb.simulation.Simulation;
+import dev.ebb.worker.topic.ProduceResult;
+import dev.ebb.worker.topic.ProducerBatch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,6 +58,9 @@ class FullDiskTest {
     }
 
     runUntilLogStops();
+    if (outage == Outage.OBJECT_STORE) {
+      assertThat(collectAnswersToNewBatch()).contains(new ProduceResult.Refused());
+    }
     if (outage == Outage.OBJECT_STORE_AND_WORKER) {
       nodes.get(1).stop(Machine::crash);
       simulation.runFor(Duration.ofSeconds(5));
@@ -87,6 +93,16 @@ class FullDiskTest {
 
     scenario.verifyCompletion();
     assertThat(failures).singleElement().asString().contains("no other copy exists");
+  }
+
+  private List<ProduceResult> collectAnswersToNewBatch() {
+    var answers = new ArrayList<ProduceResult>();
+    var batch = new ProducerBatch(99, (short) 0, 0, 1, 0, Bytes.EMPTY);
+    for (SimulatedNode node : nodes) {
+      node.call(service -> service.produce(service.getTopics().getFirst(), 0, batch, answers::add));
+    }
+    simulation.runFor(Duration.ofSeconds(1));
+    return answers;
   }
 
   private void runUntilLogStops() {

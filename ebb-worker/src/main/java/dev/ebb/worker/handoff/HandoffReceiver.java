@@ -47,7 +47,9 @@ public final class HandoffReceiver implements AutoCloseable {
             new Receiver<>() {
               @Override
               public void onMessage(Connection<HandoffMessage> connection, HandoffMessage message) {
-                if (message instanceof HandoffMessage.Frame frame && isValid(frame)) {
+                if (message instanceof HandoffMessage.Frame frame
+                    && !services.groupCommit().isStalled()
+                    && isValid(frame)) {
                   sessions.computeIfAbsent(connection, Session::new).receiveFrame(frame);
                 } else {
                   connection.close();

@@ -6,6 +6,7 @@ import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.log.LogPart;
 import dev.ebb.log.LogWriter;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -18,7 +19,10 @@ public final class GroupCommit implements AutoCloseable {
   /** Admission stops at this backlog, so an entry stays well within a network message. */
   private static final long MAX_UNCOMMITTED_BYTES = 16 << 20;
 
-  private record Entry(long index, List<Runnable> callbacks) {}
+  /** Retries queue behind a log that has stopped, and no limit in bytes counts them. */
+  private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
+
+  private record Entry(long index, long appendNanos, List<Runnable> callbacks) {}
 
   private final EventLoop loop;
   private final LogWriter log;
@@ -66,7 +70,7 @@ public final class GroupCommit implements AutoCloseable {
     changedTasks.clear();
     admittedBytes = 0;
     if (!parts.isEmpty()) {
-      outstandingEntries.add(new Entry(log.append(parts), entryCallbacks));
+      outstandingEntries.add(new Entry(log.append(parts), loop.getNanoTime(), entryCallbacks));
     } else if (!outstandingEntries.isEmpty()) {
       outstandingEntries.getLast().callbacks.addAll(entryCallbacks);
     } else {
@@ -77,7 +81,14 @@ public final class GroupCommit implements AutoCloseable {
   /** Appends an empty entry, and runs {@code callback} once it is durable. */
   public void probeLog(Runnable callback) {
     commit(); // Admitted inputs rely on getNextIndex().
-    outstandingEntries.add(new Entry(log.append(List.of()), new ArrayList<>(List.of(callback))));
+    outstandingEntries.add(
+        new Entry(log.append(List.of()), loop.getNanoTime(), new ArrayList<>(List.of(callback))));
+  }
+
+  /** Returns whether the log has stopped, as on a full disk, so that callers must queue nothing. */
+  public boolean isStalled() {
+    Entry oldest = outstandingEntries.peekFirst();
+    return oldest != null && loop.getNanoTime() - oldest.appendNanos > STALL_TIMEOUT_NANOS;
   }
 
   public void onMembersChanged() {
@@ -90,7 +101,7 @@ public final class GroupCommit implements AutoCloseable {
   }
 
   boolean hasCapacity() {
-    return admittedBytes + log.getUnacknowledgedBytes() < MAX_UNCOMMITTED_BYTES;
+    return admittedBytes + log.getUnacknowledgedBytes() < MAX_UNCOMMITTED_BYTES && !isStalled();
   }
 
   /** Includes {@code task} in the next commit, even if it closes first: callbacks rely on that. */
