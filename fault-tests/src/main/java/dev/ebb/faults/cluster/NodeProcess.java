@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /** One node, across the restarts of its process. */
@@ -68,9 +69,9 @@ public final class NodeProcess {
     sendSignal("QUIT");
   }
 
-  /** Returns whether the process has exited without {@link #killProcess}. */
-  public boolean hasCrashed() {
-    return process != null && !process.isAlive();
+  /** Returns the exit code of a process that has exited without {@link #killProcess}. */
+  public OptionalInt findExitCode() {
+    return process == null || process.isAlive() ? OptionalInt.empty() : OptionalInt.of(process.exitValue());
   }
 
   public boolean hasBackup() {

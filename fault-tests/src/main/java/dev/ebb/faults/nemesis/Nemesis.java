@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeoutException;
@@ -163,8 +164,9 @@ public final class Nemesis {
 
   private void restartCrashedNodes() {
     for (NodeProcess node : cluster.getNodes()) {
-      if (node.hasCrashed()) {
-        history.appendError(node + " exited by itself");
+      OptionalInt exitCode = node.findExitCode();
+      if (exitCode.isPresent()) {
+        history.appendError(node + " exited by itself, with code " + exitCode.getAsInt());
         node.startProcess();
       }
     }
