@@ -71,7 +71,9 @@ public final class NodeProcess {
 
   /** Returns the exit code of a process that has exited without {@link #killProcess}. */
   public OptionalInt findExitCode() {
-    return process == null || process.isAlive() ? OptionalInt.empty() : OptionalInt.of(process.exitValue());
+    return process == null || process.isAlive()
+        ? OptionalInt.empty()
+        : OptionalInt.of(process.exitValue());
   }
 
   public boolean hasBackup() {

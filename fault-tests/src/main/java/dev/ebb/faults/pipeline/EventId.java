@@ -1,5 +1,7 @@
 package dev.ebb.faults.pipeline;
 
+import org.jspecify.annotations.Nullable;
+
 /** An input event. A key's events are sent in the order of {@code sequence}, which starts at 1. */
 public record EventId(int key, int sequence) {
   public static EventId parse(String text) {
@@ -12,6 +14,17 @@ public record EventId(int key, int sequence) {
   /** Returns whether the first stage throws on this event, which makes it a dead letter. */
   public boolean causesException() {
     return (31 * key + sequence) % 499 == 0;
+  }
+
+  /** A record's default hash collides for most events, as keys and sequences are both small. */
+  @Override
+  public int hashCode() {
+    return key * 0x9e3779b1 + sequence;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof EventId event && key == event.key && sequence == event.sequence;
   }
 
   @Override
