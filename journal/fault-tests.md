@@ -69,4 +69,40 @@ because the client asks its least busy connection for metadata, and that is the 
 
 ## Runs
 
-RUNS
+All ran after both fixes, on four CPUs of a shared virtual machine with the files in tmpfs, while the code kept
+changing. Up to three campaigns shared those CPUs, so their recovery times say nothing. The last one ran alone.
+
+| Options of `fault-tests/run campaign` | Events | Migrations | Result |
+|---|---|---|---|
+| `--faults 100 --seed 2 --rate 400` | 257,698 | 394 | pass |
+| `--faults 100 --seed 3 --rate 400 --dedicated-coordinators` | 217,903 | 304 | pass |
+| `--faults 130 --seed 11 --rate 300` | 257,218 | 411 | pass |
+| `--faults 40 --seed 12 --rate 8000` | 4,063,654 | 211 | pass |
+| `--faults 150 --seed 13 --rate 200 --dedicated-coordinators` | 154,749 | 437 | pass |
+| `--faults 15 --seed 14 --scaling-cycles 4 --coordinator-outage` | 204,491 | 110 | pass |
+
+Seeds 2 and 3 had failed before the fixes. The first five had `--recovery-timeout 90`. Of the 536 faults, 73 lasted
+until outputs flowed again.
+
+| Fault | Count |
+|---|---|
+| Kill of a worker, the leader, two nodes, all nodes | 31, 25, 30, 13 |
+| Kill of a migration's source, its target, the leader during one | 39, 28, 20 |
+| Pause of a worker, the leader, a party to a migration | 25, 25, 23 |
+| Isolation of the same | 30, 25, 25 |
+| One-way partition, random links, dropped responses to clients | 25, 18, 16 |
+| Connection resets, without and with a wait for a migration | 40, 46 |
+| Empty disk, old disk (workers and coordinators) | 16, 18 |
+| Store outage | 17 |
+| All coordinators for a minute | 1 |
+
+Latency at 1,000 events a second, through three logged stages and a 10 ms timer, without the optimizing compiler.
+The first figure is from a run before the fixes, and the second from the last run above.
+
+| Condition | p99 (ms) | Maximum (ms) |
+|---|---|---|
+| Steady load | 197, 200 | 228, 231 |
+| No coordinators, for 60 s | 205, 210 | 236, 269 |
+| Scaling between 3 and 5 workers without a break | 303, 407 | 624, 793 |
+
+Continuous scaling keeps P4's 1 s, but not a p99 of 300 ms.
