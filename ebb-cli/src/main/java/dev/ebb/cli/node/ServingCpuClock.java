@@ -6,16 +6,24 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
 /**
  * The CPU time that this process spends on its load. It leaves out JIT compilation, which ends, and
  * niced threads, which give way. Only one thread may read it.
+ *
+ * <p>On a machine with one CPU, everything else that runs there counts too. Most of the cost of a
+ * message falls on the kernel and on the tunnel of an overlay network, outside the process.
  */
 final class ServingCpuClock {
   private static final Path THREADS_DIRECTORY = Path.of("/proc/self/task");
+  private static final Path MACHINE_STAT_FILE = Path.of("/proc/stat");
   private static final long NANOS_PER_TICK = 10_000_000;
+
+  /** The columns of proc_stat(5) for user, system, interrupt, soft interrupt and stolen time. */
+  private static final List<Integer> BUSY_COLUMNS = List.of(1, 3, 6, 7, 8);
 
   // The indices of proc_pid_stat(5)'s fields, counted from the one after the thread's name.
   private static final int USER_TICKS_INDEX = 11;
@@ -26,26 +34,53 @@ final class ServingCpuClock {
 
   private final int normalNice =
       readSample(Path.of("/proc/thread-self")).map(ThreadSample::nice).orElse(0);
-  private Map<Path, Long> previousTicks = Map.of();
-  private long totalTicks;
+  private final boolean isOnlyCpu =
+      normalNice <= 0 && readMachineStat().stream().noneMatch(line -> line.startsWith("cpu1 "));
+  private Map<Path, ThreadSample> previousSamples = Map.of();
+  private long servingTicks;
+  private long compilerTicks;
 
   long getNanos() {
-    var currentTicks = new HashMap<Path, Long>();
+    sampleThreads();
+    return (isOnlyCpu ? readMachineTicks() - compilerTicks : servingTicks) * NANOS_PER_TICK;
+  }
+
+  private void sampleThreads() {
+    var samples = new HashMap<Path, ThreadSample>();
     try (var threads = Files.newDirectoryStream(THREADS_DIRECTORY)) {
       for (Path thread : threads) {
         readSample(thread)
-            .filter(sample -> !sample.isCompiler() && sample.nice() <= normalNice)
-            .ifPresent(sample -> currentTicks.put(thread, sample.ticks()));
+            .filter(sample -> sample.nice() <= normalNice)
+            .ifPresent(sample -> samples.put(thread, sample));
       }
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
     // Summed as differences, so that the total does not fall when a thread exits.
-    currentTicks.forEach(
-        (thread, ticks) ->
-            totalTicks += Math.max(0, ticks - previousTicks.getOrDefault(thread, 0L)));
-    previousTicks = currentTicks;
-    return totalTicks * NANOS_PER_TICK;
+    samples.forEach(
+        (thread, sample) -> {
+          ThreadSample previous = previousSamples.get(thread);
+          long ticks = Math.max(0, sample.ticks() - (previous == null ? 0 : previous.ticks()));
+          if (sample.isCompiler()) {
+            compilerTicks += ticks;
+          } else {
+            servingTicks += ticks;
+          }
+        });
+    previousSamples = samples;
+  }
+
+  private static long readMachineTicks() {
+    String[] columns = readMachineStat().getFirst().split(" +", -1);
+    return BUSY_COLUMNS.stream().mapToLong(column -> Long.parseLong(columns[column])).sum();
+  }
+
+  private static List<String> readMachineStat() {
+    try {
+      return Files.readAllLines(MACHINE_STAT_FILE);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   /** Returns nothing if the thread has exited. */
