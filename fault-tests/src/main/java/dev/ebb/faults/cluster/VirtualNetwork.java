@@ -34,7 +34,7 @@ public final class VirtualNetwork {
   }
 
   static String getAddress(int host) {
-    return "10.77.0." + host;
+    return "192.0.2." + host;
   }
 
   /** Returns the arguments that make a command run on {@code host}. */
