@@ -32,6 +32,7 @@ final class DiskDamage {
   private final Set<Incarnation> damagedReplicas = new HashSet<>();
 
   private @Nullable SimulatedNode damagedNode;
+  private boolean hasCorruptedState;
 
   DiskDamage(SimulatedCluster cluster, Faults faults) {
     this.cluster = cluster;
@@ -68,6 +69,7 @@ final class DiskDamage {
   /** A worker halts if the only copy of a run is corrupt, and its supervisor then restarts it. */
   void corruptState(SimulatedNode node) {
     LOG.info("Corrupting the state files of {}", node);
+    hasCorruptedState = true;
     node.getStateDisk().corruptFiles(drawBitCount(), random);
     node.getMachine()
         .setFailureHandler(
@@ -77,6 +79,13 @@ final class DiskDamage {
               }
               faults.crashNode(node, Duration.ofMillis(500));
             });
+  }
+
+  /** Returns whether state files have been corrupted since the last call. */
+  boolean takeStateCorruption() {
+    boolean wasCorrupted = hasCorruptedState;
+    hasCorruptedState = false;
+    return wasCorrupted;
   }
 
   /** Returns whether a segment may still have a damaged replica. */

@@ -90,7 +90,9 @@ final class ProgressChecks {
   /** Waits until no earlier fault or scaling has an effect left. */
   private void waitForFullRedundancy() {
     faults.repairAll();
-    cluster.getSimulation().runFor(Duration.ofSeconds(4));
+    // A corrupt run that is not uploaded yet halts its worker as late as the task's next
+    // checkpoint. Two checkpoint intervals let that failure happen before the next one.
+    cluster.getSimulation().runFor(Duration.ofSeconds(damage.takeStateCorruption() ? 24 : 4));
     cluster.waitForStatus(
         "all tasks run, and all log replicas are on running nodes",
         status ->
