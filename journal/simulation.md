@@ -57,6 +57,11 @@ stage that diverges often is caught anyway, by an earlier block of the same repl
 
 ## Limits that the checks ran into
 
+- In the first campaign of 100,000 seeds, two failed the check for progress without coordinators. A run that
+  an earlier schedule had corrupted before its upload halted its worker just as all coordinators stopped, and
+  a failover needs a quorum. A first change waited 24 s after every state corruption. An independent review
+  found that less strict, since corrupt uploaded runs no longer met an outage. The check is now waived only if
+  such a halt happens during the outage or within 1 s before it.
 - With one worker, the log's other replicas are on coordinators, so events stop when all of those do. The
   check for progress without coordinators requires two workers.
 - A task's time never goes back. After a wall clock has jumped forward and returned, the task's timers wait

@@ -32,7 +32,7 @@ final class DiskDamage {
   private final Set<Incarnation> damagedReplicas = new HashSet<>();
 
   private @Nullable SimulatedNode damagedNode;
-  private boolean hasCorruptedState;
+  private @Nullable Duration lastHaltTime;
 
   DiskDamage(SimulatedCluster cluster, Faults faults) {
     this.cluster = cluster;
@@ -69,7 +69,6 @@ final class DiskDamage {
   /** A worker halts if the only copy of a run is corrupt, and its supervisor then restarts it. */
   void corruptState(SimulatedNode node) {
     LOG.info("Corrupting the state files of {}", node);
-    hasCorruptedState = true;
     node.getStateDisk().corruptFiles(drawBitCount(), random);
     node.getMachine()
         .setFailureHandler(
@@ -77,15 +76,16 @@ final class DiskDamage {
               if (!String.valueOf(failure.getMessage()).contains("no other copy exists")) {
                 throw failure;
               }
+              lastHaltTime = cluster.getSimulation().getElapsedTime();
               faults.crashNode(node, Duration.ofMillis(500));
             });
   }
 
-  /** Returns whether state files have been corrupted since the last call. */
-  boolean takeStateCorruption() {
-    boolean wasCorrupted = hasCorruptedState;
-    hasCorruptedState = false;
-    return wasCorrupted;
+  /**
+   * Returns whether a worker has halted after {@code time}, for lack of an intact copy of a run.
+   */
+  boolean hasHaltedWorkerSince(Duration time) {
+    return lastHaltTime != null && lastHaltTime.compareTo(time) > 0;
   }
 
   /** Returns whether a segment may still have a damaged replica. */

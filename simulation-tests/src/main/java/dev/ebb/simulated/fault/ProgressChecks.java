@@ -12,6 +12,7 @@ import dev.ebb.simulated.workload.Event;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 
 /** Checks the progress that the cluster promises while one fault lasts, or while tasks are idle. */
@@ -60,7 +61,7 @@ final class ProgressChecks {
       case 1 -> faults.partitionNode(node, cluster.listNodes(_ -> true), UNTIL_REPAIRED);
       default -> faults.crashNode(node, UNTIL_REPAIRED);
     }
-    verifyOutputsArrive("without " + node);
+    verifyOutputsArrive("without " + node, () -> false);
   }
 
   /** Events must flow without the coordinators, if two other nodes can hold the logs. */
@@ -76,13 +77,17 @@ final class ProgressChecks {
     for (SimulatedNode node : cluster.listNodes(SimulatedNode::isCoordinator)) {
       faults.crashNode(node, UNTIL_REPAIRED);
     }
-    verifyOutputsArrive("without the coordinators");
+    // A failover needs a quorum, so a worker that halts now, or just did, stops its tasks.
+    Duration failoverStart = cluster.getSimulation().getElapsedTime().minusSeconds(1);
+    verifyOutputsArrive(
+        "without the coordinators", () -> damage.hasHaltedWorkerSince(failoverStart));
   }
 
-  private void verifyOutputsArrive(String circumstance) {
+  private void verifyOutputsArrive(String circumstance, BooleanSupplier isWaived) {
     cluster.getSimulation().runFor(chooser.drawDuration(500, 7000));
     client.setActiveKeyCount(0);
-    cluster.waitUntil("all outputs arrive " + circumstance, client::isComplete);
+    cluster.waitUntil(
+        "all outputs arrive " + circumstance, () -> client.isComplete() || isWaived.getAsBoolean());
     client.setActiveKeyCount(Event.KEY_COUNT);
     faults.repairAll();
   }
@@ -90,9 +95,7 @@ final class ProgressChecks {
   /** Waits until no earlier fault or scaling has an effect left. */
   private void waitForFullRedundancy() {
     faults.repairAll();
-    // A corrupt run that is not uploaded yet halts its worker as late as the task's next
-    // checkpoint. Two checkpoint intervals let that failure happen before the next one.
-    cluster.getSimulation().runFor(Duration.ofSeconds(damage.takeStateCorruption() ? 24 : 4));
+    cluster.getSimulation().runFor(Duration.ofSeconds(4));
     cluster.waitForStatus(
         "all tasks run, and all log replicas are on running nodes",
         status ->
