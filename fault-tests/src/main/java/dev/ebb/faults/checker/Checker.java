@@ -17,14 +17,17 @@ import java.util.TreeMap;
 
 /** Takes a history's entries in order, and reports the promises that they violate. */
 public final class Checker {
+  /** The errors by which the Java producer refuses an event that it has not transmitted. */
+  private static final Set<String> REFUSAL_ERRORS =
+      Set.of("TimeoutException", "BufferExhaustedException");
+
   /**
-   * The errors by which the Java producer reports that an outage outlasted its timeouts. If the
-   * delivery timeout is first noticed on a retriable error, it reports that error.
+   * The errors by which it reports a delivery timeout. If the timeout is first noticed on a
+   * retriable error, it reports that error.
    */
   private static final Set<String> TIMEOUT_ERRORS =
       Set.of(
           "TimeoutException",
-          "BufferExhaustedException",
           "NetworkException",
           "NotLeaderOrFollowerException",
           "NotEnoughReplicasException");
@@ -111,8 +114,11 @@ public final class Checker {
       report.addViolation(Promise.P3_EXPLICIT_BACKPRESSURE, "never answered: " + event.send);
       return "unanswered";
     }
-    if (!TIMEOUT_ERRORS.contains(failure.error())
-        || !(failure.isRefusal() || event.send.hasShortTimeout())) {
+    boolean isExpected =
+        failure.isRefusal()
+            ? REFUSAL_ERRORS.contains(failure.error())
+            : event.send.hasShortTimeout() && TIMEOUT_ERRORS.contains(failure.error());
+    if (!isExpected) {
       report.addViolation(Promise.P3_EXPLICIT_BACKPRESSURE, "not retried: " + failure);
     }
     if (!failure.isRefusal()) {

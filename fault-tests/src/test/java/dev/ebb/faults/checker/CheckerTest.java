@@ -153,6 +153,23 @@ class CheckerTest {
   }
 
   @Test
+  void rejectsRetriableErrorAsRefusal() throws IOException {
+    addAcknowledged(FIRST);
+    addOutputs(FIRST);
+    addFailed(SECOND, true, "NetworkException");
+    assertViolations(Promise.P3_EXPLICIT_BACKPRESSURE);
+  }
+
+  @Test
+  void rejectsRetriableErrorWithoutShortTimeout() throws IOException {
+    addAcknowledged(FIRST);
+    addOutputs(FIRST);
+    entries.add(new Entry.Send(timeMs, SECOND, false));
+    entries.add(new Entry.Failure(timeMs, SECOND, false, "NetworkException"));
+    assertViolations(Promise.P3_EXPLICIT_BACKPRESSURE);
+  }
+
+  @Test
   void rejectsUnansweredSend() throws IOException {
     addAcknowledged(FIRST);
     addOutputs(FIRST);
