@@ -30,3 +30,15 @@ p99 from 8.7 s to 5.0 s. That is still far from the limit.
 
 Merging queued blocks into larger batches would have been simpler than the lookahead. It was rejected because
 batch bounds decide how stages interleave, so they may depend only on the log.
+
+## Counting the whole machine
+
+In both runs the planner scaled in, overloaded the remaining workers and scaled out again. It saw loops that
+were 35% busy on machines that were about 65% busy, because the kernel and the tunnel run outside the process.
+On a machine with one CPU, a worker's load is now the machine's busy time.
+
+One run with that change, the warm-up of migration targets and 15 workers made 549 migrations instead of 1,043.
+Eleven of its last 13 windows, at 75,000 positions/s, were under 300 ms, against 4 of 13 before, but it ended on
+7 workers instead of 4. Its ramp cannot be compared: the object store's disk filled with its own deleted
+objects, which stopped all migrations for about two minutes and put the worst window at 23.7 s. At the peak, p99
+stayed between 0.3 and 1.3 s, with one or two workers saturated while others were under half busy.

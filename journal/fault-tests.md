@@ -1,7 +1,7 @@
 # Fault tests against real processes
 
 The simulation runs neither sockets, files, Ratis nor the Kafka gateway, and its clients are ours. These tests
-were written by a helper (a model) who wrote none of the system, and judge only what real clients see.
+were written by a model that wrote none of the system, and judge only what real clients see.
 
 ## The promises, and where they are checked
 
