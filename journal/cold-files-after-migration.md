@@ -41,4 +41,4 @@ One run with that change, the warm-up of migration targets and 15 workers made 5
 Eleven of its last 13 windows, at 75,000 positions/s, were under 300 ms, against 4 of 13 before, but it ended on
 7 workers instead of 4. Its ramp cannot be compared: the object store's disk filled with its own deleted
 objects, which stopped all migrations for about two minutes and put the worst window at 23.7 s. At the peak, p99
-stayed between 0.3 and 1.3 s, with one or two workers saturated while others were under half busy.
+stayed between 0.26 and 1.4 s, with one or two workers saturated while others were under half busy.

@@ -106,3 +106,18 @@ The first figure is from a run before the fixes, and the second from the last ru
 | Scaling between 3 and 5 workers without a break | 303, 407 | 624, 793 |
 
 Continuous scaling keeps P4's 1 s, but not a p99 of 300 ms.
+
+## After the last fixes
+
+| Run | Events | Result |
+|---|---|---|
+| `fault-tests/run campaign --seed 701 --faults 150`, 21 kinds of fault | 602,582 | pass |
+| `fault-tests/run client --duration 330 --rate 3000` against eight one-core VMs and MinIO | 919,740 | pass |
+
+The second ran on slightly earlier code, with the worker count changed every 15 s. Its faults were: power loss of
+a coordinator, of a pool node and of all nodes; a two-way and a one-way partition; a pause; a destroyed pool node;
+and a destroyed coordinator, replaced by an empty one.
+
+An independent review found the checker's list of timeout errors too wide: it accepted the three retriable errors
+as refusals, from any producer. They now count only as the short-timeout producer's delivery timeout, and the
+first history above passes that check too. The checker does not verify that the timeout had elapsed.
