@@ -123,13 +123,16 @@ class ResourceLimitsTest {
     int fullSize = fetchSize(consumer);
     assertThat(fullSize).isBetween(Limits.MAX_FETCH_BYTES * 9 / 10, Limits.MAX_FETCH_BYTES);
 
-    for (int count = 0; count < 4; count++) {
-      RawClient stalled = connect();
-      for (int request = 0; request < 6; request++) {
-        stalled.sendRequest(createFetchRequest(0), 12);
-      }
-    }
-    await().until(() -> fetchSize(consumer) <= Limits.GUARANTEED_BYTES_PER_CONNECTION);
+    var stalledClients = List.of(connect(), connect(), connect(), connect());
+    // The kernel's send buffers absorb an unknown number of responses, so the count is not fixed.
+    await()
+        .until(
+            () -> {
+              for (RawClient stalled : stalledClients) {
+                stalled.sendRequest(createFetchRequest(0), 12);
+              }
+              return fetchSize(consumer) <= Limits.GUARANTEED_BYTES_PER_CONNECTION;
+            });
     assertThat(fetchSize(consumer)).isPositive();
     assertThat(produce(connect(), encodeValue(0, "x".repeat(1 << 20)))).isEqualTo(Errors.NONE);
 
