@@ -1,5 +1,6 @@
 package dev.ebb.cli.admin;
 
+import dev.ebb.cli.http.Json;
 import dev.ebb.cli.options.ConfigurationException;
 import dev.ebb.cluster.metadata.Waiver;
 import dev.ebb.coordinator.ClusterStatus;

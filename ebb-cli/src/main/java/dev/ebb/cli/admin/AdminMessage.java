@@ -1,5 +1,6 @@
 package dev.ebb.cli.admin;
 
+import dev.ebb.cli.http.Json;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.io.Protocol;
 import dev.ebb.coordinator.OperatorRequest;

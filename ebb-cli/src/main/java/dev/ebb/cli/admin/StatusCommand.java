@@ -1,5 +1,6 @@
 package dev.ebb.cli.admin;
 
+import dev.ebb.cli.http.Json;
 import dev.ebb.coordinator.ClusterStatus;
 import java.io.IOException;
 import java.util.List;

@@ -2,7 +2,7 @@ package dev.ebb.cli.local;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
-import dev.ebb.cli.admin.HttpServers;
+import dev.ebb.cli.http.HttpServers;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
 import java.io.IOException;

@@ -3,6 +3,7 @@ package dev.ebb.cli.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ebb.cli.http.HttpServers;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.system.NettyEventLoop;
 import dev.ebb.cluster.system.NettyNetwork;

@@ -1,12 +1,12 @@
-package dev.ebb.cli.admin;
+package dev.ebb.cli.http;
 
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The JSON conventions of the admin API. */
-final class Json {
-  static final String CONTENT_TYPE = "application/json";
-  static final JsonMapper MAPPER =
+public final class Json {
+  public static final String CONTENT_TYPE = "application/json";
+  public static final JsonMapper MAPPER =
       JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
 
   private Json() {}

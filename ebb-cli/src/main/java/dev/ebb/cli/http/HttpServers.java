@@ -1,4 +1,4 @@
-package dev.ebb.cli.admin;
+package dev.ebb.cli.http;
 
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
@@ -11,8 +11,8 @@ import java.util.concurrent.Executors;
 
 /** Starts the JDK's HTTP server. */
 public final class HttpServers {
-  static final int MAX_CONNECTIONS = 128;
-  static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+  public static final int MAX_CONNECTIONS = 128;
+  public static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_HEADER_BYTES = 16 << 10;
 
   static {

@@ -1,0 +1,69 @@
+package dev.ebb.cli.admin;
+
+import dev.ebb.cli.admin.AdminMessage.Reply;
+import dev.ebb.cli.http.HttpException;
+import dev.ebb.cli.http.Json;
+import dev.ebb.cli.http.Request;
+import dev.ebb.cli.http.Response;
+import dev.ebb.cli.http.Right;
+import dev.ebb.cli.http.Route;
+import dev.ebb.coordinator.OperatorRequest;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.util.List;
+import java.util.function.Function;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+
+/** The routes whose requests are relayed to the leader. */
+final class AdminRoutes {
+  private static final int MAX_BODY_BYTES = 4096;
+
+  private final Function<AdminMessage, Reply> leader;
+
+  AdminRoutes(Function<AdminMessage, Reply> leader) {
+    this.leader = leader;
+  }
+
+  List<Route> createRoutes() {
+    return List.of(
+        new Route("GET", "/status", Right.ADMINISTER, _ -> relay(new AdminMessage.GetStatus())),
+        createOperatorRoute("/scale", RequestParser::parseScale),
+        createOperatorRoute("/resume", RequestParser::parseResume),
+        createOperatorRoute("/accept-loss", RequestParser::parseAcceptLoss));
+  }
+
+  private Route createOperatorRoute(String path, Function<JsonNode, OperatorRequest> parser) {
+    return new Route(
+        "POST",
+        path,
+        Right.ADMINISTER,
+        request -> relay(new AdminMessage.Submit(parseRequest(request, parser))));
+  }
+
+  private Response relay(AdminMessage message) {
+    Reply reply = leader.apply(message);
+    return Response.create(reply.statusCode(), Json.CONTENT_TYPE, reply.json() + "\n");
+  }
+
+  private static OperatorRequest parseRequest(
+      Request request, Function<JsonNode, OperatorRequest> parser) throws IOException {
+    // A web page of another origin cannot make a browser send this content type.
+    byte[] body = request.readBody(Json.CONTENT_TYPE, MAX_BODY_BYTES);
+    try {
+      return parser.apply(parseJson(body));
+    } catch (IllegalArgumentException refusal) {
+      throw new HttpException(
+          HttpURLConnection.HTTP_BAD_REQUEST, String.valueOf(refusal.getMessage()));
+    }
+  }
+
+  /** Treats malformed JSON as an absent body, so that the error names the expected fields. */
+  private static JsonNode parseJson(byte[] body) {
+    try {
+      return Json.MAPPER.readTree(body);
+    } catch (JacksonException _) {
+      return Json.MAPPER.missingNode();
+    }
+  }
+}
