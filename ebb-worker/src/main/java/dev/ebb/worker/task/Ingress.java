@@ -30,7 +30,7 @@ final class Ingress {
 
   private final Task task;
   private final TaskServices services;
-  private final InputPositions positions;
+  private final ProducerTable producers;
   private final Inbox inbox;
   private final Outbox outbox;
   private final ArrayDeque<Request> waiting = new ArrayDeque<>();
@@ -41,7 +41,7 @@ final class Ingress {
   Ingress(Task task, TaskServices services, InputPositions positions, Inbox inbox, Outbox outbox) {
     this.task = task;
     this.services = services;
-    this.positions = positions;
+    producers = positions.getProducers();
     this.inbox = inbox;
     this.outbox = outbox;
   }
@@ -97,22 +97,22 @@ final class Ingress {
 
   private void admit(Request request) {
     ProducerBatch batch = request.input.batch();
-    InputPositions.Verdict verdict = positions.classify(batch);
-    if (verdict == InputPositions.Verdict.AFTER_GAP) {
+    ProducerTable.Verdict verdict = producers.classify(batch);
+    if (verdict == ProducerTable.Verdict.AFTER_GAP) {
       request.callback.accept(new ProduceResult.Refused());
       return;
     }
-    if (verdict == InputPositions.Verdict.NEXT) {
+    if (verdict == ProducerTable.Verdict.NEXT) {
       task.admit(request.input);
       admittedRecords += batch.recordCount();
-    } else if (verdict == InputPositions.Verdict.RENUMBERED) {
+    } else if (verdict == ProducerTable.Verdict.RENUMBERED) {
       task.admit(new Input.Produced(batch.removePayload(), request.input.originTimeMs()));
     }
     // The other answers rest on earlier inputs, which may not be durable yet, so they wait too.
     ProduceResult result =
-        verdict == InputPositions.Verdict.STALE_EPOCH
+        verdict == ProducerTable.Verdict.STALE_EPOCH
             ? new ProduceResult.StaleEpoch()
-            : new ProduceResult.Acknowledged(positions.findOffset(batch));
+            : new ProduceResult.Acknowledged(producers.findOffset(batch));
     unprocessed.add(new Unprocessed(request, result, inbox.getAdmittedEndNumber()));
   }
 
