@@ -1,6 +1,6 @@
 package dev.ebb.coordinator;
 
-import dev.ebb.planner.CostModel;
+import dev.ebb.planner.Explanation;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -61,5 +61,5 @@ public record ClusterStatus(
 
   /** The planner's latest decision. */
   public record PlanSummary(
-      int workerCount, String reason, double flushIntervalMs, CostModel costs) {}
+      int workerCount, String reason, double flushIntervalMs, @Nullable Explanation explanation) {}
 }

@@ -1,5 +1,6 @@
 package dev.ebb.coordinator;
 
+import dev.ebb.planner.PlannerFactory;
 import dev.ebb.planner.ScalingPolicy;
 import java.time.Duration;
 import java.util.Objects;
@@ -10,7 +11,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param latencyLimit the limit on the end-to-end p99 latency
  */
-public record CoordinatorConfig(int minWorkers, int maxWorkers, Duration latencyLimit) {
+public record CoordinatorConfig(
+    int minWorkers, int maxWorkers, Duration latencyLimit, PlannerFactory plannerFactory) {
+  /** Creates a configuration with {@link PlannerFactory#loadConfigured}. */
+  public CoordinatorConfig(int minWorkers, int maxWorkers, Duration latencyLimit) {
+    this(minWorkers, maxWorkers, latencyLimit, PlannerFactory.loadConfigured());
+  }
+
   public CoordinatorConfig {
     var _ = new ScalingPolicy(minWorkers, maxWorkers, latencyLimit, Duration.ZERO); // Validates.
   }

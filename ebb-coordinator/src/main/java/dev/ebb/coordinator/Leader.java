@@ -197,7 +197,7 @@ final class Leader implements AutoCloseable {
   }
 
   private Planner createPlanner() {
-    return new Planner(Objects.requireNonNull(state.getDeployment()));
+    return config.plannerFactory().createPlanner(Objects.requireNonNull(state.getDeployment()));
   }
 
   private ScalingPolicy createPolicy() {

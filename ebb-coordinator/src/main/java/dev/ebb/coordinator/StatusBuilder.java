@@ -142,6 +142,9 @@ final class StatusBuilder {
 
   private static ClusterStatus.PlanSummary summarizePlan(Plan plan) {
     return new ClusterStatus.PlanSummary(
-        plan.workerCount(), plan.reason(), plan.flushInterval().toNanos() / 1e6, plan.costs());
+        plan.workerCount(),
+        plan.reason(),
+        plan.flushInterval().toNanos() / 1e6,
+        plan.explanation());
   }
 }

@@ -29,10 +29,11 @@ final class ClusterStatistics {
   private final Map<NodeId, WorkerStatistics> workers = new TreeMap<>();
   private final TaskStatistics tasks;
   private final TrafficStatistics traffic;
-  private final CostEstimator costEstimator = new CostEstimator();
+  private final CostEstimator costEstimator;
   private @Nullable Map<TaskId, NodeId> previousPlacement;
 
-  ClusterStatistics(Deployment deployment) {
+  ClusterStatistics(Deployment deployment, Set<CostTerm> omittedTerms) {
+    costEstimator = new CostEstimator(omittedTerms);
     this.deployment = deployment;
     tasks = new TaskStatistics(deployment);
     traffic = new TrafficStatistics(deployment.chains().size());

@@ -2,13 +2,16 @@ package dev.ebb.planner;
 
 import dev.ebb.cluster.control.WorkerReport;
 import dev.ebb.planner.NonNegativeLeastSquares.Prior;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Fits the {@link CostModel}, with one equation per report. Execution enters as the time that the
  * worker measured, times one fitted factor, so a change in the cost of user code does not disturb
  * the fitted communication costs.
  */
+@SuppressWarnings("EnumOrdinal")
 final class CostEstimator {
   private static final List<Prior> PRIORS =
       List.of(
@@ -24,7 +27,19 @@ final class CostEstimator {
   /** Busy time misses work outside the process, whereas a saturated worker's load is exactly 1. */
   private static final double SATURATED_WEIGHT = 20;
 
-  private final NonNegativeLeastSquares fit = new NonNegativeLeastSquares(PRIORS, LOAD_TOLERANCE);
+  private final NonNegativeLeastSquares fit;
+
+  CostEstimator(Set<CostTerm> omittedTerms) {
+    List<Prior> priors =
+        Arrays.stream(CostTerm.values())
+            .map(
+                term ->
+                    omittedTerms.contains(term)
+                        ? new Prior(0, Double.MIN_NORMAL)
+                        : PRIORS.get(term.ordinal()))
+            .toList();
+    fit = new NonNegativeLeastSquares(priors, LOAD_TOLERANCE);
+  }
 
   /** Adds the equation for {@code report}, which is the latest report of {@code worker}. */
   void addSample(WorkerReport report, WorkerStatistics worker) {

@@ -5,6 +5,7 @@ import dev.ebb.cluster.TaskId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the cluster should look like now. Each plan replaces the previous one.
@@ -14,8 +15,7 @@ import java.util.Map;
  *     in {@code workersToRelease}; empty if there is no such worker
  * @param workersToRelease the workers that should start to drain
  * @param reason why this worker count was chosen, for operators
- * @param costs the fitted costs
- * @param predictedLoads each worker's load under {@code placement}, where 1 is saturation
+ * @param explanation null from a planner that has no cost model
  */
 public record Plan(
     int workerCount,
@@ -23,5 +23,4 @@ public record Plan(
     List<NodeId> workersToRelease,
     Duration flushInterval,
     String reason,
-    CostModel costs,
-    Map<NodeId, Double> predictedLoads) {}
+    @Nullable Explanation explanation) {}

@@ -22,15 +22,17 @@ class PlacementTest {
     var cluster = createSteadyCluster(Workload.createHeavy(64), 8, 80_000);
 
     for (int chain = 0; chain < Workload.CHAIN_COUNT; chain++) {
-      assertThat(cluster.plan.costs().executionNanos().get(chain))
+      assertThat(cluster.plan.explanation().costs().executionNanos().get(chain))
           .isCloseTo(cluster.workload.getExecutionNanos(chain), withinPercentage(10));
     }
     cluster
         .plan
-        .predictedLoads()
+        .explanation()
+        .workers()
         .forEach(
-            (node, load) ->
-                assertThat(load).isCloseTo(cluster.getLoad(node), withinPercentage(10)));
+            worker ->
+                assertThat(worker.predictedLoad())
+                    .isCloseTo(cluster.getLoad(new NodeId(worker.node())), withinPercentage(10)));
   }
 
   @Test
@@ -50,7 +52,8 @@ class PlacementTest {
 
     List<Step> steps = cluster.runAtRate(90, 4_000_000);
 
-    assertThat(cluster.plan.costs().messageNanos()).isCloseTo(140_000, withinPercentage(30));
+    assertThat(cluster.plan.explanation().costs().messageNanos())
+        .isCloseTo(140_000, withinPercentage(30));
     assertThat(cluster.workers.values()).allMatch(worker -> worker.targetPeerCount <= 20);
     assertThat(steps.subList(50, steps.size())).allMatch(Step::isWithinLatencyLimit);
   }

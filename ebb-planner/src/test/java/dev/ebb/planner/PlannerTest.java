@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The planner's contract in unusual situations. */
 class PlannerTest {
-  private final Planner planner = new Planner(Workload.createLight(4).createDeployment());
+  private final Planner planner = new CostBasedPlanner(Workload.createLight(4).createDeployment());
   private final ScalingPolicy policy = SyntheticCluster.createPolicy(1, 4);
 
   @Test

@@ -72,7 +72,7 @@ final class SyntheticCluster {
   }
 
   void replaceLeader() {
-    planner = new Planner(workload.createDeployment());
+    planner = new CostBasedPlanner(workload.createDeployment());
   }
 
   void removeWorker(NodeId node) {
