@@ -27,7 +27,7 @@ public final class LatencyRecorder {
   /** The alerts that were scheduled in the 10 s from {@code startSeconds} into the timed phase. */
   public record Window(long startSeconds, Summary summary) {}
 
-  private static final int WINDOW_MILLIS = 10_000;
+  public static final int WINDOW_MILLIS = 10_000;
   private static final int SIGNIFICANT_DIGITS = 3;
 
   private final Workload workload;

@@ -2,25 +2,40 @@ package dev.ebb.benchmarks.cluster;
 
 import dev.ebb.benchmarks.workload.LoadClock;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.function.DoubleSupplier;
 
 /** Samples a cluster's status and CPU time. */
 public final class ClusterMonitor {
   /** A sample costs the cluster a status request, and this process a scan of {@code /proc}. */
   private static final long SAMPLE_INTERVAL_MILLIS = 1_000;
 
-  private final LocalCluster cluster;
+  private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
+
+  private final AdminClient admin;
+  private final DoubleSupplier clusterCpuSeconds;
   private final UsageHistory history = new UsageHistory();
   private ClusterStatus status;
   private long nextSampleMillis = Long.MIN_VALUE;
   private long migrationCount;
   private double maxPauseMillis;
 
-  public ClusterMonitor(LocalCluster cluster) throws IOException, InterruptedException {
-    this.cluster = cluster;
-    this.status =
-        cluster
-            .fetchStatus()
-            .orElseThrow(() -> new IOException(cluster.getAdminUri() + "/status does not answer"));
+  private ClusterMonitor(AdminClient admin, DoubleSupplier clusterCpuSeconds)
+      throws IOException, InterruptedException {
+    this.admin = admin;
+    this.clusterCpuSeconds = clusterCpuSeconds;
+    this.status = admin.awaitReady(READY_TIMEOUT);
+  }
+
+  public static ClusterMonitor ofLocal(LocalCluster cluster)
+      throws IOException, InterruptedException {
+    return new ClusterMonitor(cluster.getAdminClient(), cluster::readCpuSeconds);
+  }
+
+  /** Waits until the cluster is ready. Its CPU time is unknown, and counts as 0. */
+  public static ClusterMonitor ofRemote(AdminClient admin)
+      throws IOException, InterruptedException {
+    return new ClusterMonitor(admin, () -> 0);
   }
 
   public void takeSampleIfDue(LoadClock clock) throws InterruptedException {
@@ -28,11 +43,11 @@ public final class ClusterMonitor {
       return;
     }
     nextSampleMillis = clock.getMillis() + SAMPLE_INTERVAL_MILLIS;
-    cluster.fetchStatus().ifPresent(this::applyStatus);
+    admin.fetchStatus().ifPresent(this::applyStatus);
     history.addSample(
         new UsageHistory.Sample(
             clock.getMillis(),
-            cluster.readCpuSeconds(),
+            clusterCpuSeconds.getAsDouble(),
             CpuTime.readProcess(ProcessHandle.current()).ownSeconds(),
             status.workerCount()));
   }

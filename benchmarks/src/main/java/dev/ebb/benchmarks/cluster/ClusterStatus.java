@@ -6,7 +6,11 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** The fields of {@code GET /status} that the benchmark uses. */
 record ClusterStatus(
-    int workerCount, long migrationCount, double maxPauseMillis, List<Node> nodes) {
+    boolean isReady,
+    int workerCount,
+    long migrationCount,
+    double maxPauseMillis,
+    List<Node> nodes) {
   /** One process of the cluster. */
   record Node(String id, long pid, boolean isWorker, boolean isLeader, int taskCount) {}
 
@@ -14,6 +18,7 @@ record ClusterStatus(
     JsonNode status = JsonMapper.shared().readTree(json);
     JsonNode migrations = status.required("migrations");
     return new ClusterStatus(
+        status.required("is_ready").asBoolean(),
         status.required("workers").asInt(),
         migrations.required("completed").asLong(),
         migrations.required("max_pause_ms").asDouble(),

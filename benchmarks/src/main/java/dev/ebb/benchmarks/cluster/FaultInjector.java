@@ -51,7 +51,7 @@ public final class FaultInjector {
   private Optional<String> killBusiestNode(Predicate<ClusterStatus.Node> filter)
       throws InterruptedException {
     List<ClusterStatus.Node> nodes =
-        cluster.fetchStatus().map(ClusterStatus::nodes).orElse(List.of());
+        cluster.getAdminClient().fetchStatus().map(ClusterStatus::nodes).orElse(List.of());
     return nodes.stream()
         .filter(filter)
         .max(Comparator.comparingInt(ClusterStatus.Node::taskCount))

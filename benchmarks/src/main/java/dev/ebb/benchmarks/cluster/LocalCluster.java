@@ -3,9 +3,6 @@ package dev.ebb.benchmarks.cluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,7 +10,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import org.apache.kafka.common.utils.Utils;
 
 /**
@@ -33,15 +29,13 @@ public final class LocalCluster implements AutoCloseable {
   private static final String HOST = "127.0.0.1";
   private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(20);
-  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
   private static final int LOG_TAIL_LINES = 40;
 
   private final Config config;
   private final int port = FreePorts.findRange(2);
   private final int httpPort = port + 1;
   private final Path directory;
-  private final HttpClient httpClient =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final AdminClient adminClient = new AdminClient(getAdminUri());
 
   /** One entry per start. All but the last have been killed. */
   private final List<ProcessTree> processTrees = new ArrayList<>();
@@ -104,19 +98,8 @@ public final class LocalCluster implements AutoCloseable {
     return processTrees.stream().mapToDouble(ProcessTree::readCpuSeconds).sum();
   }
 
-  /** Returns nothing while the cluster cannot answer, as during the election of a leader. */
-  Optional<ClusterStatus> fetchStatus() throws InterruptedException {
-    HttpRequest request =
-        HttpRequest.newBuilder(getAdminUri().resolve("/status")).timeout(STATUS_TIMEOUT).build();
-    try {
-      HttpResponse<String> response =
-          httpClient.send(request, HttpResponse.BodyHandlers.ofString());
-      return response.statusCode() == 200
-          ? Optional.of(ClusterStatus.parse(response.body()))
-          : Optional.empty();
-    } catch (IOException _) {
-      return Optional.empty();
-    }
+  AdminClient getAdminClient() {
+    return adminClient;
   }
 
   public synchronized void throwIfExited() throws IOException {
@@ -171,7 +154,7 @@ public final class LocalCluster implements AutoCloseable {
       return;
     }
     closed = true;
-    httpClient.shutdownNow();
+    adminClient.close();
     try {
       for (ProcessTree tree : processTrees) {
         tree.terminateAll(STOP_TIMEOUT);

@@ -34,7 +34,6 @@ record ClusterBenchmark(
     // Nothing is running any more, so the last line of the report is the last line of output.
     int exitCode = Report.printVerdict(result.verdict());
     if (result.verdict().isCorrect()) {
-      Report.printLatency(result.latency());
       printCost(result);
     }
     return exitCode;
@@ -59,7 +58,7 @@ record ClusterBenchmark(
   private Result runWorkload(LocalCluster cluster)
       throws IOException, InterruptedException, ExecutionException {
     String bootstrap = cluster.getBootstrapAddress();
-    var monitor = new ClusterMonitor(cluster);
+    var monitor = ClusterMonitor.ofLocal(cluster);
     var injector = new FaultInjector(cluster, faults);
     try (Checker checker = clients.createChecker(bootstrap, workload);
         Generator generator = clients.createGenerator(bootstrap, workload, Generator.Slice.ALL)) {
@@ -71,7 +70,8 @@ record ClusterBenchmark(
               Probe.ofSchedule(workload, clock),
               Probe.ofGenerator(generator),
               Probe.ofChecker(checker, latency),
-              new ClusterProbe(cluster, monitor, injector, workload, clock));
+              new ClusterProbe(monitor, clock),
+              new FaultProbe(cluster, injector, workload, clock));
       Verdict verdict =
           Phases.runCheckedLoad(generator, clock, checker, clients.getTimeouts(), probes);
       injector.throwIfAnyPending();
@@ -80,20 +80,10 @@ record ClusterBenchmark(
   }
 
   private void printCost(Result result) {
-    ClusterMonitor monitor = result.monitor();
-    // An overloaded cluster works off its backlog after the load has ended, and that work counts.
-    long endMillis = Math.max(workload.getEndMillis(), result.latency().getLastReceiptMillis());
-    UsageHistory.Usage usage = monitor.getHistory().getUsage(workload.getWarmUpMillis(), endMillis);
-    double seconds = (endMillis - workload.getWarmUpMillis()) / 1e3;
-    Report.printLine(
-        "migrations: %d, longest pause %.0f ms",
-        monitor.getMigrationCount(), monitor.getMaxPauseMillis());
-    Report.printLine("workers: %d to %d", usage.minWorkers(), usage.maxWorkers());
-    Report.printLine(
-        "worker-seconds: %.0f, which is %.0f%% of the %.0f for static provisioning",
-        usage.workerSeconds(),
-        100 * usage.workerSeconds() / usage.staticWorkerSeconds(),
-        usage.staticWorkerSeconds());
+    var report = new UsageReport(workload, result.latency(), result.monitor());
+    report.printUsage();
+    UsageHistory.Usage usage = report.getUsage();
+    double seconds = (report.getEndMillis() - workload.getWarmUpMillis()) / 1e3;
     Report.printGenerator(result.generator());
     Report.printLine(
         "CPU-seconds in %.1f s: cluster %.1f, generator and checker %.1f (not counted)",

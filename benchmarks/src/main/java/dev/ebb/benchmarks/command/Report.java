@@ -5,6 +5,7 @@ import dev.ebb.benchmarks.checker.Totals;
 import dev.ebb.benchmarks.checker.Verdict;
 import dev.ebb.benchmarks.generator.Generator;
 import java.util.Locale;
+import java.util.function.Function;
 import picocli.CommandLine;
 
 /** The console output of the commands. Numbers are formatted alike in every locale. */
@@ -34,8 +35,16 @@ final class Report {
   }
 
   static void printLatency(LatencyRecorder latency) {
+    printLatency(latency, _ -> "");
+  }
+
+  /** Appends the text of {@code suffix} to each window's line. */
+  static void printLatency(
+      LatencyRecorder latency, Function<LatencyRecorder.Window, String> suffix) {
     for (LatencyRecorder.Window window : latency.getWindows()) {
-      printLine("  window at %4d s: %s", window.startSeconds(), describeLatency(window.summary()));
+      printLine(
+          "  window at %4d s: %s%s",
+          window.startSeconds(), describeLatency(window.summary()), suffix.apply(window));
     }
     LatencyRecorder.Window worst = latency.getWorstWindow();
     printLine("latency: %s", describeLatency(latency.getOverallSummary()));

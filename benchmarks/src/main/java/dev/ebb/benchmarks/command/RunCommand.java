@@ -3,15 +3,20 @@ package dev.ebb.benchmarks.command;
 import dev.ebb.benchmarks.checker.Checker;
 import dev.ebb.benchmarks.checker.LatencyRecorder;
 import dev.ebb.benchmarks.checker.Verdict;
+import dev.ebb.benchmarks.cluster.AdminClient;
+import dev.ebb.benchmarks.cluster.ClusterMonitor;
 import dev.ebb.benchmarks.generator.Generator;
 import dev.ebb.benchmarks.workload.LoadClock;
 import dev.ebb.benchmarks.workload.Workload;
 import java.io.IOException;
-import java.util.List;
+import java.net.URI;
+import java.util.ArrayList;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** Generates and checks in one process. */
 @Command(
@@ -19,6 +24,13 @@ import picocli.CommandLine.Mixin;
     description = "Send the workload to a running engine, and verify its output.")
 public final class RunCommand implements Callable<Integer> {
   @Mixin private final BootstrapOption bootstrap = new BootstrapOption();
+
+  @Option(
+      names = "--url",
+      description =
+          "Ebb's admin API. With it, the run waits for the cluster, and reports its workers.")
+  private @Nullable URI adminUri;
+
   @Mixin private final WorkloadOptions workloadOptions = new WorkloadOptions();
   @Mixin private final ClientOptions clients = new ClientOptions();
 
@@ -26,22 +38,38 @@ public final class RunCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     Workload workload = workloadOptions.createWorkload();
     Report.printLine("workload: %s", workload);
+    if (adminUri == null) {
+      return runWorkload(workload, null);
+    }
+    try (var admin = new AdminClient(adminUri)) {
+      return runWorkload(workload, ClusterMonitor.ofRemote(admin));
+    }
+  }
+
+  private int runWorkload(Workload workload, @Nullable ClusterMonitor monitor)
+      throws IOException, InterruptedException, ExecutionException {
     try (Checker checker = clients.createChecker(bootstrap.servers, workload);
         Generator generator =
             clients.createGenerator(bootstrap.servers, workload, Generator.Slice.ALL)) {
       Phases.runPreload(generator);
       LoadClock clock = Phases.createClock();
       LatencyRecorder latency = checker.recordLatency(workload, clock);
-      List<Probe> probes =
-          List.of(
-              Probe.ofSchedule(workload, clock),
-              Probe.ofGenerator(generator),
-              Probe.ofChecker(checker, latency));
+      var probes = new ArrayList<Probe>();
+      probes.add(Probe.ofSchedule(workload, clock));
+      probes.add(Probe.ofGenerator(generator));
+      probes.add(Probe.ofChecker(checker, latency));
+      if (monitor != null) {
+        probes.add(new ClusterProbe(monitor, clock));
+      }
       Verdict verdict =
           Phases.runCheckedLoad(generator, clock, checker, clients.getTimeouts(), probes);
       int exitCode = Report.printVerdict(verdict);
       if (verdict.isCorrect()) {
-        Report.printLatency(latency);
+        if (monitor == null) {
+          Report.printLatency(latency);
+        } else {
+          new UsageReport(workload, latency, monitor).printUsage();
+        }
         Report.printGenerator(generator);
       }
       return exitCode;

@@ -1,0 +1,56 @@
+package dev.ebb.benchmarks.cluster;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
+
+/** Reads the status of an Ebb cluster from its admin API. */
+public final class AdminClient implements AutoCloseable {
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+  private final URI statusUri;
+  private final HttpClient httpClient =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  public AdminClient(URI adminUri) {
+    statusUri = adminUri.resolve("/status");
+  }
+
+  /** Returns nothing while the cluster cannot answer, as during the election of a leader. */
+  Optional<ClusterStatus> fetchStatus() throws InterruptedException {
+    HttpRequest request = HttpRequest.newBuilder(statusUri).timeout(TIMEOUT).build();
+    try {
+      HttpResponse<String> response =
+          httpClient.send(request, HttpResponse.BodyHandlers.ofString());
+      return response.statusCode() == 200
+          ? Optional.of(ClusterStatus.parse(response.body()))
+          : Optional.empty();
+    } catch (IOException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** Waits until every task of the cluster runs, and returns the status that says so. */
+  ClusterStatus awaitReady(Duration timeout) throws IOException, InterruptedException {
+    Instant deadline = Instant.now().plus(timeout);
+    while (Instant.now().isBefore(deadline)) {
+      Optional<ClusterStatus> status = fetchStatus().filter(ClusterStatus::isReady);
+      if (status.isPresent()) {
+        return status.get();
+      }
+      Thread.sleep(TIMEOUT);
+    }
+    throw new IOException(
+        "%s did not report a ready cluster within %d s".formatted(statusUri, timeout.toSeconds()));
+  }
+
+  @Override
+  public void close() {
+    httpClient.shutdownNow();
+  }
+}
