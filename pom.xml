@@ -166,6 +166,8 @@
             </goals>
             <configuration>
               <version>[25,26)</version>
+              <!-- Also when Maven itself runs on JDK 25, so that the linters do not use the java on PATH. -->
+              <useJdk>Never</useJdk>
             </configuration>
           </execution>
         </executions>
