@@ -41,7 +41,7 @@ public record ClusterStatus(
    * One member. Nodes that were released and have stopped are left out.
    *
    * @param roles "coordinator", "worker" or both
-   * @param state "standby", "active", "draining" or "fenced"
+   * @param state "standby", "active", "draining", "drained" or "fenced"
    * @param load the fraction of the time that the worker's loop was busy
    */
   public record Node(

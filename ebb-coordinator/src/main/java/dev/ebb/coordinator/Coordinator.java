@@ -5,6 +5,7 @@ import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Deployment;
+import dev.ebb.cluster.metadata.Member;
 import dev.ebb.cluster.metadata.Outcome;
 import dev.ebb.coordinator.consensus.Consensus;
 import dev.ebb.coordinator.consensus.Consensus.Leadership;
@@ -12,6 +13,7 @@ import dev.ebb.coordinator.provision.Provisioner;
 import dev.ebb.coordinator.state.ClusterState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -128,6 +130,17 @@ public final class Coordinator implements AutoCloseable {
     return stored;
   }
 
+  /** Hands the leadership to another active coordinator, if this one leads and there is one. */
+  public CompletableFuture<Void> handOverLeadership() {
+    return CompletableFuture.supplyAsync(this::findSuccessor, loop)
+        .thenComposeAsync(
+            successor ->
+                successor
+                    .map(consensus::transferLeadership)
+                    .orElseGet(() -> CompletableFuture.completedFuture(null)),
+            loop);
+  }
+
   /** Stops the coordinator and its consensus, which may block. */
   @Override
   public void close() {
@@ -138,6 +151,15 @@ public final class Coordinator implements AutoCloseable {
           server.close();
         });
     consensus.close();
+  }
+
+  private Optional<NodeId> findSuccessor() {
+    return state.getMembership().getMembers().stream()
+        .filter(member -> member.descriptor().isCoordinator())
+        .filter(member -> member.status() != Member.Status.FENCED)
+        .map(Member::getNodeId)
+        .filter(node -> leadership.isLocal() && !node.equals(leadership.leader()))
+        .findFirst();
   }
 
   private void startLeading() {

@@ -1,5 +1,6 @@
 package dev.ebb.coordinator;
 
+import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.metadata.Waiver;
 import org.jspecify.annotations.Nullable;
 
@@ -21,4 +22,9 @@ public sealed interface OperatorRequest {
    * @param log the name of the log's writer, as the status shows it
    */
   record AcceptLoss(String log) implements OperatorRequest {}
+
+  /**
+   * Moves a node's tasks and log replicas away, or makes it active again if {@code isCancelled}.
+   */
+  record Drain(NodeId node, boolean isCancelled) implements OperatorRequest {}
 }

@@ -1,16 +1,20 @@
 package dev.ebb.coordinator;
 
 import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.control.TaskReport.Phase;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.LogMetadata;
+import dev.ebb.cluster.metadata.Member;
 import dev.ebb.cluster.metadata.Ownership;
 import dev.ebb.cluster.metadata.Waiver;
 import dev.ebb.coordinator.state.ClusterState;
+import dev.ebb.coordinator.state.Membership;
 import dev.ebb.log.LogMaintenance;
 import java.util.ArrayDeque;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +78,8 @@ final class OperatorService implements AutoCloseable {
       case OperatorRequest.Scale(Integer workerCount) -> createScale(workerCount);
       case OperatorRequest.ResumeTask(String task, Waiver waiver) -> createResume(task, waiver);
       case OperatorRequest.AcceptLoss(String log) -> createAcceptLoss(log);
+      case OperatorRequest.Drain(NodeId node, boolean isCancelled) ->
+          createDrain(node, isCancelled);
     };
   }
 
@@ -85,6 +91,25 @@ final class OperatorService implements AutoCloseable {
           "the worker count must be from 1 to " + limit + ", but is " + workerCount);
     }
     return new Command.SetWorkerCount(workerCount);
+  }
+
+  private Command createDrain(NodeId node, boolean isCancelled) {
+    Membership membership = state.getMembership();
+    Member member = membership.getMember(node);
+    if (member == null) {
+      throw new IllegalArgumentException(node + " is not a member");
+    }
+    if (isCancelled) {
+      if (!membership.isCordoned(node)) {
+        throw new IllegalArgumentException("no drain of " + node + " was requested");
+      }
+      return new Command.CancelDrain(member.getIncarnation());
+    }
+    Optional<String> refusal = membership.findDrainRefusal(member.getIncarnation());
+    if (refusal.isPresent()) {
+      throw new IllegalArgumentException("cannot drain " + node + ": " + refusal.get());
+    }
+    return new Command.DrainMember(member.getIncarnation(), false);
   }
 
   private Command createResume(String taskName, Waiver waiver) {

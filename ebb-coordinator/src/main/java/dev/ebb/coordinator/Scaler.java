@@ -63,7 +63,9 @@ final class Scaler {
     var drainingWorkers = new ArrayDeque<Member>();
     for (Member worker : membership.listRunningWorkers()) {
       if (worker.status() == Status.DRAINING) {
-        drainingWorkers.add(worker);
+        if (!membership.isCordoned(worker.getNodeId())) {
+          drainingWorkers.add(worker);
+        }
       } else if (plan.workersToRelease().contains(worker.getNodeId())) {
         commit(new Command.SetStatus(worker.getIncarnation(), Status.DRAINING), plan.reason());
       } else {
@@ -109,7 +111,7 @@ final class Scaler {
 
   private boolean isDraining(NodeId node) {
     Member member = membership.getMember(node);
-    return member != null && member.status() == Status.DRAINING;
+    return member != null && member.status() == Status.DRAINING && !membership.isCordoned(node);
   }
 
   private void commit(Command command, String reason) {

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Summarizes the replicated state and the leader's knowledge as one {@link ClusterStatus}. */
@@ -127,12 +128,23 @@ final class StatusBuilder {
         member.getNodeId().value(),
         descriptor.processId(),
         roles,
-        member.status().name().toLowerCase(Locale.ROOT),
+        describeState(member),
         taskCounts.getOrDefault(member.getIncarnation(), 0),
         descriptor.dataDirectory(),
         descriptor.address().toString(),
         member.getNodeId().equals(leader),
         report == null ? 0 : (double) report.busyNanos() / Math.max(1, report.intervalNanos()));
+  }
+
+  private String describeState(Member member) {
+    if (state.getMembership().isCordoned(member.getNodeId())) {
+      Optional<String> blocker = state.findReleaseBlocker(member.getNodeId());
+      if (blocker.isEmpty()) {
+        return "drained";
+      }
+      waits.add("a drain waits: " + blocker.get());
+    }
+    return member.status().name().toLowerCase(Locale.ROOT);
   }
 
   private static double computeInputRate(WorkerReport report) {

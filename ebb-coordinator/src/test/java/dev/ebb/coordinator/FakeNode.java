@@ -44,7 +44,7 @@ final class FakeNode implements ControlPlane.Listener {
   boolean isFenced;
 
   private final TestCluster cluster;
-  private final EventLoop loop;
+  final EventLoop loop;
   private final List<Integer> pausesMs = new ArrayList<>();
   private LogWriter writer;
 

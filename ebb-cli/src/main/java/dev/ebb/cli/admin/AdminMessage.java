@@ -1,7 +1,7 @@
 package dev.ebb.cli.admin;
 
-import dev.ebb.cli.http.Json;
 import dev.ebb.api.codec.Codecs;
+import dev.ebb.cli.http.Json;
 import dev.ebb.cluster.io.Protocol;
 import dev.ebb.coordinator.OperatorRequest;
 import java.net.HttpURLConnection;

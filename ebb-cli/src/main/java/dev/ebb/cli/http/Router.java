@@ -27,7 +27,9 @@ public final class Router implements HttpHandler {
     try {
       String path = exchange.getRequestURI().getPath();
       Route route = findRoute(exchange.getRequestMethod(), path);
-      return route.handler().handle(new Request(exchange, path.substring(route.getPrefix().length())));
+      return route
+          .handler()
+          .handle(new Request(exchange, path.substring(route.getPrefix().length())));
     } catch (HttpException refusal) {
       return refusal.getResponse();
     }

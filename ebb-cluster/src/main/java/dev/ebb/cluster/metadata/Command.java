@@ -25,6 +25,17 @@ public sealed interface Command {
   /** Changes the status of a member that is not fenced. */
   record SetStatus(Incarnation member, Member.Status status) implements Command {}
 
+  /**
+   * Drains a member whatever the plan says, until it joins again. Rejected if too few other nodes
+   * are active to take over.
+   *
+   * @param isStopping whether to fence the member if nothing depends on it any more
+   */
+  record DrainMember(Incarnation member, boolean isStopping) implements Command {}
+
+  /** Undoes {@link DrainMember}. */
+  record CancelDrain(Incarnation member) implements Command {}
+
   /** Changes the metadata of a log. */
   record ChangeLog(LogCommand change) implements Command {}
 

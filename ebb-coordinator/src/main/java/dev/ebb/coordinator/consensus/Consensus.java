@@ -21,6 +21,11 @@ public interface Consensus extends AutoCloseable {
     return Optional.empty();
   }
 
+  /** Asks {@code successor} to start an election, which this leader does not contest. */
+  default CompletableFuture<Void> transferLeadership(NodeId successor) {
+    return CompletableFuture.completedFuture(null);
+  }
+
   @Override
   void close();
 

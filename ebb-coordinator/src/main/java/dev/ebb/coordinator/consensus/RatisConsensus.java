@@ -1,5 +1,6 @@
 package dev.ebb.coordinator.consensus;
 
+import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.EventLoop;
@@ -16,6 +17,7 @@ import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -31,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 public final class RatisConsensus implements Consensus {
   /** Ratis does not announce every change of role, nor that it has stopped after an error. */
   private static final Duration ROLE_POLL_INTERVAL = Duration.ofMillis(200);
+
+  private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(3);
 
   private final EventLoop loop;
   private final Network network;
@@ -107,6 +111,20 @@ public final class RatisConsensus implements Consensus {
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }
+  }
+
+  @Override
+  public CompletableFuture<Void> transferLeadership(NodeId successor) {
+    RaftServer raft = Objects.requireNonNull(server, "consensus has not started").raft();
+    var request =
+        new TransferLeadershipRequest(
+            clientId,
+            raft.getId(),
+            RatisConfig.GROUP_ID,
+            nextCallId++,
+            RatisConfig.toPeerId(successor),
+            TRANSFER_TIMEOUT.toMillis());
+    return loop.offload(() -> raft.transferLeadership(request)).thenAccept(this::checkSuccess);
   }
 
   /** Blocks until Ratis has stopped. Any thread may call it. */
@@ -196,6 +214,12 @@ public final class RatisConsensus implements Consensus {
       throw new CompletionException("the proposal's outcome is unknown", reply.getException());
     }
     return reply.getMessage().getContent().toByteArray();
+  }
+
+  private void checkSuccess(RaftClientReply reply) {
+    if (!reply.isSuccess()) {
+      throw new CompletionException(reply.getException());
+    }
   }
 
   private void pollRole() {

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** The cluster's metadata. The same commands in the same order give the same state. */
 public final class ClusterState {
   private static final VersionedCodec<Snapshot> SNAPSHOT_CODEC =
-      new VersionedCodec<>("coordinator snapshot", 3, Codecs.ofRecord(Snapshot.class));
+      new VersionedCodec<>("coordinator snapshot", 4, Codecs.ofRecord(Snapshot.class));
 
   private final Membership membership;
   private final LogDirectory logs;
@@ -95,6 +95,8 @@ public final class ClusterState {
       case Command.Deploy deploy -> deploy(deploy.clusterId(), deploy.deployment());
       case Command.Join join -> join(join);
       case Command.SetStatus change -> membership.setStatus(change.member(), change.status());
+      case Command.DrainMember drain -> drainMember(drain.member(), drain.isStopping());
+      case Command.CancelDrain cancel -> membership.uncordon(cancel.member());
       case Command.ChangeLog change -> changeLog(change.change());
       case Command.AssignTask assign -> ownerships.assign(assign);
       case Command.TransferTask transfer -> ownerships.transfer(transfer);
@@ -209,6 +211,13 @@ public final class ClusterState {
     Outcome outcome = logs.apply(change, membership::isFenced);
     ownerships.truncateLog(change.writer());
     return outcome;
+  }
+
+  private Outcome drainMember(Incarnation member, boolean isStopping) {
+    Outcome outcome = membership.cordon(member);
+    return isStopping && findReleaseBlocker(member.node()).isEmpty()
+        ? membership.setStatus(member, Member.Status.FENCED)
+        : outcome;
   }
 
   private Outcome releaseWorker(NodeId node) {

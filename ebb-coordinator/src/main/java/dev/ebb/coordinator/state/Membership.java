@@ -14,6 +14,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -25,11 +26,16 @@ public final class Membership {
   private final SortedMap<NodeId, Member> members = new TreeMap<>();
   private final Set<NodeId> allocatedNodes = new TreeSet<>();
   private final Set<NodeId> releasedNodes = new TreeSet<>();
+  private final Set<NodeId> cordonedNodes = new TreeSet<>();
   private final SortedMap<NodeId, Member> changedMembers = new TreeMap<>();
   private int lastGeneration;
 
-  record Snapshot(List<Member> members, List<NodeId> allocatedNodes, List<NodeId> releasedNodes) {
-    static final Snapshot EMPTY = new Snapshot(List.of(), List.of(), List.of());
+  record Snapshot(
+      List<Member> members,
+      List<NodeId> allocatedNodes,
+      List<NodeId> releasedNodes,
+      List<NodeId> cordonedNodes) {
+    static final Snapshot EMPTY = new Snapshot(List.of(), List.of(), List.of(), List.of());
   }
 
   Membership(Snapshot snapshot) {
@@ -39,6 +45,7 @@ public final class Membership {
     }
     allocatedNodes.addAll(snapshot.allocatedNodes());
     releasedNodes.addAll(snapshot.releasedNodes());
+    cordonedNodes.addAll(snapshot.cordonedNodes());
   }
 
   /** Returns every member, fenced ones too, by ascending id. */
@@ -88,6 +95,48 @@ public final class Membership {
     return Collections.unmodifiableSet(releasedNodes);
   }
 
+  /** Returns whether {@code node} drains on request, so that no plan may activate or release it. */
+  public boolean isCordoned(NodeId node) {
+    return cordonedNodes.contains(node);
+  }
+
+  /** Returns why the other nodes cannot take over from {@code member}, or nothing if they can. */
+  public Optional<String> findDrainRefusal(Incarnation member) {
+    Status status = getStatus(member);
+    if (status == Status.FENCED || status == Status.STANDBY) {
+      return Optional.of(member.node() + " is not active");
+    }
+    List<NodeDescriptor> others =
+        members.values().stream()
+            .filter(other -> other.status() == Status.ACTIVE)
+            .filter(other -> !other.getIncarnation().equals(member))
+            .map(Member::descriptor)
+            .toList();
+    if (others.stream().noneMatch(NodeDescriptor::isWorker)) {
+      return Optional.of("no other worker is active");
+    }
+    return others.size() < 2
+        ? Optional.of("a log needs two active nodes, and only one would be left")
+        : Optional.empty();
+  }
+
+  Outcome cordon(Incarnation member) {
+    Optional<String> refusal = findDrainRefusal(member);
+    if (refusal.isPresent()) {
+      return reject(refusal.get());
+    }
+    cordonedNodes.add(member.node());
+    return setStatus(member, Status.DRAINING);
+  }
+
+  Outcome uncordon(Incarnation member) {
+    if (getStatus(member) != Status.DRAINING) {
+      return reject(member + " is not draining");
+    }
+    cordonedNodes.remove(member.node());
+    return setStatus(member, Status.ACTIVE);
+  }
+
   Outcome join(Command.Join join) {
     NodeDescriptor descriptor = join.descriptor();
     NodeId node = descriptor.incarnation().node();
@@ -124,6 +173,9 @@ public final class Membership {
     if (status == Status.STANDBY) {
       return reject(incarnation + " can become a standby only by joining");
     }
+    if (status == Status.ACTIVE && isCordoned(incarnation.node())) {
+      return reject(incarnation + " drains on request");
+    }
     Member member = Objects.requireNonNull(members.get(incarnation.node()));
     if (status != Status.FENCED
         && member.descriptor().isWorker()
@@ -158,11 +210,17 @@ public final class Membership {
 
   Snapshot createSnapshot() {
     return new Snapshot(
-        List.copyOf(members.values()), List.copyOf(allocatedNodes), List.copyOf(releasedNodes));
+        List.copyOf(members.values()),
+        List.copyOf(allocatedNodes),
+        List.copyOf(releasedNodes),
+        List.copyOf(cordonedNodes));
   }
 
   private void put(Member member) {
     members.put(member.getNodeId(), member);
     changedMembers.put(member.getNodeId(), member);
+    if (member.status() != Status.DRAINING) {
+      cordonedNodes.remove(member.getNodeId());
+    }
   }
 }
