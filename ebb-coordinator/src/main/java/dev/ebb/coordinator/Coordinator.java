@@ -108,6 +108,15 @@ public final class Coordinator implements AutoCloseable {
         loop);
   }
 
+  /** Returns the status with the leader's measurements, or nothing on a follower. */
+  public CompletableFuture<Optional<ClusterOverview>> getOverview() {
+    return getStatus()
+        .thenApplyAsync(
+            status ->
+                Optional.ofNullable(leader).map(term -> term.getMonitor().createOverview(status)),
+            loop);
+  }
+
   /** Fixes the number of workers, or leaves it to the planner if {@code workerCount} is empty. */
   public CompletableFuture<Void> scale(OptionalInt workerCount) {
     return submit(new OperatorRequest.Scale(workerCount.isEmpty() ? null : workerCount.getAsInt()));

@@ -52,6 +52,7 @@ final class Leader implements AutoCloseable {
   private final Provisioning provisioning;
   private final Scaler scaler;
   private final OperatorService operatorService;
+  private final Monitor monitor;
   private final List<Cancellable> timers;
   private Plan plan;
 
@@ -79,9 +80,11 @@ final class Leader implements AutoCloseable {
     provisioning = new Provisioning(loop, membership, proposer, provisioner, sessions::isConnected);
     scaler = new Scaler(loop, state, proposer, provisioning);
     operatorService = new OperatorService(state, proposer, reports, logMaintenance, config);
+    monitor = new Monitor(loop, state, reports, migrations, config.latencyLimit());
     plan = createPlan();
     timers =
         List.of(
+            loop.schedulePeriodically(Monitor.SAMPLE_INTERVAL, monitor::takeSample),
             loop.schedulePeriodically(PLAN_INTERVAL, this::executeNextPlan),
             loop.schedulePeriodically(MAINTENANCE_INTERVAL, this::runMaintenance),
             loop.schedulePeriodically(USAGE_INTERVAL, () -> proposer.propose(usage.getTotals())));
@@ -89,6 +92,10 @@ final class Leader implements AutoCloseable {
 
   Sessions getSessions() {
     return sessions;
+  }
+
+  Monitor getMonitor() {
+    return monitor;
   }
 
   OperatorService getOperatorService() {
@@ -145,6 +152,7 @@ final class Leader implements AutoCloseable {
       try {
         planner.observe(worker.node(), loop.getNanoTime(), report);
         reports.add(worker, report);
+        monitor.recordReport(report);
       } catch (IllegalArgumentException e) {
         LOG.warn("Ignoring a report: {}", e.getMessage());
       }

@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,6 +61,12 @@ final class MigrationScheduler {
 
   int getMigrationCount() {
     return migrations.size();
+  }
+
+  /** Returns the node that {@code task} is migrating to, or null. */
+  @Nullable NodeId findTarget(TaskId task) {
+    Migration migration = migrations.get(task);
+    return migration == null ? null : migration.move().target().node();
   }
 
   /** Replaces the moves that have not started. */

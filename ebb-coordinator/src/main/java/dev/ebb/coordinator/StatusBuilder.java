@@ -147,7 +147,7 @@ final class StatusBuilder {
     return member.status().name().toLowerCase(Locale.ROOT);
   }
 
-  private static double computeInputRate(WorkerReport report) {
+  static double computeInputRate(WorkerReport report) {
     long recordCount = report.tasks().stream().mapToLong(TaskReport::ingressRecords).sum();
     return recordCount * 1e9 / Math.max(1, report.intervalNanos());
   }

@@ -141,7 +141,18 @@ final class FakeNode implements ControlPlane.Listener {
       TaskId task = route.task();
       reports.add(
           new TaskReport(
-              task, TaskReport.Phase.RUNNING, "", 100, 100, 1_000_000, List.of(0L), 0, 1000, 10));
+              task,
+              TaskReport.Phase.RUNNING,
+              "",
+              100,
+              100,
+              1_000_000,
+              List.of(0L),
+              0,
+              1000,
+              10,
+              false,
+              0));
       if (isCheckpointing) {
         client.submit(
             new Command.CommitCheckpoint(

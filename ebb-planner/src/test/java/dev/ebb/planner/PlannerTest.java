@@ -65,7 +65,8 @@ class PlannerTest {
   @Test
   void rejectsAReportOfAnUnknownTask() {
     var task =
-        new TaskReport(new TaskId(9, 0), TaskReport.Phase.RUNNING, "", 0, 0, 0, List.of(), 0, 0, 0);
+        new TaskReport(
+            new TaskId(9, 0), TaskReport.Phase.RUNNING, "", 0, 0, 0, List.of(), 0, 0, 0, false, 0);
     var report = new WorkerReport(1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, List.of(), List.of(task));
 
     assertThatThrownBy(() -> planner.observe(new NodeId(1), 0, report))

@@ -82,7 +82,9 @@ final class SyntheticWorker {
                   .toList(),
               (long) (records * (isSaturated ? 0.5 : 0.01)),
               task.chain() == 0 ? workload.stateBytes() / workload.shardCount() : 1 << 10,
-              slot.memoryBytes() / tasks.size()));
+              slot.memoryBytes() / tasks.size(),
+              false,
+              0));
     }
     return new WorkerReport(
         1_000_000_000,

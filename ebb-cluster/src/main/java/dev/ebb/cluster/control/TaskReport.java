@@ -14,6 +14,9 @@ import java.util.List;
  * @param backlogRecords inputs that are durable and still unprocessed
  * @param stateBytes the size of the task's state files
  * @param cachedBytes the size of the task's entries in the cache
+ * @param isBackpressured whether the task waits for other tasks to take its outputs
+ * @param deadLetterCount the task's dead letters, since its start or its last accepted loss or
+ *     divergence
  */
 public record TaskReport(
     TaskId task,
@@ -25,7 +28,9 @@ public record TaskReport(
     List<Long> sentRecords,
     long backlogRecords,
     long stateBytes,
-    long cachedBytes) {
+    long cachedBytes,
+    boolean isBackpressured,
+    long deadLetterCount) {
   /** What a task is doing. */
   public enum Phase {
     RECOVERING,

@@ -129,6 +129,8 @@ public final class TaskTable implements AutoCloseable {
                     noRecords,
                     0,
                     stateBytes,
+                    0,
+                    false,
                     0));
           }
         });

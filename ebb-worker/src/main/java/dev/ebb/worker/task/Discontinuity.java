@@ -20,6 +20,10 @@ final class Discontinuity {
     return number % STRIDE == 0;
   }
 
+  static long countSinceSkip(long nextNumber) {
+    return nextNumber % STRIDE;
+  }
+
   static boolean hasSkipped(long number) {
     return number >= STRIDE;
   }

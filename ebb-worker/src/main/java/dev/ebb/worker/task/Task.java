@@ -267,7 +267,9 @@ public final class Task {
             outbox.takeRecordCounts(),
             inbox.countDurableRecords(),
             getStore().getStateBytes(),
-            getStore().getCachedBytes());
+            getStore().getCachedBytes(),
+            outbox.blocksProcessing(),
+            outputs.countDeadLetters());
     processedRecords = 0;
     reportedExecutionNanos = executionNanos;
     return report;

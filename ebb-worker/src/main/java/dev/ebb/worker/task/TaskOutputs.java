@@ -47,6 +47,11 @@ final class TaskOutputs implements ChainOutput {
     return partition;
   }
 
+  long countDeadLetters() {
+    OutputPartition partition = partitions.get(Pipeline.DEAD_LETTER_TOPIC);
+    return partition == null ? 0 : Discontinuity.countSinceSkip(partition.getEndOffset());
+  }
+
   void release(long originTimeMs) {
     outbox.release(originTimeMs);
     for (OutputPartition partition : partitions.values()) {
