@@ -96,13 +96,11 @@ record ClusterDirectory(Path root) {
     }
   }
 
-  /** Chooses an even port for each coordinator. Raft uses the odd one after it. */
   private static List<Integer> choosePorts() {
     return ThreadLocalRandom.current()
-        .ints(MIN_PORT / 2, MAX_PORT / 2)
-        .map(half -> 2 * half)
+        .ints(MIN_PORT, MAX_PORT)
         .distinct()
-        .filter(port -> isFree(port) && isFree(port + 1))
+        .filter(ClusterDirectory::isFree)
         .limit(COORDINATOR_COUNT)
         .boxed()
         .toList();

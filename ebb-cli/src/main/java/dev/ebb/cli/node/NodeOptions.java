@@ -73,7 +73,7 @@ final class NodeOptions {
   @Option(
       names = "--internal-port",
       description =
-          "The port for other nodes. Raft uses the next one. Default: the port in"
+          "The port for other nodes. Default: the port in"
               + " --coordinators on a coordinator, otherwise "
               + DEFAULT_INTERNAL_PORT
               + ".")
@@ -127,12 +127,8 @@ final class NodeOptions {
   }
 
   RatisConfig createRaftConfig() {
-    var peers = new TreeMap<NodeId, RatisConfig.Peer>();
-    coordinators.forEach(
-        (peerId, address) ->
-            peers.put(
-                new NodeId(peerId),
-                new RatisConfig.Peer(address, new Address(address.host(), address.port() + 1))));
+    var peers = new TreeMap<NodeId, Address>();
+    coordinators.forEach((peerId, address) -> peers.put(new NodeId(peerId), address));
     return new RatisConfig(getNodeId(), peers, dataDirectory.resolve("raft"));
   }
 

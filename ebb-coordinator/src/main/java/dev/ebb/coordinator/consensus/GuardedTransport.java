@@ -6,9 +6,9 @@ import java.lang.reflect.Proxy;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.apache.ratis.conf.Parameters;
-import org.apache.ratis.netty.NettyFactory;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.protocol.RaftPeerId;
@@ -25,16 +25,17 @@ import org.apache.ratis.server.raftlog.RaftLog;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Ratis's Netty transport, for members whose disks may be old. Ratis has no hook for votes, so the
+ * A {@link NetworkRaftRpc}, for members whose disks may be old. Ratis has no hook for votes, so the
  * {@link RaftFloor} checks the requests here, in both directions. Ratis instantiates this class by
  * its name.
  */
 final class GuardedTransport implements RpcType {
-  private static final String FLOOR_KEY = "ebb.floor";
+  private static final String FACTORY_KEY = "ebb.factory";
 
-  static Parameters createParameters(RaftFloor floor) {
+  static Parameters createParameters(
+      RaftFloor floor, Function<RaftServer, RaftServerRpc> rpcFactory) {
     var parameters = new Parameters();
-    parameters.put(FLOOR_KEY, floor, RaftFloor.class);
+    parameters.put(FACTORY_KEY, new Factory(rpcFactory, floor), Factory.class);
     return parameters;
   }
 
@@ -45,16 +46,16 @@ final class GuardedTransport implements RpcType {
 
   @Override
   public RpcFactory newFactory(Parameters parameters) {
-    return new Factory(new NettyFactory(parameters), parameters.get(FLOOR_KEY, RaftFloor.class));
+    return parameters.get(FACTORY_KEY, Factory.class);
   }
 
   private static final class Factory implements ServerFactory {
-    private final NettyFactory netty;
+    private final Function<RaftServer, RaftServerRpc> rpcFactory;
     private final RaftFloor floor;
     private final Map<RaftPeerId, FollowerInfo> followers = new ConcurrentHashMap<>();
 
-    Factory(NettyFactory netty, RaftFloor floor) {
-      this.netty = netty;
+    Factory(Function<RaftServer, RaftServerRpc> rpcFactory, RaftFloor floor) {
+      this.rpcFactory = rpcFactory;
       this.floor = floor;
     }
 
@@ -66,14 +67,14 @@ final class GuardedTransport implements RpcType {
     @Override
     public RaftServerRpc newRaftServerRpc(RaftServer server) {
       RaftServer inbound = createProxy(RaftServer.class, server, result -> result);
-      return createProxy(RaftServerRpc.class, netty.newRaftServerRpc(inbound), this::correctResult);
+      return createProxy(RaftServerRpc.class, rpcFactory.apply(inbound), this::correctResult);
     }
 
     @Override
     public LogAppender newLogAppender(
         RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
       followers.put(follower.getId(), follower);
-      return netty.newLogAppender(server, leader, follower);
+      return LogAppender.newLogAppenderDefault(server, leader, follower);
     }
 
     private <T> T createProxy(

@@ -6,15 +6,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.RaftConfigKeys;
-import org.apache.ratis.client.RaftClientConfigKeys;
 import org.apache.ratis.conf.RaftProperties;
-import org.apache.ratis.netty.NettyConfigKeys;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
@@ -33,12 +30,9 @@ import org.apache.ratis.util.TimeDuration;
  * @param snapshotIntervalEntries the number of log entries between two snapshots
  */
 public record RatisConfig(
-    NodeId self, Map<NodeId, Peer> peers, Path directory, int snapshotIntervalEntries) {
+    NodeId self, Map<NodeId, Address> peers, Path directory, int snapshotIntervalEntries) {
   static final RaftGroupId GROUP_ID =
       RaftGroupId.valueOf(UUID.fromString("ebb00000-0000-4000-8000-000000000001"));
-
-  /** A coordinator's address on the {@code Network}, and that of Raft's own port. */
-  public record Peer(Address nodeAddress, Address raftAddress) {}
 
   public RatisConfig {
     if (!peers.containsKey(self)) {
@@ -47,7 +41,7 @@ public record RatisConfig(
     peers = Map.copyOf(peers);
   }
 
-  public RatisConfig(NodeId self, Map<NodeId, Peer> peers, Path directory) {
+  public RatisConfig(NodeId self, Map<NodeId, Address> peers, Path directory) {
     this(self, peers, directory, 2048);
   }
 
@@ -59,13 +53,8 @@ public record RatisConfig(
     return new NodeId(Integer.parseInt(peer.toString()));
   }
 
-  Address getRaftAddress() {
-    return Objects.requireNonNull(peers.get(self)).raftAddress();
-  }
-
   SortedMap<NodeId, Address> getOtherNodeAddresses() {
-    var addresses = new TreeMap<NodeId, Address>();
-    peers.forEach((node, peer) -> addresses.put(node, peer.nodeAddress()));
+    var addresses = new TreeMap<>(peers);
     addresses.remove(self);
     return addresses;
   }
@@ -78,20 +67,15 @@ public record RatisConfig(
                 group.add(
                     RaftPeer.newBuilder()
                         .setId(toPeerId(node))
-                        .setAddress(peer.raftAddress().toString())
+                        .setAddress(peer.toString())
                         .build()));
     return RaftGroup.valueOf(GROUP_ID, group);
   }
 
   RaftProperties createProperties() {
     var properties = new RaftProperties();
-    Address address = getRaftAddress();
+
     RaftConfigKeys.Rpc.setType(properties, new GuardedTransport());
-    NettyConfigKeys.Server.setHost(properties, address.host());
-    NettyConfigKeys.Server.setPort(properties, address.port());
-    // NIO needs no native library, which the shaded Netty would unpack at every start.
-    NettyConfigKeys.Server.setUseEpoll(properties, false);
-    NettyConfigKeys.Client.setUseEpoll(properties, false);
     RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
     configureTimeouts(properties);
     configureLog(properties);
@@ -107,7 +91,6 @@ public record RatisConfig(
     Rpc.setFirstElectionTimeoutMin(properties, createMillis(150));
     Rpc.setFirstElectionTimeoutMax(properties, createMillis(450));
     Rpc.setSleepTime(properties, createMillis(250));
-    RaftClientConfigKeys.Rpc.setRequestTimeout(properties, createMillis(2000));
     // By default, a deposed leader is no candidate for 10 s, and a pause of 60 s stops the server.
     RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, createMillis(2000));
     RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(365, TimeUnit.DAYS));

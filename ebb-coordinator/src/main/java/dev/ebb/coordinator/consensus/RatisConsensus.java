@@ -27,8 +27,8 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Raft, by Apache Ratis, which uses threads, sockets and files of its own. A member does not trust
- * its disk to be current: at every start it surveys the others for a {@link RaftFloor}.
+ * Raft, by Apache Ratis, which uses threads and files of its own. A member does not trust its disk
+ * to be current: at every start it surveys the others for a {@link RaftFloor}.
  */
 public final class RatisConsensus implements Consensus {
   /** Ratis does not announce every change of role, nor that it has stopped after an error. */
@@ -150,7 +150,7 @@ public final class RatisConsensus implements Consensus {
             .setServerId(RatisConfig.toPeerId(config.self()))
             .setGroup(config.createGroup())
             .setProperties(config.createProperties())
-            .setParameters(GuardedTransport.createParameters(floor))
+            .setParameters(GuardedTransport.createParameters(floor, this::createRpc))
             .setStateMachine(stateMachine)
             .setOption(RaftStorage.StartupOption.RECOVER)
             .build();
@@ -160,11 +160,21 @@ public final class RatisConsensus implements Consensus {
       stateMachine.detach();
       raft.close();
       throw new IOException(
-          "cannot start Raft at %s in %s: %s"
-              .formatted(config.getRaftAddress(), config.directory(), e.getCause()),
-          e);
+          "cannot start Raft in %s: %s".formatted(config.directory(), e.getCause()), e);
     }
     return new Server(raft, raft.getDivision(RatisConfig.GROUP_ID), stateMachine, replica);
+  }
+
+  private NetworkRaftRpc createRpc(RaftServer raft) {
+    return new NetworkRaftRpc(
+        network,
+        config.getOtherNodeAddresses(),
+        raft,
+        failure ->
+            loop.execute(
+                () -> {
+                  throw new IllegalStateException("the Raft transport failed", failure);
+                }));
   }
 
   private void startSurvey(Server running) {

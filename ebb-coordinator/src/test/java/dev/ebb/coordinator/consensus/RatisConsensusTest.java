@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ebb.cluster.NodeId;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
@@ -55,12 +53,10 @@ class RatisConsensusTest {
   }
 
   @Test
-  void reportsAPortThatIsInUse() throws IOException {
+  void reportsAnUnusableDirectory() throws IOException {
     var node = new NodeId(0);
-    int port = group.addresses.get(node).raftAddress().port();
-    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      assertThatThrownBy(() -> group.startPeer(node))
-          .hasMessageContaining("cannot start Raft at 127.0.0.1:" + port);
-    }
+    Path file = Files.createFile(group.getDirectory(node));
+    assertThatThrownBy(() -> group.startPeer(node))
+        .hasMessageContaining("cannot start Raft in " + file);
   }
 }

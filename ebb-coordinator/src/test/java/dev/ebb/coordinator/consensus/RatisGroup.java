@@ -28,7 +28,7 @@ final class RatisGroup implements AutoCloseable {
   private static final int SNAPSHOT_INTERVAL_ENTRIES = 16;
   private static final String HOST = "127.0.0.1";
 
-  final Map<NodeId, RatisConfig.Peer> addresses = new TreeMap<>();
+  final Map<NodeId, Address> addresses = new TreeMap<>();
   final Map<NodeId, Peer> peers = new TreeMap<>();
 
   private final Path directory;
@@ -37,16 +37,13 @@ final class RatisGroup implements AutoCloseable {
   RatisGroup(Path directory) throws IOException {
     this.directory = directory;
     var ports = new LinkedHashSet<Integer>();
-    while (ports.size() < 6) {
+    while (ports.size() < 3) {
       try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
         ports.add(socket.getLocalPort());
       }
     }
     while (!ports.isEmpty()) {
-      addresses.put(
-          new NodeId(addresses.size()),
-          new RatisConfig.Peer(
-              new Address(HOST, ports.removeFirst()), new Address(HOST, ports.removeFirst())));
+      addresses.put(new NodeId(addresses.size()), new Address(HOST, ports.removeFirst()));
     }
   }
 
@@ -135,7 +132,7 @@ final class RatisGroup implements AutoCloseable {
       consensus =
           new RatisConsensus(
               loop,
-              new NettyNetwork(loop, addresses.get(node).nodeAddress(), HOST),
+              new NettyNetwork(loop, addresses.get(node), HOST),
               new RatisConfig(node, addresses, getDirectory(node), SNAPSHOT_INTERVAL_ENTRIES),
               new TestIdentity(null));
     }

@@ -1,0 +1,182 @@
+package dev.ebb.coordinator.consensus;
+
+import dev.ebb.cluster.Address;
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.io.Cancellable;
+import dev.ebb.cluster.io.Connection;
+import dev.ebb.cluster.io.Network;
+import dev.ebb.cluster.system.NettyEventLoop;
+import dev.ebb.coordinator.consensus.RaftMessage.Method;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.rpc.SupportedRpcType;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.protocol.RaftServerProtocol;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries Ratis's calls over the node's {@link Network}, which authenticates and encrypts them.
+ * Ratis's own Netty transport does neither, and reads exceptions by Java deserialization.
+ */
+final class NetworkRaftRpc implements RaftServerRpc {
+  private static final int MAX_QUEUED_CALLS = 16;
+
+  private final Network network;
+  private final RaftServerProtocol server;
+  private final NettyEventLoop loop;
+  private final Map<RaftPeerId, RaftPeerClient> clients = new HashMap<>();
+
+  /** Serves the calls in their order. They block while the Raft log is synced. */
+  private final ExecutorService callExecutor =
+      new ThreadPoolExecutor(
+          1,
+          1,
+          0,
+          TimeUnit.SECONDS,
+          new ArrayBlockingQueue<>(MAX_QUEUED_CALLS),
+          Thread.ofPlatform().name("raft-calls").daemon().factory());
+
+  private volatile @Nullable Cancellable listener;
+
+  NetworkRaftRpc(
+      Network network,
+      Map<NodeId, Address> peers,
+      RaftServerProtocol server,
+      Consumer<Throwable> fatalHandler) {
+    this.network = network;
+    this.server = server;
+    // A loop of its own, so that the coordinator's work delays no heartbeat.
+    loop = new NettyEventLoop("raft", fatalHandler);
+    peers.forEach(
+        (node, address) ->
+            clients.put(RatisConfig.toPeerId(node), new RaftPeerClient(loop, network, address)));
+  }
+
+  @Override
+  public void start() {
+    listener = network.listen(RaftMessage.PROTOCOL, loop, this::onMessage);
+  }
+
+  @Override
+  public void close() {
+    Cancellable current = listener;
+    if (current != null) {
+      loop.execute(current::cancel);
+    }
+    callExecutor.shutdown();
+    loop.close();
+  }
+
+  @Override
+  public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    return RequestVoteReplyProto.parseFrom(
+        call(request.getServerRequest(), Method.REQUEST_VOTE, request));
+  }
+
+  @Override
+  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
+      throws IOException {
+    return AppendEntriesReplyProto.parseFrom(
+        call(request.getServerRequest(), Method.APPEND_ENTRIES, request));
+  }
+
+  @Override
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
+      throws IOException {
+    return InstallSnapshotReplyProto.parseFrom(
+        call(request.getServerRequest(), Method.INSTALL_SNAPSHOT, request));
+  }
+
+  @Override
+  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+      throws IOException {
+    return StartLeaderElectionReplyProto.parseFrom(
+        call(request.getServerRequest(), Method.START_LEADER_ELECTION, request));
+  }
+
+  @Override
+  public InetSocketAddress getInetSocketAddress() {
+    Address address = network.getAddress();
+    return InetSocketAddress.createUnresolved(address.host(), address.port());
+  }
+
+  @Override
+  public RpcType getRpcType() {
+    return SupportedRpcType.NETTY;
+  }
+
+  /** Does nothing, since the members are fixed. */
+  @Override
+  public void addRaftPeers(Collection<RaftPeer> peers) {}
+
+  /** Does nothing, since a {@link RaftPeerClient} reconnects by itself. */
+  @Override
+  public void handleException(RaftPeerId peer, Exception failure, boolean shouldReconnect) {}
+
+  private byte[] call(RaftRpcRequestProto header, Method method, MessageLite request)
+      throws IOException {
+    RaftPeerId peer = RaftPeerId.valueOf(header.getReplyId());
+    RaftPeerClient client = clients.get(peer);
+    if (client == null) {
+      throw new IOException("Raft member " + peer + " is not among the coordinators");
+    }
+    return client.call(method, request.toByteArray());
+  }
+
+  private void onMessage(Connection<RaftMessage> connection, RaftMessage message) {
+    if (!(message instanceof RaftMessage.Call call)) {
+      connection.close();
+      return;
+    }
+    try {
+      callExecutor.execute(
+          () -> {
+            RaftMessage answer = answerCall(call);
+            loop.execute(() -> connection.send(answer));
+          });
+    } catch (RejectedExecutionException _) {
+      connection.send(new RaftMessage.Failure(call.callId(), "the member is stalled or stopped"));
+    }
+  }
+
+  private RaftMessage answerCall(RaftMessage.Call call) {
+    byte[] payload = call.payload();
+    try {
+      MessageLite reply =
+          switch (call.method()) {
+            case REQUEST_VOTE -> server.requestVote(RequestVoteRequestProto.parseFrom(payload));
+            case APPEND_ENTRIES ->
+                server.appendEntries(AppendEntriesRequestProto.parseFrom(payload));
+            case INSTALL_SNAPSHOT ->
+                server.installSnapshot(InstallSnapshotRequestProto.parseFrom(payload));
+            case START_LEADER_ELECTION ->
+                server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(payload));
+          };
+      return new RaftMessage.Reply(call.callId(), reply.toByteArray());
+    } catch (IOException | RuntimeException failure) {
+      return new RaftMessage.Failure(call.callId(), failure.toString());
+    }
+  }
+}
