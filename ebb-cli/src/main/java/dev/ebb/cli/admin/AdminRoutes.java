@@ -5,8 +5,8 @@ import dev.ebb.cli.http.HttpException;
 import dev.ebb.cli.http.Json;
 import dev.ebb.cli.http.Request;
 import dev.ebb.cli.http.Response;
-import dev.ebb.cli.http.Right;
 import dev.ebb.cli.http.Route;
+import dev.ebb.cluster.security.Right;
 import dev.ebb.coordinator.OperatorRequest;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -27,7 +27,7 @@ final class AdminRoutes {
 
   List<Route> createRoutes() {
     return List.of(
-        new Route("GET", "/status", Right.ADMINISTER, _ -> relay(new AdminMessage.GetStatus())),
+        new Route("GET", "/status", Right.MONITOR, _ -> relay(new AdminMessage.GetStatus())),
         createOperatorRoute("/scale", RequestParser::parseScale),
         createOperatorRoute("/resume", RequestParser::parseResume),
         createOperatorRoute("/accept-loss", RequestParser::parseAcceptLoss));

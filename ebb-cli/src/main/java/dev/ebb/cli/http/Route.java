@@ -1,5 +1,6 @@
 package dev.ebb.cli.http;
 
+import dev.ebb.cluster.security.Right;
 import java.io.IOException;
 
 /**

@@ -1,6 +1,5 @@
 package dev.ebb.cluster.system;
 
-import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.Connection;
@@ -8,6 +7,9 @@ import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.io.Protocol;
 import dev.ebb.cluster.io.Receiver;
+import dev.ebb.cluster.security.NodeCredentials;
+import dev.ebb.cluster.security.Secrets;
+import dev.ebb.cluster.security.UnauthenticatedChannels;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -20,6 +22,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -28,16 +31,16 @@ import org.slf4j.LoggerFactory;
 /**
  * TCP connections between nodes, through one listening port.
  *
- * <p>A client's first frame is a greeting that names the protocol and its version. The server moves
- * the channel to the loop that listens for that protocol, and answers with an empty frame. The
- * client sends no message before that answer, so no bytes are in transit between the two loops.
+ * <p>In the {@link Handshake}, a client sends a greeting that names the protocol and its version.
+ * The server moves the channel to the loop that listens for that protocol, and answers with its
+ * proof. The client sends no message before that answer, so no bytes are in transit between the two
+ * loops.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in the channel's close future.
 public final class NettyNetwork implements Network, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(1);
-  private static final Duration GREETING_TIMEOUT = Duration.ofSeconds(10);
-  private static final int MAX_GREETING_BYTES = 256;
+
   private static final int MAX_READ_BYTES = 256 << 10;
 
   /** The listeners, by the greeting of their protocol. */
@@ -45,9 +48,16 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
   private final TrafficCounter traffic = new TrafficCounter();
   private final FrameBudget frameBudget = new FrameBudget();
-  private final NettyEventLoop acceptLoop;
+  private final NodeCredentials credentials;
+  private final UnauthenticatedChannels unauthenticatedChannels;
   private final Channel serverChannel;
   private final Address address;
+
+  /** Starts to listen without credentials, which is safe on loopback only. */
+  public NettyNetwork(NettyEventLoop acceptLoop, Address bindAddress, String advertisedHost)
+      throws IOException {
+    this(acceptLoop, bindAddress, advertisedHost, NodeCredentials.NONE);
+  }
 
   /**
    * Starts to listen. Every loop that is passed to this network must be a {@link NettyEventLoop}.
@@ -55,9 +65,16 @@ public final class NettyNetwork implements Network, AutoCloseable {
    * @param acceptLoop reads the greetings, so it should not run user code
    * @param bindAddress port 0 chooses a free port
    */
-  public NettyNetwork(NettyEventLoop acceptLoop, Address bindAddress, String advertisedHost)
+  public NettyNetwork(
+      NettyEventLoop acceptLoop,
+      Address bindAddress,
+      String advertisedHost,
+      NodeCredentials credentials)
       throws IOException {
-    this.acceptLoop = acceptLoop;
+    this.credentials = credentials;
+    unauthenticatedChannels = new UnauthenticatedChannels(acceptLoop);
+    // The JDK takes a while to load its providers, which the first connection should not wait for.
+    credentials.createMac().update(Secrets.createRandomBytes(1));
     ChannelFuture binding =
         new ServerBootstrap()
             .group(acceptLoop.getNettyLoop())
@@ -124,7 +141,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
     listeners.clear();
   }
 
-  private static void openSocket(InetSocketAddress target, SocketConnection<?> connection) {
+  private void openSocket(InetSocketAddress target, SocketConnection<?> connection) {
     if (target.isUnresolved() || (!connection.isOpen() && connection.getQueuedBytes() == 0)) {
       connection.abort();
       return;
@@ -134,53 +151,66 @@ public final class NettyNetwork implements Network, AutoCloseable {
             .group(connection.endpoint.loop().getNettyLoop())
             .channel(NettyEventLoop.CHANNEL_CLASS)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) CONNECT_TIMEOUT.toMillis())
-            .handler(createInitializer(connection::attach))
+            .handler(createInitializer(channel -> attachClient(channel, connection)))
             .connect(target);
     connecting.addListener(
         _ -> {
-          if (connecting.isSuccess()) {
-            Bytes greeting = Bytes.encodeUtf8(createGreeting(connection.endpoint.protocol()));
-            connecting.channel().writeAndFlush(SocketConnection.createFrame(greeting));
-          } else {
+          if (!connecting.isSuccess()) {
             connection.abort();
           }
         });
   }
 
+  private void attachClient(Channel channel, SocketConnection<?> connection) {
+    credentials.getTls().ifPresent(tls -> tls.addClientHandler(channel));
+    var handshake = new Handshake(credentials, channel);
+    String greeting = createGreeting(connection.endpoint.protocol());
+    connection.attach(channel, frame -> handshake.handleServerFrame(frame, greeting));
+  }
+
   private void awaitGreeting(Channel channel) {
-    Cancellable timeout = acceptLoop.schedule(GREETING_TIMEOUT, channel::close);
+    unauthenticatedChannels.add(channel);
+    credentials.getTls().ifPresent(tls -> tls.addServerHandler(channel));
+    var handshake = new Handshake(credentials, channel);
     Consumer<byte[]> greetingConsumer =
         frame -> {
-          timeout.cancel();
           channel.pipeline().remove(FrameDecoder.class);
-          Listener<?> listener = listeners.get(Bytes.wrap(frame).decodeUtf8());
+          Optional<String> greeting = handshake.verifyClient(frame);
+          if (greeting.isEmpty()) {
+            unauthenticatedChannels.reject(channel, "its --credentials differ from this node's");
+            return;
+          }
+          unauthenticatedChannels.remove(channel);
+          Listener<?> listener = listeners.get(greeting.get());
           if (listener == null) {
             LOG.debug("No listener for the greeting from {}", channel.remoteAddress());
             channel.close();
           } else {
-            channel.deregister().addListener(_ -> moveToListener(channel, listener));
+            channel.deregister().addListener(_ -> moveToListener(channel, listener, handshake));
           }
         };
-    channel.pipeline().addLast(new FrameDecoder(MAX_GREETING_BYTES, frameBudget, greetingConsumer));
+    channel
+        .pipeline()
+        .addLast(new FrameDecoder(Handshake.MAX_FRAME_BYTES, frameBudget, greetingConsumer));
+    handshake.sendChallenge();
   }
 
-  private <M> void moveToListener(Channel channel, Listener<M> listener) {
+  private <M> void moveToListener(Channel channel, Listener<M> listener, Handshake handshake) {
     var connection = new SocketConnection<>(listener.getEndpoint(), traffic, frameBudget);
     EventLoopGroup targetLoop = connection.endpoint.loop().getNettyLoop();
     ChannelFuture registration = targetLoop.register(channel);
     registration.addListener(
         _ -> {
           if (registration.isSuccess()) {
-            connection.attach(channel);
-            connection.establish();
-            channel.writeAndFlush(SocketConnection.createFrame(Bytes.EMPTY));
+            connection.attach(channel, null);
+            handshake.sendServerProof();
             listener.accept(connection);
           }
         });
   }
 
   private static String createGreeting(Protocol<?> protocol) {
-    return "ebb/1 " + protocol.name() + "/" + protocol.version();
+    return "ebb/2 " + protocol.name() + "/" + protocol.version();
   }
 
   private static ChannelInitializer<Channel> createInitializer(Consumer<Channel> setup) {

@@ -12,6 +12,7 @@ import io.netty.channel.Channel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One end of a TCP connection to another node. */
@@ -27,7 +28,10 @@ final class SocketConnection<M> extends AbstractConnection<M> {
   private final FrameBudget frameBudget;
   private final List<ByteBuf> unflushedFrames = new ArrayList<>();
   private @Nullable Channel channel;
-  private boolean isEstablished;
+
+  /** Until the peer is authenticated, this takes its frames, and messages wait in memory. */
+  private @Nullable Predicate<byte[]> pendingHandshake;
+
   private long queuedBytes;
 
   SocketConnection(Endpoint<M> endpoint, TrafficCounter traffic, FrameBudget frameBudget) {
@@ -44,19 +48,18 @@ final class SocketConnection<M> extends AbstractConnection<M> {
         .writeBytes(content.array(), content.offset(), content.length());
   }
 
-  /** Starts to read from {@code newChannel}, which is registered with this connection's loop. */
-  void attach(Channel newChannel) {
+  /**
+   * Starts to read from {@code newChannel}, which is registered with this connection's loop.
+   *
+   * @param handshake takes frames until it returns true, or is null if the peer is authenticated
+   */
+  void attach(Channel newChannel, @Nullable Predicate<byte[]> handshake) {
     channel = newChannel;
+    pendingHandshake = handshake;
     newChannel
         .pipeline()
         .addLast(new FrameDecoder(Network.MAX_MESSAGE_BYTES, frameBudget, this::onFrame));
     newChannel.closeFuture().addListener(_ -> abort());
-  }
-
-  /** Ends the handshake, before which messages wait in memory. */
-  void establish() {
-    isEstablished = true;
-    flush();
   }
 
   /** Gives up on the peer, and on the messages that wait for it. */
@@ -107,7 +110,7 @@ final class SocketConnection<M> extends AbstractConnection<M> {
 
   private void flush() {
     Channel target = channel;
-    if (target == null || !isEstablished) {
+    if (target == null || pendingHandshake != null) {
       return;
     }
     for (ByteBuf frame : unflushedFrames) {
@@ -122,9 +125,11 @@ final class SocketConnection<M> extends AbstractConnection<M> {
   }
 
   private void onFrame(byte[] frame) {
-    if (!isEstablished) {
-      // The server's answer to the greeting.
-      establish();
+    if (pendingHandshake != null) {
+      if (pendingHandshake.test(frame)) {
+        pendingHandshake = null;
+        flush();
+      }
       return;
     }
     traffic.recordMessage(Integer.BYTES + frame.length);

@@ -10,7 +10,7 @@ import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.io.Protocol;
 import dev.ebb.cluster.io.Receiver;
-import java.io.DataOutputStream;
+import dev.ebb.cluster.security.NodeCredentials;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
@@ -118,12 +118,10 @@ class NettyNetworkTest {
   void closesOnlyTheConnectionWithAMalformedFrame(int frameLength) throws Exception {
     try (var socket = new Socket("127.0.0.1", server.getAddress().port())) {
       socket.setSoTimeout(20_000);
-      var output = new DataOutputStream(socket.getOutputStream());
-      String greeting = "ebb/1 echo/1";
-      output.writeInt(greeting.length());
-      output.writeBytes(greeting);
-      assertThat(socket.getInputStream().readNBytes(4)).containsOnly(0);
-      output.write(ByteBuffer.allocate(5).putInt(frameLength).put((byte) 100).array());
+      assertThat(HandshakeTest.authenticate(socket, NodeCredentials.NONE, "ebb/2 echo/1")).isTrue();
+      socket
+          .getOutputStream()
+          .write(ByteBuffer.allocate(5).putInt(frameLength).put((byte) 100).array());
       assertThat(socket.getInputStream().read()).isEqualTo(-1);
     }
     connectAndSend(client, ECHO, List.of(Bytes.EMPTY));
