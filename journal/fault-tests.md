@@ -39,7 +39,8 @@ client then bumps its epoch and renumbers the batches behind it, whether or not 
 numbers such a batch is new. Default settings take the same path in an outage of two minutes, and a
 documented setting is no fix.
 
-A task now keeps a fingerprint (CRC32C of the records, base timestamp, length) of each producer's last 16 batches.
+The first fix follows; [producer-epochs.md](producer-epochs.md) has the one that replaced it.
+A task kept a fingerprint (CRC32C of the records, base timestamp, length) of each producer's last 16 batches.
 A batch that matches exactly one of an earlier epoch is logged without its payload, and acknowledged. This costs
 one more CRC pass per batch, which I did not measure. Two cases remain:
 

@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class WorkerTopicService implements TopicService {
   private static final Duration REMOTE_READ_RETRY_DELAY = Duration.ofMillis(5);
+  private static final int GENERATION_BITS = 20;
 
   private final EventLoop loop;
   private final ControlPlane control;
@@ -43,7 +44,7 @@ final class WorkerTopicService implements TopicService {
   private final IsolationDetector isolation;
   private final List<TopicDescriptor> topics = new ArrayList<>();
   private final Map<String, List<TaskId>> partitionsByTopic = new HashMap<>();
-  private int producerCount;
+  private long producerIdTimeMs;
 
   WorkerTopicService(
       EventLoop loop,
@@ -100,11 +101,15 @@ final class WorkerTopicService implements TopicService {
     return route == null || owner == null ? null : new Leader(toBroker(owner), route.epoch());
   }
 
-  /** No other incarnation has this generation, so ids are unique without asking a coordinator. */
+  /**
+   * No other incarnation has this generation, so ids are unique without asking a coordinator. They
+   * rise with time, so that a task can tell a new producer from those that it has evicted.
+   */
   @Override
   public long allocateProducerId() {
-    producerCount = Math.incrementExact(producerCount);
-    return ((long) control.getSelf().generation() << Integer.SIZE) | producerCount;
+    producerIdTimeMs = Math.max(producerIdTimeMs + 1, loop.getWallTimeMs());
+    return (producerIdTimeMs << GENERATION_BITS)
+        + control.getSelf().generation() % (1 << GENERATION_BITS);
   }
 
   @Override

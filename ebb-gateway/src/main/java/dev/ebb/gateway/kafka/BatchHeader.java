@@ -68,11 +68,11 @@ record BatchHeader(
     return (int) crc.getValue();
   }
 
-  /** Returns a hash of the records and their timestamps, without the epoch and the sequence. */
+  /** Returns a hash of the records without the base timestamp, which KafkaJS renews in a retry. */
   long computeFingerprint(Bytes batch) {
     var crc = new CRC32C();
     crc.update(batch.array(), batch.offset() + SIZE_BYTES, batch.length() - SIZE_BYTES);
-    return (crc.getValue() << Integer.SIZE) + 31 * baseTimestampMs + batch.length();
+    return (crc.getValue() << Integer.SIZE) + batch.length();
   }
 
   /**

@@ -33,6 +33,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private final RequestParser parser;
   private final MemoryBudget budget;
   private final ConnectionTimeouts timeouts;
+  private final long id;
 
   /** The exchanges whose responses have not been passed to the channel, in request order. */
   private final Deque<PendingExchange> exchanges = new ArrayDeque<>();
@@ -58,6 +59,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     this.parser = parser;
     this.budget = budget;
     this.timeouts = new ConnectionTimeouts(budget);
+    this.id = loop.getRandom().nextLong();
   }
 
   @Override
@@ -268,6 +270,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     @Override
     public short getVersion() {
       return version;
+    }
+
+    @Override
+    public long getConnectionId() {
+      return id;
     }
 
     @Override

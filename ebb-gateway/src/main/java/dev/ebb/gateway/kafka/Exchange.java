@@ -7,6 +7,9 @@ import org.apache.kafka.common.protocol.ApiMessage;
 interface Exchange {
   short getVersion();
 
+  /** Returns a random number that identifies the connection. */
+  long getConnectionId();
+
   /** Describes the client, for log messages. */
   String describeClient();
 

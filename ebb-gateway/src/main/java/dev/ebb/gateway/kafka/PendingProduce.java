@@ -68,6 +68,18 @@ final class PendingProduce {
         }
         case ProduceResult.StaleEpoch() ->
             partition.setErrorCode(Errors.INVALID_PRODUCER_EPOCH.code());
+        case ProduceResult.ReusedSequence() ->
+            partition
+                .setErrorCode(Errors.INVALID_RECORD.code())
+                .setErrorMessage(
+                    "other records are stored under the batch's sequence numbers: create a new"
+                        + " producer");
+        case ProduceResult.OutcomeUnknown() ->
+            partition
+                .setErrorCode(Errors.UNKNOWN_SERVER_ERROR.code())
+                .setErrorMessage(
+                    "outcome unknown: an earlier attempt may have stored these records, so this one"
+                        + " has not");
       }
       completeStep();
     };

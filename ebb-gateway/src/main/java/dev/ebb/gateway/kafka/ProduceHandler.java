@@ -3,6 +3,7 @@ package dev.ebb.gateway.kafka;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.worker.topic.ProduceResult;
+import dev.ebb.worker.topic.RecordFingerprint;
 import dev.ebb.worker.topic.TopicService;
 import dev.ebb.worker.topic.TopicService.TopicDescriptor;
 import java.time.Duration;
@@ -68,6 +69,7 @@ final class ProduceHandler {
                 input,
                 data.index(),
                 validator.validateBatch(data.records()),
+                exchange.getConnectionId(),
                 pending.expectResult(input, response));
           } else {
             pending.expectResult(input, response).accept(new ProduceResult.Refused());
@@ -89,6 +91,7 @@ final class ProduceHandler {
       TopicDescriptor topic,
       int partition,
       BatchValidator.ValidBatch batch,
+      long connectionId,
       Consumer<ProduceResult> callback) {
     if (!pendingBatches.hasCapacity(batch.decoded())) {
       callback.accept(new ProduceResult.Refused());
@@ -98,7 +101,9 @@ final class ProduceHandler {
     service.produce(
         topic,
         partition,
-        batch.logged(),
+        batch
+            .logged()
+            .withSession(connectionId, RecordFingerprint.of(batch.decoded().messages().getLast())),
         result -> {
           registration.cancel();
           callback.accept(result);

@@ -36,6 +36,7 @@ final class Ingress {
   private final ArrayDeque<Request> waiting = new ArrayDeque<>();
   private final ArrayDeque<Unprocessed> unprocessed = new ArrayDeque<>();
   private final ArrayDeque<InTransit> inTransit = new ArrayDeque<>();
+  private final long creationNanos;
   private long admittedRecords;
 
   Ingress(Task task, TaskServices services, InputPositions positions, Inbox inbox, Outbox outbox) {
@@ -44,13 +45,17 @@ final class Ingress {
     producers = positions.getProducers();
     this.inbox = inbox;
     this.outbox = outbox;
+    creationNanos = services.loop().getNanoTime();
   }
 
   void offer(ProducerBatch batch, Consumer<ProduceResult> callback) {
     EventLoop loop = services.loop();
     services.metrics().addClientBytes(batch.payload().length());
+    // A connection may outlast the task's stay here, whose end redirects admitted batches.
+    ProducerBatch logged = batch.withSession(batch.sessionId() + creationNanos, batch.lastRecord());
     waiting.add(
-        new Request(new Input.Produced(batch, loop.getWallTimeMs()), loop.getNanoTime(), callback));
+        new Request(
+            new Input.Produced(logged, loop.getWallTimeMs()), loop.getNanoTime(), callback));
     advance();
   }
 
@@ -97,22 +102,25 @@ final class Ingress {
 
   private void admit(Request request) {
     ProducerBatch batch = request.input.batch();
-    ProducerTable.Verdict verdict = producers.classify(batch);
+    ProducerTable.Verdict verdict = producers.classify(batch, services.batchDecoder());
+    ProduceResult result =
+        switch (verdict) {
+          case NEXT -> new ProduceResult.Acknowledged(producers.getNextOffset());
+          case DUPLICATE -> new ProduceResult.Acknowledged(producers.findOffset(batch));
+          case AFTER_GAP -> new ProduceResult.Refused();
+          case STALE_EPOCH -> new ProduceResult.StaleEpoch();
+          case REUSED_SEQUENCE -> new ProduceResult.ReusedSequence();
+          case POSSIBLE_DUPLICATE -> new ProduceResult.OutcomeUnknown();
+        };
     if (verdict == ProducerTable.Verdict.AFTER_GAP) {
-      request.callback.accept(new ProduceResult.Refused());
+      request.callback.accept(result);
       return;
     }
     if (verdict == ProducerTable.Verdict.NEXT) {
       task.admit(request.input);
       admittedRecords += batch.recordCount();
-    } else if (verdict == ProducerTable.Verdict.RENUMBERED) {
-      task.admit(new Input.Produced(batch.removePayload(), request.input.originTimeMs()));
     }
     // The other answers rest on earlier inputs, which may not be durable yet, so they wait too.
-    ProduceResult result =
-        verdict == ProducerTable.Verdict.STALE_EPOCH
-            ? new ProduceResult.StaleEpoch()
-            : new ProduceResult.Acknowledged(producers.findOffset(batch));
     unprocessed.add(new Unprocessed(request, result, inbox.getAdmittedEndNumber()));
   }
 

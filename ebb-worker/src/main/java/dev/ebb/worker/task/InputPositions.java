@@ -58,10 +58,6 @@ final class InputPositions {
     return producers.getNextOffset();
   }
 
-  List<TaskSnapshot.ProducerPosition> listProducers() {
-    return producers.listProducers();
-  }
-
   List<TaskSnapshot.SourcePosition> listSources() {
     return nextSequences.object2LongEntrySet().stream()
         .map(entry -> new TaskSnapshot.SourcePosition(entry.getKey(), entry.getLongValue()))

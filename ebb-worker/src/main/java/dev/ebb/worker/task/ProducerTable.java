@@ -1,137 +1,144 @@
 package dev.ebb.worker.task;
 
+import dev.ebb.worker.topic.BatchDecoder;
 import dev.ebb.worker.topic.ProducerBatch;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
-/** The sequence numbers by which a task admits each producer batch exactly once, and in order. */
-final class ProducerTable {
-  /** Kafka clients keep five batches in flight on a connection, and more if the leader changes. */
-  private static final int RECENT_BATCH_COUNT = 16;
+/**
+ * Admits each producer batch at most once, and in order. Within an epoch, sequence numbers decide.
+ * After a failed batch, a client raises its epoch and renumbers the unacknowledged records, stored
+ * or not. Those are then the first of the new epoch, so it starts only with a batch that is
+ * certainly new. journal/producer-epochs.md has the argument.
+ */
+public final class ProducerTable {
+  static final int MAX_PRODUCER_COUNT = 10_000;
 
-  /** How an input relates to those admitted before. */
+  /**
+   * The table in a {@link TaskSnapshot}.
+   *
+   * @param positions least recently advanced first
+   * @param maxEvictedId a producer with a higher id and no position has written nothing
+   * @param evictedTimestampMs covers the evicted producers as {@link ProducerPosition} describes
+   */
+  public record Snapshot(
+      List<ProducerPosition> positions, long maxEvictedId, long evictedTimestampMs) {
+    static final Snapshot EMPTY =
+        new Snapshot(List.of(), ProducerBatch.NO_PRODUCER_ID, Long.MIN_VALUE);
+  }
+
+  /** How a batch relates to those admitted before. */
   enum Verdict {
     NEXT,
-    /**
-     * The next batch by its sequence, with records that were admitted before. When one batch times
-     * out, the Java producer sends those behind it again under a new epoch, even if they are
-     * stored.
-     */
-    RENUMBERED,
     DUPLICATE,
     AFTER_GAP,
-    STALE_EPOCH
+    STALE_EPOCH,
+    /** Has the sequence numbers of an admitted batch, and other records. */
+    REUSED_SEQUENCE,
+    /** May repeat records that were admitted in an earlier epoch, or before an eviction. */
+    POSSIBLE_DUPLICATE
   }
 
-  private final Map<Long, TaskSnapshot.ProducerPosition> producers = new LinkedHashMap<>();
-  private long nextIngressOffset;
+  private final LinkedHashMap<Long, ProducerPosition> positions = new LinkedHashMap<>();
+  private long maxEvictedId;
+  private long evictedTimestampMs;
+  private long nextOffset;
 
   ProducerTable(TaskSnapshot snapshot) {
-    nextIngressOffset = snapshot.nextIngressOffset();
-    snapshot.producers().forEach(producer -> producers.put(producer.producerId(), producer));
+    nextOffset = snapshot.nextIngressOffset();
+    maxEvictedId = snapshot.producers().maxEvictedId();
+    evictedTimestampMs = snapshot.producers().evictedTimestampMs();
+    snapshot
+        .producers()
+        .positions()
+        .forEach(position -> positions.put(position.producerId(), position));
   }
 
-  /** Starts a {@link Discontinuity}. */
-  void skipAhead() {
-    nextIngressOffset = Discontinuity.skipAhead(nextIngressOffset);
-  }
-
-  long getNextOffset() {
-    return nextIngressOffset;
-  }
-
-  List<TaskSnapshot.ProducerPosition> listProducers() {
-    return List.copyOf(producers.values());
-  }
-
-  Verdict classify(ProducerBatch batch) {
-    TaskSnapshot.ProducerPosition producer = producers.get(batch.producerId());
-    if (producer == null || batch.producerEpoch() > producer.epoch()) {
-      // Kafka accepts any first sequence, which reorders records if the true first was refused.
-      return batch.baseSequence() == 0 ? classifyNext(batch) : Verdict.AFTER_GAP;
+  /** Classifies {@code batch}, and decodes it only if it starts a new epoch. */
+  Verdict classify(ProducerBatch batch, BatchDecoder decoder) {
+    if (batch.producerId() == ProducerBatch.NO_PRODUCER_ID) {
+      return Verdict.NEXT;
     }
-    if (batch.producerEpoch() < producer.epoch()) {
-      return Verdict.STALE_EPOCH;
+    ProducerPosition position = positions.get(batch.producerId());
+    if (position != null && batch.producerEpoch() <= position.epoch()) {
+      return batch.producerEpoch() < position.epoch()
+          ? Verdict.STALE_EPOCH
+          : classifySequence(batch, position);
     }
-    int distanceBack = wrapSequence(producer.nextSequence() - batch.baseSequence());
-    if (distanceBack == 0) {
-      return classifyNext(batch);
+    boolean mayBeEvicted = position == null && batch.producerId() <= maxEvictedId;
+    // Clients that stay in epoch 0 may give a retry new timestamps.
+    if (mayBeEvicted && (batch.producerEpoch() == 0 || batch.baseSequence() != 0)) {
+      return Verdict.POSSIBLE_DUPLICATE;
     }
-    return distanceBack >= batch.recordCount() && distanceBack < Integer.MAX_VALUE / 2
-        ? Verdict.DUPLICATE
-        : Verdict.AFTER_GAP;
-  }
-
-  /** Returns the offset of an admitted batch, or -1 if it is no longer among the recent ones. */
-  long findOffset(ProducerBatch batch) {
-    for (TaskSnapshot.BatchOffset recent : getRecentBatches(batch)) {
-      if (recent.epoch() == batch.producerEpoch()
-          && recent.baseSequence() == batch.baseSequence()) {
-        return recent.baseOffset();
-      }
+    // Kafka accepts any first sequence, which reorders records if the true first was refused.
+    if (batch.baseSequence() != 0) {
+      return Verdict.AFTER_GAP;
     }
-    return -1;
-  }
-
-  private Verdict classifyNext(ProducerBatch batch) {
-    return findOriginal(batch) == null ? Verdict.NEXT : Verdict.RENUMBERED;
+    boolean hasHistory = position != null || mayBeEvicted;
+    return hasHistory && getPosition(batch).mayHaveAdmitted(decoder.decodeBatch(batch.payload()))
+        ? Verdict.POSSIBLE_DUPLICATE
+        : Verdict.NEXT;
   }
 
   /** Counts {@code input} as admitted. */
   void advance(Input.Produced input) {
     ProducerBatch batch = input.batch();
-    var recentBatches = new ArrayList<>(getRecentBatches(batch));
-    TaskSnapshot.BatchOffset original = findOriginal(batch);
-    long baseOffset = nextIngressOffset;
-    if (original != null) {
-      recentBatches.remove(original);
-      baseOffset = original.baseOffset();
-    } else {
-      // A producer sends its renumbered batches before any new one.
-      recentBatches.removeIf(recent -> recent.epoch() < batch.producerEpoch());
-      nextIngressOffset += batch.recordCount();
+    if (batch.producerId() != ProducerBatch.NO_PRODUCER_ID) {
+      positions.putLast(batch.producerId(), getPosition(batch).advance(batch, nextOffset));
     }
-    if (recentBatches.size() == RECENT_BATCH_COUNT) {
-      recentBatches.removeFirst();
+    nextOffset += batch.recordCount();
+    if (positions.size() > MAX_PRODUCER_COUNT) {
+      ProducerPosition evicted = positions.pollFirstEntry().getValue();
+      maxEvictedId = Math.max(maxEvictedId, evicted.producerId());
+      evictedTimestampMs = Math.max(evictedTimestampMs, evicted.getMaxTimestampMs());
     }
-    recentBatches.add(
-        new TaskSnapshot.BatchOffset(
-            batch.producerEpoch(), batch.baseSequence(), batch.fingerprint(), baseOffset));
-    producers.put(
-        batch.producerId(),
-        new TaskSnapshot.ProducerPosition(
-            batch.producerId(),
-            batch.producerEpoch(),
-            wrapSequence(batch.baseSequence() + batch.recordCount()),
-            recentBatches));
   }
 
-  /**
-   * Returns the batch of an earlier epoch that has the same records. If several do, the producer
-   * sends identical batches, and this one may be new, so it must not be dropped.
-   */
-  private TaskSnapshot.@Nullable BatchOffset findOriginal(ProducerBatch batch) {
-    TaskSnapshot.BatchOffset original = null;
-    for (TaskSnapshot.BatchOffset recent : getRecentBatches(batch)) {
-      if (recent.epoch() < batch.producerEpoch() && recent.fingerprint() == batch.fingerprint()) {
-        if (original != null) {
-          return null;
-        }
-        original = recent;
-      }
+  /** Returns the offset of a duplicate's original, or -1 if that is no longer listed. */
+  long findOffset(ProducerBatch batch) {
+    return getPosition(batch).unconfirmed().stream()
+        .filter(admitted -> admitted.matches(batch))
+        .mapToLong(ProducerPosition.AdmittedBatch::baseOffset)
+        .findAny()
+        .orElse(-1);
+  }
+
+  /** Starts a {@link Discontinuity}. */
+  void skipAhead() {
+    nextOffset = Discontinuity.skipAhead(nextOffset);
+  }
+
+  long getNextOffset() {
+    return nextOffset;
+  }
+
+  Snapshot takeSnapshot() {
+    return new Snapshot(List.copyOf(positions.values()), maxEvictedId, evictedTimestampMs);
+  }
+
+  private static Verdict classifySequence(ProducerBatch batch, ProducerPosition position) {
+    int distanceBack =
+        ProducerPosition.subtractSequences(position.nextSequence(), batch.baseSequence());
+    if (distanceBack == 0) {
+      return Verdict.NEXT;
     }
-    return original;
+    if (distanceBack >= Integer.MAX_VALUE / 2) {
+      return Verdict.AFTER_GAP;
+    }
+    // After a send has failed, KafkaJS gives its sequence numbers to the next one.
+    return position.unconfirmed().stream()
+            .anyMatch(admitted -> admitted.overlaps(batch) && !admitted.matches(batch))
+        ? Verdict.REUSED_SEQUENCE
+        : Verdict.DUPLICATE;
   }
 
-  private List<TaskSnapshot.BatchOffset> getRecentBatches(ProducerBatch batch) {
-    TaskSnapshot.ProducerPosition producer = producers.get(batch.producerId());
-    return producer != null ? producer.recentBatches() : List.of();
-  }
-
-  private static int wrapSequence(int sequence) {
-    return sequence & Integer.MAX_VALUE;
+  private ProducerPosition getPosition(ProducerBatch batch) {
+    ProducerPosition position = positions.get(batch.producerId());
+    if (position != null) {
+      return position;
+    }
+    long timestampMs = batch.producerId() <= maxEvictedId ? evictedTimestampMs : Long.MIN_VALUE;
+    return new ProducerPosition(
+        batch.producerId(), batch.producerEpoch(), 0, List.of(), timestampMs);
   }
 }

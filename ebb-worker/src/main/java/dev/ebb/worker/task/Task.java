@@ -203,7 +203,7 @@ public final class Task {
         inbox.getBlockTimeMs(),
         inbox.listSealedBlocks(),
         positions.getNextIngressOffset(),
-        positions.listProducers(),
+        positions.getProducers().takeSnapshot(),
         positions.listSources(),
         outbox.takeSnapshot(),
         outputs.takeSnapshot(),

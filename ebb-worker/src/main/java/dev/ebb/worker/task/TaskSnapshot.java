@@ -13,7 +13,7 @@ public record TaskSnapshot(
     long blockTimeMs,
     List<Block> blocks,
     long nextIngressOffset,
-    List<ProducerPosition> producers,
+    ProducerTable.Snapshot producers,
     List<SourcePosition> sources,
     List<ChannelSnapshot> channels,
     List<OutputPosition> outputs,
@@ -22,14 +22,16 @@ public record TaskSnapshot(
   /** A task that has had no input. */
   public static final TaskSnapshot EMPTY =
       new TaskSnapshot(
-          0, 0, List.of(), 0, List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
-
-  /** What a producer has written. {@code recentBatches} are oldest first. */
-  public record ProducerPosition(
-      long producerId, short epoch, int nextSequence, List<BatchOffset> recentBatches) {}
-
-  /** The offset that a producer's batch received, and the batch's latest epoch and sequence. */
-  public record BatchOffset(short epoch, int baseSequence, long fingerprint, long baseOffset) {}
+          0,
+          0,
+          List.of(),
+          0,
+          ProducerTable.Snapshot.EMPTY,
+          List.of(),
+          List.of(),
+          List.of(),
+          List.of(),
+          List.of());
 
   /** The next slice that the task admits from {@code source}. */
   public record SourcePosition(TaskId source, long nextSequence) {}

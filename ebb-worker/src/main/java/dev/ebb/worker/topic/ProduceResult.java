@@ -13,4 +13,10 @@ public sealed interface ProduceResult {
 
   /** The producer has since written with a higher epoch. */
   record StaleEpoch() implements ProduceResult {}
+
+  /** The batch was not admitted, because other records have its sequence numbers. */
+  record ReusedSequence() implements ProduceResult {}
+
+  /** The batch was not admitted, because an earlier attempt may have been. Retries cannot tell. */
+  record OutcomeUnknown() implements ProduceResult {}
 }

@@ -3,12 +3,13 @@ package dev.ebb.worker.topic;
 import dev.ebb.api.codec.Bytes;
 
 /**
- * One batch of an idempotent producer, logged as it arrived.
+ * One batch of a producer, logged as it arrived.
  *
+ * @param producerId {@link #NO_PRODUCER_ID} if retries cannot be recognized
  * @param baseSequence the first record's number, which wraps to 0 after {@link Integer#MAX_VALUE}
- * @param fingerprint a hash of the records, which does not depend on the epoch or the sequence
- * @param payload the records, in the form that the {@link BatchDecoder} reads; empty if an earlier
- *     batch has delivered them
+ * @param fingerprint a hash of the records, which is the same in every retry
+ * @param payload the records, in the form that the {@link BatchDecoder} reads
+ * @param sessionId the same for batches whose answers reach the client in order and unchanged
  */
 public record ProducerBatch(
     long producerId,
@@ -16,10 +17,39 @@ public record ProducerBatch(
     int baseSequence,
     int recordCount,
     long fingerprint,
-    Bytes payload) {
-  /** Returns a batch that takes up the same sequence numbers, and delivers no records. */
-  public ProducerBatch removePayload() {
+    Bytes payload,
+    long sessionId,
+    RecordFingerprint lastRecord) {
+  public static final long NO_PRODUCER_ID = -1;
+
+  /** Creates a batch without the fields that only matter once its producer changes the epoch. */
+  public ProducerBatch(
+      long producerId,
+      short producerEpoch,
+      int baseSequence,
+      int recordCount,
+      long fingerprint,
+      Bytes payload) {
+    this(
+        producerId,
+        producerEpoch,
+        baseSequence,
+        recordCount,
+        fingerprint,
+        payload,
+        0,
+        RecordFingerprint.NONE);
+  }
+
+  public ProducerBatch withSession(long sessionId, RecordFingerprint lastRecord) {
     return new ProducerBatch(
-        producerId, producerEpoch, baseSequence, recordCount, fingerprint, Bytes.EMPTY);
+        producerId,
+        producerEpoch,
+        baseSequence,
+        recordCount,
+        fingerprint,
+        payload,
+        sessionId,
+        lastRecord);
   }
 }

@@ -27,7 +27,7 @@ class ManifestTest {
             2,
             List.of(new Block(0, 2, List.of(slice), List.of())),
             3,
-            List.of(),
+            TaskSnapshot.EMPTY.producers(),
             List.of(new TaskSnapshot.SourcePosition(TASK, 4)),
             List.of(new TaskSnapshot.ChannelSnapshot(TASK, 4, List.of(slice))),
             List.of(),

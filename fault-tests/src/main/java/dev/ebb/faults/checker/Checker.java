@@ -23,14 +23,15 @@ public final class Checker {
 
   /**
    * The errors by which it reports a delivery timeout. If the timeout is first noticed on a
-   * retriable error, it reports that error.
+   * retriable error, it reports that error. The stored batches behind it fail as "outcome unknown".
    */
   private static final Set<String> TIMEOUT_ERRORS =
       Set.of(
           "TimeoutException",
           "NetworkException",
           "NotLeaderOrFollowerException",
-          "NotEnoughReplicasException");
+          "NotEnoughReplicasException",
+          "UnknownServerException");
 
   private final Report report = new Report();
   private final Map<EventId, EventRecord> events = new LinkedHashMap<>();

@@ -1,0 +1,50 @@
+# Duplicates across producer epochs
+
+Read for this: `Sender`, `TransactionManager` and `RecordAccumulator` of kafka-clients 4.4, and
+`rdkafka_request.c`, `rdkafka_broker.c` and `rdkafka_msgset_writer.c` of librdkafka. Nothing here is measured.
+
+## The problem
+
+After a batch fails for good, both clients raise their epoch and renumber whatever is unacknowledged. Kafka
+stores those records twice. The first fix acknowledged a batch whose hash matched one of the producer's last 16.
+That was wrong in three ways:
+
+- A new batch that equals an old one was acknowledged and dropped, and one that equals two was duplicated.
+- The original can be any distance back. Five requests hang on the old leader while thousands succeed on the new one.
+- librdkafka expires single records and forms new batches from the rest, so the hash of a batch never matches.
+  It also renumbers every partition, not only the one that failed. The fault tests use only the Java client, and
+  could not see this.
+
+## The argument
+
+A match never proves a retry, since a producer may send the same bytes again. So a match is never acknowledged:
+it gets "outcome unknown". Only a mismatch proves something.
+
+1. An epoch's records are the unacknowledged ones of the last epoch, in order, followed by new ones. A task admits
+   in order. So if an epoch's first batch is new, all later ones are, and only that batch needs a check.
+2. Records expire from the front. What remains of an admitted batch includes its last record, and fits into one
+   batch. So one fingerprint per batch suffices, compared with every record of the checked batch.
+3. A client has at most five requests in flight on a connection. Once a task has admitted five later batches from
+   the same connection, the client has the acknowledgement. The last five of each connection remain unconfirmed.
+4. Beyond 32 unconfirmed batches, the oldest leave only their highest timestamp behind. A record above it is new.
+
+A task keeps 10,000 producers. The evicted ones leave their highest id and timestamp behind. Ids rise with time,
+so a new producer is above that id. A wrong clock costs a producer one failed batch.
+
+## Rejected
+
+| Option | Why not |
+|---|---|
+| Fence every producer that raises its epoch | One timeout or oversized record would end the producer. |
+| Timestamps alone | Consecutive batches often share a millisecond. Each false match raises the epoch of all partitions again. |
+| A fingerprint of every record | It costs time per event, and space in every checkpoint. |
+| `UNKNOWN_PRODUCER_ID` for an evicted producer | librdkafka treats it as fatal unless it has had an acknowledgement from that partition. |
+| Expiry by time, as in Kafka | A retry after the expiry is a duplicate. |
+
+The price: the up to four stored batches behind one that timed out now fail, where they were acknowledged before.
+They were created just after it, and were about to time out too.
+
+## Reused sequence numbers
+
+KafkaJS rolls its sequence back when a send fails, so its next send can have the numbers of a stored batch. That
+looked like a duplicate, and was acknowledged. A duplicate must now have the original's hash.
