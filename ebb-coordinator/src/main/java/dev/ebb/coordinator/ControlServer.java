@@ -8,7 +8,9 @@ import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.io.Receiver;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,7 @@ final class ControlServer implements Receiver<ControlMessage>, AutoCloseable {
   private static final Duration SUBSCRIPTION_TIMEOUT = Duration.ofSeconds(10);
 
   private final EventLoop loop;
+  private final Consumer<ControlMessage.Subscribe> onSubscription;
   private final Map<Connection<ControlMessage>, Subscription> waiting = new LinkedHashMap<>();
   private final Cancellable listener;
   private final Cancellable timer;
@@ -27,8 +30,11 @@ final class ControlServer implements Receiver<ControlMessage>, AutoCloseable {
 
   private record Subscription(ControlMessage.Subscribe message, long expiryNanos) {}
 
-  ControlServer(EventLoop loop, Network network) {
+  /** Calls {@code onSubscription} before a subscription is served or held. */
+  ControlServer(
+      EventLoop loop, Network network, Consumer<ControlMessage.Subscribe> onSubscription) {
     this.loop = loop;
+    this.onSubscription = onSubscription;
     this.listener = network.listen(ControlMessage.PROTOCOL, loop, this);
     this.timer = loop.schedulePeriodically(SUBSCRIPTION_TIMEOUT, this::expireSubscriptions);
   }
@@ -41,12 +47,19 @@ final class ControlServer implements Receiver<ControlMessage>, AutoCloseable {
     waiting.clear();
   }
 
+  List<ControlMessage.Subscribe> listWaitingSubscriptions() {
+    return waiting.values().stream().map(Subscription::message).toList();
+  }
+
   void stopServing() {
     sessions = null;
   }
 
   @Override
   public void onMessage(Connection<ControlMessage> connection, ControlMessage message) {
+    if (message instanceof ControlMessage.Subscribe subscribe) {
+      onSubscription.accept(subscribe);
+    }
     if (sessions != null) {
       sessions.onMessage(connection, message);
     } else if (message instanceof ControlMessage.Subscribe subscribe) {

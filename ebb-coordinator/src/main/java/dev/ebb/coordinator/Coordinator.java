@@ -1,14 +1,17 @@
 package dev.ebb.coordinator;
 
 import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.control.ControlMessage;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
+import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.cluster.metadata.Outcome;
 import dev.ebb.coordinator.consensus.Consensus;
 import dev.ebb.coordinator.consensus.Consensus.Leadership;
+import dev.ebb.coordinator.history.HistoryVerifier;
 import dev.ebb.coordinator.provision.Provisioner;
 import dev.ebb.coordinator.state.ClusterState;
 import java.util.ArrayList;
@@ -18,6 +21,7 @@ import java.util.OptionalInt;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +36,7 @@ public final class Coordinator implements AutoCloseable {
   private final EventLoop loop;
   private final Network network;
   private final Consensus consensus;
+  private final ObjectStore objectStore;
   private final Supplier<Deployment> initialDeployment;
   private final Provisioner provisioner;
   private final CoordinatorConfig config;
@@ -42,23 +47,27 @@ public final class Coordinator implements AutoCloseable {
   private Leadership leadership = Leadership.UNKNOWN;
   private @Nullable NodeId previousLeader;
   private @Nullable Proposer proposer;
+  private @Nullable HistoryVerifier verifier;
   private @Nullable Leader leader;
+  private boolean isDeploying;
   private boolean isClosed;
 
   private Coordinator(
       EventLoop loop,
       Network network,
       Consensus consensus,
+      ObjectStore objectStore,
       Supplier<Deployment> initialDeployment,
       Provisioner provisioner,
       CoordinatorConfig config) {
     this.loop = loop;
     this.network = network;
     this.consensus = consensus;
+    this.objectStore = objectStore;
     this.initialDeployment = initialDeployment;
     this.provisioner = provisioner;
     this.config = config;
-    this.server = new ControlServer(loop, network);
+    this.server = new ControlServer(loop, network, this::onSubscription);
     this.usage = new UsageMeter(loop);
   }
 
@@ -72,6 +81,7 @@ public final class Coordinator implements AutoCloseable {
       EventLoop loop,
       Network network,
       Consensus consensus,
+      ObjectStore objectStore,
       Supplier<Deployment> initialDeployment,
       Provisioner provisioner,
       CoordinatorConfig config) {
@@ -79,7 +89,8 @@ public final class Coordinator implements AutoCloseable {
     loop.execute(
         () -> {
           var coordinator =
-              new Coordinator(loop, network, consensus, initialDeployment, provisioner, config);
+              new Coordinator(
+                  loop, network, consensus, objectStore, initialDeployment, provisioner, config);
           loop.whenComplete(
               consensus.start(coordinator.new StateReplica()),
               _ -> started.complete(coordinator),
@@ -103,7 +114,7 @@ public final class Coordinator implements AutoCloseable {
                 state,
                 usage.getTotals(),
                 leadership.leader(),
-                consensus.describeWait().stream().toList(),
+                listWaits(),
                 leader == null ? null : leader.createView()),
         loop);
   }
@@ -171,39 +182,71 @@ public final class Coordinator implements AutoCloseable {
         .findFirst();
   }
 
-  private void startLeading() {
-    var termProposer = new Proposer(loop, consensus, state);
-    proposer = termProposer;
-    if (state.getDeployment() == null) {
-      var clusterId = new UUID(loop.getRandom().nextLong(), loop.getRandom().nextLong());
-      loop.whenSucceeded(
-          loop.offload(initialDeployment::get),
-          proposed -> termProposer.propose(new Command.Deploy(clusterId.toString(), proposed)));
-    }
-    serveIfDeployed();
+  private List<String> listWaits() {
+    Optional<String> historyWait = verifier == null ? Optional.empty() : verifier.describeWait();
+    return Stream.concat(consensus.describeWait().stream(), historyWait.stream()).toList();
   }
 
-  private void serveIfDeployed() {
+  private void startLeading() {
+    proposer = new Proposer(loop, consensus, state);
+    verifier =
+        new HistoryVerifier(
+            loop, state, proposer, objectStore, consensus.getMemberCount(), this::updateRole);
+    server.listWaitingSubscriptions().forEach(verifier::verifySubscription);
+  }
+
+  private void onSubscription(ControlMessage.Subscribe subscription) {
+    if (verifier != null) {
+      verifier.verifySubscription(subscription);
+      updateRole();
+    }
+  }
+
+  /** Deploys, serves or stops serving, as far as the verifier allows. */
+  private void updateRole() {
     if (state.getDeployment() != null) {
       deployment.complete(state.getDeployment());
-      if (proposer != null && leader == null) {
-        leader =
-            new Leader(loop, network, state, proposer, usage, provisioner, config, previousLeader);
-        server.startServing(leader.getSessions());
-      }
+    }
+    if (proposer == null || verifier == null) {
+      return;
+    }
+    if (verifier.mayDeploy() && !isDeploying) {
+      deploy(proposer);
+    }
+    if (!verifier.mayServe()) {
+      stopServing();
+    } else if (leader == null) {
+      leader =
+          new Leader(loop, network, state, proposer, usage, provisioner, config, previousLeader);
+      server.startServing(leader.getSessions());
     }
   }
 
-  private void stopLeading() {
+  private void deploy(Proposer termProposer) {
+    isDeploying = true;
+    var clusterId = new UUID(loop.getRandom().nextLong(), loop.getRandom().nextLong());
+    loop.whenSucceeded(
+        loop.offload(initialDeployment::get),
+        proposed -> termProposer.propose(new Command.Deploy(clusterId.toString(), proposed)));
+  }
+
+  private void stopServing() {
     server.stopServing();
     if (leader != null) {
       leader.close();
       leader = null;
     }
-    if (proposer != null) {
+  }
+
+  private void stopLeading() {
+    stopServing();
+    if (proposer != null && verifier != null) {
+      verifier.close();
       proposer.close();
-      proposer = null;
     }
+    verifier = null;
+    proposer = null;
+    isDeploying = false;
   }
 
   private final class StateReplica implements Consensus.Replica {
@@ -217,7 +260,10 @@ public final class Coordinator implements AutoCloseable {
       if (leader != null) {
         leader.onApplied(commands, changes);
       }
-      serveIfDeployed();
+      if (verifier != null && (leader == null || !changes.isEmpty())) {
+        verifier.updateStore();
+      }
+      updateRole();
       return Proposer.RESULT_CODEC.toByteArray(outcomes);
     }
 
@@ -231,7 +277,7 @@ public final class Coordinator implements AutoCloseable {
       stopLeading(); // Only a follower gets a snapshot, whether or not it knows that it is one.
       state = ClusterState.fromSnapshot(snapshot);
       usage.update(state, false);
-      serveIfDeployed();
+      updateRole();
     }
 
     @Override

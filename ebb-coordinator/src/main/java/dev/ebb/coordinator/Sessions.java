@@ -229,7 +229,7 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
 
   private Update createUpdate(List<Member> members, List<Route> routes, List<Response> responses) {
     return new Update(
-        state.getVersion(), members, routes, flushInterval.get().toNanos(), responses);
+        state.getPosition(), members, routes, flushInterval.get().toNanos(), responses);
   }
 
   private void closeIdleSessions() {

@@ -34,6 +34,15 @@ final class FakeConsensusGroup {
     members.values().forEach(member -> member.loop.execute(member::announceLeader));
   }
 
+  int getEntryCount() {
+    return log.size();
+  }
+
+  /** Loses committed entries, as a majority with old disks does. All members must be stopped. */
+  void truncateLog(int entryCount) {
+    log.subList(entryCount, log.size()).clear();
+  }
+
   /** Stops informing {@code node}, so that a deposed leader keeps acting on its old state. */
   void isolateMember(NodeId node) {
     members.remove(node);
@@ -73,6 +82,11 @@ final class FakeConsensusGroup {
             }
           });
       return result;
+    }
+
+    @Override
+    public int getMemberCount() {
+      return TestCluster.COORDINATOR_COUNT;
     }
 
     @Override

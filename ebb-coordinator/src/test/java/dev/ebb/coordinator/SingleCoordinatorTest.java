@@ -49,6 +49,7 @@ class SingleCoordinatorTest {
             loop,
             machine.getNetwork(),
             new SingleNodeConsensus(loop, new NodeId(0), machine.getDisk("consensus")),
+            simulation.getObjectStore(),
             deployment,
             new StandbyPoolProvisioner(loop, Duration.ZERO),
             new CoordinatorConfig(1, 4, Duration.ofMillis(300))));

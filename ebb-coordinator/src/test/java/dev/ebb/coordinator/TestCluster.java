@@ -30,7 +30,7 @@ final class TestCluster {
   static final int TASK_COUNT = 24;
   static final Duration PROVISIONING_DELAY = Duration.ofSeconds(2);
 
-  private static final int COORDINATOR_COUNT = 3;
+  static final int COORDINATOR_COUNT = 3;
 
   final Simulation simulation;
   final FakeConsensusGroup consensus = new FakeConsensusGroup();
@@ -91,7 +91,14 @@ final class TestCluster {
       Consensus member = consensus.createMember(new NodeId(id), loop);
       Supplier<Deployment> deployment = () -> Fixtures.createDeployment(TASK_COUNT);
       loop.whenSucceeded(
-          Coordinator.start(loop, machine.getNetwork(), member, deployment, provisioner, config),
+          Coordinator.start(
+              loop,
+              machine.getNetwork(),
+              member,
+              simulation.getObjectStore(),
+              deployment,
+              provisioner,
+              config),
           coordinator -> coordinators.put(id, coordinator));
     }
     boolean isStandby = hasStandbyPool && !isCoordinator;

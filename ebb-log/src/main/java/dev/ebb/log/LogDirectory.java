@@ -30,7 +30,7 @@ public final class LogDirectory {
 
   /** Adds an empty log for {@code writer}, unless it has one. */
   public void createLog(Incarnation writer) {
-    logs.putIfAbsent(writer, new LogMetadata(writer, 0, LogRange.OPEN, 0, List.of()));
+    logs.putIfAbsent(writer, new LogMetadata(writer, 0, 0, LogRange.OPEN, 0, List.of()));
   }
 
   public Optional<LogMetadata> getLog(Incarnation writer) {
@@ -64,6 +64,8 @@ public final class LogDirectory {
           isWriterFenced ? reject(log, "its writer is fenced") : registerSegment(log, register);
       case LogCommand.CloseSegment close ->
           isWriterFenced ? reject(log, "its writer is fenced") : closeSegment(log, close);
+      case LogCommand.RecordDurableEnd(Incarnation _, long endIndex) ->
+          isWriterFenced ? reject(log, "its writer is fenced") : recordDurableEnd(log, endIndex);
       case LogCommand.SealLog seal ->
           isWriterFenced ? sealLog(log, seal) : reject(log, "its writer is not fenced");
       case LogCommand.ReplaceReplicas replace -> replaceReplicas(log, replace);
@@ -93,7 +95,7 @@ public final class LogDirectory {
       }
     }
     if (startIndex > log.startIndex()) {
-      store(writer, startIndex, log.endIndex(), log.nextSegmentNumber(), log.segments());
+      store(log, startIndex, log.endIndex(), log.nextSegmentNumber(), log.segments());
     }
   }
 
@@ -108,7 +110,7 @@ public final class LogDirectory {
     }
     var segments = new ArrayList<>(log.segments());
     segments.add(new Segment(number, List.copyOf(command.replicas()), null));
-    store(log.writer(), log.startIndex(), log.endIndex(), number + 1, segments);
+    store(log, log.startIndex(), log.endIndex(), number + 1, segments);
     return ACCEPTED;
   }
 
@@ -120,6 +122,19 @@ public final class LogDirectory {
         .filter(Segment::isOpen)
         .ifPresent(
             open -> replace(log, new Segment(open.number(), open.replicas(), command.extent())));
+    return ACCEPTED;
+  }
+
+  private Outcome recordDurableEnd(LogMetadata log, long endIndex) {
+    logs.put(
+        log.writer(),
+        new LogMetadata(
+            log.writer(),
+            log.startIndex(),
+            Math.max(log.durableEndIndex(), endIndex),
+            log.endIndex(),
+            log.nextSegmentNumber(),
+            log.segments()));
     return ACCEPTED;
   }
 
@@ -144,7 +159,7 @@ public final class LogDirectory {
     if (command.endIndex() < log.startIndex()) {
       return reject(log, "it starts after " + command.endIndex());
     }
-    store(log.writer(), log.startIndex(), command.endIndex(), log.nextSegmentNumber(), segments);
+    store(log, log.startIndex(), command.endIndex(), log.nextSegmentNumber(), segments);
     return ACCEPTED;
   }
 
@@ -162,12 +177,12 @@ public final class LogDirectory {
         log.segments().stream()
             .map(segment -> segment.number() == replacement.number() ? replacement : segment)
             .toList();
-    store(log.writer(), log.startIndex(), log.endIndex(), log.nextSegmentNumber(), segments);
+    store(log, log.startIndex(), log.endIndex(), log.nextSegmentNumber(), segments);
   }
 
   /** Stores a log without the closed segments that hold nothing from {@code startIndex} on. */
   private void store(
-      Incarnation writer,
+      LogMetadata log,
       long startIndex,
       long endIndex,
       long nextSegmentNumber,
@@ -180,8 +195,14 @@ public final class LogDirectory {
       }
     }
     logs.put(
-        writer,
-        new LogMetadata(writer, startIndex, endIndex, nextSegmentNumber, List.copyOf(retained)));
+        log.writer(),
+        new LogMetadata(
+            log.writer(),
+            startIndex,
+            log.durableEndIndex(),
+            endIndex,
+            nextSegmentNumber,
+            List.copyOf(retained)));
   }
 
   private static Outcome reject(LogMetadata log, String reason) {

@@ -273,7 +273,8 @@ final class LogSealer implements AutoCloseable {
                 .reduce(log.startIndex(), Math::max)
             : SealRules.findFirstGap(log.startIndex(), extents);
     // A segment starts at the durable end, so every entry before its start was acknowledged.
-    if (extents.stream().anyMatch(extent -> extent.startIndex() > endIndex)) {
+    if (extents.stream().anyMatch(extent -> extent.startIndex() > endIndex)
+        || (endIndex < log.durableEndIndex() && !isLossAccepted)) {
       waitReasons.add("no replica that has responded has acknowledged entry " + endIndex);
       return;
     }

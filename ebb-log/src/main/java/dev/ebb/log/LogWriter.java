@@ -34,6 +34,7 @@ public final class LogWriter implements AutoCloseable {
   private final LagDetector lagDetector = new LagDetector();
   private final ArrayDeque<Entry> unsentEntries = new ArrayDeque<>();
   private final Cancellable ticker;
+  private final DurableEndRecorder recorder;
   private @Nullable OpenSegment segment;
   private long nextIndex;
   private long durableEndIndex;
@@ -59,6 +60,7 @@ public final class LogWriter implements AutoCloseable {
     peers = new Peers(loop, network, metadata, new PeerListener());
     spares = new Spares(loop, metadata, self, peers, this::advance);
     ticker = loop.schedulePeriodically(LagDetector.TICK, this::onTick);
+    recorder = new DurableEndRecorder(loop, metadata, self, this::getDurableEndIndex);
     loop.execute(this::updatePlan);
   }
 
@@ -105,6 +107,7 @@ public final class LogWriter implements AutoCloseable {
   public void close() {
     isClosed = true;
     ticker.cancel();
+    recorder.close();
     spares.close();
     peers.close();
   }

@@ -65,7 +65,7 @@ class LogDirectoryTest {
     assertThat(apply(new LogCommand.SealLog(WRITER, 5, List.of(used)))).isFalse();
     assertThat(apply(seal)).isTrue();
     assertThat(apply(new LogCommand.SealLog(WRITER, 9, List.of()))).isTrue();
-    assertThat(getLog()).isEqualTo(new LogMetadata(WRITER, 0, 5, 2, List.of(used)));
+    assertThat(getLog()).isEqualTo(new LogMetadata(WRITER, 0, 0, 5, 2, List.of(used)));
     assertThat(new LogDirectory(directory.getLogs()).getLogs()).containsExactly(getLog());
   }
 

@@ -6,6 +6,7 @@ import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.metadata.Member;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -159,6 +160,24 @@ class SealTest {
     cluster.simulation.heal();
     secondPeer.machine.resume();
     cluster.assertAcknowledgedEntriesAreReadable(writer);
+  }
+
+  @Test
+  void waitsWhenAllDisksAreOldAndHaveEverySegment() throws IOException {
+    List<Map<String, byte[]>> oldFiles = new ArrayList<>();
+    for (TestCluster.Node node : cluster.nodes) {
+      oldFiles.add(node.copyFiles());
+    }
+    cluster.runForMs(1500);
+    for (TestCluster.Node node : cluster.nodes) {
+      node.crash();
+      node.replaceFiles(oldFiles.removeFirst());
+    }
+    cluster.nodes.forEach(TestCluster.Node::start);
+    cluster.runForMs(30_000);
+
+    assertThat(cluster.getLog(writer).isSealed()).isFalse();
+    assertThat(cluster.describeWaits().getFirst()).contains("has acknowledged entry");
   }
 
   @Test

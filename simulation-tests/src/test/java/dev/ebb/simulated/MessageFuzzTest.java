@@ -125,7 +125,7 @@ class MessageFuzzTest {
         network.connect(target, sample.protocol(), cluster.getLoop(), (_, _) -> {});
     if (message instanceof ControlMessage) {
       Member member = choose(List.copyOf(cluster.readMetadata().getMembership().getMembers()));
-      connection.send(new ControlMessage.Subscribe(member.getIncarnation()));
+      connection.send(new ControlMessage.Subscribe(member.getIncarnation(), null));
     }
     connection.send(message);
     cluster.getLoop().schedule(Duration.ofMillis(100), connection::close);

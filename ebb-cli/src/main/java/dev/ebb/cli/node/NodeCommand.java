@@ -111,7 +111,7 @@ public final class NodeCommand implements Callable<Integer> {
     Coordinator coordinator =
         awaitStart(
             Coordinator.start(
-                loop, network, consensus, () -> given, createProvisioner(loop), config));
+                loop, network, consensus, store, () -> given, createProvisioner(loop), config));
     AdminService.listen(loop, network, coordinator);
     LOG.info("The admin API is at {}; waiting for the other coordinators", admin.getUrl());
     PipelineOptions.checkResumable(coordinator.getDeployment().join(), given);

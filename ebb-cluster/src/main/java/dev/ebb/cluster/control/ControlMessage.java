@@ -6,6 +6,7 @@ import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.Protocol;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Deployment;
+import dev.ebb.cluster.metadata.HistoryPosition;
 import dev.ebb.cluster.metadata.Member;
 import java.time.Duration;
 import java.util.List;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed interface ControlMessage {
   Protocol<ControlMessage> PROTOCOL =
-      new Protocol<>("control", 3, Codecs.ofSealed(ControlMessage.class));
+      new Protocol<>("control", 4, Codecs.ofSealed(ControlMessage.class));
 
   /** The period of a node's {@link Heartbeat}s. */
   Duration HEARTBEAT_INTERVAL = Duration.ofMillis(500);
@@ -26,8 +27,10 @@ public sealed interface ControlMessage {
    * Opens a session.
    *
    * @param incarnation null for a client that only reads
+   * @param lastPosition the latest state that the node has seen, or null
    */
-  record Subscribe(@Nullable Incarnation incarnation) implements ControlMessage {}
+  record Subscribe(@Nullable Incarnation incarnation, @Nullable HistoryPosition lastPosition)
+      implements ControlMessage {}
 
   /** Shows that the node is alive. The leader answers with an {@link Update}. */
   record Heartbeat() implements ControlMessage {}
@@ -47,10 +50,10 @@ public sealed interface ControlMessage {
    * The members and routes that changed since the previous message, and answers that are based on
    * no later state.
    *
-   * @param version the number of commands that the leader has applied
+   * @param position the leader's state
    */
   record Update(
-      long version,
+      HistoryPosition position,
       List<Member> members,
       List<Route> routes,
       long flushIntervalNanos,

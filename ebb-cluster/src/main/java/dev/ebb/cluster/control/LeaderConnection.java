@@ -11,6 +11,7 @@ import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.io.Receiver;
+import dev.ebb.cluster.metadata.HistoryPosition;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,12 +36,12 @@ final class LeaderConnection implements AutoCloseable {
   private final EventLoop loop;
   private final Network network;
   private final List<Address> coordinators;
-  private final Subscribe subscription;
+  private final @Nullable Incarnation incarnation;
   private final Consumer<ControlMessage> consumer;
   private final Map<Address, Session> candidates = new LinkedHashMap<>();
   private final Cancellable timer;
   private @Nullable Session leader;
-  private long version;
+  private @Nullable HistoryPosition position;
   private boolean isClosed;
 
   LeaderConnection(
@@ -55,7 +56,7 @@ final class LeaderConnection implements AutoCloseable {
     this.loop = loop;
     this.network = network;
     this.coordinators = List.copyOf(coordinators);
-    this.subscription = new Subscribe(incarnation);
+    this.incarnation = incarnation;
     this.consumer = consumer;
     this.timer = loop.schedulePeriodically(ControlMessage.HEARTBEAT_INTERVAL, this::sendHeartbeat);
     loop.execute(this::searchLeader);
@@ -98,6 +99,12 @@ final class LeaderConnection implements AutoCloseable {
     searchLeader();
   }
 
+  private boolean isCurrent(HistoryPosition offered) {
+    return position == null
+        || (offered.clusterId().equals(position.clusterId())
+            && offered.version() >= position.version());
+  }
+
   private void searchLeader() {
     if (!isClosed && !isLeaderResponsive()) {
       coordinators.forEach(address -> candidates.computeIfAbsent(address, Session::new));
@@ -124,24 +131,24 @@ final class LeaderConnection implements AutoCloseable {
     Session(Address address) {
       this.address = address;
       this.connection = network.connect(address, ControlMessage.PROTOCOL, loop, this);
-      connection.send(subscription);
+      connection.send(new Subscribe(incarnation, position));
     }
 
     @Override
     public void onMessage(Connection<ControlMessage> source, ControlMessage message) {
       // A deposed leader's view is ignored, and its session expires as a candidate.
       if (message instanceof View view
-          && view.content().version() >= version
+          && isCurrent(view.content().position())
           && candidates.remove(address, this)) {
         closeLeader();
         leader = this;
-        version = view.content().version();
+        position = view.content().position();
       }
       if (!equals(leader)) {
         return;
       }
       if (message instanceof Update update) {
-        version = update.version();
+        position = update.position();
       }
       silentPeriods = 0;
       closeCandidates();

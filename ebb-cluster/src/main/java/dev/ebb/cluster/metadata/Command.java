@@ -10,6 +10,11 @@ import org.jspecify.annotations.Nullable;
  * has just taken effect is accepted again without a second effect.
  */
 public sealed interface Command {
+  /**
+   * Is a leader's first command, and names its part of the history: see {@link HistoryPosition}.
+   */
+  record BeginTerm(long termId) implements Command {}
+
   /** Sets the id and the pipeline of a new cluster. Rejected if it has another pipeline. */
   record Deploy(String clusterId, Deployment deployment) implements Command {}
 

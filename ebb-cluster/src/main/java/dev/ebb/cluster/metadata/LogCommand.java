@@ -19,6 +19,12 @@ public sealed interface LogCommand {
       implements LogCommand {}
 
   /**
+   * Records that the entries below {@code endIndex} were acknowledged, so that a seal detects
+   * replicas that have all lost them. Rejected once the writer is fenced.
+   */
+  record RecordDurableEnd(Incarnation writer, long endIndex) implements LogCommand {}
+
+  /**
    * Fixes the end of a fenced writer's log, and of its open segments. Only the first one counts.
    */
   record SealLog(Incarnation writer, long endIndex, List<Segment> segments) implements LogCommand {}

@@ -16,6 +16,9 @@ public interface Consensus extends AutoCloseable {
    */
   CompletableFuture<byte[]> propose(byte[] entry);
 
+  /** Returns the number of coordinators, absent ones too. */
+  int getMemberCount();
+
   /** Returns why this coordinator cannot take its full part in elections yet, if it cannot. */
   default Optional<String> describeWait() {
     return Optional.empty();

@@ -79,6 +79,11 @@ public final class RatisConsensus implements Consensus {
   }
 
   @Override
+  public int getMemberCount() {
+    return config.peers().size();
+  }
+
+  @Override
   public Optional<String> describeWait() {
     Server running = server;
     RaftPosition floorPosition = floor.getPosition();

@@ -70,6 +70,11 @@ public final class SingleNodeConsensus implements Consensus {
   }
 
   @Override
+  public int getMemberCount() {
+    return 1;
+  }
+
+  @Override
   public void close() {
     replica = null;
   }

@@ -10,6 +10,7 @@ import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Command.RecordUsage;
 import dev.ebb.cluster.metadata.Deployment;
+import dev.ebb.cluster.metadata.HistoryPosition;
 import dev.ebb.cluster.metadata.LogCommand;
 import dev.ebb.cluster.metadata.LogMetadata;
 import dev.ebb.cluster.metadata.Member;
@@ -27,6 +28,7 @@ public final class ClusterState {
   private final Membership membership;
   private final LogDirectory logs;
   private final OwnershipTable ownerships;
+  private final TermHistory terms;
   private long version;
   private String clusterId;
   private @Nullable Deployment deployment;
@@ -34,10 +36,15 @@ public final class ClusterState {
   private RecordUsage usage;
 
   /** The latest value of each member and route that has changed. */
-  public record Changes(List<Member> members, List<Route> routes) {}
+  public record Changes(List<Member> members, List<Route> routes) {
+    public boolean isEmpty() {
+      return members.isEmpty() && routes.isEmpty();
+    }
+  }
 
   record Snapshot(
       long version,
+      List<TermHistory.Term> terms,
       String clusterId,
       @Nullable Deployment deployment,
       Membership.Snapshot membership,
@@ -51,6 +58,7 @@ public final class ClusterState {
     this(
         new Snapshot(
             0,
+            List.of(),
             "",
             null,
             Membership.Snapshot.EMPTY,
@@ -62,6 +70,7 @@ public final class ClusterState {
 
   private ClusterState(Snapshot snapshot) {
     version = snapshot.version();
+    terms = new TermHistory(snapshot.terms());
     clusterId = snapshot.clusterId();
     deployment = snapshot.deployment();
     membership = new Membership(snapshot.membership());
@@ -80,6 +89,7 @@ public final class ClusterState {
     return SNAPSHOT_CODEC.toByteArray(
         new Snapshot(
             version,
+            terms.createSnapshot(),
             clusterId,
             deployment,
             membership.createSnapshot(),
@@ -92,6 +102,10 @@ public final class ClusterState {
   public Outcome apply(Command command) {
     version++;
     return switch (command) {
+      case Command.BeginTerm(long termId) -> {
+        terms.beginTerm(termId, version);
+        yield ACCEPTED;
+      }
       case Command.Deploy deploy -> deploy(deploy.clusterId(), deploy.deployment());
       case Command.Join join -> join(join);
       case Command.SetStatus change -> membership.setStatus(change.member(), change.status());
@@ -117,9 +131,13 @@ public final class ClusterState {
     return new Changes(membership.drainChanges(), ownerships.drainChanges());
   }
 
-  /** Returns the number of commands that were applied, rejected ones too. */
-  public long getVersion() {
-    return version;
+  public HistoryPosition getPosition() {
+    return new HistoryPosition(clusterId, terms.getCurrentTermId(), version);
+  }
+
+  /** Returns whether this state is at {@code position}, or has passed through it. */
+  public boolean containsPosition(HistoryPosition position) {
+    return position.clusterId().equals(clusterId) && terms.contains(position, version);
   }
 
   /** Returns an empty string until the cluster has a deployment. */

@@ -136,6 +136,11 @@ final class ConsensusGroup {
     }
 
     @Override
+    public int getMemberCount() {
+      return memberCount;
+    }
+
+    @Override
     public void close() {
       removeMember(node);
     }

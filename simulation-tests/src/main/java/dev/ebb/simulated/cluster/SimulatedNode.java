@@ -124,6 +124,7 @@ public final class SimulatedNode {
             loop,
             machine.getNetwork(),
             cluster.getConsensusGroup().createMember(id, machine, loop),
+            cluster.getSimulation().getObjectStore(),
             cluster::getDeployment,
             new StandbyPoolProvisioner(loop, Duration.ofMillis(200)),
             new CoordinatorConfig(

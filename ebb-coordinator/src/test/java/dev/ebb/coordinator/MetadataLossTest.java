@@ -1,0 +1,109 @@
+package dev.ebb.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ebb.simulation.SimulatedObjectStore;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The coordinators return with a Raft log that lacks committed entries. */
+class MetadataLossTest {
+  private static final List<Integer> COORDINATORS = List.of(0, 1, 2);
+
+  private final TestCluster cluster = new TestCluster(1, 3, false);
+  private final SimulatedObjectStore store = cluster.simulation.getObjectStore();
+
+  @BeforeEach
+  void waitForStart() {
+    cluster.waitForWorkers(3);
+  }
+
+  @Test
+  void detectsOldDisksByTheObjectStoreAfterAPowerLoss() {
+    int entryCount = cluster.consensus.getEntryCount();
+    cluster.runForMillis(3000);
+    cluster.listRunningWorkers().forEach(cluster::stopNode);
+    restartCoordinators(entryCount);
+
+    assertNotServing("the object store has seen version");
+    assertThat(cluster.listRunningWorkers()).isEmpty();
+  }
+
+  @Test
+  void keepsWaitingAfterElectionsHaveRaisedTheVersion() {
+    int entryCount = cluster.consensus.getEntryCount();
+    cluster.runForMillis(3000);
+    restartCoordinators(entryCount);
+    for (int term = 0; term < 200; term++) {
+      cluster.electLeader(term % 3);
+      cluster.runForMillis(50);
+    }
+    assertNotServing("the coordinators have lost metadata");
+  }
+
+  @Test
+  void detectsEmptyDisksAndCreatesNoSecondCluster() {
+    cluster.listRunningWorkers().forEach(cluster::stopNode);
+    restartCoordinators(0);
+
+    assertNotServing("the object store belongs to cluster");
+    assertThat(cluster.getCoordinator(0).getDeployment()).isNotDone();
+  }
+
+  @Test
+  void detectsByARunningWorkerWhatTheObjectStoreHasMissed() {
+    store.setAvailable(false);
+    int entryCount = cluster.consensus.getEntryCount();
+    cluster.runForMillis(3000);
+    restartCoordinators(entryCount);
+    store.setAvailable(true);
+
+    assertNotServing("has seen version");
+    assertThat(cluster.listRunningWorkers()).noneMatch(id -> cluster.getNode(id).isFenced);
+
+    cluster.listRunningWorkers().forEach(cluster::stopNode);
+    restartCoordinators(entryCount);
+    assertNotServing("the object store has seen version");
+  }
+
+  @Test
+  void waitsForTheObjectStoreOnlyAfterAMajorityHasRestarted() {
+    store.setAvailable(false);
+    cluster.restartNode(0);
+    cluster.electLeader(1);
+    cluster.waitForStatus(5, status -> status.isLeader() && status.isReady());
+
+    restartCoordinators(cluster.consensus.getEntryCount());
+    assertNotServing("the object store is unavailable");
+    store.setAvailable(true);
+    cluster.waitForWorkers(3);
+  }
+
+  @Test
+  void keepsOnePositionInTheObjectStore() throws IOException {
+    store.setLosingResponses(true);
+    cluster.runForMillis(5000);
+    store.setLosingResponses(false);
+    cluster.electLeader(1);
+    cluster.runForMillis(5000);
+    assertThat(store.listObjects("metadata-positions/")).hasSize(1);
+  }
+
+  private void restartCoordinators(int entryCount) {
+    COORDINATORS.forEach(cluster::stopNode);
+    cluster.consensus.truncateLog(entryCount);
+    COORDINATORS.forEach(cluster::startNode);
+    cluster.electLeader(0);
+    cluster.runForMillis(100);
+  }
+
+  private void assertNotServing(String expectedReason) {
+    cluster.runForMillis(20_000);
+    ClusterStatus status = cluster.getStatus();
+    assertThat(status.isLeader()).isFalse();
+    assertThat(status.waits()).anyMatch(wait -> wait.contains(expectedReason));
+    assertThat(COORDINATORS).allMatch(id -> cluster.getNode(id).client == null);
+  }
+}
