@@ -7,7 +7,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
 /** Finds unused ports on the loopback interface. */
-final class FreePorts {
+public final class FreePorts {
   // Above the ports that 'ebb local' chooses for coordinators, and below the ephemeral ports.
   private static final int MIN_PORT = 17_000;
   private static final int MAX_PORT = 30_000;
@@ -16,7 +16,7 @@ final class FreePorts {
   private FreePorts() {}
 
   /** Returns the first of {@code count} consecutive ports that are free now. */
-  static int findRange(int count) throws IOException {
+  public static int findRange(int count) throws IOException {
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
       int first = ThreadLocalRandom.current().nextInt(MIN_PORT, MAX_PORT - count);
       if (IntStream.range(first, first + count).allMatch(FreePorts::isFree)) {
