@@ -254,6 +254,13 @@
   </build>
 
   <profiles>
+    <!-- The other engines take 400 MB of libraries, so only benchmarks/peers/compare builds them. -->
+    <profile>
+      <id>peers</id>
+      <modules>
+        <module>benchmarks/peers</module>
+      </modules>
+    </profile>
     <!-- Error Prone takes most of the compile time, so bin/ebb builds with -Dquick. -->
     <profile>
       <id>static-analysis</id>

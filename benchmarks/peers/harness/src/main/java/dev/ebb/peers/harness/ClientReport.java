@@ -1,0 +1,53 @@
+package dev.ebb.peers.harness;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+
+/** The figures that {@code ebb bench generate} and {@code check} print after a correct run. */
+record ClientReport(long eventCount, long generatorLagMs, Latency overall, List<Latency> windows) {
+  record Latency(long p50Ms, long p99Ms, long maxMs) {}
+
+  private static final String LATENCY = "p50 (\\d+) ms, p99 (\\d+) ms, max (\\d+) ms";
+  private static final long MAX_GROWTH_MS = 1_000;
+
+  static ClientReport parseOutputs(String generatorOutput, String checkerOutput)
+      throws IOException {
+    MatchResult generator =
+        findMatches("([\\d,]+) timed events, at most ([\\d,]+) ms behind", generatorOutput)
+            .getFirst();
+    return new ClientReport(
+        parseNumber(generator, 1),
+        parseNumber(generator, 2),
+        parseLatency(findMatches("latency: " + LATENCY, checkerOutput).getFirst()),
+        findMatches("window at .*: " + LATENCY, checkerOutput).stream()
+            .map(ClientReport::parseLatency)
+            .toList());
+  }
+
+  /**
+   * Returns whether neither the engine nor the generator fell behind, from first to last window.
+   */
+  boolean isSustained() {
+    Latency first = windows.getFirst();
+    return generatorLagMs <= MAX_GROWTH_MS
+        && windows.getLast().p50Ms() - first.p50Ms() <= Math.max(MAX_GROWTH_MS, first.p50Ms() / 5);
+  }
+
+  private static List<MatchResult> findMatches(String regex, String output) throws IOException {
+    List<MatchResult> matches = Pattern.compile(regex).matcher(output).results().toList();
+    if (matches.isEmpty()) {
+      throw new IOException("expected '" + regex + "' in the client's output:\n" + output);
+    }
+    return matches;
+  }
+
+  private static Latency parseLatency(MatchResult match) {
+    return new Latency(parseNumber(match, 1), parseNumber(match, 2), parseNumber(match, 3));
+  }
+
+  private static long parseNumber(MatchResult match, int group) {
+    return Long.parseLong(match.group(group).replace(",", ""));
+  }
+}
