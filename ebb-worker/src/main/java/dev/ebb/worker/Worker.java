@@ -27,9 +27,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One incarnation of a worker, on one event loop. Once per flush interval it logs what its tasks
- * have admitted; the tasks process each entry when it is durable, and their handoffs go out when
- * they are done.
+ * One incarnation of a worker, on one event loop. Once per flush interval its tasks process what
+ * they have admitted, and it logs that as one entry. Their outputs leave when the entry is durable.
  */
 public final class Worker implements AutoCloseable {
   private static final Duration REPORT_INTERVAL = Duration.ofSeconds(1);
@@ -39,6 +38,7 @@ public final class Worker implements AutoCloseable {
   private final ControlPlane control;
   private final WorkerServices services;
   private final GroupCommit groupCommit;
+  private final TaskScheduler scheduler;
   private final HandoffSender sender;
   private final HandoffReceiver receiver;
   private final TaskTable table;
@@ -56,11 +56,12 @@ public final class Worker implements AutoCloseable {
     loop = environment.loop();
     Network network = environment.network();
     var metrics = new WorkerMetrics(loop, network, environment.cpuNanos());
-    groupCommit = new GroupCommit(loop, network, control, control.getSelf().getIncarnation());
     sender = new HandoffSender(loop, network, control, metrics);
-    var scheduler =
+    groupCommit =
+        new GroupCommit(loop, network, control, control.getSelf().getIncarnation(), sender::flush);
+    scheduler =
         new TaskScheduler(
-            loop, metrics, control::getFlushInterval, sender::onIdle, this::reportCrash);
+            loop, metrics, control::getFlushInterval, groupCommit::finishRound, this::reportCrash);
     var taskServices =
         new TaskServices(
             loop,
@@ -128,7 +129,10 @@ public final class Worker implements AutoCloseable {
   private void tick() {
     nextTick = loop.schedule(control.getFlushInterval(), this::tick);
     table.tick();
-    groupCommit.commit();
+    groupCommit.startRound();
+    if (scheduler.isIdle()) {
+      groupCommit.finishRound();
+    }
     sender.tick();
   }
 

@@ -15,9 +15,9 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * Crashes all workers after a stage has become nondeterministic, once its last outputs are old
- * enough for their checksums to be in the log. No fetched offset may then change: each replay must
- * give the same outputs, or stop and name the stage.
+ * Crashes all workers after a stage has become nondeterministic, as soon as its last outputs have
+ * been fetched or in the middle of them. No fetched offset may then change: each replay must give
+ * the same outputs, or stop and name the stage.
  */
 final class DivergenceScenario {
   private final NondeterministicWorkload workload = new NondeterministicWorkload();
@@ -44,8 +44,9 @@ final class DivergenceScenario {
     workload.startDiverging();
     simulation.runFor(chooser.drawDuration(50, 200));
     client.setActiveKeyCount(0);
-    cluster.waitUntil("all outputs arrive", client::isComplete);
-    simulation.runFor(Duration.ofMillis(300));
+    if (simulation.getRandom().nextBoolean()) {
+      cluster.waitUntil("all outputs arrive", client::isComplete);
+    }
     for (SimulatedNode node : cluster.listNodes(SimulatedNode::isWorker)) {
       faults.crashNode(node, Duration.ofMillis(500));
     }

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the ready slices of all of a worker's channels, in one frame per peer. A message costs as
- * much as a hundred records, so it flushes at most twice per group commit: when the worker has run
- * out of work, and at the commit itself.
+ * much as a hundred records, so it flushes when a commit has released slices, and once per flush
+ * interval for those that must be sent again.
  */
 public final class HandoffSender implements AutoCloseable {
   private final EventLoop loop;
@@ -29,7 +29,6 @@ public final class HandoffSender implements AutoCloseable {
   private final NodeId self;
   private final List<Channel> readyChannels = new ArrayList<>();
   private final Map<Incarnation, PeerLink> links = new LinkedHashMap<>();
-  private boolean hasFlushedWhenIdle;
 
   public HandoffSender(
       EventLoop loop, Network network, ControlPlane control, WorkerMetrics metrics) {
@@ -45,15 +44,7 @@ public final class HandoffSender implements AutoCloseable {
     readyChannels.add(channel);
   }
 
-  public void onIdle() {
-    if (!hasFlushedWhenIdle && !readyChannels.isEmpty()) {
-      hasFlushedWhenIdle = true;
-      flush();
-    }
-  }
-
   public void tick() {
-    hasFlushedWhenIdle = false;
     closeFailedLinks();
     flush();
   }
@@ -65,7 +56,7 @@ public final class HandoffSender implements AutoCloseable {
     readyChannels.clear();
   }
 
-  private void flush() {
+  public void flush() {
     long nowNanos = loop.getNanoTime();
     for (Channel channel : readyChannels) {
       Route route = control.getRoute(channel.getTarget());

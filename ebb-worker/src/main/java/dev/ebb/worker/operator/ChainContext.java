@@ -67,8 +67,9 @@ final class ChainContext {
     output.appendMessage(topic, timestampMs, scratch);
   }
 
-  /** Writes {@code original} to the dead-letter topic. No checksum covers an exception's text. */
-  void sendDeadLetter(Stage stage, Message original, Throwable cause) {
+  /** Writes {@code original} to the dead-letter topic. An exception's text may vary in a replay. */
+  void sendDeadLetter(Stage stage, Message original, Throwable cause, CRC32C checksum) {
+    checksum.update(stage.index());
     long timestampMs =
         encodeMessage(
             original.withHeader("stage", stage.name()).withHeader("error", cause.toString()));
@@ -77,14 +78,19 @@ final class ChainContext {
 
   /** Writes a record that failed in {@code stage} to the dead-letter topic, in its codec's form. */
   void sendDeadLetter(
-      Stage stage, @Nullable Object key, Object record, Codec<Object> codec, Throwable cause) {
+      Stage stage,
+      @Nullable Object key,
+      Object record,
+      Codec<Object> codec,
+      Throwable cause,
+      CRC32C checksum) {
     Message original =
         record instanceof Message message
             ? message
             : new Message(
                 key == null ? null : Bytes.encodeUtf8(key.toString()),
                 encodeOrDescribe(record, codec));
-    sendDeadLetter(stage, original, cause);
+    sendDeadLetter(stage, original, cause, checksum);
   }
 
   private static Bytes encodeOrDescribe(Object record, Codec<Object> codec) {

@@ -103,13 +103,14 @@ public final class ChainExecutor {
       Object key = keyType == null ? null : keyType.codec().decode(decoder);
       target.enqueue(key, Objects.requireNonNull(edge.input().codec().decode(decoder)), edge);
     } catch (Exception | AssertionError e) {
-      chain.sendDeadLetter(edge.target(), new Message(null, encoded), e);
+      chain.sendDeadLetter(edge.target(), new Message(null, encoded), e, target.checksum);
     }
   }
 
   /** Keeps a producer's batch that cannot be decoded, as one dead letter. */
   public void rejectBatch(Bytes payload, DecodingException cause) {
-    chain.sendDeadLetter(operators[0].stage, new Message(null, payload), cause);
+    chain.sendDeadLetter(
+        operators[0].stage, new Message(null, payload), cause, operators[0].checksum);
   }
 
   /**

@@ -122,7 +122,7 @@ final class KeyedOperator extends Operator implements KeyedContext<Object, Objec
       var failed =
           new Message(Bytes.encodeUtf8(getKey().toString()), null)
               .withHeader("timer", Long.toString(timer.timeMs()));
-      chain.sendDeadLetter(stage, failed, e);
+      chain.sendDeadLetter(stage, failed, e, checksum);
     }
   }
 

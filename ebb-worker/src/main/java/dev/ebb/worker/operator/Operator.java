@@ -176,7 +176,7 @@ abstract class Operator implements Context<Object> {
     } catch (Exception | AssertionError e) {
       abortCall();
       chain.sendDeadLetter(
-          stage, key, record, inputs.getAttribute(nextInputIndex).input().codec(), e);
+          stage, key, record, inputs.getAttribute(nextInputIndex).input().codec(), e, checksum);
     }
   }
 

@@ -41,7 +41,7 @@ final class Router {
         chain.sendHandoff(edge, targetChain, shard, key, record, checksum);
       }
     } catch (Exception | AssertionError e) {
-      chain.sendDeadLetter(edge.target(), null, record, edge.input().codec(), e);
+      chain.sendDeadLetter(edge.target(), null, record, edge.input().codec(), e, checksum);
     }
   }
 

@@ -8,7 +8,7 @@ import dev.ebb.cluster.metadata.Ownership;
 import dev.ebb.cluster.metadata.TaskFaults;
 import dev.ebb.cluster.metadata.Waiver;
 import dev.ebb.log.LogReader;
-import dev.ebb.worker.task.Block;
+import dev.ebb.worker.task.LogRecord;
 import dev.ebb.worker.task.Task;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -160,7 +160,7 @@ final class TaskRecovery implements AutoCloseable {
             worker.network(),
             worker.control(),
             range,
-            Block.getLogTag(task.getId()));
+            LogRecord.getTag(task.getId()));
     applyWaiver();
     readBlocks(task, reader);
   }
@@ -174,7 +174,8 @@ final class TaskRecovery implements AutoCloseable {
             replayNextRange(task);
           } else {
             task.replay(
-                payloads.stream().map(Block::decode).toList(), () -> readBlocks(task, rangeReader));
+                payloads.stream().map(LogRecord::decode).toList(),
+                () -> readBlocks(task, rangeReader));
           }
         });
   }

@@ -18,13 +18,14 @@ public final class Channel {
   private static final long RETRY_DELAY_NANOS = Duration.ofMillis(10).toNanos();
   private static final int MAX_BURST = 1 << 20;
 
-  final RecordBuffer unreleased = new RecordBuffer();
+  final RecordBuffer openRecords = new RecordBuffer();
 
   private final Outbox outbox;
   private final TaskId target;
   private final ArrayDeque<Input.Slice> sent = new ArrayDeque<>(4);
   private final ArrayDeque<Input.Slice> unsent = new ArrayDeque<>(2);
   private long nextSequence;
+  private long releasedEndSequence;
   private boolean isQueued;
   private @Nullable Incarnation peer;
   private int attempt;
@@ -36,6 +37,7 @@ public final class Channel {
     target = snapshot.target();
     nextSequence = snapshot.nextSequence();
     snapshot.unacknowledged().forEach(this::addSlice);
+    release(nextSequence);
   }
 
   public TaskId getTarget() {
@@ -62,7 +64,7 @@ public final class Channel {
     if (burst == 1 && nowNanos - refusalNanos < RETRY_DELAY_NANOS) {
       return;
     }
-    for (int count = 0; count < burst && !unsent.isEmpty(); count++) {
+    for (int count = 0; count < burst && hasSliceToSend(); count++) {
       sent.add(unsent.removeFirst());
       transmitter.accept(sent.getLast());
     }
@@ -76,7 +78,7 @@ public final class Channel {
 
   /** Returns true if nothing is left to send. The channel then queues itself again when needed. */
   public boolean dequeueIfIdle() {
-    isQueued = !unsent.isEmpty() && !outbox.isClosed();
+    isQueued = hasSliceToSend() && !outbox.isClosed();
     return !isQueued;
   }
 
@@ -95,8 +97,16 @@ public final class Channel {
     }
   }
 
-  void release(TaskId source, long originTimeMs) {
-    unreleased.drain(
+  /** Lets the slices before {@code endSequence} be sent. */
+  void release(long endSequence) {
+    releasedEndSequence = endSequence;
+    if (hasSliceToSend()) {
+      enqueue();
+    }
+  }
+
+  void finishBlock(TaskId source, long originTimeMs) {
+    openRecords.drain(
         SLICE_BYTES,
         (recordCount, records) ->
             addSlice(
@@ -126,7 +136,10 @@ public final class Channel {
   private void addSlice(Input.Slice slice) {
     unsent.add(slice);
     outbox.onSliceAdded(target.chain(), Block.getSizeBytes(slice));
-    enqueue();
+  }
+
+  private boolean hasSliceToSend() {
+    return !unsent.isEmpty() && unsent.getFirst().sequence() < releasedEndSequence;
   }
 
   private void rewindTo(long sequence) {

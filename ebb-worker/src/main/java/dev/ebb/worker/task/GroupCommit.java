@@ -14,7 +14,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.LongConsumer;
 
-/** Appends the new inputs of all of a worker's tasks to its log, as one entry. */
+/**
+ * Appends the new inputs of all of a worker's tasks to its log, as one entry per round. A round
+ * seals the tasks' open blocks, lets them run, and then logs the blocks together with the checksums
+ * of their outputs. One commit thus makes the inputs durable and the outputs verifiable.
+ */
 public final class GroupCommit implements AutoCloseable {
   /** Admission stops at this backlog, so an entry stays well within a network message. */
   private static final long MAX_UNCOMMITTED_BYTES = 16 << 20;
@@ -26,61 +30,63 @@ public final class GroupCommit implements AutoCloseable {
 
   private final EventLoop loop;
   private final LogWriter log;
-  private final Set<Task> changedTasks = new LinkedHashSet<>();
+  private final Runnable onEntriesDurable;
+  private final Set<Task> tasksToSeal = new LinkedHashSet<>();
+  private final Set<Task> tasksToLog = new LinkedHashSet<>();
   private final ArrayDeque<Entry> outstandingEntries = new ArrayDeque<>();
-  private List<Runnable> callbacks = new ArrayList<>();
-  private long admittedBytes;
+  private final List<Runnable> nextRoundCallbacks = new ArrayList<>();
+  private List<Runnable> roundCallbacks = new ArrayList<>();
+  private long nextRoundBytes;
+  private long roundBytes;
+  private boolean isRoundOpen;
 
-  public GroupCommit(EventLoop loop, Network network, MetadataClient metadata, Incarnation self) {
+  /** {@code onEntriesDurable} runs after the tasks have released what those entries cover. */
+  public GroupCommit(
+      EventLoop loop,
+      Network network,
+      MetadataClient metadata,
+      Incarnation self,
+      Runnable onEntriesDurable) {
     this.loop = loop;
+    this.onEntriesDurable = onEntriesDurable;
     log = new LogWriter(loop, network, metadata, self, this::onDurable);
   }
 
-  /** Returns the index of the entry that will hold the next admitted input. */
+  /** Returns the index of the first entry that may hold the next admitted input. */
   public long getNextIndex() {
     return log.getNextIndex();
   }
 
-  /** Runs {@code callback} after the next commit, once all inputs admitted so far are durable. */
+  /** Runs {@code callback} after the next round, once all inputs admitted so far are durable. */
   public void whenDurable(Runnable callback) {
-    callbacks.add(callback);
+    nextRoundCallbacks.add(callback);
+  }
+
+  /** Seals what the tasks have admitted, which makes them runnable. */
+  public void startRound() {
+    finishRound(); // A saturated worker never runs out of work.
+    sealBlocks();
+    isRoundOpen = true;
+  }
+
+  /** Logs the round's blocks, processed or not, unless that has happened already. */
+  public void finishRound() {
+    if (isRoundOpen) {
+      commit();
+    }
   }
 
   /** Commits at once, and passes the log's end to {@code callback} when all of it is durable. */
   public void commitNow(LongConsumer callback) {
+    sealBlocks();
     commit();
     long endIndex = getNextIndex();
-    whenDurable(() -> callback.accept(endIndex));
-    commit(); // Appends nothing, and attaches the callback to the last entry.
-  }
-
-  public void commit() {
-    var parts = new ArrayList<LogPart>();
-    var entryCallbacks = new ArrayList<Runnable>();
-    long nowMs = loop.getWallTimeMs();
-    for (Task task : changedTasks) {
-      List<Block> blocks = task.takeUnloggedBlocks(nowMs);
-      blocks.forEach(
-          block -> parts.add(new LogPart(Block.getLogTag(task.getId()), block.encode())));
-      long endNumber = task.getNextBlockNumber();
-      entryCallbacks.add(() -> task.onDurable(endNumber));
-    }
-    entryCallbacks.addAll(callbacks);
-    callbacks = new ArrayList<>();
-    changedTasks.clear();
-    admittedBytes = 0;
-    if (!parts.isEmpty()) {
-      outstandingEntries.add(new Entry(log.append(parts), loop.getNanoTime(), entryCallbacks));
-    } else if (!outstandingEntries.isEmpty()) {
-      outstandingEntries.getLast().callbacks.addAll(entryCallbacks);
-    } else {
-      entryCallbacks.forEach(Runnable::run);
-    }
+    roundCallbacks.add(() -> callback.accept(endIndex));
+    commit(); // Attaches the callback to the last entry.
   }
 
   /** Appends an empty entry, and runs {@code callback} once it is durable. */
   public void probeLog(Runnable callback) {
-    commit(); // Admitted inputs rely on getNextIndex().
     outstandingEntries.add(
         new Entry(log.append(List.of()), loop.getNanoTime(), new ArrayList<>(List.of(callback))));
   }
@@ -101,18 +107,64 @@ public final class GroupCommit implements AutoCloseable {
   }
 
   boolean hasCapacity() {
-    return admittedBytes + log.getUnacknowledgedBytes() < MAX_UNCOMMITTED_BYTES && !isStalled();
+    return nextRoundBytes + roundBytes + log.getUnacknowledgedBytes() < MAX_UNCOMMITTED_BYTES
+        && !isStalled();
   }
 
-  /** Includes {@code task} in the next commit, even if it closes first: callbacks rely on that. */
+  /** Includes {@code task} in the next round, even if it closes first: callbacks rely on that. */
   void onAdmitted(Task task, int sizeBytes) {
-    changedTasks.add(task);
-    admittedBytes += sizeBytes;
+    tasksToSeal.add(task);
+    nextRoundBytes += sizeBytes;
+  }
+
+  /** Includes {@code task} in the next commit, as it has checksums to log. */
+  void onProcessed(Task task) {
+    tasksToLog.add(task);
+  }
+
+  private void sealBlocks() {
+    List<Task> tasks = List.copyOf(tasksToSeal);
+    tasksToSeal.clear();
+    tasksToLog.addAll(tasks);
+    roundCallbacks.addAll(nextRoundCallbacks);
+    nextRoundCallbacks.clear();
+    roundBytes += nextRoundBytes;
+    nextRoundBytes = 0;
+    long nowMs = loop.getWallTimeMs();
+    tasks.forEach(task -> task.sealBlock(nowMs));
+  }
+
+  private void commit() {
+    var parts = new ArrayList<LogPart>();
+    var callbacks = new ArrayList<Runnable>();
+    for (Task task : tasksToLog) {
+      LogRecord record = task.takeLogRecord();
+      if (!record.isEmpty()) {
+        parts.add(new LogPart(LogRecord.getTag(task.getId()), record.encode()));
+      }
+      if (!record.checksums().isEmpty()) {
+        long endBlockNumber = record.checksums().getLast().blockNumber() + 1;
+        callbacks.add(() -> task.releaseOutputs(endBlockNumber));
+      }
+    }
+    callbacks.addAll(roundCallbacks);
+    roundCallbacks = new ArrayList<>();
+    tasksToLog.clear();
+    roundBytes = 0;
+    isRoundOpen = false;
+    if (!parts.isEmpty()) {
+      outstandingEntries.add(new Entry(log.append(parts), loop.getNanoTime(), callbacks));
+    } else if (!outstandingEntries.isEmpty()) {
+      outstandingEntries.getLast().callbacks.addAll(callbacks);
+    } else {
+      callbacks.forEach(Runnable::run);
+    }
   }
 
   private void onDurable(long endIndex) {
     while (!outstandingEntries.isEmpty() && outstandingEntries.getFirst().index < endIndex) {
       outstandingEntries.removeFirst().callbacks.forEach(Runnable::run);
     }
+    onEntriesDurable.run();
   }
 }

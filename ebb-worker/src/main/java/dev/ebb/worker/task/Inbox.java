@@ -6,28 +6,26 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A task's admitted inputs until they are processed. They gather in an open block, which is then
- * sealed, logged, durable and processed, in that order.
+ * A task's admitted inputs. They gather in an open block. Once that is sealed, it is processed and
+ * logged, in either order, and then its outputs are released.
  */
 final class Inbox {
   /** Checkpoints and migrations wait for the end of a block, so a block must be short. */
   private static final int MAX_BLOCK_BYTES = 256 << 10;
 
-  private final ReplayVerifier verifier;
-  private final ArrayDeque<Block> sealedBlocks = new ArrayDeque<>();
+  private final ArrayDeque<Block> unprocessedBlocks = new ArrayDeque<>();
   private List<Block> unloggedBlocks = new ArrayList<>();
   private List<Input> openInputs = new ArrayList<>();
   private int openBytes;
   private long nextBlockNumber;
-  private long durableEndNumber;
+  private long releasedEndNumber;
   private long blockTimeMs;
   private long sizeBytes;
 
-  Inbox(TaskSnapshot snapshot, ReplayVerifier verifier) {
-    this.verifier = verifier;
-    snapshot.blocks().forEach(this::addDurable);
+  Inbox(TaskSnapshot snapshot) {
+    snapshot.blocks().forEach(this::addLogged);
     nextBlockNumber = snapshot.nextBlockNumber();
-    durableEndNumber = nextBlockNumber;
+    releasedEndNumber = nextBlockNumber - unprocessedBlocks.size();
     blockTimeMs = snapshot.blockTimeMs();
   }
 
@@ -41,19 +39,18 @@ final class Inbox {
   }
 
   /** Appends a block that was read from a log or a snapshot. */
-  void addDurable(Block block) {
-    sealedBlocks.add(block);
+  void addLogged(Block block) {
+    unprocessedBlocks.add(block);
     sizeBytes += block.getSizeBytes();
     nextBlockNumber = block.number() + 1;
-    durableEndNumber = nextBlockNumber;
     blockTimeMs = block.timeMs();
   }
 
   /** Seals the open block even if it is empty: such a block advances the task's time. */
   void seal(long nowMs) {
     blockTimeMs = Math.max(blockTimeMs, nowMs);
-    var block = new Block(nextBlockNumber++, blockTimeMs, openInputs, verifier.takeUnlogged());
-    sealedBlocks.add(block);
+    var block = new Block(nextBlockNumber++, blockTimeMs, openInputs);
+    unprocessedBlocks.add(block);
     unloggedBlocks.add(block);
     openInputs = new ArrayList<>();
     openBytes = 0;
@@ -72,18 +69,17 @@ final class Inbox {
     return taken;
   }
 
-  void markDurable(long endNumber) {
-    durableEndNumber = endNumber;
-  }
-
-  /** Returns the next block to process, or null if it is not durable yet. */
-  @Nullable Block peekDurable() {
-    Block first = sealedBlocks.peekFirst();
-    return first != null && first.number() < durableEndNumber ? first : null;
+  /** Returns the next block to process, or null if there is none. */
+  @Nullable Block peekUnprocessed() {
+    return unprocessedBlocks.peekFirst();
   }
 
   void removeProcessed() {
-    sizeBytes -= sealedBlocks.removeFirst().getSizeBytes();
+    sizeBytes -= unprocessedBlocks.removeFirst().getSizeBytes();
+  }
+
+  void markReleased(long endNumber) {
+    releasedEndNumber = Math.max(releasedEndNumber, endNumber);
   }
 
   /** Returns the number after the last sealed block. */
@@ -96,13 +92,13 @@ final class Inbox {
     return openInputs.isEmpty() ? nextBlockNumber : nextBlockNumber + 1;
   }
 
-  /** Returns the number after the last processed block. */
-  long getProcessedEndNumber() {
-    return nextBlockNumber - sealedBlocks.size();
+  /** Returns the number after the last block that is both processed and durable. */
+  long getReleasedEndNumber() {
+    return releasedEndNumber;
   }
 
   boolean isEmpty() {
-    return sealedBlocks.isEmpty() && openInputs.isEmpty();
+    return unprocessedBlocks.isEmpty() && openInputs.isEmpty();
   }
 
   long getBlockTimeMs() {
@@ -113,14 +109,11 @@ final class Inbox {
     return sizeBytes;
   }
 
-  List<Block> listSealedBlocks() {
-    return List.copyOf(sealedBlocks);
+  List<Block> listUnprocessedBlocks() {
+    return List.copyOf(unprocessedBlocks);
   }
 
-  long countDurableRecords() {
-    return sealedBlocks.stream()
-        .filter(block -> block.number() < durableEndNumber)
-        .mapToLong(Block::countRecords)
-        .sum();
+  long countUnprocessedRecords() {
+    return unprocessedBlocks.stream().mapToLong(Block::countRecords).sum();
   }
 }

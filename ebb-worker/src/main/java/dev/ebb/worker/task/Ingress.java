@@ -71,7 +71,7 @@ final class Ingress {
       }
     }
     while (!unprocessed.isEmpty()
-        && unprocessed.getFirst().endBlockNumber <= inbox.getProcessedEndNumber()) {
+        && unprocessed.getFirst().endBlockNumber <= inbox.getReleasedEndNumber()) {
       Unprocessed batch = unprocessed.removeFirst();
       inTransit.add(new InTransit(batch.request, batch.result, outbox.markIngressInTransit()));
     }

@@ -29,7 +29,7 @@ final class Outbox {
   private final TaskServices services;
   private final Runnable onProgress;
   private final List<Channel> channels = new ArrayList<>();
-  private final List<Channel> unreleasedChannels = new ArrayList<>();
+  private final List<Channel> openChannels = new ArrayList<>();
   private final @Nullable Channel[][] channelsByTarget;
   private final boolean[] carriesIngressByChain;
   private final long[] recordCountsByChain;
@@ -58,17 +58,22 @@ final class Outbox {
 
   void append(int targetChain, int targetShard, Encoder record) {
     Channel channel = getChannel(targetChain, targetShard);
-    if (channel.unreleased.isEmpty()) {
-      unreleasedChannels.add(channel);
+    if (channel.openRecords.isEmpty()) {
+      openChannels.add(channel);
     }
-    channel.unreleased.append(record);
+    channel.openRecords.append(record);
     recordCountsByChain[targetChain]++;
   }
 
-  /** Turns the records of the finished block into slices that may be sent. */
-  void release(long originTimeMs) {
-    unreleasedChannels.forEach(channel -> channel.release(task, originTimeMs));
-    unreleasedChannels.clear();
+  /** Turns the finished block's records into slices, and returns the action that lets them go. */
+  Runnable finishBlock(long originTimeMs) {
+    var ends = new ArrayList<Mark>(openChannels.size());
+    for (Channel channel : openChannels) {
+      channel.finishBlock(task, originTimeMs);
+      ends.add(new Mark(channel, channel.getNextSequence()));
+    }
+    openChannels.clear();
+    return () -> ends.forEach(end -> end.channel.release(end.endSequence));
   }
 
   void skipAhead() {

@@ -29,11 +29,13 @@ public final class OutputPartition {
   private final TaskState state;
   private final String topic;
   private final int table;
-  private final RecordBuffer unreleased = new RecordBuffer();
+  private final RecordBuffer openRecords = new RecordBuffer();
   private final Set<Runnable> watchers = new LinkedHashSet<>();
   private long endOffset;
   private long chunkCount;
   private long maxTimestampMs;
+  private long readableEndOffset;
+  private long readableChunkCount;
 
   OutputPartition(TaskState state, TaskSnapshot.OutputPosition position) {
     this.state = state;
@@ -42,10 +44,12 @@ public final class OutputPartition {
     endOffset = position.endOffset();
     chunkCount = position.chunkCount();
     maxTimestampMs = position.maxTimestampMs();
+    readableEndOffset = endOffset;
+    readableChunkCount = chunkCount;
   }
 
   public long getEndOffset() {
-    return endOffset;
+    return readableEndOffset;
   }
 
   /**
@@ -55,9 +59,12 @@ public final class OutputPartition {
    */
   public List<Message> read(long offset, int maxBytes) {
     var messages = new ArrayList<Message>();
-    long chunk = offset >= endOffset ? chunkCount : findChunk(header -> header.endOffset > offset);
+    long chunk =
+        offset >= readableEndOffset
+            ? readableChunkCount
+            : findChunk(header -> header.endOffset > offset);
     for (long sizeBytes = 0;
-        chunk < chunkCount && (messages.isEmpty() || sizeBytes < maxBytes);
+        chunk < readableChunkCount && (messages.isEmpty() || sizeBytes < maxBytes);
         chunk++) {
       sizeBytes +=
           readChunk(
@@ -79,10 +86,10 @@ public final class OutputPartition {
    */
   public long skipGap(long offset) {
     long chunk =
-        Discontinuity.hasSkipped(endOffset)
+        Discontinuity.hasSkipped(readableEndOffset)
             ? findChunk(header -> header.endOffset > offset)
-            : chunkCount;
-    if (chunk == chunkCount) {
+            : readableChunkCount;
+    if (chunk == readableChunkCount) {
       return offset;
     }
     var offsets = new LongArrayList();
@@ -98,7 +105,7 @@ public final class OutputPartition {
   public long findOffset(long timestampMs) {
     var offsets = new LongArrayList();
     for (long chunk = findChunk(header -> header.maxTimestampMs >= timestampMs);
-        chunk < chunkCount && offsets.isEmpty();
+        chunk < readableChunkCount && offsets.isEmpty();
         chunk++) {
       readChunk(
           chunk,
@@ -108,7 +115,7 @@ public final class OutputPartition {
             }
           });
     }
-    return offsets.isEmpty() ? endOffset : offsets.getLong(0);
+    return offsets.isEmpty() ? readableEndOffset : offsets.getLong(0);
   }
 
   /** Calls {@code callback} once, when records arrive or the task closes. */
@@ -118,20 +125,18 @@ public final class OutputPartition {
   }
 
   void append(long timestampMs, Encoder message) {
-    unreleased.append(message);
+    openRecords.append(message);
     maxTimestampMs = Math.max(maxTimestampMs, timestampMs);
   }
 
   void skipAhead() {
     endOffset = Discontinuity.skipAhead(endOffset);
+    readableEndOffset = endOffset;
   }
 
-  /** Makes the records of the finished block readable. */
-  void release() {
-    if (unreleased.isEmpty()) {
-      return;
-    }
-    unreleased.drain(
+  /** Stores the records of the finished block, and returns the action that makes them readable. */
+  Runnable finishBlock() {
+    openRecords.drain(
         CHUNK_BYTES,
         (recordCount, records) -> {
           endOffset += recordCount;
@@ -143,6 +148,11 @@ public final class OutputPartition {
           selectChunk(chunkCount++).putRaw(chunk.getArray(), chunk.getSize());
         });
     state.getStore().commit();
+    TaskSnapshot.OutputPosition end = takeSnapshot();
+    return () -> {
+      readableEndOffset = end.endOffset();
+      readableChunkCount = end.chunkCount();
+    };
   }
 
   /** Removes and returns the watchers, for the caller to run outside of its own work. */
@@ -152,8 +162,8 @@ public final class OutputPartition {
     return taken;
   }
 
-  boolean hasUnreleasedRecords() {
-    return !unreleased.isEmpty();
+  boolean hasOpenRecords() {
+    return !openRecords.isEmpty();
   }
 
   TaskSnapshot.OutputPosition takeSnapshot() {
@@ -165,8 +175,8 @@ public final class OutputPartition {
    */
   private long findChunk(Predicate<Header> matches) {
     long low = 0;
-    long high = chunkCount;
-    for (long step = 1; low < high; step = Math.min(2 * step, chunkCount)) {
+    long high = readableChunkCount;
+    for (long step = 1; low < high; step = Math.min(2 * step, readableChunkCount)) {
       long probe = Math.max(high - step, (low + high) / 2);
       if (matches.test(readHeader(probe))) {
         high = probe;

@@ -1,25 +1,22 @@
 package dev.ebb.worker.task;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Detects nondeterministic user code. The checksums of a block's outputs are logged with a later
- * block, and a replay compares its own with them before it releases the outputs. Outputs do not
- * wait for their checksums, so those of the last moments before a crash cannot be verified.
+ * Detects nondeterministic user code. A block's outputs leave only once their checksums are in the
+ * log, so a replay can compare its own with every output that anyone may have seen.
  */
 final class ReplayVerifier {
   private final NavigableMap<Long, int[]> expectedByBlock = new TreeMap<>();
-  private List<Block.Checksums> unlogged = new ArrayList<>();
+  private List<LogRecord.Checksums> unlogged = new ArrayList<>();
 
-  /** Takes note of the checksums that a replayed block carries. */
-  void expect(Block replayed) {
-    replayed
-        .checksums()
-        .forEach(checksums -> expectedByBlock.put(checksums.blockNumber(), checksums.values()));
+  /** Takes note of checksums from an earlier owner's log. */
+  void expect(LogRecord.Checksums checksums) {
+    expectedByBlock.put(checksums.blockNumber(), checksums.values());
   }
 
   /** Returns whether the log has been read far enough to hold the block's checksums, if any. */
@@ -27,28 +24,23 @@ final class ReplayVerifier {
     return expectedByBlock.ceilingKey(blockNumber) != null;
   }
 
-  /** Returns the index in the chain of the first stage whose outputs differ, or -1. */
-  int findDivergentStage(long blockNumber, int[] actual) {
+  /** Returns the block's checksums from an earlier owner's log, or null if it has none. */
+  int @Nullable [] takeExpected(long blockNumber) {
+    if (expectedByBlock.isEmpty()) {
+      return null;
+    }
     int[] expected = expectedByBlock.get(blockNumber);
-    if (!expectedByBlock.isEmpty()) {
-      expectedByBlock.headMap(blockNumber, true).clear();
-    }
-    if (expected != null) {
-      return Arrays.mismatch(expected, actual);
-    }
-    unlogged.add(new Block.Checksums(blockNumber, actual));
-    return -1;
+    expectedByBlock.headMap(blockNumber, true).clear();
+    return expected;
   }
 
-  /** Returns whether a block had outputs whose checksums no sealed block carries yet. */
-  boolean hasUnloggedOutputs() {
-    return !unlogged.isEmpty()
-        && unlogged.stream()
-            .anyMatch(checksums -> Arrays.stream(checksums.values()).anyMatch(value -> value != 0));
+  /** Queues the checksums of a block that no earlier owner has finished, for the next entry. */
+  void addUnlogged(long blockNumber, int[] checksums) {
+    unlogged.add(new LogRecord.Checksums(blockNumber, checksums));
   }
 
-  List<Block.Checksums> takeUnlogged() {
-    List<Block.Checksums> taken = unlogged;
+  List<LogRecord.Checksums> takeUnlogged() {
+    List<LogRecord.Checksums> taken = unlogged;
     unlogged = new ArrayList<>();
     return taken;
   }

@@ -10,6 +10,7 @@ import dev.ebb.worker.operator.ChainExecutor;
 import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -20,14 +21,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One shard of one chain on its owner: a deterministic state machine over its blocks. Inputs are
- * admitted by sequence number, logged by the {@link GroupCommit}, and processed once they are
- * durable. What they cause may then leave at once, because a replay would cause the same.
+ * admitted by sequence number, processed, and logged by the {@link GroupCommit}. What they cause
+ * leaves once they are durable, because a replay would then cause the same, or notice.
  */
 public final class Task {
   private static final Logger LOGGER = LoggerFactory.getLogger(Task.class);
-
-  /** How long checksums wait for a block with inputs, before an empty block carries them. */
-  private static final long CHECKSUM_DELAY_MS = 100;
 
   private enum Phase {
     /** Receives blocks from the logs of earlier owners. */
@@ -76,9 +74,9 @@ public final class Task {
     this.services = services;
     state = new TaskState(store, snapshot.tableNames());
     positions = new InputPositions(snapshot);
-    inbox = new Inbox(snapshot, verifier);
+    inbox = new Inbox(snapshot);
     outbox = new Outbox(id, services, snapshot, this::advance);
-    outputs = new TaskOutputs(services.loop(), state, outbox, snapshot);
+    outputs = new TaskOutputs(services, state, outbox, snapshot);
     ingress = new Ingress(this, services, positions, inbox, outbox);
     executor =
         new ChainExecutor(id, services.topology(), state, outputs, snapshot.combineBuffers());
@@ -152,26 +150,25 @@ public final class Task {
   public void tick(long nowMs) {
     ingress.advance();
     if (hasCapacity() && inbox.isEmpty() && executor.getWakeupTimeMs() <= nowMs) {
-      sealBlock(nowMs);
-    } else if (isRunning() && Math.abs(nowMs - inbox.getBlockTimeMs()) >= CHECKSUM_DELAY_MS) {
-      logChecksums(nowMs);
+      inbox.seal(nowMs);
+      services.groupCommit().onAdmitted(this, 0);
     }
   }
 
-  /** Adds blocks from an earlier owner's log, and runs {@code onStarved} when it needs more. */
-  public void replay(List<Block> blocks, Runnable onStarved) {
-    for (Block block : blocks) {
+  /** Adds records from an earlier owner's log, and runs {@code onStarved} when it needs more. */
+  public void replay(List<LogRecord> records, Runnable onStarved) {
+    records.forEach(record -> record.checksums().forEach(verifier::expect));
+    for (Block block : records.stream().flatMap(record -> record.blocks().stream()).toList()) {
       if (block.number() > inbox.getNextBlockNumber() && waiver != Waiver.LOSS) {
         stop(
             "the log lacks block " + inbox.getNextBlockNumber(),
             Waiver.LOSS,
-            () -> replay(blocks, onStarved));
+            () -> replay(records, onStarved));
         return;
       }
       if (block.number() >= inbox.getNextBlockNumber()) {
         block.inputs().forEach(positions::advance);
-        verifier.expect(block);
-        inbox.addDurable(block);
+        inbox.addLogged(block);
       }
     }
     onReplayStarved = onStarved;
@@ -201,7 +198,7 @@ public final class Task {
     return new TaskSnapshot(
         inbox.getNextBlockNumber(),
         inbox.getBlockTimeMs(),
-        inbox.listSealedBlocks(),
+        inbox.listUnprocessedBlocks(),
         positions.getNextIngressOffset(),
         positions.getProducers().takeSnapshot(),
         positions.listSources(),
@@ -219,7 +216,6 @@ public final class Task {
   /** Stops admitting and processing until {@link #resume}. Call it between blocks. */
   public void freeze() {
     phase = Phase.FROZEN;
-    logChecksums(services.loop().getWallTimeMs());
   }
 
   /** Starts a task that was frozen, here or on its previous owner, or that awaited a checkpoint. */
@@ -265,7 +261,7 @@ public final class Task {
             processedRecords,
             executionNanos - reportedExecutionNanos,
             outbox.takeRecordCounts(),
-            inbox.countDurableRecords(),
+            inbox.countUnprocessedRecords(),
             getStore().getStateBytes(),
             getStore().getCachedBytes(),
             outbox.blocksProcessing(),
@@ -287,21 +283,27 @@ public final class Task {
     services.groupCommit().onAdmitted(this, Block.getSizeBytes(input));
   }
 
-  List<Block> takeUnloggedBlocks(long nowMs) {
+  void sealBlock(long nowMs) {
     inbox.sealIfOpen(nowMs);
-    return inbox.takeUnlogged();
+    scheduleIfRunnable();
   }
 
-  void onDurable(long endBlockNumber) {
-    inbox.markDurable(endBlockNumber);
-    advance();
+  LogRecord takeLogRecord() {
+    return new LogRecord(inbox.takeUnlogged(), verifier.takeUnlogged());
+  }
+
+  /** Reports that the blocks before {@code endBlockNumber} are durable, with their checksums. */
+  void releaseOutputs(long endBlockNumber) {
+    inbox.markReleased(endBlockNumber);
+    outputs.release(endBlockNumber);
+    ingress.advance();
   }
 
   void addExecutionNanos(long nanos) {
     executionNanos += nanos;
   }
 
-  /** Processes durable blocks until there are none, the task is blocked, or it should yield. */
+  /** Processes sealed blocks until there are none, the task is blocked, or it should yield. */
   void run(BooleanSupplier shouldYield) {
     while (canProcess()) {
       if (!getStore().isWritable()) {
@@ -313,7 +315,7 @@ public final class Task {
         try {
           processBatch(shouldYield);
         } catch (StateUnavailableException e) {
-          lookahead.addBlocks(inbox.listSealedBlocks());
+          lookahead.addBlocks(inbox.listUnprocessedBlocks());
           waitForReadsAfterLookahead();
         }
       }
@@ -331,26 +333,19 @@ public final class Task {
     }
   }
 
-  private void logChecksums(long nowMs) {
-    if (verifier.hasUnloggedOutputs()) {
-      sealBlock(nowMs);
-    }
-  }
-
-  private void sealBlock(long nowMs) {
-    inbox.seal(nowMs);
-    services.groupCommit().onAdmitted(this, 0);
-  }
-
   private void advance() {
     ingress.advance();
+    scheduleIfRunnable();
+  }
+
+  private void scheduleIfRunnable() {
     if (canProcess()) {
       services.scheduler().schedule(this);
     }
   }
 
   private boolean canProcess() {
-    Block block = inbox.peekDurable();
+    Block block = inbox.peekUnprocessed();
     if (block == null || isWaitingForStore || (currentBlock == null && outbox.blocksProcessing())) {
       return false;
     }
@@ -364,7 +359,7 @@ public final class Task {
   /** Finishes the batch in progress, and offers the next. It may stop early, to yield. */
   private void processBatch(BooleanSupplier shouldYield) {
     if (currentBlock == null) {
-      Block block = Objects.requireNonNull(inbox.peekDurable());
+      Block block = Objects.requireNonNull(inbox.peekUnprocessed());
       currentBlock = new BlockReader(block, services.batchDecoder());
       executor.beginBlock(block.number(), block.timeMs());
     }
@@ -375,12 +370,19 @@ public final class Task {
     int recordCount = reader.offerBatch(executor);
     processedRecords += recordCount;
     if (recordCount == 0) {
-      finishBlock(reader.getBlock());
+      verifyBlock(reader.getBlock());
     }
   }
 
-  private void finishBlock(Block block) {
-    int divergentStage = verifier.findDivergentStage(block.number(), executor.getChecksums());
+  private void verifyBlock(Block block) {
+    int[] expected = verifier.takeExpected(block.number());
+    if (expected == null) {
+      verifier.addUnlogged(block.number(), executor.getChecksums());
+      services.groupCommit().onProcessed(this);
+      finishBlock(block, /* isDurable= */ false);
+      return;
+    }
+    int divergentStage = Arrays.mismatch(expected, executor.getChecksums());
     if (divergentStage >= 0 && waiver == Waiver.NONE) {
       String stageName = services.topology().getChain(id).stages().get(divergentStage).name();
       stop(
@@ -390,21 +392,18 @@ public final class Task {
               + stageName
               + "'; that stage or an earlier one is not deterministic",
           Waiver.DIVERGENCE,
-          () -> releaseBlock(block));
+          () -> finishBlock(block, /* isDurable= */ true));
     } else {
-      releaseBlock(block);
+      finishBlock(block, /* isDurable= */ true);
     }
   }
 
-  private void releaseBlock(Block block) {
-    long nowMs = services.loop().getWallTimeMs();
-    long originTimeMs = block.timeMs();
-    for (Input input : block.inputs()) {
-      originTimeMs = Math.min(originTimeMs, input.originTimeMs());
-      services.metrics().addLatency(nowMs - input.originTimeMs(), input.recordCount());
-    }
-    outputs.release(originTimeMs);
+  private void finishBlock(Block block, boolean isDurable) {
+    outputs.finishBlock(block);
     inbox.removeProcessed();
+    if (isDurable) {
+      releaseOutputs(block.number() + 1);
+    }
     sampleBlock = block.inputs().isEmpty() ? sampleBlock : block;
     currentBlock = null;
     ingress.advance();
@@ -414,7 +413,7 @@ public final class Task {
   }
 
   private void advanceRecovery() {
-    Block block = inbox.peekDurable();
+    Block block = inbox.peekUnprocessed();
     Runnable onStarved = onReplayStarved;
     if (phase == Phase.CATCHING_UP && block == null) {
       finishRecovery();

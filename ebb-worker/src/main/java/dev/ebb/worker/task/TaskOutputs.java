@@ -3,23 +3,27 @@ package dev.ebb.worker.task;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.worker.deploy.Chain;
 import dev.ebb.worker.keyed.TaskState;
 import dev.ebb.worker.operator.ChainOutput;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Holds what the current block sends, until the block has ended and its checksums are verified. */
+/** Holds what each block has sent, until the block and its checksums are durable. */
 final class TaskOutputs implements ChainOutput {
-  private final EventLoop loop;
+  private record HeldBlock(Block block, List<Runnable> releases) {}
+
+  private final TaskServices services;
   private final TaskState state;
   private final Outbox outbox;
   private final Map<String, OutputPartition> partitions = new LinkedHashMap<>();
+  private final ArrayDeque<HeldBlock> heldBlocks = new ArrayDeque<>();
 
-  TaskOutputs(EventLoop loop, TaskState state, Outbox outbox, TaskSnapshot snapshot) {
-    this.loop = loop;
+  TaskOutputs(TaskServices services, TaskState state, Outbox outbox, TaskSnapshot snapshot) {
+    this.services = services;
     this.state = state;
     this.outbox = outbox;
     snapshot
@@ -52,18 +56,34 @@ final class TaskOutputs implements ChainOutput {
     return partition == null ? 0 : Discontinuity.countSinceSkip(partition.getEndOffset());
   }
 
-  void release(long originTimeMs) {
-    outbox.release(originTimeMs);
+  /** Numbers the records of {@code block}. A snapshot includes them from now on. */
+  void finishBlock(Block block) {
+    var releases = new ArrayList<Runnable>();
+    releases.add(outbox.finishBlock(block.getOriginTimeMs()));
     for (OutputPartition partition : partitions.values()) {
-      if (partition.hasUnreleasedRecords()) {
-        partition.release();
-        notifyWatchers(partition);
+      if (partition.hasOpenRecords()) {
+        releases.add(partition.finishBlock());
+        releases.add(() -> notifyWatchers(partition));
+      }
+    }
+    heldBlocks.add(new HeldBlock(block, releases));
+  }
+
+  /** Lets the records of the blocks before {@code endBlockNumber} leave the task. */
+  void release(long endBlockNumber) {
+    long nowMs = services.loop().getWallTimeMs();
+    while (!heldBlocks.isEmpty() && heldBlocks.getFirst().block.number() < endBlockNumber) {
+      HeldBlock held = heldBlocks.removeFirst();
+      held.releases.forEach(Runnable::run);
+      for (Input input : held.block.inputs()) {
+        services.metrics().addLatency(nowMs - input.originTimeMs(), input.recordCount());
       }
     }
   }
 
   /** Starts a {@link Discontinuity} in every channel and topic, used so far or not. */
   void skipAhead(Chain chain) {
+    release(Long.MAX_VALUE);
     outbox.skipAhead();
     getPartition(Pipeline.DEAD_LETTER_TOPIC).skipAhead();
     chain.stages().stream()
@@ -76,11 +96,12 @@ final class TaskOutputs implements ChainOutput {
   }
 
   void close() {
+    heldBlocks.clear();
     outbox.close();
     partitions.values().forEach(this::notifyWatchers);
   }
 
   private void notifyWatchers(OutputPartition partition) {
-    partition.takeWatchers().forEach(loop::execute);
+    partition.takeWatchers().forEach(services.loop()::execute);
   }
 }

@@ -41,6 +41,10 @@ public final class TaskScheduler {
     this.onError = onError;
   }
 
+  public boolean isIdle() {
+    return !isScheduled;
+  }
+
   void schedule(Task task) {
     runnableTasks.add(task);
     if (!isScheduled) {

@@ -25,7 +25,7 @@ class ManifestTest {
         new TaskSnapshot(
             1,
             2,
-            List.of(new Block(0, 2, List.of(slice), List.of())),
+            List.of(new Block(0, 2, List.of(slice))),
             3,
             TaskSnapshot.EMPTY.producers(),
             List.of(new TaskSnapshot.SourcePosition(TASK, 4)),

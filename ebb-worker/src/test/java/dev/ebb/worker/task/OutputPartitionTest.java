@@ -31,10 +31,10 @@ class OutputPartitionTest {
           encoder);
       partition.append(10L * offset, encoder);
       if (random.nextInt(20) == 0) {
-        partition.release();
+        partition.finishBlock().run();
       }
     }
-    partition.release();
+    partition.finishBlock().run();
   }
 
   @Test
