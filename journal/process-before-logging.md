@@ -26,6 +26,7 @@ commit, process", and is now "wait for the tick, process, commit".
   blocks would be simpler, but a frame's receipt would then wait for its slowest task.
 - State runs ahead of the log. A checkpoint may capture it, since its commit makes it durable by itself.
 - The empty blocks that carried the checksums of idle tasks are gone.
-- An input that crashes the JVM is usually not logged, and comes back by the sender's retry.
+- An input that crashes the JVM is usually not logged, and comes back by the sender's retry. A checkpoint
+  could then reset the crash count, which a test showed, so only an owner's second checkpoint resets it now.
 
 `DivergenceScenario` now crashes the workers at once, also in the middle of the outputs.

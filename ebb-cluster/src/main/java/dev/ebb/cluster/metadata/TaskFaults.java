@@ -1,7 +1,7 @@
 package dev.ebb.cluster.metadata;
 
 /**
- * What has gone wrong with a task since its last checkpoint, and what the operator has accepted.
+ * What has gone wrong with a task lately, and what the operator has accepted.
  *
  * @param crashCount the workers that ended with a JVM error while they ran the task
  * @param lastError the latest of those errors, or an empty string
@@ -23,6 +23,10 @@ public record TaskFaults(int crashCount, String lastError, Waiver waiver) {
 
   public TaskFaults clearCrashes() {
     return new TaskFaults(0, "", waiver);
+  }
+
+  public TaskFaults clearWaiver() {
+    return new TaskFaults(crashCount, lastError, Waiver.NONE);
   }
 
   public TaskFaults addWaiver(Waiver granted) {

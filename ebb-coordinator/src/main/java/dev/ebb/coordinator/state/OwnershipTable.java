@@ -183,7 +183,10 @@ public final class OwnershipTable {
       return reject(
           record.task() + " has checkpoint " + record.checkpoint() + ", not " + command.parent());
     }
-    replace(record, committed);
+    // An input that crashed a worker may not be logged. Its retry can follow the first checkpoint.
+    boolean isFirstOnOwner = record.ranges().size() > 1;
+    replace(
+        record, isFirstOnOwner ? committed.withFaults(record.faults().clearWaiver()) : committed);
     return ACCEPTED;
   }
 
