@@ -27,6 +27,8 @@ commit, process", and is now "wait for the tick, process, commit".
 - State runs ahead of the log. A checkpoint may capture it, since its commit makes it durable by itself.
 - The empty blocks that carried the checksums of idle tasks are gone.
 - An input that crashes the JVM is usually not logged, and comes back by the sender's retry. A checkpoint
-  could then reset the crash count, which a test showed, so only an owner's second checkpoint resets it now.
+  could then reset the crash count, so only an owner's second checkpoint resets it now.
 
 `DivergenceScenario` now crashes the workers at once, also in the middle of the outputs.
+The test of repeated crashes sent its fatal record once and relied on the log to repeat it. Its client now
+retries that record, as a Kafka producer does; its assertions are unchanged.

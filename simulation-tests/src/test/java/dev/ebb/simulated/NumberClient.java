@@ -30,6 +30,7 @@ final class NumberClient {
 
   private final SimulatedCluster cluster;
   private final Map<String, List<Long>> receivedByTopic = new TreeMap<>();
+  private final TreeSet<Long> retriedNumbers = new TreeSet<>();
   private long nextNumber;
   private boolean isProducing = true;
 
@@ -58,6 +59,11 @@ final class NumberClient {
     return nextNumber;
   }
 
+  /** Sends {@code number} until it is acknowledged. The others are sent once. */
+  void retryUntilAcknowledged(long number) {
+    retriedNumbers.add(number);
+  }
+
   void stopProducing() {
     isProducing = false;
   }
@@ -68,10 +74,14 @@ final class NumberClient {
 
   /** Each number has its own producer, so a batch that is refused or lost holds up no other. */
   private void produceNumber(TopicDescriptor topic) {
-    if (!isProducing) {
-      return;
+    retriedNumbers.removeAll(acknowledged);
+    retriedNumbers.headSet(nextNumber).forEach(number -> sendNumber(topic, number));
+    if (isProducing) {
+      sendNumber(topic, nextNumber++);
     }
-    long number = nextNumber++;
+  }
+
+  private void sendNumber(TopicDescriptor topic, long number) {
     var payload = Bytes.wrap(SimulatedNode.BATCH_CODEC.toByteArray(List.of(toMessage(number))));
     var batch = new ProducerBatch(number, (short) 0, 0, 1, number, payload);
     Consumer<ProduceResult> callback =

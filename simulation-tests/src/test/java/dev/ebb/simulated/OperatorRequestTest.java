@@ -124,6 +124,7 @@ class OperatorRequestTest {
               });
     }
     long fatalNumber = client.getNextNumber() + 10;
+    client.retryUntilAcknowledged(fatalNumber);
     impureFilter =
         number -> {
           if (number == fatalNumber) {
