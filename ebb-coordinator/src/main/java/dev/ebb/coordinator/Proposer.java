@@ -4,6 +4,7 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.catalog.CatalogChange;
 import dev.ebb.cluster.control.MetadataClient;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.metadata.Command;
@@ -102,8 +103,14 @@ final class Proposer implements MetadataClient, AutoCloseable {
 
   private void commitNextBatch() {
     var batch = new ArrayList<Proposal>();
-    while (!queue.isEmpty() && batch.size() < MAX_BATCH_SIZE) {
+    int catalogBytes = 0;
+    while (!queue.isEmpty()
+        && batch.size() < MAX_BATCH_SIZE
+        && catalogBytes < CatalogChange.MAX_PART_BYTES) {
       batch.add(queue.remove());
+      if (batch.getLast().command() instanceof Command.ChangeCatalog(CatalogChange change)) {
+        catalogBytes += change.estimateBytes();
+      }
     }
     isCommitting = !batch.isEmpty();
     if (isCommitting) {

@@ -3,6 +3,7 @@ package dev.ebb.coordinator;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.catalog.CatalogQuery;
 import dev.ebb.cluster.control.ControlMessage;
 import dev.ebb.cluster.control.ControlMessage.DescribeLog;
 import dev.ebb.cluster.control.ControlMessage.DescribeTask;
@@ -174,6 +175,8 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
               command, outcome -> respond(session, new Response.CommandResponse(id, outcome)));
       case DescribeLog(long id, Incarnation writer) ->
           respond(session, new Response.LogResponse(id, state.getLog(writer)));
+      case ControlMessage.QueryCatalog(long id, CatalogQuery query) ->
+          respond(session, new Response.CatalogResponse(id, state.getCatalog().answer(query)));
       case DescribeTask(long id, TaskId task) -> {
         Ownership ownership = state.getOwnerships().getRecord(task);
         if (ownership == null) {

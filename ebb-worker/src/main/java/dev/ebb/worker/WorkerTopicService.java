@@ -4,6 +4,7 @@ import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.Stage;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.catalog.CatalogClient;
 import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.io.Cancellable;
@@ -80,6 +81,11 @@ final class WorkerTopicService implements TopicService {
   @Override
   public List<TopicDescriptor> getTopics() {
     return Collections.unmodifiableList(topics);
+  }
+
+  @Override
+  public CatalogClient getCatalog() {
+    return control;
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.ebb.cluster.control;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.catalog.CatalogQuery;
 import dev.ebb.cluster.io.Protocol;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Deployment;
@@ -42,6 +43,8 @@ public sealed interface ControlMessage {
   record DescribeTask(long requestId, TaskId task) implements ControlMessage {}
 
   record DescribeLog(long requestId, Incarnation writer) implements ControlMessage {}
+
+  record QueryCatalog(long requestId, CatalogQuery query) implements ControlMessage {}
 
   /** The leader's first message, whose {@code content} has every member and route. */
   record View(String clusterId, Deployment deployment, Update content) implements ControlMessage {}

@@ -2,6 +2,7 @@ package dev.ebb.cluster.control;
 
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.catalog.CatalogClient;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.cluster.metadata.Ownership;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * A joined node's view of the coordinators. It keeps its last routes while they are unreachable.
  * Calls, completions and callbacks are on the client's loop.
  */
-public interface ControlPlane extends MetadataClient {
+public interface ControlPlane extends MetadataClient, CatalogClient {
   Member getSelf();
 
   /** Returns the random id that the cluster got with its deployment. */
@@ -30,9 +31,6 @@ public interface ControlPlane extends MetadataClient {
 
   /** Reads an ownership record that is no older than the task's route. The future never fails. */
   CompletableFuture<Ownership> describeTask(TaskId task);
-
-  /** Returns whether a leader has been heard from within the last few heartbeat intervals. */
-  boolean isLeaderResponsive();
 
   /** Sends {@code report} to the leader, or discards it if there is none. */
   void sendReport(WorkerReport report);

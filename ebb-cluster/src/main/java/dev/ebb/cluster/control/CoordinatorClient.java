@@ -4,6 +4,9 @@ import dev.ebb.cluster.Address;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.catalog.CatalogAnswer;
+import dev.ebb.cluster.catalog.CatalogChange;
+import dev.ebb.cluster.catalog.CatalogQuery;
 import dev.ebb.cluster.control.ControlMessage.DescribeLog;
 import dev.ebb.cluster.control.ControlMessage.DescribeTask;
 import dev.ebb.cluster.control.ControlMessage.Migrate;
@@ -161,6 +164,20 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
         id -> new DescribeLog(id, writer),
         response -> log.complete(Optional.ofNullable(((LogResponse) response).log())));
     return log;
+  }
+
+  @Override
+  public CompletableFuture<CatalogAnswer> queryCatalog(CatalogQuery query) {
+    var answer = new CompletableFuture<CatalogAnswer>();
+    sendRequest(
+        id -> new ControlMessage.QueryCatalog(id, query),
+        response -> answer.complete(((Response.CatalogResponse) response).answer()));
+    return answer;
+  }
+
+  @Override
+  public CompletableFuture<Outcome> changeCatalog(CatalogChange change) {
+    return submit(new Command.ChangeCatalog(change));
   }
 
   @Override

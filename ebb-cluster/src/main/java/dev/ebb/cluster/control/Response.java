@@ -1,5 +1,6 @@
 package dev.ebb.cluster.control;
 
+import dev.ebb.cluster.catalog.CatalogAnswer;
 import dev.ebb.cluster.metadata.LogMetadata;
 import dev.ebb.cluster.metadata.Outcome;
 import dev.ebb.cluster.metadata.Ownership;
@@ -12,6 +13,8 @@ public sealed interface Response {
   record CommandResponse(long requestId, Outcome outcome) implements Response {}
 
   record TaskResponse(long requestId, Ownership ownership) implements Response {}
+
+  record CatalogResponse(long requestId, CatalogAnswer answer) implements Response {}
 
   record LogResponse(long requestId, @Nullable LogMetadata log) implements Response {}
 }

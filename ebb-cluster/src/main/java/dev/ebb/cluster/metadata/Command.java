@@ -3,6 +3,7 @@ package dev.ebb.cluster.metadata;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.catalog.CatalogChange;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,9 @@ public sealed interface Command {
 
   /** Changes the metadata of a log. */
   record ChangeLog(LogCommand change) implements Command {}
+
+  /** Changes a consumer group, or the settings of a topic. */
+  record ChangeCatalog(CatalogChange change) implements Command {}
 
   /** Gives a task to {@code owner}, if it has no owner or its owner's log is sealed. */
   record AssignTask(TaskId task, int expectedEpoch, Incarnation owner) implements Command {}

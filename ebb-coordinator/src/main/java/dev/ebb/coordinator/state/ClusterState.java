@@ -6,6 +6,7 @@ import static dev.ebb.coordinator.state.Outcomes.reject;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.catalog.Catalog;
 import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Command.RecordUsage;
@@ -29,6 +30,7 @@ public final class ClusterState {
   private final LogDirectory logs;
   private final OwnershipTable ownerships;
   private final TermHistory terms;
+  private final Catalog catalog;
   private long version;
   private String clusterId;
   private @Nullable Deployment deployment;
@@ -50,6 +52,7 @@ public final class ClusterState {
       Membership.Snapshot membership,
       List<LogMetadata> logs,
       OwnershipTable.Snapshot ownerships,
+      Catalog.Snapshot catalog,
       @Nullable Integer fixedWorkerCount,
       RecordUsage usage) {}
 
@@ -64,6 +67,7 @@ public final class ClusterState {
             Membership.Snapshot.EMPTY,
             List.of(),
             OwnershipTable.Snapshot.EMPTY,
+            Catalog.Snapshot.EMPTY,
             null,
             new RecordUsage(0, 0)));
   }
@@ -76,6 +80,7 @@ public final class ClusterState {
     membership = new Membership(snapshot.membership());
     logs = new LogDirectory(snapshot.logs());
     ownerships = new OwnershipTable(snapshot.ownerships(), membership, logs);
+    catalog = new Catalog(snapshot.catalog());
     fixedWorkerCount = snapshot.fixedWorkerCount();
     usage = snapshot.usage();
   }
@@ -95,6 +100,7 @@ public final class ClusterState {
             membership.createSnapshot(),
             listLogs(),
             ownerships.createSnapshot(),
+            catalog.createSnapshot(),
             fixedWorkerCount,
             usage));
   }
@@ -112,6 +118,7 @@ public final class ClusterState {
       case Command.DrainMember drain -> drainMember(drain.member(), drain.isStopping());
       case Command.CancelDrain cancel -> membership.uncordon(cancel.member());
       case Command.ChangeLog change -> changeLog(change.change());
+      case Command.ChangeCatalog change -> catalog.apply(change.change());
       case Command.AssignTask assign -> ownerships.assign(assign);
       case Command.TransferTask transfer -> ownerships.transfer(transfer);
       case Command.RetainTask retain -> ownerships.retain(retain);
@@ -151,6 +158,10 @@ public final class ClusterState {
 
   public Membership getMembership() {
     return membership;
+  }
+
+  public Catalog getCatalog() {
+    return catalog;
   }
 
   public OwnershipTable getOwnerships() {

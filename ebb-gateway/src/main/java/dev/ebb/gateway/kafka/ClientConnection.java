@@ -8,6 +8,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -283,6 +284,18 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
           + header.clientId().replaceAll("\\p{Cntrl}", "?")
           + "' at "
           + channel.remoteAddress();
+    }
+
+    @Override
+    public String getClientId() {
+      return header.clientId();
+    }
+
+    @Override
+    public String getClientHost() {
+      return channel.remoteAddress() instanceof InetSocketAddress address
+          ? address.getHostString()
+          : "";
     }
 
     @Override

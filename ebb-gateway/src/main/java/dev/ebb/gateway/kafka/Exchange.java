@@ -10,6 +10,10 @@ interface Exchange {
   /** Returns a random number that identifies the connection. */
   long getConnectionId();
 
+  String getClientId();
+
+  String getClientHost();
+
   /** Describes the client, for log messages. */
   String describeClient();
 

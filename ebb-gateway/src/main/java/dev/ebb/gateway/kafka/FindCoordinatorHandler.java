@@ -1,22 +1,36 @@
 package dev.ebb.gateway.kafka;
 
+import dev.ebb.gateway.group.GroupCoordinator;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.FindCoordinatorRequest;
+import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 
-/** Rejects consumer groups and transactions. librdkafka needs the API advertised to enable lz4. */
+/** Names the worker that coordinates a consumer group, and rejects transactions. */
 final class FindCoordinatorHandler {
+  private final GroupCoordinator coordinator;
+
+  FindCoordinatorHandler(GroupCoordinator coordinator) {
+    this.coordinator = coordinator;
+  }
+
   void handleRequest(FindCoordinatorRequestData request, Exchange exchange) {
-    String message =
-        request.keyType() == FindCoordinatorRequest.CoordinatorType.TRANSACTION.id()
-            ? "Ebb does not support transactions: unset transactional.id"
-            : "Ebb does not support consumer groups: assign partitions and set their offsets";
-    exchange.sendResponse(
-        new FindCoordinatorResponseData()
-            .setErrorCode(Errors.UNSUPPORTED_VERSION.code())
-            .setErrorMessage(message)
-            .setNodeId(-1)
-            .setPort(-1));
+    var response = new FindCoordinatorResponseData().setNodeId(-1).setPort(-1);
+    if (request.keyType() == CoordinatorType.GROUP.id()) {
+      coordinator
+          .findCoordinator(request.key())
+          .ifPresentOrElse(
+              broker ->
+                  response
+                      .setNodeId(broker.node().value())
+                      .setHost(broker.address().host())
+                      .setPort(broker.address().port()),
+              () -> response.setErrorCode(Errors.COORDINATOR_NOT_AVAILABLE.code()));
+    } else {
+      response
+          .setErrorCode(Errors.UNSUPPORTED_VERSION.code())
+          .setErrorMessage("Ebb does not support transactions: unset transactional.id");
+    }
+    exchange.sendResponse(response);
   }
 }

@@ -2,6 +2,7 @@ package dev.ebb.gateway.kafka;
 
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.gateway.group.GroupCoordinator;
 import dev.ebb.worker.topic.TopicService;
 import java.nio.ByteBuffer;
 import java.util.Map;
@@ -11,12 +12,22 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.requests.RequestHeader;
@@ -38,7 +49,8 @@ final class RequestParser {
     var produce = new ProduceHandler(loop, service, directory, pendingBatches);
     var fetch = new FetchHandler(loop, service, directory, budget);
     var listOffsets = new ListOffsetsHandler(service, directory);
-    var findCoordinator = new FindCoordinatorHandler();
+    var groups = new GroupCoordinator(loop, service, localNode);
+    var findCoordinator = new FindCoordinatorHandler(groups);
 
     // librdkafka enables a feature only if the ranges include certain old versions: compression
     // needs Produce 0 and FindCoordinator 0, idempotence InitProducerId 0, and batches Fetch 4.
@@ -60,6 +72,8 @@ final class RequestParser {
         2,
         FindCoordinatorRequestData::new,
         findCoordinator::handleRequest);
+    addGroupApis(new MembershipHandler(loop, groups), new OffsetHandler(groups, directory));
+    addAdminApis(new AdminHandler(loop, service.getCatalog(), groups, directory));
   }
 
   /**
@@ -74,7 +88,8 @@ final class RequestParser {
     short version = header.apiVersion();
     Api<?> api = apis.get(header.apiKey());
     if (api != null && version >= api.minVersion() && version <= api.maxVersion()) {
-      var body = new RequestReader(frame.position(frame.position() + prefix.position()));
+      var body =
+          new RequestReader(frame.position(frame.position() + prefix.position()), header.apiKey());
       Consumer<Exchange> handler = api.parseBody(body, version);
       return new Request(header, version, body.estimateHeapBytes(), handler);
     }
@@ -83,6 +98,23 @@ final class RequestParser {
     }
     throw new InvalidRequestException(
         "version " + version + " of API " + header.apiKey().name + " is not supported");
+  }
+
+  private void addGroupApis(MembershipHandler membership, OffsetHandler offsets) {
+    addApi(ApiKeys.JOIN_GROUP, 0, 5, JoinGroupRequestData::new, membership::handleJoin);
+    addApi(ApiKeys.SYNC_GROUP, 0, 3, SyncGroupRequestData::new, membership::handleSync);
+    addApi(ApiKeys.HEARTBEAT, 0, 3, HeartbeatRequestData::new, membership::handleHeartbeat);
+    addApi(ApiKeys.LEAVE_GROUP, 0, 3, LeaveGroupRequestData::new, membership::handleLeave);
+    addApi(ApiKeys.OFFSET_COMMIT, 2, 7, OffsetCommitRequestData::new, offsets::handleCommit);
+    addApi(ApiKeys.OFFSET_FETCH, 1, 7, OffsetFetchRequestData::new, offsets::handleFetch);
+  }
+
+  private void addAdminApis(AdminHandler admin) {
+    addApi(ApiKeys.LIST_GROUPS, 0, 4, ListGroupsRequestData::new, admin::handleListGroups);
+    addApi(
+        ApiKeys.DESCRIBE_GROUPS, 0, 4, DescribeGroupsRequestData::new, admin::handleDescribeGroups);
+    addApi(ApiKeys.DELETE_GROUPS, 0, 1, DeleteGroupsRequestData::new, admin::handleDeleteGroups);
+    addApi(ApiKeys.CREATE_TOPICS, 2, 4, CreateTopicsRequestData::new, admin::handleCreateTopics);
   }
 
   private <T> void addApi(

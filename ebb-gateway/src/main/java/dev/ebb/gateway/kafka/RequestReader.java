@@ -2,6 +2,7 @@ package dev.ebb.gateway.kafka;
 
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 
 /**
@@ -13,11 +14,17 @@ final class RequestReader extends ByteBufferAccessor {
   /** The memory that the parsed request, its handler and its response take per field. */
   private static final int HEAP_BYTES_PER_FIELD = 100;
 
+  private final int maxStringCount;
   private int fieldCount;
   private int stringCount;
 
-  RequestReader(ByteBuffer body) {
+  RequestReader(ByteBuffer body, ApiKeys api) {
     super(body);
+    // A commit has a string for each partition, and no collection that is indexed by name.
+    maxStringCount =
+        api == ApiKeys.OFFSET_COMMIT
+            ? Limits.MAX_FIELDS_PER_REQUEST
+            : Limits.MAX_STRINGS_PER_REQUEST;
   }
 
   int estimateHeapBytes() {
@@ -39,7 +46,7 @@ final class RequestReader extends ByteBufferAccessor {
   /** Reads a string or an unknown tagged field. */
   @Override
   public byte[] readArray(int size) {
-    checkCount("strings", ++stringCount, Limits.MAX_STRINGS_PER_REQUEST);
+    checkCount("strings", ++stringCount, maxStringCount);
     return super.readArray(size);
   }
 

@@ -55,7 +55,7 @@ class ClientConnectionTest {
         "474554202f20485454502f312e310d0a", // HTTP.
         "000000020003", // A truncated header.
         "0000000a7fff0000000000010000", // An unknown API.
-        "0000000a000b0000000000010000", // JoinGroup, which is not advertised.
+        "0000000a00140001000000010000", // DeleteTopics, which is not advertised.
         "0000000a00000002000000010000", // Produce version 2.
         "0000000e000300010000000100007fffffff" // Metadata with a false topic count.
       })

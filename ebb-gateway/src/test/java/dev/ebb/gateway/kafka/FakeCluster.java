@@ -6,6 +6,7 @@ import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.catalog.CatalogClient;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.system.NettyEventLoop;
 import dev.ebb.worker.topic.FetchResult;
@@ -45,6 +46,7 @@ final class FakeCluster implements AfterEachCallback {
   private final List<KafkaGateway> gateways = new ArrayList<>();
   private final List<Broker> brokers = new ArrayList<>();
   private final List<FakePartition> partitions = new ArrayList<>();
+  private final FakeCatalog catalog = new FakeCatalog();
   private long nextProducerId;
   private boolean isIsolated;
 
@@ -62,6 +64,10 @@ final class FakeCluster implements AfterEachCallback {
 
   int getPort(int node) {
     return gateways.get(node).getPort();
+  }
+
+  void updateCatalog(Consumer<FakeCatalog> action) {
+    runOnLoop(() -> action.accept(catalog));
   }
 
   void setIsolated(boolean isIsolated) {
@@ -179,6 +185,11 @@ final class FakeCluster implements AfterEachCallback {
       return List.of(
           new TopicDescriptor(INPUT, true, PARTITION_COUNT),
           new TopicDescriptor(OUTPUT, false, PARTITION_COUNT));
+    }
+
+    @Override
+    public CatalogClient getCatalog() {
+      return catalog;
     }
 
     @Override

@@ -25,7 +25,6 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RecordBatchTooLargeException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
-import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.junit.jupiter.api.Test;
@@ -192,20 +191,6 @@ class JavaClientTest {
       consumer.seek(input, 0);
       assertThatThrownBy(() -> pollRecords(consumer, 1))
           .isInstanceOf(TopicAuthorizationException.class);
-    }
-  }
-
-  @Test
-  void rejectsSubscriptionButServesAssignmentWithGroupId() {
-    cluster.appendValues(0, List.of("value"));
-    Map<String, ?> settings = Map.of("group.id", "group", "enable.auto.commit", false);
-    try (var subscriber = cluster.createConsumer(settings);
-        var consumer = cluster.createConsumer(settings)) {
-      subscriber.subscribe(List.of(OUTPUT));
-      assertThatThrownBy(() -> pollRecords(subscriber, 1))
-          .isInstanceOf(UnsupportedVersionException.class);
-      assignFromStart(consumer);
-      assertThat(pollRecords(consumer, 1)).hasSize(1);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.ebb.worker.topic;
 
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.catalog.CatalogClient;
 import dev.ebb.cluster.io.Cancellable;
 import java.util.List;
 import java.util.function.Consumer;
@@ -15,6 +16,8 @@ public interface TopicService {
   boolean isIsolated();
 
   List<TopicDescriptor> getTopics();
+
+  CatalogClient getCatalog();
 
   /** Returns the workers that clients can connect to. */
   List<Broker> getBrokers();

@@ -1,0 +1,140 @@
+package dev.ebb.cluster.catalog;
+
+import dev.ebb.cluster.metadata.Outcome;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** The consumer groups and topic settings, as a part of the coordinators' replicated state. */
+public final class Catalog {
+  /** The outcome of an update for which deleting the inactive groups does not free enough space. */
+  public static final Outcome FULL = new Outcome.Rejected("the consumer groups exceed their space");
+
+  static final long MAX_GROUP_BYTES = 32 << 20;
+
+  private static final Outcome ACCEPTED = new Outcome.Accepted();
+  private static final Outcome CONFLICT = new Outcome.Rejected("the group has another revision");
+  private static final Comparator<CommittedOffset> PARTITION_ORDER =
+      Comparator.comparing(CommittedOffset::topic).thenComparingInt(CommittedOffset::partition);
+
+  /** The whole catalog, with the least recently updated group first. */
+  public record Snapshot(List<GroupRecord> groups, List<TopicSettings> topics) {
+    public static final Snapshot EMPTY = new Snapshot(List.of(), List.of());
+  }
+
+  /** Each group's offsets are in {@link #PARTITION_ORDER}. */
+  private final LinkedHashMap<String, GroupRecord> groups = new LinkedHashMap<>();
+
+  private final Map<String, TopicSettings> topics = new TreeMap<>();
+  private long groupBytes;
+
+  public Catalog(Snapshot snapshot) {
+    snapshot.groups().forEach(this::addGroup);
+    snapshot.topics().forEach(settings -> topics.put(settings.topic(), settings));
+  }
+
+  public Snapshot createSnapshot() {
+    return new Snapshot(List.copyOf(groups.values()), List.copyOf(topics.values()));
+  }
+
+  public Outcome apply(CatalogChange change) {
+    return switch (change) {
+      case CatalogChange.UpdateGroup update -> updateGroup(update);
+      case CatalogChange.DeleteGroup(String groupId, long expectedRevision) -> {
+        GroupRecord group = getGroup(groupId);
+        if (group.exists() && group.revision() != expectedRevision) {
+          yield CONFLICT;
+        }
+        removeGroup(groupId);
+        yield ACCEPTED;
+      }
+      case CatalogChange.ConfigureTopic(TopicSettings settings) -> {
+        topics.put(settings.topic(), settings);
+        yield ACCEPTED;
+      }
+    };
+  }
+
+  public CatalogAnswer answer(CatalogQuery query) {
+    return switch (query) {
+      case CatalogQuery.DescribeGroup(String groupId) -> new CatalogAnswer.Group(getGroup(groupId));
+      case CatalogQuery.ListGroups() ->
+          new CatalogAnswer.Groups(groups.values().stream().map(Catalog::summarizeGroup).toList());
+      case CatalogQuery.ListSettings() -> new CatalogAnswer.Settings(List.copyOf(topics.values()));
+      case CatalogQuery.FindUnreadOffsets(String topic, List<Integer> partitions, long nowMs) ->
+          new CatalogAnswer.UnreadOffsets(
+              partitions.stream()
+                  .map(partition -> findUnreadOffset(topic, partition, nowMs))
+                  .toList());
+    };
+  }
+
+  private Outcome updateGroup(CatalogChange.UpdateGroup update) {
+    GroupRecord previous = getGroup(update.groupId());
+    if (previous.revision() != update.expectedRevision()) {
+      return previous.revision() == update.revision() ? ACCEPTED : CONFLICT;
+    }
+    var offsets = new TreeSet<>(PARTITION_ORDER);
+    offsets.addAll(update.offsets().reversed()); // A set keeps the first of equal elements.
+    offsets.addAll(previous.offsets());
+    var group =
+        new GroupRecord(
+            update.groupId(),
+            update.revision(),
+            update.timeMs(),
+            Objects.requireNonNullElse(update.generation(), previous.generation()),
+            List.copyOf(offsets));
+    long addedBytes = group.estimateBytes() - (previous.exists() ? previous.estimateBytes() : 0);
+    while (addedBytes > 0 && groupBytes + addedBytes > MAX_GROUP_BYTES) {
+      GroupRecord oldest =
+          groups.values().stream()
+              .filter(other -> !other.id().equals(group.id()))
+              .findFirst()
+              .orElse(null);
+      if (oldest == null || oldest.isActive(update.timeMs())) {
+        return FULL;
+      }
+      removeGroup(oldest.id());
+    }
+    removeGroup(group.id());
+    addGroup(group);
+    return ACCEPTED;
+  }
+
+  private long findUnreadOffset(String topic, int partition, long nowMs) {
+    var key = new CommittedOffset(topic, partition, 0, "");
+    long lowest = Long.MAX_VALUE;
+    for (GroupRecord group : groups.values()) {
+      int index = Collections.binarySearch(group.offsets(), key, PARTITION_ORDER);
+      if (index >= 0 && group.isActive(nowMs)) {
+        lowest = Math.min(lowest, group.offsets().get(index).offset());
+      }
+    }
+    return lowest;
+  }
+
+  private GroupRecord getGroup(String groupId) {
+    return groups.getOrDefault(groupId, GroupRecord.createAbsent(groupId));
+  }
+
+  private void addGroup(GroupRecord group) {
+    groups.put(group.id(), group);
+    groupBytes += group.estimateBytes();
+  }
+
+  private void removeGroup(String groupId) {
+    GroupRecord removed = groups.remove(groupId);
+    groupBytes -= removed == null ? 0 : removed.estimateBytes();
+  }
+
+  private static CatalogAnswer.GroupSummary summarizeGroup(GroupRecord group) {
+    Generation generation = group.generation();
+    return new CatalogAnswer.GroupSummary(
+        group.id(), generation.protocolType(), generation.members().size());
+  }
+}

@@ -1,0 +1,41 @@
+package dev.ebb.cluster.catalog;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A change to the {@link Catalog}. */
+public sealed interface CatalogChange {
+  /**
+   * The most that a generation, or the offsets of one update, may take. A Raft entry holds both.
+   */
+  int MAX_PART_BYTES = 512 << 10;
+
+  /** Returns an upper bound on the encoded size of the parts that can be large. */
+  default int estimateBytes() {
+    return 0;
+  }
+
+  /**
+   * Adds offsets to a group, and replaces its generation unless that is null. Rejected unless the
+   * group has {@code expectedRevision}, so a worker that has lost the group cannot change it.
+   */
+  record UpdateGroup(
+      String groupId,
+      long expectedRevision,
+      long revision,
+      long timeMs,
+      @Nullable Generation generation,
+      List<CommittedOffset> offsets)
+      implements CatalogChange {
+    @Override
+    public int estimateBytes() {
+      return (generation == null ? 0 : generation.estimateBytes())
+          + offsets.stream().mapToInt(CommittedOffset::estimateBytes).sum();
+    }
+  }
+
+  /** Deletes a group. Rejected unless it has {@code expectedRevision}, or is absent. */
+  record DeleteGroup(String groupId, long expectedRevision) implements CatalogChange {}
+
+  record ConfigureTopic(TopicSettings settings) implements CatalogChange {}
+}

@@ -1,0 +1,41 @@
+package dev.ebb.cluster.catalog;
+
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * A consumer group as it is stored.
+ *
+ * @param revision a random number that every update replaces
+ * @param updateTimeMs the time of the last update, which is repeated hourly while there are members
+ */
+public record GroupRecord(
+    String id,
+    long revision,
+    long updateTimeMs,
+    Generation generation,
+    List<CommittedOffset> offsets) {
+  public static final long ABSENT_REVISION = 0;
+
+  /** Kafka's default for {@code offsets.retention.minutes}. */
+  private static final Duration INACTIVITY_TIMEOUT = Duration.ofDays(7);
+
+  static GroupRecord createAbsent(String id) {
+    return new GroupRecord(id, ABSENT_REVISION, 0, Generation.NONE, List.of());
+  }
+
+  public boolean exists() {
+    return revision != ABSENT_REVISION;
+  }
+
+  boolean isActive(long nowMs) {
+    return nowMs - updateTimeMs < INACTIVITY_TIMEOUT.toMillis();
+  }
+
+  long estimateBytes() {
+    return 256
+        + 3L * id.length()
+        + generation.estimateBytes()
+        + offsets.stream().mapToLong(CommittedOffset::estimateBytes).sum();
+  }
+}

@@ -1,0 +1,290 @@
+package dev.ebb.gateway.group;
+
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.cluster.catalog.CatalogChange;
+import dev.ebb.cluster.catalog.CatalogClient;
+import dev.ebb.cluster.catalog.CommittedOffset;
+import dev.ebb.cluster.catalog.Generation;
+import dev.ebb.cluster.catalog.GroupRecord;
+import dev.ebb.cluster.io.EventLoop;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One consumer group on the worker that coordinates it. No consumer learns its assignment before
+ * the generation is stored, so two workers that both claim the group cannot both hand one out.
+ */
+public final class Group {
+  /** The phases of a rebalance, with Kafka's names for them. */
+  public enum State {
+    EMPTY("Empty"),
+    JOINING("PreparingRebalance"),
+    SYNCING("CompletingRebalance"),
+    STABLE("Stable");
+
+    private final String kafkaName;
+
+    State(String kafkaName) {
+      this.kafkaName = kafkaName;
+    }
+
+    public String getKafkaName() {
+      return kafkaName;
+    }
+  }
+
+  private static final Duration REFRESH_INTERVAL = Duration.ofHours(1);
+
+  private final EventLoop loop;
+  private final CatalogClient catalog;
+  private final GroupWriter writer;
+  private final GroupMembers members = new GroupMembers();
+  private State state;
+  private long stateStartNanos;
+  private int generationNumber;
+  private String protocolType;
+  private String protocolName;
+  private long refreshTimeMs;
+  private boolean isClosed;
+
+  Group(EventLoop loop, CatalogClient catalog, GroupRecord stored) {
+    this.loop = loop;
+    this.catalog = catalog;
+    writer = new GroupWriter(loop, catalog, stored, this::close);
+    Generation generation = stored.generation();
+    generation.members().forEach(member -> members.add(new GroupMember(loop, member)));
+    state = members.isEmpty() ? State.EMPTY : State.STABLE;
+    generationNumber = generation.number();
+    protocolType = generation.protocolType();
+    protocolName = generation.protocolName();
+    refreshTimeMs = stored.updateTimeMs();
+  }
+
+  public State getState() {
+    return state;
+  }
+
+  public Generation getGeneration() {
+    return new Generation(
+        generationNumber,
+        protocolType,
+        protocolName,
+        members.listAll().stream().map(GroupMember::getRecord).toList());
+  }
+
+  /** Starts a rebalance, and responds once all members have joined it. */
+  public void join(
+      String memberId,
+      String requestedType,
+      Generation.Subscription subscription,
+      Consumer<JoinGroupResponseData> callback) {
+    GroupMember member = members.find(memberId, subscription.instanceId());
+    Errors error = memberId.isEmpty() ? Errors.NONE : checkMember(member, memberId);
+    if (error == Errors.NONE) {
+      error =
+          members.isEmpty() || protocolType.equals(requestedType)
+              ? members.checkSubscription(subscription, member)
+              : Errors.INCONSISTENT_GROUP_PROTOCOL;
+    }
+    if (error != Errors.NONE) {
+      callback.accept(new JoinGroupResponseData().setErrorCode(error.code()).setMemberId(memberId));
+      return;
+    }
+    if (member != null && memberId.isEmpty()) {
+      removeMember(member, Errors.FENCED_INSTANCE_ID);
+    }
+    if (member == null || memberId.isEmpty()) {
+      String id = new UUID(loop.getRandom().nextLong(), loop.getRandom().nextLong()).toString();
+      member = new GroupMember(loop, new Generation.Member(id, subscription, Bytes.EMPTY));
+      members.add(member);
+    }
+    protocolType = requestedType;
+    startRebalance();
+    member.beginJoin(subscription, callback);
+    finishJoinIfComplete();
+  }
+
+  /** Responds with the member's assignment, once the leader's {@code assignments} are stored. */
+  public void sync(
+      MemberIdentity identity,
+      int generation,
+      Map<String, Bytes> assignments,
+      Consumer<SyncGroupResponseData> callback) {
+    Errors error = acceptHeartbeat(identity, generation);
+    if (error != Errors.NONE) {
+      callback.accept(new SyncGroupResponseData().setErrorCode(error.code()));
+      return;
+    }
+    GroupMember member = Objects.requireNonNull(members.find(identity.memberId(), null));
+    member.beginSync(callback);
+    if (state == State.STABLE) {
+      member.finishSync(Errors.NONE);
+    } else if (member.equals(members.getLeader())) {
+      storeAssignments(assignments);
+    }
+  }
+
+  public Errors acceptHeartbeat(MemberIdentity identity, int generation) {
+    Errors error = renewSession(identity, generation);
+    return error == Errors.NONE && state == State.JOINING ? Errors.REBALANCE_IN_PROGRESS : error;
+  }
+
+  /** Removes a member, which an administrator may name by its instance id alone. */
+  public Errors leave(MemberIdentity identity) {
+    GroupMember member = members.find(identity.memberId(), identity.instanceId());
+    if (member == null
+        || !(identity.memberId().isEmpty() || identity.memberId().equals(member.getId()))) {
+      return checkMember(member, identity.memberId());
+    }
+    removeMember(member, Errors.UNKNOWN_MEMBER_ID);
+    startRebalance();
+    finishJoinIfComplete();
+    return Errors.NONE;
+  }
+
+  /** Stores offsets for a member, or for a client outside any generation if the group is empty. */
+  public void commitOffsets(
+      MemberIdentity identity,
+      int generation,
+      List<CommittedOffset> offsets,
+      Consumer<Errors> callback) {
+    Errors error =
+        generation < 0 && state == State.EMPTY ? Errors.NONE : renewSession(identity, generation);
+    if (error == Errors.NONE && state == State.SYNCING) {
+      error = Errors.REBALANCE_IN_PROGRESS;
+    }
+    if (error == Errors.NONE && !offsets.isEmpty()) {
+      writer.storeOffsets(offsets, callback);
+    } else {
+      callback.accept(error);
+    }
+  }
+
+  /** Applies the timeouts. */
+  void tick() {
+    if (!catalog.isLeaderResponsive()) {
+      // Responses are ordered, so a waiting commit would hold up the heartbeats behind it.
+      writer.failCommits(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    }
+    boolean isOverdue =
+        state != State.STABLE
+            && loop.getNanoTime() - stateStartNanos > members.getRebalanceTimeoutNanos();
+    List<GroupMember> expired =
+        members.listAll().stream()
+            .filter(member -> member.isExpired() || (isOverdue && !member.isWaiting()))
+            .toList();
+    if (!expired.isEmpty()) {
+      expired.forEach(member -> removeMember(member, Errors.UNKNOWN_MEMBER_ID));
+      startRebalance();
+      finishJoinIfComplete();
+    } else if (state == State.STABLE
+        && Math.abs(loop.getWallTimeMs() - refreshTimeMs) > REFRESH_INTERVAL.toMillis()) {
+      refreshTimeMs = loop.getWallTimeMs();
+      writer.storeGeneration(getGeneration(), _ -> {});
+    }
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  boolean isUnused() {
+    return state == State.EMPTY && writer.isIdle();
+  }
+
+  /** Sends all waiting clients to look for the coordinator again. */
+  void close() {
+    isClosed = true;
+    members.listAll().forEach(member -> member.failRequest(Errors.NOT_COORDINATOR));
+    writer.failCommits(Errors.NOT_COORDINATOR);
+  }
+
+  private Errors renewSession(MemberIdentity identity, int generation) {
+    GroupMember member = members.find(identity.memberId(), identity.instanceId());
+    Errors error = checkMember(member, identity.memberId());
+    if (member == null || error != Errors.NONE) {
+      return error;
+    }
+    member.renewSession();
+    return generation == generationNumber ? Errors.NONE : Errors.ILLEGAL_GENERATION;
+  }
+
+  private static Errors checkMember(@Nullable GroupMember member, String expectedId) {
+    if (member == null) {
+      return Errors.UNKNOWN_MEMBER_ID;
+    }
+    return member.getId().equals(expectedId) ? Errors.NONE : Errors.FENCED_INSTANCE_ID;
+  }
+
+  private void removeMember(GroupMember member, Errors error) {
+    members.remove(member);
+    member.failRequest(error);
+  }
+
+  private void startRebalance() {
+    if (state != State.JOINING) {
+      setState(State.JOINING);
+      members.listAll().forEach(member -> member.failRequest(Errors.REBALANCE_IN_PROGRESS));
+    }
+  }
+
+  private void finishJoinIfComplete() {
+    if (!members.listAll().stream().allMatch(GroupMember::isWaiting)) {
+      return;
+    }
+    generationNumber++;
+    if (members.isEmpty()) {
+      setState(State.EMPTY);
+      protocolName = "";
+      writer.storeGeneration(getGeneration(), _ -> {});
+      return;
+    }
+    setState(State.SYNCING);
+    protocolName = members.selectProtocol();
+    GroupMember leader = members.getLeader();
+    for (GroupMember member : members.listAll()) {
+      member.finishJoin(
+          new JoinGroupResponseData()
+              .setGenerationId(generationNumber)
+              .setProtocolName(protocolName)
+              .setLeader(leader.getId())
+              .setMembers(
+                  member.equals(leader) ? members.describeSubscriptions(protocolName) : List.of()));
+    }
+  }
+
+  private void storeAssignments(Map<String, Bytes> assignments) {
+    members
+        .listAll()
+        .forEach(
+            member -> member.setAssignment(assignments.getOrDefault(member.getId(), Bytes.EMPTY)));
+    Generation generation = getGeneration();
+    if (generation.estimateBytes() > CatalogChange.MAX_PART_BYTES) {
+      finishSync(generation, Errors.UNKNOWN_SERVER_ERROR);
+    } else {
+      refreshTimeMs = loop.getWallTimeMs();
+      writer.storeGeneration(generation, error -> finishSync(generation, error));
+    }
+  }
+
+  private void finishSync(Generation stored, Errors error) {
+    if (state != State.SYNCING || !stored.equals(getGeneration())) {
+      return;
+    }
+    members.listAll().forEach(member -> member.finishSync(error));
+    setState(error == Errors.NONE ? State.STABLE : State.JOINING);
+  }
+
+  private void setState(State next) {
+    state = next;
+    stateStartNanos = loop.getNanoTime();
+  }
+}

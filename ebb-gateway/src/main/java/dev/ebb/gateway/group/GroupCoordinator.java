@@ -1,0 +1,137 @@
+package dev.ebb.gateway.group;
+
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.catalog.CatalogChange;
+import dev.ebb.cluster.catalog.GroupRecord;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.worker.topic.TopicService;
+import dev.ebb.worker.topic.TopicService.Broker;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Assigns groups to workers, and holds this worker's groups while they are in use. */
+public final class GroupCoordinator {
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
+  private static final int MAX_GROUP_ID_LENGTH = 1000;
+  private static final int MAX_GROUP_COUNT = 1000;
+
+  private final EventLoop loop;
+  private final TopicService service;
+  private final NodeId localNode;
+  private final Map<String, Group> groups = new HashMap<>();
+  private final Map<String, List<Consumer<Group>>> actionsAwaitingLoad = new HashMap<>();
+
+  public GroupCoordinator(EventLoop loop, TopicService service, NodeId localNode) {
+    this.loop = loop;
+    this.service = service;
+    this.localNode = localNode;
+  }
+
+  /** Chooses by rendezvous hashing, so that a worker's arrival or departure moves few groups. */
+  public Optional<Broker> findCoordinator(String groupId) {
+    long groupHash = (long) groupId.hashCode() << Integer.SIZE;
+    return service.getBrokers().stream()
+        .max(
+            Comparator.comparingLong(
+                broker -> HashCommon.murmurHash3(groupHash + broker.node().value())));
+  }
+
+  public boolean isLocal(String groupId) {
+    return findCoordinator(groupId).filter(broker -> broker.node().equals(localNode)).isPresent();
+  }
+
+  /** Returns the state of a group that is in use here. */
+  public Optional<Group.State> findState(String groupId) {
+    return Optional.ofNullable(groups.get(groupId)).map(Group::getState);
+  }
+
+  /** Calls {@code action} with the group, which may have to be loaded, or else {@code onError}. */
+  public void accessGroup(String groupId, Consumer<Errors> onError, Consumer<Group> action) {
+    Group group = groups.get(groupId);
+    if (group != null && !group.isClosed()) {
+      action.accept(group);
+    } else if (actionsAwaitingLoad.containsKey(groupId)
+        && service.getCatalog().isLeaderResponsive()) {
+      actionsAwaitingLoad.get(groupId).add(action);
+    } else if (groups.size() + actionsAwaitingLoad.size() >= MAX_GROUP_COUNT) {
+      onError.accept(Errors.COORDINATOR_NOT_AVAILABLE);
+    } else if (checkReadable(groupId, onError)) {
+      actionsAwaitingLoad.put(groupId, new ArrayList<>(List.of(action)));
+      loop.whenSucceeded(service.getCatalog().describeGroup(groupId), this::addGroup);
+    }
+  }
+
+  /** Reads a group from the coordinators. This worker's copy has no offsets, and may be stale. */
+  public void readGroup(String groupId, Consumer<Errors> onError, Consumer<GroupRecord> action) {
+    if (checkReadable(groupId, onError)) {
+      loop.whenSucceeded(service.getCatalog().describeGroup(groupId), action);
+    }
+  }
+
+  /** Deletes a group without members, and its offsets. */
+  public void deleteGroup(String groupId, Consumer<Errors> callback) {
+    accessGroup(
+        groupId,
+        callback,
+        group -> {
+          if (group.getState() == Group.State.EMPTY) {
+            readGroup(groupId, callback, stored -> deleteIfEmpty(group, stored, callback));
+          } else {
+            callback.accept(Errors.NON_EMPTY_GROUP);
+          }
+        });
+  }
+
+  private void deleteIfEmpty(Group group, GroupRecord stored, Consumer<Errors> callback) {
+    if (!stored.exists() || !stored.generation().members().isEmpty()) {
+      callback.accept(stored.exists() ? Errors.NON_EMPTY_GROUP : Errors.GROUP_ID_NOT_FOUND);
+      return;
+    }
+    group.close();
+    loop.whenSucceeded(
+        service
+            .getCatalog()
+            .changeCatalog(new CatalogChange.DeleteGroup(stored.id(), stored.revision())),
+        outcome -> callback.accept(outcome.isAccepted() ? Errors.NONE : Errors.NOT_COORDINATOR));
+  }
+
+  private boolean checkReadable(String groupId, Consumer<Errors> onError) {
+    if (groupId.isEmpty() || groupId.length() > MAX_GROUP_ID_LENGTH) {
+      onError.accept(Errors.INVALID_GROUP_ID);
+    } else if (!isLocal(groupId)) {
+      onError.accept(Errors.NOT_COORDINATOR);
+    } else if (!service.getCatalog().isLeaderResponsive()) {
+      onError.accept(Errors.COORDINATOR_NOT_AVAILABLE);
+    } else {
+      return true;
+    }
+    return false;
+  }
+
+  private void addGroup(GroupRecord stored) {
+    var group = new Group(loop, service.getCatalog(), stored);
+    groups.put(stored.id(), group);
+    Objects.requireNonNull(actionsAwaitingLoad.remove(stored.id()))
+        .forEach(action -> action.accept(group));
+    loop.schedule(TICK_INTERVAL, () -> tickGroup(stored.id(), group));
+  }
+
+  private void tickGroup(String groupId, Group group) {
+    if (group.isClosed() || group.isUnused() || !isLocal(groupId)) {
+      groups.remove(groupId, group);
+      group.close();
+    } else {
+      group.tick();
+      loop.schedule(TICK_INTERVAL, () -> tickGroup(groupId, group));
+    }
+  }
+}

@@ -1,0 +1,139 @@
+package dev.ebb.gateway.group;
+
+import dev.ebb.cluster.catalog.Catalog;
+import dev.ebb.cluster.catalog.CatalogChange;
+import dev.ebb.cluster.catalog.CatalogClient;
+import dev.ebb.cluster.catalog.CommittedOffset;
+import dev.ebb.cluster.catalog.Generation;
+import dev.ebb.cluster.catalog.GroupRecord;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.metadata.Outcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Stores one group's changes in order. Those that arrive during an update share the next one. */
+final class GroupWriter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(GroupWriter.class);
+
+  private final EventLoop loop;
+  private final CatalogClient catalog;
+  private final String groupId;
+  private final Runnable onConflict;
+  private long revision;
+  private boolean hasOffsets;
+  private Update queued = new Update();
+  private @Nullable Update inFlight;
+
+  private static final class Update {
+    final List<CommittedOffset> offsets = new ArrayList<>();
+    final List<Consumer<Errors>> commitCallbacks = new ArrayList<>();
+    int offsetBytes;
+    @Nullable Generation generation;
+    Consumer<Errors> generationCallback = _ -> {};
+
+    boolean isEmpty() {
+      return generation == null && commitCallbacks.isEmpty();
+    }
+
+    void answerCommits(Errors error) {
+      List<Consumer<Errors>> callbacks = List.copyOf(commitCallbacks);
+      commitCallbacks.clear();
+      callbacks.forEach(callback -> callback.accept(error));
+    }
+  }
+
+  /** Creates a writer that calls {@code onConflict} if another worker has changed the group. */
+  GroupWriter(EventLoop loop, CatalogClient catalog, GroupRecord stored, Runnable onConflict) {
+    this.loop = loop;
+    this.catalog = catalog;
+    this.onConflict = onConflict;
+    groupId = stored.id();
+    revision = stored.revision();
+    hasOffsets = !stored.offsets().isEmpty();
+  }
+
+  boolean isIdle() {
+    return inFlight == null;
+  }
+
+  /** Stores {@code generation}. A later one that replaces it in the queue drops its callback. */
+  void storeGeneration(Generation generation, Consumer<Errors> callback) {
+    queued.generation = generation;
+    queued.generationCallback = callback;
+    sendUpdate();
+  }
+
+  void storeOffsets(List<CommittedOffset> offsets, Consumer<Errors> callback) {
+    int sizeBytes = offsets.stream().mapToInt(CommittedOffset::estimateBytes).sum();
+    if (sizeBytes > CatalogChange.MAX_PART_BYTES) {
+      callback.accept(Errors.INVALID_COMMIT_OFFSET_SIZE);
+    } else if (!catalog.isLeaderResponsive()
+        || queued.offsetBytes + sizeBytes > CatalogChange.MAX_PART_BYTES) {
+      callback.accept(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    } else {
+      queued.offsets.addAll(offsets);
+      queued.offsetBytes += sizeBytes;
+      queued.commitCallbacks.add(callback);
+      sendUpdate();
+    }
+  }
+
+  /** Answers all waiting commits, of which those in flight may still take effect. */
+  void failCommits(Errors error) {
+    if (inFlight != null) {
+      inFlight.answerCommits(error);
+    }
+    queued.offsets.clear();
+    queued.offsetBytes = 0;
+    queued.answerCommits(error);
+  }
+
+  private void sendUpdate() {
+    if (inFlight != null || queued.isEmpty()) {
+      return;
+    }
+    Update update = queued;
+    inFlight = update;
+    queued = new Update();
+    hasOffsets |= !update.offsets.isEmpty();
+    // Console consumers make up a group for each run, and commit nothing.
+    boolean isObsolete =
+        !hasOffsets && update.generation != null && update.generation.members().isEmpty();
+    long nextRevision =
+        isObsolete ? GroupRecord.ABSENT_REVISION : loop.getRandom().nextLong(1, Long.MAX_VALUE);
+    CatalogChange change =
+        isObsolete
+            ? new CatalogChange.DeleteGroup(groupId, revision)
+            : new CatalogChange.UpdateGroup(
+                groupId,
+                revision,
+                nextRevision,
+                loop.getWallTimeMs(),
+                update.generation,
+                List.copyOf(update.offsets));
+    loop.whenSucceeded(
+        catalog.changeCatalog(change), outcome -> finishUpdate(update, nextRevision, outcome));
+  }
+
+  private void finishUpdate(Update update, long nextRevision, Outcome outcome) {
+    Errors error = Errors.NONE;
+    if (outcome.isAccepted()) {
+      revision = nextRevision;
+    } else if (outcome.equals(Catalog.FULL)) {
+      LOGGER.warn("Cannot store a consumer group: delete unused groups to free space");
+      error = Errors.UNKNOWN_SERVER_ERROR;
+    } else {
+      onConflict.run();
+      return;
+    }
+    update.answerCommits(error);
+    update.generationCallback.accept(error);
+    inFlight = null;
+    sendUpdate();
+  }
+}

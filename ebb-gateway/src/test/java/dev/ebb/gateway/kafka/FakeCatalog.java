@@ -1,0 +1,49 @@
+package dev.ebb.gateway.kafka;
+
+import dev.ebb.cluster.catalog.Catalog;
+import dev.ebb.cluster.catalog.CatalogAnswer;
+import dev.ebb.cluster.catalog.CatalogChange;
+import dev.ebb.cluster.catalog.CatalogClient;
+import dev.ebb.cluster.catalog.CatalogQuery;
+import dev.ebb.cluster.metadata.Outcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The coordinators' catalog in memory. It belongs to one loop. */
+final class FakeCatalog implements CatalogClient {
+  private final Catalog catalog = new Catalog(Catalog.Snapshot.EMPTY);
+  private final List<Runnable> delayedRequests = new ArrayList<>();
+  private boolean hasLeader = true;
+
+  void setHasLeader(boolean hasLeader) {
+    this.hasLeader = hasLeader;
+    if (hasLeader) {
+      delayedRequests.forEach(Runnable::run);
+      delayedRequests.clear();
+    }
+  }
+
+  @Override
+  public boolean isLeaderResponsive() {
+    return hasLeader;
+  }
+
+  @Override
+  public CompletableFuture<CatalogAnswer> queryCatalog(CatalogQuery query) {
+    return CompletableFuture.supplyAsync(() -> catalog.answer(query), this::runOnLeader);
+  }
+
+  @Override
+  public CompletableFuture<Outcome> changeCatalog(CatalogChange change) {
+    return CompletableFuture.supplyAsync(() -> catalog.apply(change), this::runOnLeader);
+  }
+
+  private void runOnLeader(Runnable request) {
+    if (hasLeader) {
+      request.run();
+    } else {
+      delayedRequests.add(request);
+    }
+  }
+}
