@@ -27,6 +27,8 @@
     <module>ebb-cli</module>
     <module>examples/fleet</module>
     <module>benchmarks</module>
+    <module>benchmarks/baselines</module>
+    <module>benchmarks/pipelines</module>
     <module>simulation-tests</module>
     <module>system-tests</module>
     <module>fault-tests</module>

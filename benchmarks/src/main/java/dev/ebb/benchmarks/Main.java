@@ -8,6 +8,7 @@ import dev.ebb.benchmarks.command.FencesCommand;
 import dev.ebb.benchmarks.command.FleetCommand;
 import dev.ebb.benchmarks.command.GenerateCommand;
 import dev.ebb.benchmarks.command.RunCommand;
+import dev.ebb.benchmarks.workload.PipelineKind;
 import dev.ebb.benchmarks.workload.RateProfile;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
@@ -57,6 +58,7 @@ public final class Main {
         .setCaseInsensitiveEnumValuesAllowed(true)
         .registerConverter(Duration.class, createConverter(Main::parseDuration))
         .registerConverter(RateProfile.class, createConverter(RateProfile::parse))
+        .registerConverter(PipelineKind.class, createConverter(PipelineKind::parse))
         .registerConverter(CpuSet.class, createConverter(CpuSet::parse))
         .registerConverter(Fault.class, createConverter(Fault::parse))
         .setExecutionExceptionHandler(

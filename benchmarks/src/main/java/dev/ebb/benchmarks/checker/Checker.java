@@ -1,13 +1,12 @@
 package dev.ebb.benchmarks.checker;
 
-import dev.ebb.benchmarks.reference.Alert;
-import dev.ebb.benchmarks.workload.Input;
 import dev.ebb.benchmarks.workload.LoadClock;
 import dev.ebb.benchmarks.workload.Workload;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -36,18 +35,17 @@ public final class Checker implements AutoCloseable {
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
-  private final Input input;
   private final Consumer<byte[], byte[]> consumer;
-  private final Outputs outputs = new Outputs();
+  private final PipelineOutput outputs;
   private final Thread thread =
       Thread.ofPlatform().name("checker").daemon().unstarted(this::receiveRecords);
-  private volatile @Nullable LatencyRecorder latencyRecorder;
+  private volatile Supplier<ReceiptListener> listenerFactory = () -> (_, _) -> {};
   private volatile @Nullable Throwable failure;
   private volatile boolean closed;
 
   /** Takes ownership of {@code consumer}, and starts to consume. */
-  public Checker(Input input, Consumer<byte[], byte[]> consumer) {
-    this.input = input;
+  public Checker(PipelineOutput outputs, Consumer<byte[], byte[]> consumer) {
+    this.outputs = outputs;
     this.consumer = consumer;
     List<TopicPartition> partitions = findOutputPartitions(consumer.listTopics());
     consumer.assign(partitions);
@@ -59,8 +57,13 @@ public final class Checker implements AutoCloseable {
   /** Measures the latency of the alerts that arrive from now on. */
   public LatencyRecorder recordLatency(Workload workload, LoadClock clock) {
     var recorder = new LatencyRecorder(workload, clock);
-    latencyRecorder = recorder;
+    setListenerFactory(recorder::stampReceipt);
     return recorder;
+  }
+
+  /** Sets what gives a listener to each batch of records, at the time of its receipt. */
+  public void setListenerFactory(Supplier<ReceiptListener> factory) {
+    listenerFactory = factory;
   }
 
   /**
@@ -76,16 +79,14 @@ public final class Checker implements AutoCloseable {
     } while (!totals.equals(outputs.getTotals()) && Instant.now().isBefore(deadline));
 
     long verifiedRecordCount = outputs.getRecordCount();
-    Verdict verdict = Verifier.verifyOutput(input, outputs.takeSnapshot());
+    Verdict verdict = outputs.verifyRecords();
     while (!outputs.getTotals().isAtLeast(verdict.expected()) && Instant.now().isBefore(deadline)) {
       throwIfFailed();
       Thread.sleep(POLL_INTERVAL);
     }
     Thread.sleep(timeouts.duplicates());
     throwIfFailed();
-    return outputs.getRecordCount() == verifiedRecordCount
-        ? verdict
-        : Verifier.verifyOutput(input, outputs.takeSnapshot());
+    return outputs.getRecordCount() == verifiedRecordCount ? verdict : outputs.verifyRecords();
   }
 
   /** Throws if the consumer has failed, for example because its offset went out of range. */
@@ -96,9 +97,8 @@ public final class Checker implements AutoCloseable {
     }
   }
 
-  private static List<TopicPartition> findOutputPartitions(
-      Map<String, List<PartitionInfo>> topics) {
-    List<String> required = List.of(Outputs.ALERTS, Outputs.ROLLUPS, Outputs.REJECTS);
+  private List<TopicPartition> findOutputPartitions(Map<String, List<PartitionInfo>> topics) {
+    List<String> required = outputs.listTopics();
     if (!topics.keySet().containsAll(required)) {
       throw new KafkaException(
           "expected the topics " + required + ", but found " + topics.keySet());
@@ -113,9 +113,7 @@ public final class Checker implements AutoCloseable {
     try (consumer) {
       while (!closed) {
         ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL_INTERVAL);
-        LatencyRecorder recorder = latencyRecorder;
-        java.util.function.Consumer<Alert> listener =
-            recorder == null ? _ -> {} : recorder.stampReceipt();
+        ReceiptListener listener = listenerFactory.get();
         records.forEach(record -> outputs.addRecord(record, listener));
       }
     }

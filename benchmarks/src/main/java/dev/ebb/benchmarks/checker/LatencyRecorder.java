@@ -1,13 +1,11 @@
 package dev.ebb.benchmarks.checker;
 
-import dev.ebb.benchmarks.reference.Alert;
 import dev.ebb.benchmarks.workload.LoadClock;
 import dev.ebb.benchmarks.workload.Workload;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
@@ -46,13 +44,13 @@ public final class LatencyRecorder {
   }
 
   /** Reads the clock, and returns a listener that records alerts as received at that time. */
-  Consumer<Alert> stampReceipt() {
+  ReceiptListener stampReceipt() {
     long receiptMicros = clock.getMicros();
-    return alert -> recordAlert(alert, receiptMicros);
+    return (truck, timestamp) -> recordAlert(truck, timestamp, receiptMicros);
   }
 
-  synchronized void recordAlert(Alert alert, long receiptMicros) {
-    long sendMillis = workload.getSendMillis(alert.truck(), alert.timestamp());
+  synchronized void recordAlert(int truck, long timestamp, long receiptMicros) {
+    long sendMillis = workload.getSendMillis(truck, timestamp);
     if (sendMillis < 0 || sendMillis >= workload.getEndMillis()) {
       return; // No such position exists, which the verifier reports.
     }

@@ -1,5 +1,6 @@
 package dev.ebb.benchmarks.cluster;
 
+import dev.ebb.benchmarks.workload.PipelineKind;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -24,8 +25,24 @@ public final class LocalCluster implements AutoCloseable {
    * @param arguments for {@code ebb local}, besides the pipeline, fences, data, ports and CPUs
    */
   public record Config(
-      Path launcher, CpuSet cpus, List<String> arguments, Path parentDirectory, boolean keepData) {}
+      Path launcher,
+      PipelineKind pipeline,
+      CpuSet cpus,
+      List<String> arguments,
+      Path parentDirectory,
+      boolean keepData) {
+    /** Configures the fleet pipeline. */
+    public Config(
+        Path launcher,
+        CpuSet cpus,
+        List<String> arguments,
+        Path parentDirectory,
+        boolean keepData) {
+      this(launcher, PipelineKind.FLEET, cpus, arguments, parentDirectory, keepData);
+    }
+  }
 
+  private static final String PIPELINES_JAR = "../benchmarks/pipelines/target/pipelines.jar";
   private static final String HOST = "127.0.0.1";
   private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(20);
@@ -49,7 +66,7 @@ public final class LocalCluster implements AutoCloseable {
     Runtime.getRuntime().addShutdownHook(new Thread(this::close, "cluster-shutdown"));
   }
 
-  /** Returns the file that must hold the fences before {@link #start}. */
+  /** Returns the file that must hold the fleet pipeline's fences before {@link #start}. */
   public Path getFencesFile() {
     return directory.resolve("fences.geojson");
   }
@@ -117,8 +134,13 @@ public final class LocalCluster implements AutoCloseable {
     }
     // Without taskset, the supervisor would inherit the generator's CPUs.
     var command = new ArrayList<>(List.of("taskset", "--cpu-list", config.cpus().toString()));
-    command.addAll(List.of(config.launcher().toString(), "local", "--pipeline", "fleet"));
-    command.addAll(List.of("--param", "fences=" + getFencesFile()));
+    command.addAll(
+        List.of(config.launcher().toString(), "local", "--pipeline", config.pipeline().toString()));
+    command.addAll(
+        config.pipeline() == PipelineKind.FLEET
+            ? List.of("--param", "fences=" + getFencesFile())
+            : List.of(
+                "--jar", config.launcher().resolveSibling(PIPELINES_JAR).normalize().toString()));
     command.addAll(List.of("--data", directory.resolve("data").toString()));
     command.addAll(
         List.of("--port", Integer.toString(port), "--http-port", Integer.toString(httpPort)));

@@ -1,6 +1,7 @@
 package dev.ebb.benchmarks.command;
 
 import dev.ebb.benchmarks.checker.Checker;
+import dev.ebb.benchmarks.checker.PipelineOutput;
 import dev.ebb.benchmarks.generator.Generator;
 import dev.ebb.benchmarks.workload.Workload;
 import java.time.Duration;
@@ -109,7 +110,7 @@ final class ClientOptions {
   Checker createChecker(String bootstrap, Workload workload) {
     Map<String, Object> settings = mergeSettings(bootstrap, CONSUMER_SETTINGS, consumerOverrides);
     return new Checker(
-        workload,
+        PipelineOutput.of(workload),
         new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer()));
   }
 

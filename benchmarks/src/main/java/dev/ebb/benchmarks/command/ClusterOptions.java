@@ -2,6 +2,7 @@ package dev.ebb.benchmarks.command;
 
 import dev.ebb.benchmarks.cluster.CpuSet;
 import dev.ebb.benchmarks.cluster.LocalCluster;
+import dev.ebb.benchmarks.workload.PipelineKind;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,7 +34,8 @@ final class ClusterOptions {
       showDefaultValue = CommandLine.Help.Visibility.NEVER)
   private List<String> extraArguments = new ArrayList<>();
 
-  LocalCluster.Config createConfig(int maxWorkers, List<String> arguments) throws IOException {
+  LocalCluster.Config createConfig(PipelineKind pipeline, int maxWorkers, List<String> arguments)
+      throws IOException {
     Path launcher = Path.of(System.getProperty("ebb.home", ""), "bin", "ebb").toAbsolutePath();
     if (!Files.isExecutable(launcher)) {
       throw new IOException(
@@ -41,6 +43,7 @@ final class ClusterOptions {
     }
     return new LocalCluster.Config(
         launcher,
+        pipeline,
         cpus == null ? CpuSet.readAllowed().takeFirst(maxWorkers) : cpus,
         Stream.concat(arguments.stream(), extraArguments.stream()).toList(),
         tempDirectory,

@@ -60,7 +60,8 @@ public final class DemoCommand implements Callable<Integer> {
     arguments.addAll(List.of("--min-workers", Integer.toString(minWorkers)));
     arguments.addAll(List.of("--max-workers", Integer.toString(maxWorkers)));
     arguments.addAll(StageWork.calibrate(POSITION_COST).toArguments());
-    LocalCluster.Config config = cluster.createConfig(maxWorkers, arguments);
+    LocalCluster.Config config =
+        cluster.createConfig(workload.getPipeline(), maxWorkers, arguments);
     return new ClusterBenchmark(workload, config, new ClientOptions(), List.of()).runBenchmark();
   }
 }

@@ -88,7 +88,8 @@ public final class FleetCommand implements Callable<Integer> {
       }
     }
     int peakWorkers = getPeakWorkers();
-    LocalCluster.Config config = cluster.createConfig(peakWorkers, createArguments(peakWorkers));
+    LocalCluster.Config config =
+        cluster.createConfig(workload.getPipeline(), peakWorkers, createArguments(peakWorkers));
     return new ClusterBenchmark(workload, config, clients, faults).runBenchmark();
   }
 

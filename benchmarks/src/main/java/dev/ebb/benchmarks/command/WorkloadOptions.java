@@ -1,5 +1,6 @@
 package dev.ebb.benchmarks.command;
 
+import dev.ebb.benchmarks.workload.PipelineKind;
 import dev.ebb.benchmarks.workload.RateProfile;
 import dev.ebb.benchmarks.workload.Workload;
 import java.time.Duration;
@@ -13,6 +14,9 @@ final class WorkloadOptions {
   static final double DEFAULT_RATE = 200_000;
   private static final Duration DEFAULT_DURATION = Duration.ofSeconds(40);
   private static final int MAX_LEGS = 10_000;
+
+  @Option(names = "--pipeline", description = "The pipeline that runs: fleet, rekey or fan-out.")
+  private PipelineKind pipeline = PipelineKind.FLEET;
 
   @Mixin final FleetOptions fleet = new FleetOptions();
 
@@ -58,7 +62,8 @@ final class WorkloadOptions {
 
   Workload createWorkload(long seed, double defaultRate) {
     OptionChecks.requireInRange("--legs", legCount, 1, MAX_LEGS);
-    return new Workload(seed, fleet.getTruckCount(), legCount, warmUp, createProfile(defaultRate));
+    return new Workload(
+        pipeline, seed, fleet.getTruckCount(), legCount, warmUp, createProfile(defaultRate));
   }
 
   private RateProfile createProfile(double defaultRate) {

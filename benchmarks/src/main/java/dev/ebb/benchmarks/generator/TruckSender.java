@@ -91,6 +91,9 @@ final class TruckSender implements AutoCloseable {
 
   @SuppressWarnings("FutureReturnValueIgnored") // The callback receives the outcome.
   private void sendEvent(Event event) {
+    if (!workload.getPipeline().accepts(event)) {
+      return;
+    }
     throwIfFailed();
     byte[] key = EventEncoder.encodeKey(event.truck());
     producer.send(new ProducerRecord<>(Generator.TOPIC, key, encoder.encodeValue(event)), callback);

@@ -17,6 +17,7 @@ public final class Workload implements Input {
    */
   static final long START_TIMESTAMP = Instant.parse("2025-12-31T23:59:30Z").toEpochMilli();
 
+  private final PipelineKind pipeline;
   private final long seed;
   private final int truckCount;
   private final int legCount;
@@ -26,8 +27,22 @@ public final class Workload implements Input {
   private final Organization organization;
   private final Traffic traffic;
 
+  private volatile long endMillis;
+
+  /** Creates a workload for the fleet pipeline. */
   public Workload(
       long seed, int truckCount, int legCount, Duration warmUp, RateProfile timedProfile) {
+    this(PipelineKind.FLEET, seed, truckCount, legCount, warmUp, timedProfile);
+  }
+
+  public Workload(
+      PipelineKind pipeline,
+      long seed,
+      int truckCount,
+      int legCount,
+      Duration warmUp,
+      RateProfile timedProfile) {
+    this.pipeline = pipeline;
     this.seed = seed;
     this.truckCount = truckCount;
     this.legCount = legCount;
@@ -36,6 +51,11 @@ public final class Workload implements Input {
     this.geography = new Geography(seed, truckCount);
     this.organization = new Organization(truckCount);
     this.traffic = new Traffic(new Seed(seed).derive("traffic"), truckCount, profile.getPeakRate());
+    this.endMillis = Math.round(profile.getDurationSeconds() * 1e3);
+  }
+
+  public PipelineKind getPipeline() {
+    return pipeline;
   }
 
   public Truck createTruck(int id) {
@@ -66,7 +86,12 @@ public final class Workload implements Input {
 
   /** Returns the time at which the load ends. A position that is due later is never sent. */
   public long getEndMillis() {
-    return Math.round(profile.getDurationSeconds() * 1e3);
+    return endMillis;
+  }
+
+  /** Ends the load early, at a time that no generator has reached yet. */
+  public void shortenLoad(long newEndMillis) {
+    endMillis = Math.min(endMillis, newEndMillis);
   }
 
   @Override
@@ -83,7 +108,7 @@ public final class Workload implements Input {
   public void replayTruck(int id, Consumer<Event> sink) {
     Truck truck = createTruck(id);
     truck.emitPreload(sink);
-    long endMillis = getEndMillis();
+
     while (truck.getSendMillis() < endMillis) {
       truck.emitNext(sink);
     }
@@ -93,7 +118,9 @@ public final class Workload implements Input {
   public String toString() {
     return String.format(
         Locale.ROOT,
-        "seed %d, %,d trucks with %d legs, up to %,.0f positions/s, %.0f s warm-up, %.0f s timed",
+        "%s, seed %d, %,d trucks with %d legs, up to %,.0f positions/s, %.0f s warm-up, %.0f s"
+            + " timed",
+        pipeline,
         seed,
         truckCount,
         legCount,

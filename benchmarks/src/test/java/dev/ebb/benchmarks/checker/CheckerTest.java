@@ -66,7 +66,7 @@ class CheckerTest {
             WORKLOAD.replayTruck(truck, sink);
           }
         };
-    try (var checker = new Checker(input, consumer)) {
+    try (var checker = new Checker(new FleetOutput(input), consumer)) {
       LatencyRecorder latency = checker.recordLatency(WORKLOAD, MockProducers.createExpiredClock());
 
       Verdict verdict = checker.awaitVerdict(TIMEOUTS);
@@ -80,7 +80,7 @@ class CheckerTest {
 
   @Test
   void reportsMissingOutputAfterTheTimeout() throws InterruptedException {
-    try (var checker = new Checker(WORKLOAD, consumer)) {
+    try (var checker = new Checker(new FleetOutput(WORKLOAD), consumer)) {
       Verdict verdict =
           checker.awaitVerdict(
               new Checker.Timeouts(Duration.ZERO, Duration.ofMillis(50), Duration.ZERO));
@@ -93,7 +93,7 @@ class CheckerTest {
   @Test
   void failsOnDeadLetter() throws InterruptedException {
     createTopic(Outputs.DEAD_LETTERS);
-    try (var checker = new Checker(WORKLOAD, consumer)) {
+    try (var checker = new Checker(new FleetOutput(WORKLOAD), consumer)) {
       deliverRecords(List.of(new OutputRecord(Outputs.DEAD_LETTERS, "1", "value")));
       deliverRecords(correctOutput);
 
@@ -105,7 +105,7 @@ class CheckerTest {
   @Test
   void failsIfTheConsumerFails() {
     consumer.setPollException(new KafkaException("offset out of range"));
-    try (var checker = new Checker(WORKLOAD, consumer)) {
+    try (var checker = new Checker(new FleetOutput(WORKLOAD), consumer)) {
       assertThatThrownBy(() -> checker.awaitVerdict(TIMEOUTS))
           .hasMessageContaining("offset out of range");
     }

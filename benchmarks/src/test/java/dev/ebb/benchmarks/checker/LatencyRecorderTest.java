@@ -3,7 +3,6 @@ package dev.ebb.benchmarks.checker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import dev.ebb.benchmarks.reference.Alert;
 import dev.ebb.benchmarks.testing.MockProducers;
 import dev.ebb.benchmarks.workload.RateProfile;
 import dev.ebb.benchmarks.workload.Workload;
@@ -41,8 +40,6 @@ class LatencyRecorderTest {
   }
 
   private static void recordAlert(LatencyRecorder recorder, long sendMillis, long latencyMillis) {
-    var alert =
-        new Alert(Alert.Type.SPEEDING, 0, 0, 0, 0, START_TIMESTAMP + sendMillis, 0, 0, 0, 0);
-    recorder.recordAlert(alert, (sendMillis + latencyMillis) * 1_000);
+    recorder.recordAlert(0, START_TIMESTAMP + sendMillis, (sendMillis + latencyMillis) * 1_000);
   }
 }
