@@ -8,6 +8,8 @@ import dev.ebb.benchmarks.command.FencesCommand;
 import dev.ebb.benchmarks.command.FleetCommand;
 import dev.ebb.benchmarks.command.GenerateCommand;
 import dev.ebb.benchmarks.command.RunCommand;
+import dev.ebb.benchmarks.command.SearchCommand;
+import dev.ebb.benchmarks.search.Step;
 import dev.ebb.benchmarks.workload.PipelineKind;
 import dev.ebb.benchmarks.workload.RateProfile;
 import java.time.Duration;
@@ -31,7 +33,8 @@ import picocli.CommandLine.TypeConversionException;
       FencesCommand.class,
       RunCommand.class,
       GenerateCommand.class,
-      CheckCommand.class
+      CheckCommand.class,
+      SearchCommand.class
     },
     scope = ScopeType.INHERIT,
     sortOptions = false,
@@ -59,6 +62,7 @@ public final class Main {
         .registerConverter(Duration.class, createConverter(Main::parseDuration))
         .registerConverter(RateProfile.class, createConverter(RateProfile::parse))
         .registerConverter(PipelineKind.class, createConverter(PipelineKind::parse))
+        .registerConverter(Step.class, createConverter(Step::parse))
         .registerConverter(CpuSet.class, createConverter(CpuSet::parse))
         .registerConverter(Fault.class, createConverter(Fault::parse))
         .setExecutionExceptionHandler(

@@ -36,7 +36,7 @@ public final class AdminClient implements AutoCloseable {
   }
 
   /** Waits until every task of the cluster runs, and returns the status that says so. */
-  ClusterStatus awaitReady(Duration timeout) throws IOException, InterruptedException {
+  public ClusterStatus awaitReady(Duration timeout) throws IOException, InterruptedException {
     Instant deadline = Instant.now().plus(timeout);
     while (Instant.now().isBefore(deadline)) {
       Optional<ClusterStatus> status = fetchStatus().filter(ClusterStatus::isReady);

@@ -1,18 +1,23 @@
 package dev.ebb.benchmarks.cluster;
 
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
+import java.util.Locale;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The fields of {@code GET /status} that the benchmark uses. */
-record ClusterStatus(
+public record ClusterStatus(
     boolean isReady,
     int workerCount,
     long migrationCount,
+    int migrationsInProgress,
     double maxPauseMillis,
+    String planReason,
     List<Node> nodes) {
   /** One process of the cluster. */
-  record Node(String id, long pid, boolean isWorker, boolean isLeader, int taskCount) {}
+  public record Node(
+      String id, long pid, boolean isWorker, boolean isLeader, int taskCount, double load) {}
 
   static ClusterStatus parse(String json) {
     JsonNode status = JsonMapper.shared().readTree(json);
@@ -21,8 +26,28 @@ record ClusterStatus(
         status.required("is_ready").asBoolean(),
         status.required("workers").asInt(),
         migrations.required("completed").asLong(),
+        migrations.required("in_progress").asInt(),
         migrations.required("max_pause_ms").asDouble(),
+        status.path("plan").path("reason").asString(""),
         status.required("nodes").valueStream().map(ClusterStatus::parseNode).toList());
+  }
+
+  /** Returns one line with the workers' number and loads, the migrations and the plan's reason. */
+  public String describeWorkers() {
+    DoubleSummaryStatistics loads =
+        nodes.stream()
+            .filter(node -> node.taskCount() > 0)
+            .mapToDouble(Node::load)
+            .summaryStatistics();
+    return String.format(
+        Locale.ROOT,
+        "workers %2d   load %.2f to %.2f, mean %.2f   migrations %d   %s",
+        workerCount,
+        loads.getMin(),
+        loads.getMax(),
+        loads.getAverage(),
+        migrationCount,
+        planReason);
   }
 
   private static Node parseNode(JsonNode node) {
@@ -31,6 +56,7 @@ record ClusterStatus(
         node.required("pid").asLong(),
         node.required("roles").valueStream().anyMatch(role -> role.asString().equals("worker")),
         node.required("is_leader").asBoolean(),
-        node.required("tasks").asInt());
+        node.required("tasks").asInt(),
+        node.required("load").asDouble());
   }
 }

@@ -61,9 +61,25 @@ final class WorkloadOptions {
   }
 
   Workload createWorkload(long seed, double defaultRate) {
+    return createWorkload(seed, warmUp, createProfile(defaultRate));
+  }
+
+  /** Creates a workload at {@code --rate}, for a caller that does its own warm-up. */
+  Workload createConstantWorkload(Duration length) {
+    if (rate == null || duration != null || ratePoints != null || dayPeakRate != null) {
+      throw new IllegalArgumentException(
+          "give --rate, and none of --duration, --rate-points and --day-peak-rate");
+    }
+    return createWorkload(fleet.requireSeed(), Duration.ZERO, RateProfile.ofConstant(rate, length));
+  }
+
+  Duration getWarmUp() {
+    return warmUp;
+  }
+
+  private Workload createWorkload(long seed, Duration warmUpLength, RateProfile profile) {
     OptionChecks.requireInRange("--legs", legCount, 1, MAX_LEGS);
-    return new Workload(
-        pipeline, seed, fleet.getTruckCount(), legCount, warmUp, createProfile(defaultRate));
+    return new Workload(pipeline, seed, fleet.getTruckCount(), legCount, warmUpLength, profile);
   }
 
   private RateProfile createProfile(double defaultRate) {

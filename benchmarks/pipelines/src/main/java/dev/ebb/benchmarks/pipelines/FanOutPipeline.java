@@ -52,7 +52,7 @@ public final class FanOutPipeline implements PipelineDefinition {
 
   /** Follows Zipf's law with exponent 1: a tenth of the trucks each in 1, 2, 4, ... 512 groups. */
   private static long getGroup(Item item) {
-    int groupCount = 1 << (item.truck() % GROUP_LEVEL_COUNT);
+    long groupCount = 1L << (item.truck() % GROUP_LEVEL_COUNT);
     return groupCount + item.truck() / GROUP_LEVEL_COUNT % groupCount;
   }
 

@@ -1,0 +1,56 @@
+package dev.ebb.benchmarks.search;
+
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Finds the smallest count at which some candidate holds. It removes workers while any candidate
+ * passes a short trial, and then adds workers until one passes a whole minute.
+ */
+final class OfflineSearch {
+  private static final int SHORT_TRIAL_SECONDS = 6;
+
+  private final Trials trials;
+  private final List<Candidate> candidates;
+  private final int maxCount;
+  private Candidate winner;
+
+  /** Takes {@code candidates} in which those of one strategy are adjacent, to save migrations. */
+  OfflineSearch(Trials trials, List<Candidate> candidates, int maxCount) {
+    this.trials = trials;
+    this.candidates = candidates;
+    this.maxCount = maxCount;
+    this.winner = candidates.getFirst();
+  }
+
+  /** Returns nothing if even {@code maxCount} workers fail. */
+  Optional<Measurement> findBest(int initialCount) throws IOException, InterruptedException {
+    int count = initialCount;
+    while (count > 0 && tryCandidates(count, SHORT_TRIAL_SECONDS).isPresent()) {
+      count--;
+    }
+    Optional<Measurement> best = Optional.empty();
+    while (best.isEmpty() && count < maxCount) {
+      best = tryCandidates(++count, Criterion.HOLD_SECONDS);
+    }
+    return best;
+  }
+
+  private Optional<Measurement> tryCandidates(int count, int minSeconds)
+      throws IOException, InterruptedException {
+    Comparator<Candidate> winnerFirst =
+        Comparator.comparing(
+                (Candidate candidate) -> !candidate.strategy().equals(winner.strategy()))
+            .thenComparing(candidate -> !candidate.equals(winner));
+    for (Candidate candidate : candidates.stream().sorted(winnerFirst).toList()) {
+      Optional<Measurement> measurement = trials.runTrial(candidate, count, minSeconds);
+      if (measurement.isPresent()) {
+        winner = candidate;
+        return measurement;
+      }
+    }
+    return Optional.empty();
+  }
+}
