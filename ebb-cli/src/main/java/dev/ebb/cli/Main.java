@@ -1,9 +1,11 @@
 package dev.ebb.cli;
 
 import dev.ebb.cli.admin.AcceptLossCommand;
+import dev.ebb.cli.admin.DrainCommand;
 import dev.ebb.cli.admin.ResumeCommand;
 import dev.ebb.cli.admin.ScaleCommand;
 import dev.ebb.cli.admin.StatusCommand;
+import dev.ebb.cli.config.ConfigFile;
 import dev.ebb.cli.local.LocalCommand;
 import dev.ebb.cli.node.NodeCommand;
 import dev.ebb.cli.options.ConfigurationException;
@@ -11,6 +13,7 @@ import dev.ebb.cli.options.Failures;
 import dev.ebb.cli.options.Quantities;
 import dev.ebb.cluster.Address;
 import java.time.Duration;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParameterException;
@@ -29,6 +32,8 @@ import picocli.CommandLine.ScopeType;
       NodeCommand.class,
       StatusCommand.class,
       ScaleCommand.class,
+      DrainCommand.class,
+      CompletionCommand.class,
       ResumeCommand.class,
       AcceptLossCommand.class
     })
@@ -36,7 +41,16 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
+    System.exit(runCommand(List.of(arguments)));
+  }
+
+  static int runCommand(List<String> arguments) {
+    try {
+      List<String> expanded = ConfigFile.expandArguments(arguments, Main::createCommandLine);
+      return createCommandLine().execute(expanded.toArray(String[]::new));
+    } catch (ConfigurationException failure) {
+      return Failures.report(failure);
+    }
   }
 
   static CommandLine createCommandLine() {
@@ -48,6 +62,7 @@ public final class Main {
             .setExpandAtFiles(false)
             .setParameterExceptionHandler((failure, _) -> reportUsageError(failure))
             .setExecutionExceptionHandler((failure, _, _) -> Failures.report(failure));
+    ConfigFile.declareOption(commandLine);
     String version = "ebb " + Main.class.getPackage().getImplementationVersion();
     commandLine.getCommandSpec().version(version);
     commandLine.getSubcommands().values().forEach(each -> each.getCommandSpec().version(version));

@@ -7,8 +7,10 @@ import java.util.regex.Pattern;
 
 /** A failure to inject, {@code seconds} after the start of the timed phase. */
 public record Fault(int seconds, Kind kind) {
-  /** What receives SIGKILL. */
+  /** What receives SIGKILL, or SIGTERM. */
   public enum Kind {
+    /** SIGTERM to each node in turn. The supervisor starts it again. */
+    ROLLING_RESTART,
     /** The worker with the most tasks that is not the coordinators' leader. */
     KILL_WORKER,
     /** The coordinators' leader. */

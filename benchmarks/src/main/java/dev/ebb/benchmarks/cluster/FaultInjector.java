@@ -9,11 +9,13 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Applies a list of faults to a cluster, each as soon as it is due and has a target. */
 public final class FaultInjector {
   private final LocalCluster cluster;
   private final Deque<Fault> pendingFaults;
+  private @Nullable RollingRestart rollingRestart;
 
   public FaultInjector(LocalCluster cluster, List<Fault> faults) {
     this.cluster = cluster;
@@ -32,10 +34,13 @@ public final class FaultInjector {
         switch (fault.kind()) {
           case KILL_WORKER -> killBusiestNode(node -> node.isWorker() && !node.isLeader());
           case KILL_LEADER -> killBusiestNode(ClusterStatus.Node::isLeader);
+          case ROLLING_RESTART ->
+              cluster.getAdminClient().fetchStatus().flatMap(this::advanceRollingRestart);
           case RESTART_CLUSTER -> Optional.of(restartCluster());
         };
     if (outcome.isPresent()) {
       pendingFaults.remove();
+      rollingRestart = null;
     }
     return outcome.map(description -> "fault " + fault + ": " + description);
   }
@@ -60,6 +65,13 @@ public final class FaultInjector {
             node ->
                 "killed node %s (pid %d, %d tasks)"
                     .formatted(node.id(), node.pid(), node.taskCount()));
+  }
+
+  private Optional<String> advanceRollingRestart(ClusterStatus status) {
+    if (rollingRestart == null) {
+      rollingRestart = new RollingRestart(cluster, status.nodes());
+    }
+    return rollingRestart.advance(status);
   }
 
   private String restartCluster() throws IOException, InterruptedException {

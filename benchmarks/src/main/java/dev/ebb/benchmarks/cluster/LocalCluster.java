@@ -107,7 +107,16 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Sends SIGKILL to a node. Returns false if {@code pid} is not a process of this cluster. */
   synchronized boolean killNode(long pid) {
-    return processTrees.getLast().killDescendant(pid);
+    return processTrees
+        .getLast()
+        .findDescendant(pid)
+        .map(ProcessHandle::destroyForcibly)
+        .orElse(false);
+  }
+
+  /** Sends SIGTERM to a node. Returns false if {@code pid} is not a process of this cluster. */
+  synchronized boolean terminateNode(long pid) {
+    return processTrees.getLast().findDescendant(pid).map(ProcessHandle::destroy).orElse(false);
   }
 
   /** Returns the CPU time of every process that this cluster has had. */

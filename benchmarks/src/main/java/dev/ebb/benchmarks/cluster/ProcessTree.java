@@ -39,11 +39,8 @@ final class ProcessTree {
     return cpuSeconds;
   }
 
-  /** Sends SIGKILL to a descendant. Returns false if {@code pid} is not one. */
-  boolean killDescendant(long pid) {
-    Optional<ProcessHandle> target =
-        findDescendants().stream().filter(process -> process.pid() == pid).findAny();
-    return target.isPresent() && target.get().destroyForcibly();
+  Optional<ProcessHandle> findDescendant(long pid) {
+    return findDescendants().stream().filter(process -> process.pid() == pid).findAny();
   }
 
   /** Sends SIGTERM to the root, and after it has exited or {@code timeout}, kills what is left. */

@@ -69,7 +69,8 @@ public final class FleetCommand implements Callable<Integer> {
       paramLabel = "<seconds>:<kind>",
       showDefaultValue = CommandLine.Help.Visibility.NEVER,
       description =
-          "Inject kill-worker, kill-leader or restart-cluster this far into the timed phase."
+          "Inject kill-worker, kill-leader, restart-cluster or rolling-restart this far into the"
+              + " timed phase."
               + " Repeatable.")
   private List<Fault> faults = new ArrayList<>();
 

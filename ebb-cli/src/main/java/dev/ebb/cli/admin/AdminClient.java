@@ -54,6 +54,10 @@ public final class AdminClient implements AutoCloseable {
     post("/scale", Map.of("workers", workerCount == null ? "auto" : workerCount));
   }
 
+  void drainNode(int nodeId, boolean isCancelled) throws IOException, InterruptedException {
+    post("/drain", Map.of("node", nodeId, "cancel", isCancelled));
+  }
+
   void resumeTask(String task, Waiver waiver) throws IOException, InterruptedException {
     post("/resume", Map.of("task", task, "accept", waiver.name()));
   }

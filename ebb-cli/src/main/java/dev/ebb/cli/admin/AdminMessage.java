@@ -14,6 +14,8 @@ sealed interface AdminMessage {
 
   record GetStatus() implements AdminMessage {}
 
+  record GetOverview() implements AdminMessage {}
+
   record Submit(OperatorRequest request) implements AdminMessage {}
 
   /** What a coordinator that does not lead is waiting for. It then closes the connection. */

@@ -28,6 +28,7 @@ public final class AdminService {
   private void handleRequest(Connection<AdminMessage> connection, AdminMessage request) {
     switch (request) {
       case AdminMessage.GetStatus _ -> sendStatus(connection);
+      case AdminMessage.GetOverview _ -> sendOverview(connection);
       case AdminMessage.Submit submit -> submitRequest(connection, submit.request());
       case Reply _, AdminMessage.Waiting _ -> connection.close();
     }
@@ -41,6 +42,15 @@ public final class AdminService {
               status.isLeader()
                   ? Reply.createSuccess(status)
                   : new AdminMessage.Waiting(status.waits()));
+          connection.close();
+        });
+  }
+
+  private void sendOverview(Connection<AdminMessage> connection) {
+    loop.whenSucceeded(
+        coordinator.getOverview(),
+        overview -> {
+          overview.ifPresent(value -> connection.send(Reply.createSuccess(value)));
           connection.close();
         });
   }

@@ -1,5 +1,6 @@
 package dev.ebb.cli.admin;
 
+import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.metadata.Waiver;
 import dev.ebb.coordinator.OperatorRequest;
 import tools.jackson.databind.JsonNode;
@@ -18,6 +19,16 @@ final class RequestParser {
     }
     throw new IllegalArgumentException(
         "the body must be {\"workers\": N} with N >= 1, or {\"workers\": \"auto\"}");
+  }
+
+  static OperatorRequest parseDrain(JsonNode body) {
+    JsonNode node = body.path("node");
+    JsonNode cancel = body.path("cancel");
+    if (!node.isInt() || node.intValue() < 1 || !(cancel.isBoolean() || cancel.isMissingNode())) {
+      throw new IllegalArgumentException(
+          "the body must be {\"node\": ID} with ID >= 1, and may have \"cancel\": true");
+    }
+    return new OperatorRequest.Drain(new NodeId(node.intValue()), cancel.asBoolean(false));
   }
 
   static OperatorRequest parseResume(JsonNode body) {

@@ -4,6 +4,8 @@ import static dev.ebb.cli.local.ClusterDirectory.HOST;
 
 import dev.ebb.cli.admin.AdminClient;
 import dev.ebb.cli.admin.AdminServer;
+import dev.ebb.cli.config.ConfigFile;
+import dev.ebb.cli.monitoring.MonitoringRoutes;
 import dev.ebb.cli.options.DataDirectoryLock;
 import dev.ebb.cli.options.Failures;
 import dev.ebb.cli.options.MemoryOptions;
@@ -45,6 +47,7 @@ public final class LocalCommand implements Callable<Integer> {
   /** The options that nodes get in a computed form, or not at all. They get the rest as given. */
   private static final Set<String> SUPERVISOR_OPTIONS =
       Set.of(
+          ConfigFile.OPTION_NAME,
           "--data",
           "--port",
           "--http-port",
@@ -115,6 +118,7 @@ public final class LocalCommand implements Callable<Integer> {
         var network = new NettyNetwork(loop, new Address(HOST, 0), HOST);
         var admin = new AdminServer(new Address(HOST, httpPort), loop, network, coordinators);
         var supervisor = new Supervisor(commands, cpuSet)) {
+      admin.addRoutes(MonitoringRoutes.createRoutes(new ClusterMonitor(loop, admin)));
       Runtime.getRuntime().addShutdownHook(new Thread(supervisor::close));
       for (NodeId node : listInitialNodes(commands)) {
         supervisor.startNode(node);

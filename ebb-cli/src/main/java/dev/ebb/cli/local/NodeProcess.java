@@ -3,8 +3,9 @@ package dev.ebb.cli.local;
 import dev.ebb.cli.options.ConfigurationException;
 import dev.ebb.cli.options.Failures;
 import dev.ebb.cluster.NodeId;
+import java.io.BufferedReader;
 import java.io.IOException;
-import java.lang.ProcessBuilder.Redirect;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,6 +21,7 @@ import org.slf4j.LoggerFactory;
 final class NodeProcess {
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
   private static final Duration MIN_START_INTERVAL = Duration.ofSeconds(2);
+  private static final long MAX_LOG_FILE_BYTES = 8 << 20;
 
   private final NodeId node;
   private final List<String> command;
@@ -51,20 +53,26 @@ final class NodeProcess {
   }
 
   /**
-   * Terminates the process. That is safe at any time, since a node acknowledges only what is
-   * durable.
+   * Ends the process without a drain, by closing its standard input. That is safe at any time,
+   * since a node acknowledges only what is durable.
    */
   synchronized void requestStop() {
     stopRequest.countDown();
     if (process != null) {
-      process.toHandle().destroy(); // Process.destroy would also end its standard input.
+      try {
+        process.getOutputStream().close();
+      } catch (IOException _) {
+        process.destroyForcibly();
+      }
     }
   }
 
   /** Waits for the exit that {@link #requestStop} asked for, and forces it after a timeout. */
   void awaitExit(Duration timeout) throws InterruptedException {
     if (!monitor.join(timeout) && process != null) {
-      process.destroyForcibly();
+      process
+          .toHandle()
+          .destroyForcibly(); // Unlike the process, its handle leaves the output open.
       monitor.join();
     }
   }
@@ -87,9 +95,10 @@ final class NodeProcess {
       if (started == null) {
         return;
       }
+      String errorMessage = copyOutputToLog(started);
       int exitCode = started.waitFor();
       if (exitCode == ConfigurationException.EXIT_CODE) {
-        reportStartFailure(readErrorMessage());
+        reportStartFailure(errorMessage);
       } else if (stopRequest.getCount() > 0) {
         LOG.warn("Restarting {}, which exited with code {}; see {}", node, exitCode, logFile);
       }
@@ -110,20 +119,28 @@ final class NodeProcess {
     }
     Files.createDirectories(logFile.getParent());
     // Standard input stays a pipe, whose end tells the node that the supervisor is gone.
-    process =
-        new ProcessBuilder(command)
-            .redirectErrorStream(true)
-            .redirectOutput(Redirect.appendTo(logFile.toFile()))
-            .start();
+    process = new ProcessBuilder(command).redirectErrorStream(true).start();
+
     return process;
   }
 
-  private String readErrorMessage() throws IOException {
-    try (var lines = Files.lines(logFile)) {
-      return lines
-          .filter(line -> line.startsWith(Failures.MESSAGE_PREFIX))
-          .map(line -> line.substring(Failures.MESSAGE_PREFIX.length()))
-          .reduce("see " + logFile, (_, later) -> later);
+  /** Copies the output until it ends, and returns the last error message in it. */
+  private String copyOutputToLog(Process started) throws IOException {
+    var log = new RotatingLog(logFile, MAX_LOG_FILE_BYTES);
+    String errorMessage = "see " + logFile;
+    try (BufferedReader output = started.inputReader(StandardCharsets.UTF_8)) {
+      for (String line = output.readLine(); line != null; line = output.readLine()) {
+        if (line.startsWith(Failures.MESSAGE_PREFIX)) {
+          errorMessage = line.substring(Failures.MESSAGE_PREFIX.length());
+        }
+        try {
+          log.appendLine(line);
+        } catch (IOException _) {
+          // A full disk must not stop the reading, or the node would block on its output.
+          System.err.println(node + ": " + line);
+        }
+      }
     }
+    return errorMessage;
   }
 }

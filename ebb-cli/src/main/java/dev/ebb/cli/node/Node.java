@@ -4,17 +4,22 @@ import dev.ebb.cli.node.NodeOptions.Role;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.control.CoordinatorClient;
+import dev.ebb.cluster.control.Departure;
 import dev.ebb.cluster.io.Disk;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.cluster.metadata.NodeDescriptor;
+import dev.ebb.cluster.metadata.Outcome;
 import dev.ebb.cluster.system.LocalDisk;
+import dev.ebb.coordinator.Coordinator;
 import dev.ebb.log.LogReplica;
 import dev.ebb.worker.Worker;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,14 +35,22 @@ final class Node {
   private final @Nullable WorkerRole workerRole;
   private final EventLoop controlLoop;
   private final Disk logDisk;
+  private final @Nullable Coordinator coordinator;
+
+  /** The latest incarnation's session. Only {@code controlLoop} uses it. */
+  private @Nullable ControlPlane controlPlane;
+
+  private volatile boolean isLeaving;
 
   Node(
       NodeOptions options,
       EventLoop replicaLoop,
       Network network,
       ClusterIdFile clusterIdFile,
-      @Nullable WorkerRole workerRole)
+      @Nullable WorkerRole workerRole,
+      @Nullable Coordinator coordinator)
       throws IOException {
+    this.coordinator = coordinator;
     this.options = options;
     this.replicaLoop = replicaLoop;
     this.network = network;
@@ -70,8 +83,47 @@ final class Node {
         client -> serveUntilFenced(client, replica, () -> stopped.complete(null)),
         _ -> stopped.complete(null));
     stopped.join();
+    while (isLeaving) {
+      LockSupport.park(); // The shutdown ends the process, which must not join again meanwhile.
+    }
     CompletableFuture.runAsync(replica::close, replicaLoop).join();
     LOG.info("{} is fenced, and will join again", self);
+  }
+
+  /** Drains this node and hands over its leadership. The process must exit afterwards. */
+  CompletableFuture<Void> leaveCluster() {
+    isLeaving = true;
+    return CompletableFuture.completedFuture(null)
+        .thenComposeAsync(_ -> startDeparture(), controlLoop)
+        .thenCompose(
+            outcome -> {
+              if (outcome instanceof Outcome.Rejected(String reason)) {
+                LOG.warn("Stopping without a drain: {}", reason);
+              } else {
+                LOG.info("Stopping: nothing depends on this node any more");
+              }
+              return coordinator == null
+                  ? CompletableFuture.completedFuture(null)
+                  : coordinator.handOverLeadership();
+            });
+  }
+
+  /** Returns why this node cannot take work, or nothing if it can. Any thread may call it. */
+  CompletableFuture<Optional<String>> findReadinessProblem() {
+    return CompletableFuture.supplyAsync(
+        () ->
+            switch (controlPlane == null ? Member.Status.FENCED : controlPlane.getSelf().status()) {
+              case ACTIVE, STANDBY -> Optional.empty();
+              case DRAINING -> Optional.of("the node is draining");
+              case FENCED -> Optional.of("the node has not joined the cluster");
+            },
+        controlLoop);
+  }
+
+  private CompletableFuture<Outcome> startDeparture() {
+    return controlPlane == null
+        ? CompletableFuture.completedFuture(new Outcome.Accepted())
+        : Departure.start(controlLoop, controlPlane);
   }
 
   private void serveUntilFenced(CoordinatorClient client, LogReplica replica, Runnable onStopped) {
@@ -82,6 +134,7 @@ final class Node {
       return;
     }
     LOG.info("{} joined at {}, as {}", self.getIncarnation(), network.getAddress(), self.status());
+    controlPlane = client;
     replica.startCollection(controlLoop, client);
     Worker worker = workerRole != null ? workerRole.startWorker(client) : null;
     client.addListener(

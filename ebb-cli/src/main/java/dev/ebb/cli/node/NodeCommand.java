@@ -2,6 +2,7 @@ package dev.ebb.cli.node;
 
 import dev.ebb.cli.admin.AdminServer;
 import dev.ebb.cli.admin.AdminService;
+import dev.ebb.cli.monitoring.MonitoringRoutes;
 import dev.ebb.cli.node.NodeOptions.Role;
 import dev.ebb.cli.options.ConfigurationException;
 import dev.ebb.cli.options.DataDirectoryLock;
@@ -11,6 +12,7 @@ import dev.ebb.cli.options.PipelineOptions;
 import dev.ebb.cli.options.ScalingOptions;
 import dev.ebb.cli.options.ScalingOptions.WorkerRange;
 import dev.ebb.cli.options.StoreOptions;
+import dev.ebb.cli.provision.ProvisionerOptions;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
@@ -23,26 +25,17 @@ import dev.ebb.coordinator.CoordinatorConfig;
 import dev.ebb.coordinator.consensus.ClusterIdentity;
 import dev.ebb.coordinator.consensus.RatisConsensus;
 import dev.ebb.coordinator.provision.Provisioner;
-import dev.ebb.coordinator.provision.StandbyPoolProvisioner;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.net.URI;
-import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
-/**
- * {@code ebb node}. A node has no orderly shutdown: its process ends as in a crash, which the
- * cluster has to survive anyway.
- */
+/** {@code ebb node}. */
 @Command(name = "node", description = "Run one node of a multi-machine cluster.")
 public final class NodeCommand implements Callable<Integer> {
   private static final Logger LOG = LoggerFactory.getLogger(NodeCommand.class);
@@ -53,20 +46,22 @@ public final class NodeCommand implements Callable<Integer> {
   @Mixin private StoreOptions storeOptions = new StoreOptions();
   @Mixin private PipelineOptions pipelineOptions = new PipelineOptions();
   @Mixin private ScalingOptions scalingOptions = new ScalingOptions();
+  @Mixin private ProvisionerOptions provisionerOptions = new ProvisionerOptions();
 
-  /** Set by {@code ebb local}, which starts and releases the workers at this URL. */
-  @Option(names = "--supervisor", hidden = true)
-  private @Nullable URI supervisorUrl;
+  private final NodeMonitor monitor = new NodeMonitor();
 
   @Override
   public Integer call() throws IOException {
     options.validate();
     Thread.setDefaultUncaughtExceptionHandler(NodeCommand::handleUncaughtException);
-    if (supervisorUrl != null) {
-      Thread.ofPlatform().name("supervisor").daemon().start(NodeCommand::exitAtEndOfInput);
-    }
-    try (var _ = DataDirectoryLock.acquire(options.dataDirectory)) {
+    try (var _ = DataDirectoryLock.acquire(options.dataDirectory);
+        var shutdown = new GracefulShutdown()) {
+      if (provisionerOptions.isSupervised()) {
+        Thread.ofPlatform().name("supervisor").daemon().start(shutdown::exitAtEndOfInput);
+      }
       Node node = startNode();
+      monitor.observeNode(node);
+      shutdown.install(node, options.drainTimeout);
       while (true) {
         node.runIncarnation();
       }
@@ -80,24 +75,33 @@ public final class NodeCommand implements Callable<Integer> {
       var replicaLoop = new NettyEventLoop("replica", Failures::halt);
       var bindAddress = new Address(options.bindHost, options.getInternalPort());
       var network = new NettyNetwork(replicaLoop, bindAddress, options.getAdvertisedHost());
+      startHttpServer(replicaLoop, network);
       WorkerRole workerRole =
           options.hasRole(Role.WORKER)
               ? new WorkerRole(options, network, store, memoryOptions.getCacheBytes(1))
               : null;
-      if (options.hasRole(Role.COORDINATOR)) {
-        startCoordinator(network, store, clusterIdFile);
-      }
+      Coordinator coordinator =
+          options.hasRole(Role.COORDINATOR)
+              ? startCoordinator(network, store, clusterIdFile)
+              : null;
       if (workerRole != null) {
         workerRole.loadTopology(clusterIdFile);
       }
-      return new Node(options, replicaLoop, network, clusterIdFile, workerRole);
+      return new Node(options, replicaLoop, network, clusterIdFile, workerRole, coordinator);
     } catch (IOException | UncheckedIOException | IllegalArgumentException failure) {
       throw new ConfigurationException(String.valueOf(failure.getMessage()), failure);
     }
   }
 
+  private void startHttpServer(EventLoop loop, Network network) {
+    var httpAddress = new Address(options.bindHost, options.httpPort);
+    var admin = new AdminServer(httpAddress, loop, network, options.getCoordinatorAddresses());
+    admin.addRoutes(MonitoringRoutes.createRoutes(monitor));
+    LOG.info("Serving HTTP at {}; waiting for the coordinators", admin.getUrl());
+  }
+
   /** Returns once the cluster's deployment is known to be the one that the options describe. */
-  private void startCoordinator(Network network, ObjectStore store, ClusterIdentity identity)
+  private Coordinator startCoordinator(Network network, ObjectStore store, ClusterIdentity identity)
       throws IOException {
     WorkerRange workers = scalingOptions.getWorkerRange(DEFAULT_MAX_WORKERS);
     var config =
@@ -105,23 +109,17 @@ public final class NodeCommand implements Callable<Integer> {
     Deployment given = pipelineOptions.publish(store, workers.max());
 
     var loop = new NettyEventLoop("coordinator", Failures::halt);
-    var httpAddress = new Address(options.bindHost, options.httpPort);
-    var admin = new AdminServer(httpAddress, loop, network, options.getCoordinatorAddresses());
+    Provisioner provisioner =
+        provisionerOptions.createProvisioner(
+            loop, options.getCoordinatorIds(), scalingOptions.getProvisionDelay());
     var consensus = new RatisConsensus(loop, network, options.createRaftConfig(), identity);
     Coordinator coordinator =
         awaitStart(
-            Coordinator.start(
-                loop, network, consensus, store, () -> given, createProvisioner(loop), config));
+            Coordinator.start(loop, network, consensus, store, () -> given, provisioner, config));
     AdminService.listen(loop, network, coordinator);
-    LOG.info("The admin API is at {}; waiting for the other coordinators", admin.getUrl());
+    monitor.observeCoordinator(coordinator);
     PipelineOptions.checkResumable(coordinator.getDeployment().join(), given);
-  }
-
-  private Provisioner createProvisioner(EventLoop loop) {
-    Duration delay = scalingOptions.getProvisionDelay();
-    return supervisorUrl != null
-        ? new SupervisorProvisioner(loop, supervisorUrl, delay)
-        : new StandbyPoolProvisioner(loop, delay);
+    return coordinator;
   }
 
   private static Coordinator awaitStart(CompletableFuture<Coordinator> start) throws IOException {
@@ -137,15 +135,5 @@ public final class NodeCommand implements Callable<Integer> {
 
   private static void handleUncaughtException(Thread thread, Throwable failure) {
     Failures.halt(new IllegalStateException("thread " + thread.getName() + " failed", failure));
-  }
-
-  /** Standard input is a pipe from the supervisor, so it ends however the supervisor does. */
-  private static void exitAtEndOfInput() {
-    try {
-      System.in.transferTo(OutputStream.nullOutputStream());
-      Failures.halt(new IOException("the supervisor has exited"));
-    } catch (IOException failure) {
-      Failures.halt(failure);
-    }
   }
 }

@@ -8,10 +8,12 @@ import dev.ebb.coordinator.consensus.RatisConfig;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -67,7 +69,8 @@ final class NodeOptions {
 
   @Option(
       names = "--http-port",
-      description = "A coordinator's admin API port. Default: ${DEFAULT-VALUE}.")
+      description =
+          "The port of the admin API, the probes and the metrics. Default: ${DEFAULT-VALUE}.")
   int httpPort = 8080;
 
   @Option(
@@ -81,6 +84,12 @@ final class NodeOptions {
 
   @Option(names = "--zone", description = "The failure domain, which log replicas spread over.")
   String zone = "";
+
+  @Option(
+      names = "--drain-timeout",
+      paramLabel = "DURATION",
+      description = "The longest drain after SIGTERM. Default: 2m.")
+  Duration drainTimeout = Duration.ofMinutes(2);
 
   /** Throws if the options contradict each other. */
   void validate() {
@@ -120,6 +129,10 @@ final class NodeOptions {
     }
     Address self = coordinators.get(id);
     return self != null ? self.port() : DEFAULT_INTERNAL_PORT;
+  }
+
+  Set<NodeId> getCoordinatorIds() {
+    return coordinators.keySet().stream().map(NodeId::new).collect(Collectors.toSet());
   }
 
   List<Address> getCoordinatorAddresses() {

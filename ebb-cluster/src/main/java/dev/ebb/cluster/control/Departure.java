@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Asks the leader to drain a member that is about to stop, and to fence it when that is done. */
 public final class Departure {
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
   /** Longer than an election. Without a leader, nothing can move. */
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(4);
@@ -32,13 +32,7 @@ public final class Departure {
    */
   public static CompletableFuture<Outcome> start(EventLoop loop, ControlPlane controlPlane) {
     var departure = new Departure(loop, controlPlane);
-    controlPlane.addListener(
-        new ControlPlane.Listener() {
-          @Override
-          public void onFenced() {
-            departure.poll();
-          }
-        });
+
     departure.poll();
     return departure.result;
   }

@@ -1,0 +1,22 @@
+package dev.ebb.cli;
+
+import picocli.AutoComplete;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/** {@code ebb completion}. */
+@Command(name = "completion", description = "Print the completion script for bash and zsh.")
+@SuppressWarnings("NullAway.Init") // picocli sets the spec.
+final class CompletionCommand implements Runnable {
+  @Spec private CommandSpec spec;
+
+  @Override
+  public void run() {
+    CommandLine root = spec.root().commandLine();
+    // bin/ebb runs these two from the benchmarks jar.
+    root.addSubcommand("demo", CommandSpec.create()).addSubcommand("bench", CommandSpec.create());
+    System.out.println(AutoComplete.bash(root.getCommandName(), root));
+  }
+}

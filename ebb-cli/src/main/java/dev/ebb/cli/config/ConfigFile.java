@@ -1,0 +1,114 @@
+package dev.ebb.cli.config;
+
+import dev.ebb.cli.options.ConfigurationException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import picocli.CommandLine;
+import picocli.CommandLine.MissingParameterException;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.ParseResult;
+
+/**
+ * Turns {@code --config FILE} into the options that the file names. One file serves all commands,
+ * each of which takes the keys that it has options for.
+ */
+public final class ConfigFile {
+  public static final String OPTION_NAME = "--config";
+
+  private ConfigFile() {}
+
+  /** Adds the option to each subcommand of {@code root}. */
+  public static void declareOption(CommandLine root) {
+    for (CommandLine command : root.getSubcommands().values()) {
+      command
+          .getCommandSpec()
+          .addOption(
+              OptionSpec.builder(OPTION_NAME)
+                  .type(Path.class)
+                  .paramLabel("FILE")
+                  .description("A YAML file of options. The command line overrides it.")
+                  .build());
+    }
+  }
+
+  /**
+   * Returns {@code arguments} with the settings of their configuration file, if they name one.
+   *
+   * @param parserFactory creates a parser for trial runs
+   */
+  public static List<String> expandArguments(
+      List<String> arguments, Supplier<CommandLine> parserFactory) {
+    if (arguments.stream().noneMatch(argument -> argument.startsWith(OPTION_NAME))) {
+      return arguments;
+    }
+    CommandLine root = parserFactory.get();
+    listCommands(root).forEach(command -> command.parser().collectErrors(true));
+    ParseResult given = root.parseArgs(arguments.toArray(String[]::new)).subcommand();
+    if (given == null || !(given.matchedOptionValue(OPTION_NAME, null) instanceof Path file)) {
+      return arguments;
+    }
+    CommandSpec command = given.commandSpec();
+    var expanded = new ArrayList<String>();
+    for (Setting setting : new ConfigFileReader(file).readSettings()) {
+      checkSetting(setting, root, command);
+      OptionSpec option = command.findOption(setting.getOptionName());
+      // The entries of a map are overridden one by one, since the later entry wins.
+      if (option != null && (option.typeInfo().isMap() || !given.hasMatchedOption(option))) {
+        expanded.addAll(setting.toArguments());
+      }
+    }
+    expanded.addFirst(arguments.getFirst());
+    expanded.addAll(arguments.subList(1, arguments.size()));
+    return expanded;
+  }
+
+  /** Checks the keys of other commands too, so that any command finds a mistake in the file. */
+  private static void checkSetting(Setting setting, CommandLine root, CommandSpec command) {
+    CommandSpec owner =
+        Stream.concat(Stream.of(command), listCommands(root))
+            .filter(candidate -> listKeys(candidate).anyMatch(setting.key()::equals))
+            .findFirst()
+            .orElseThrow(() -> createUnknownKeyFailure(setting, root));
+    String[] arguments = setting.toArguments().toArray(String[]::new);
+    for (Exception error : owner.commandLine().parseArgs(arguments).errors()) {
+      if (!(error instanceof MissingParameterException)) {
+        throw new ConfigurationException(setting.location() + ": " + error.getMessage());
+      }
+    }
+  }
+
+  private static ConfigurationException createUnknownKeyFailure(Setting setting, CommandLine root) {
+    String prefix = setting.key().toLowerCase(Locale.ROOT).replaceAll("(?s)^\\W*(.{0,3}).*", "$1");
+    String similarKeys =
+        listCommands(root)
+            .flatMap(ConfigFile::listKeys)
+            .filter(key -> key.startsWith(prefix))
+            .distinct()
+            .collect(Collectors.joining(", "));
+    return new ConfigurationException(
+        "%s: unknown key '%s'%s"
+            .formatted(
+                setting.location(),
+                setting.key(),
+                similarKeys.isEmpty() ? "" : "; similar keys: " + similarKeys));
+  }
+
+  private static Stream<CommandSpec> listCommands(CommandLine root) {
+    return Stream.concat(Stream.of(root), root.getSubcommands().values().stream())
+        .map(CommandLine::getCommandSpec);
+  }
+
+  private static Stream<String> listKeys(CommandSpec command) {
+    return command.options().stream()
+        .filter(option -> !option.hidden() && !option.usageHelp() && !option.versionHelp())
+        .map(OptionSpec::longestName)
+        .filter(name -> !name.equals(OPTION_NAME))
+        .map(name -> name.substring("--".length()));
+  }
+}

@@ -1,0 +1,61 @@
+package dev.ebb.cli.node;
+
+import dev.ebb.cli.monitoring.Observable;
+import dev.ebb.coordinator.ClusterOverview;
+import dev.ebb.coordinator.Coordinator;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A node as probes and Prometheus see it, from before it has started. */
+final class NodeMonitor implements Observable {
+  private volatile @Nullable Node node;
+  private volatile @Nullable Coordinator coordinator;
+
+  void observeNode(Node startedNode) {
+    node = startedNode;
+  }
+
+  void observeCoordinator(Coordinator startedCoordinator) {
+    coordinator = startedCoordinator;
+  }
+
+  @Override
+  public CompletableFuture<Void> probeLoop() {
+    return findMembershipProblem().thenAccept(_ -> {});
+  }
+
+  @Override
+  public CompletableFuture<Optional<String>> findReadinessProblem() {
+    return findVotingProblem()
+        .thenCombine(findMembershipProblem(), (voting, membership) -> voting.or(() -> membership));
+  }
+
+  /** Only the leader has one, so that a scrape of all nodes counts nothing twice. */
+  @Override
+  public CompletableFuture<Optional<ClusterOverview>> findOverview() {
+    Coordinator started = coordinator;
+    return started == null
+        ? CompletableFuture.completedFuture(Optional.empty())
+        : started.getOverview();
+  }
+
+  private CompletableFuture<Optional<String>> findMembershipProblem() {
+    Node started = node;
+    return started == null
+        ? CompletableFuture.completedFuture(Optional.of("the node waits for the coordinators"))
+        : started.findReadinessProblem();
+  }
+
+  /** A rolling restart must not go on while this coordinator is missing from the quorum. */
+  private CompletableFuture<Optional<String>> findVotingProblem() {
+    Coordinator started = coordinator;
+    return started == null
+        ? CompletableFuture.completedFuture(Optional.empty())
+        : started
+            .getStatus()
+            .thenApply(
+                status ->
+                    status.isLeader() ? Optional.empty() : status.waits().stream().findFirst());
+  }
+}

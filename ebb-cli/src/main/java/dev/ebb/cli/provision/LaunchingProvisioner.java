@@ -1,0 +1,93 @@
+package dev.ebb.cli.provision;
+
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.metadata.Member;
+import dev.ebb.coordinator.provision.Provisioner;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** Gives each new worker the lowest free id, and runs a {@link WorkerLauncher} off the loop. */
+final class LaunchingProvisioner implements Provisioner {
+  /** The leader retries as soon as it learns of a failure, which could exhaust an API's quota. */
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(3);
+
+  private final EventLoop loop;
+  private final WorkerLauncher launcher;
+  private final Set<NodeId> coordinators;
+  private final Duration provisionDelay;
+  private final Duration startTime;
+
+  private interface LauncherCall {
+    void run(NodeId node) throws IOException, InterruptedException;
+  }
+
+  /**
+   * Creates a provisioner that never starts or stops {@code coordinators}.
+   *
+   * @param provisionDelay a wait before each start
+   * @param startTime the usual time from a start until the worker has joined
+   */
+  LaunchingProvisioner(
+      EventLoop loop,
+      WorkerLauncher launcher,
+      Set<NodeId> coordinators,
+      Duration provisionDelay,
+      Duration startTime) {
+    this.loop = loop;
+    this.launcher = launcher;
+    this.coordinators = coordinators;
+    this.provisionDelay = provisionDelay;
+    this.startTime = startTime;
+  }
+
+  @Override
+  public Optional<NodeId> selectNode(Set<NodeId> excludedNodes, Collection<Member> members) {
+    return IntStream.iterate(1, id -> id + 1)
+        .mapToObj(NodeId::new)
+        .filter(node -> !excludedNodes.contains(node))
+        .findFirst();
+  }
+
+  @Override
+  public CompletableFuture<Void> startWorker(NodeId node) {
+    return scheduleCall(provisionDelay, launcher::startWorker, node);
+  }
+
+  @Override
+  public CompletableFuture<Void> releaseWorker(NodeId node) {
+    return scheduleCall(Duration.ZERO, launcher::stopWorker, node);
+  }
+
+  @Override
+  public Duration getExpectedDelay() {
+    return provisionDelay.plus(startTime);
+  }
+
+  private CompletableFuture<Void> scheduleCall(Duration delay, LauncherCall call, NodeId node) {
+    if (coordinators.contains(node)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    var result = new CompletableFuture<Void>();
+    Callable<NodeId> work =
+        () -> {
+          call.run(node);
+          return node;
+        };
+    loop.schedule(
+        delay,
+        () ->
+            loop.whenComplete(
+                loop.offload(work),
+                _ -> result.complete(null),
+                failure ->
+                    loop.schedule(RETRY_DELAY, () -> result.completeExceptionally(failure))));
+    return result;
+  }
+}

@@ -1,0 +1,108 @@
+package dev.ebb.cli.provision;
+
+import dev.ebb.cli.options.ConfigurationException;
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.coordinator.provision.Provisioner;
+import dev.ebb.coordinator.provision.StandbyPoolProvisioner;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** How a coordinator gets workers. Without any of these options, it activates standbys. */
+public final class ProvisionerOptions {
+  private static final Duration PROCESS_START_TIME = Duration.ofSeconds(3);
+  private static final Duration COMMAND_TIMEOUT_MARGIN = Duration.ofSeconds(45);
+
+  /** Set by {@code ebb local}, which starts and releases the workers at this URL. */
+  @Option(names = "--supervisor", hidden = true)
+  private @Nullable URI supervisorUrl;
+
+  @Option(
+      names = "--start-command",
+      paramLabel = "COMMAND",
+      description = "A shell command that starts the worker whose id is in EBB_NODE_ID.")
+  private @Nullable String startCommand;
+
+  @Option(
+      names = "--stop-command",
+      paramLabel = "COMMAND",
+      description = "A shell command that stops that worker, and discards its files.")
+  private @Nullable String stopCommand;
+
+  @Option(
+      names = "--kubernetes-template",
+      paramLabel = "NAME",
+      description = "Run workers as pods made from this PodTemplate.")
+  private @Nullable String templateName;
+
+  @Option(
+      names = "--kubernetes-url",
+      paramLabel = "URL",
+      description = "The API server. Default: ${DEFAULT-VALUE}.")
+  private URI kubernetesUrl = URI.create("https://kubernetes.default.svc");
+
+  @Option(
+      names = "--kubernetes-credentials",
+      paramLabel = "DIR",
+      description = "Has token, ca.crt and namespace. Default: the pod's service account.")
+  private Path credentialsDirectory = Path.of("/var/run/secrets/kubernetes.io/serviceaccount");
+
+  @Option(
+      names = "--worker-start-time",
+      paramLabel = "DURATION",
+      description = "The usual time until a command's or a pod's worker joins. Default: 20s.")
+  private Duration workerStartTime = Duration.ofSeconds(20);
+
+  /** Returns whether this node is a process of {@code ebb local}. */
+  public boolean isSupervised() {
+    return supervisorUrl != null;
+  }
+
+  public Provisioner createProvisioner(
+      EventLoop loop, Set<NodeId> coordinators, Duration provisionDelay) {
+    WorkerLauncher launcher = createLauncher();
+    Duration startTime = isSupervised() ? PROCESS_START_TIME : workerStartTime;
+    return launcher == null
+        ? new StandbyPoolProvisioner(loop, provisionDelay)
+        : new LaunchingProvisioner(loop, launcher, coordinators, provisionDelay, startTime);
+  }
+
+  private @Nullable WorkerLauncher createLauncher() {
+    if (supervisorUrl != null) {
+      return new SupervisorLauncher(supervisorUrl);
+    }
+    if (startCommand == null && stopCommand == null) {
+      return templateName == null ? null : createKubernetesLauncher(templateName);
+    }
+    if (startCommand == null || stopCommand == null) {
+      throw new ConfigurationException("--start-command and --stop-command need each other");
+    }
+    if (templateName != null) {
+      throw new ConfigurationException("--start-command excludes --kubernetes-template");
+    }
+    return new CommandLauncher(
+        startCommand, stopCommand, workerStartTime.plus(COMMAND_TIMEOUT_MARGIN));
+  }
+
+  private WorkerLauncher createKubernetesLauncher(String name) {
+    if (!name.matches("[a-z0-9][-.a-z0-9]*")) {
+      throw new ConfigurationException("--kubernetes-template '" + name + "' is no object name");
+    }
+    if (!"https".equals(kubernetesUrl.getScheme())) {
+      throw new ConfigurationException("--kubernetes-url " + kubernetesUrl + " must use https");
+    }
+    try {
+      return new KubernetesLauncher(
+          new KubernetesClient(kubernetesUrl, credentialsDirectory), name);
+    } catch (IOException | GeneralSecurityException failure) {
+      throw new ConfigurationException(
+          "cannot read --kubernetes-credentials " + credentialsDirectory + ": " + failure, failure);
+    }
+  }
+}
