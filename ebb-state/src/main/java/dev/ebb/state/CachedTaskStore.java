@@ -2,9 +2,7 @@ package dev.ebb.state;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.state.cache.CacheEntry;
-import dev.ebb.state.cache.CacheExport;
 import dev.ebb.state.cache.TaskCache;
 import dev.ebb.state.format.EntryCursor;
 import java.util.ArrayList;
@@ -15,16 +13,18 @@ import org.jspecify.annotations.Nullable;
 
 /** A task's cache over its runs. */
 final class CachedTaskStore implements TaskStore {
+  /** Each round uploads what the task has spilled during the previous one. */
+  private static final int MAX_EXPORT_UPLOAD_ROUNDS = 3;
+
   private enum Phase {
     INACTIVE,
     ACTIVE,
     CHECKPOINTING,
-    PREPARING_EXPORT,
     EXPORTING,
     CLOSED
   }
 
-  private final EventLoop loop;
+  private final StateServices services;
   private final MemoryManager memory;
   private final Downloader downloader;
   private final TaskCache cache;
@@ -36,6 +36,7 @@ final class CachedTaskStore implements TaskStore {
   private final List<Runnable> blockedWriters = new ArrayList<>();
   private Phase phase = Phase.INACTIVE;
   private @Nullable List<RunFile> checkpointFiles;
+  private @Nullable StoreExport export;
 
   CachedTaskStore(
       StateServices services,
@@ -47,7 +48,7 @@ final class CachedTaskStore implements TaskStore {
     this.downloader = downloader;
     this.cache = cache;
     this.runSet = runSet;
-    loop = services.loop();
+    this.services = services;
     reader = new RunReader(services, runSet);
     merger = new Merger(services, runSet, memory::areMergesBehind);
     flusher = new Flusher(services, cache, runSet, memory::isOverLimit, this::onFlushed);
@@ -115,7 +116,7 @@ final class CachedTaskStore implements TaskStore {
 
   @Override
   public boolean isWritable() {
-    return memory.isWritable(this);
+    return memory.isWritable(this) && (export == null || !export.isOverLimit());
   }
 
   @Override
@@ -151,10 +152,10 @@ final class CachedTaskStore implements TaskStore {
 
   @Override
   public CompletableFuture<StateExport> startExport() {
-    changePhase(Phase.ACTIVE, Phase.PREPARING_EXPORT);
+    changePhase(Phase.ACTIVE, Phase.EXPORTING);
     merger.disable();
     var result = new CompletableFuture<StateExport>();
-    prepareExport(result);
+    prepareExport(result, 1);
     return result;
   }
 
@@ -214,14 +215,8 @@ final class CachedTaskStore implements TaskStore {
     return cache.getDirtyBytes() + 2 * flusher.getPendingBytes();
   }
 
-  /** An export that waits for an unavailable object store does not stop the task. */
   boolean canSpill() {
-    return !cache.isInTransaction()
-        && switch (phase) {
-          case ACTIVE, CHECKPOINTING -> true;
-          case PREPARING_EXPORT -> uploader.isFailing();
-          case INACTIVE, EXPORTING, CLOSED -> false;
-        };
+    return !cache.isInTransaction();
   }
 
   void spill() {
@@ -235,7 +230,7 @@ final class CachedTaskStore implements TaskStore {
   /** Uploads the oldest run that exists only on the local disk, so that it can be evicted. */
   void uploadRunEarly() {
     Run oldest = getRuns().stream().filter(run -> !run.isUploaded).findFirst().orElse(null);
-    if (oldest != null && uploader.isUploadMissing(oldest)) {
+    if (phase != Phase.INACTIVE && oldest != null && uploader.isUploadMissing(oldest)) {
       oldest.awaitsListing = true;
       merger.cancelMerge();
       uploader.upload(List.of(oldest), () -> {});
@@ -276,15 +271,44 @@ final class CachedTaskStore implements TaskStore {
             key, stored.getArray(), stored.getValueOffset(), stored.getValueLength());
   }
 
-  private void prepareExport(CompletableFuture<StateExport> result) {
-    if (flusher.isIdle() && runSet.getRuns().stream().allMatch(run -> run.isUploaded)) {
-      phase = Phase.EXPORTING;
-      var export = new Export(Run.listFiles(runSet.getRuns()), cache.startExport());
-      if (!result.complete(export)) {
-        export.close();
-      }
-    } else {
-      flusher.whenFlushed(() -> uploader.upload(runSet.getRuns(), () -> prepareExport(result)));
+  private void prepareExport(CompletableFuture<StateExport> result, int round) {
+    flusher.whenFlushed(
+        () -> {
+          List<Run> baseRuns = runSet.getRuns();
+          uploader.upload(
+              baseRuns,
+              () -> {
+                if (round < MAX_EXPORT_UPLOAD_ROUNDS && !baseRuns.equals(runSet.getRuns())) {
+                  prepareExport(result, round + 1);
+                } else {
+                  openExport(Run.listFiles(baseRuns), result);
+                }
+              });
+        });
+  }
+
+  private void openExport(List<RunFile> baseRuns, CompletableFuture<StateExport> result) {
+    flusher.setExporting(true);
+    export =
+        new StoreExport(
+            baseRuns,
+            services,
+            runSet,
+            flusher,
+            cache.startExport(),
+            this::wakeWriters,
+            this::endExport);
+    if (!result.complete(export)) {
+      export.close();
+    }
+  }
+
+  private void endExport() {
+    export = null;
+    if (phase == Phase.EXPORTING) {
+      phase = Phase.ACTIVE;
+      flusher.setExporting(false);
+      resumeBackgroundWork();
     }
   }
 
@@ -299,12 +323,14 @@ final class CachedTaskStore implements TaskStore {
   }
 
   private void runLater(Runnable action) {
-    loop.execute(
-        () -> {
-          if (phase != Phase.CLOSED) {
-            action.run();
-          }
-        });
+    services
+        .loop()
+        .execute(
+            () -> {
+              if (phase != Phase.CLOSED) {
+                action.run();
+              }
+            });
   }
 
   private void changePhase(Phase expected, Phase next) {
@@ -319,46 +345,6 @@ final class CachedTaskStore implements TaskStore {
     }
     if (cache.isInTransaction()) {
       throw new IllegalStateException("store of " + runSet + " has uncommitted writes");
-    }
-  }
-
-  private final class Export implements StateExport {
-    private final List<RunFile> runs;
-    private final CacheExport entries;
-    private boolean isClosed;
-
-    Export(List<RunFile> runs, CacheExport entries) {
-      this.runs = runs;
-      this.entries = entries;
-    }
-
-    @Override
-    public List<RunFile> getRuns() {
-      return runs;
-    }
-
-    @Override
-    public Bytes readChunk(int maxBytes) {
-      if (isClosed) {
-        throw new IllegalStateException("export of " + runSet + " is closed");
-      }
-      requirePhase(Phase.EXPORTING);
-      return entries.readChunk(maxBytes);
-    }
-
-    @Override
-    public long getRemainingBytes() {
-      return entries.getRemainingBytes();
-    }
-
-    @Override
-    public void close() {
-      if (!isClosed && phase == Phase.EXPORTING) {
-        entries.close();
-        phase = Phase.ACTIVE;
-        resumeBackgroundWork();
-      }
-      isClosed = true;
     }
   }
 }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +27,7 @@ final class Flusher implements RunBuilder.Listener {
   private final Deque<Flush> flushes = new ArrayDeque<>();
   private long pendingBytes;
   private int failureCount;
+  private boolean isExporting;
   private boolean isClosed;
 
   Flusher(
@@ -63,6 +65,14 @@ final class Flusher implements RunBuilder.Listener {
     }
   }
 
+  /**
+   * An export waits for each flush, and its target may hold values that are in no run. Flushes are
+   * therefore urgent during one, and keep all tombstones.
+   */
+  void setExporting(boolean newValue) {
+    isExporting = newValue;
+  }
+
   boolean isIdle() {
     return flushes.isEmpty();
   }
@@ -79,7 +89,7 @@ final class Flusher implements RunBuilder.Listener {
 
   @Override
   public boolean isUrgent() {
-    return isUrgent.getAsBoolean();
+    return isExporting || isUrgent.getAsBoolean();
   }
 
   @Override
@@ -119,9 +129,12 @@ final class Flusher implements RunBuilder.Listener {
 
   private void writeFirstSnapshot() {
     EntrySource source = flushes.element().snapshot().openSource();
+    List<Run> olderRuns = runSet.getRuns();
+    LongPredicate needsTombstone =
+        isExporting ? _ -> true : hash -> Run.mayContain(olderRuns, hash);
     var builder =
         new RunBuilder(
-            services, source, runSet.getRuns(), runSet::createName, DiskReserves.FLUSH_BYTES);
+            services, source, needsTombstone, runSet::createName, DiskReserves.FLUSH_BYTES);
     services.flushPermits().acquire(() -> builder.start(this));
   }
 

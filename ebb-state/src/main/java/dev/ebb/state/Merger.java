@@ -101,7 +101,12 @@ final class Merger {
     void start() {
       inputs.forEach(run -> run.localFile.retain());
       var source = new MergedSource(inputs.stream().map(RunScanner::new).toList());
-      new RunBuilder(services, source, olderRuns, runSet::createName, DiskReserves.MERGE_BYTES)
+      new RunBuilder(
+              services,
+              source,
+              hash -> Run.mayContain(olderRuns, hash),
+              runSet::createName,
+              DiskReserves.MERGE_BYTES)
           .start(this);
     }
 

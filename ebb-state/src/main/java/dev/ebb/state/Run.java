@@ -45,6 +45,15 @@ final class Run {
     return runs.stream().map(run -> run.file).toList();
   }
 
+  static boolean mayContain(List<Run> runs, long hash) {
+    for (Run run : runs) {
+      if (run.index.mayContain(hash)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   boolean isLocal() {
     return localBlockCount == index.getBlockCount();
   }

@@ -10,6 +10,7 @@ import dev.ebb.state.storage.LocalFile;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +23,7 @@ final class RunBuilder {
 
   private final StateServices services;
   private final EntrySource source;
-  private final List<Run> olderRuns;
+  private final LongPredicate needsTombstone;
   private final Supplier<String> names;
   private final long reservedDiskBytes;
   private final List<Run> runs = new ArrayList<>();
@@ -32,19 +33,20 @@ final class RunBuilder {
   private @Nullable Output output;
 
   /**
-   * Prepares to write runs that will be newer than {@code olderRuns}.
+   * Prepares a job.
    *
+   * @param needsTombstone whether an older value may exist for a key's hash
    * @param reservedDiskBytes the job fails if the disk has less usable space than this
    */
   RunBuilder(
       StateServices services,
       EntrySource source,
-      List<Run> olderRuns,
+      LongPredicate needsTombstone,
       Supplier<String> names,
       long reservedDiskBytes) {
     this.services = services;
     this.source = source;
-    this.olderRuns = olderRuns;
+    this.needsTombstone = needsTombstone;
     this.names = names;
     this.reservedDiskBytes = reservedDiskBytes;
   }
@@ -107,7 +109,7 @@ final class RunBuilder {
 
   private void addEntry(long hash, EntryCursor entry) throws IOException {
     if (!registerKey(hash, entry)
-        || (entry.getValueLength() == EntryCursor.TOMBSTONE && !mayBeInOlderRuns(hash))) {
+        || (entry.getValueLength() == EntryCursor.TOMBSTONE && !needsTombstone.test(hash))) {
       return;
     }
     if (output != null
@@ -133,15 +135,6 @@ final class RunBuilder {
     EntryCursor.writeHeader(keysWithLastHash, entry.getKeyLength(), EntryCursor.TOMBSTONE);
     keysWithLastHash.writeRaw(entry.getArray(), entry.getKeyOffset(), entry.getKeyLength());
     return true;
-  }
-
-  private boolean mayBeInOlderRuns(long hash) {
-    for (Run run : olderRuns) {
-      if (run.index.mayContain(hash)) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private Output createOutput() throws IOException {

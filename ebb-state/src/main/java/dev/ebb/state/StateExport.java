@@ -1,6 +1,7 @@
 package dev.ebb.state;
 
 import dev.ebb.api.codec.Bytes;
+import java.io.IOException;
 import java.util.List;
 
 /** A copy of a running task's cache, in chunks for {@link TaskStore#importChunk}. */
@@ -10,15 +11,21 @@ public interface StateExport extends AutoCloseable {
 
   /**
    * Returns the next entries: the recently used clean ones, the dirty ones, then those modified
-   * since they were exported. The chunk is empty if nothing is left for now, and exceeds {@code
-   * maxBytes} by at most one entry.
+   * since they were exported. The chunk exceeds {@code maxBytes} by at most one entry. It is empty
+   * if no bytes remain, or while a spill is being written.
+   *
+   * @throws IOException if a spilled run is unreadable, after which the caller must close the
+   *     export
    */
-  Bytes readChunk(int maxBytes);
+  Bytes readChunk(int maxBytes) throws IOException;
 
   /** Returns an estimate of the bytes that {@link #readChunk} has yet to return. */
   long getRemainingBytes();
 
-  /** Ends the export, so that the store spills and merges again. */
+  /** Makes the store unwritable while more than {@code byteCount} bytes remain. */
+  void limitRemainingBytes(long byteCount);
+
+  /** Ends the export, so that the store merges again. */
   @Override
   void close();
 }

@@ -75,8 +75,8 @@ public interface TaskStore extends AutoCloseable {
   boolean hasChanges();
 
   /**
-   * Stops spills and merges, uploads the runs that are only local, and starts an export. The task
-   * may keep running. An uploaded run that no later checkpoint lists is the caller's to delete.
+   * Stops merges, uploads the runs that are only local, and starts an export. The task may keep
+   * running. An uploaded run that no later checkpoint lists is the caller's to delete.
    */
   CompletableFuture<StateExport> startExport();
 
@@ -88,7 +88,7 @@ public interface TaskStore extends AutoCloseable {
    */
   void importChunk(Bytes chunk);
 
-  /** Lets the store write runs. Call it once this node owns the task. */
+  /** Lets the store merge, download and upload runs. Call it once this node owns the task. */
   void activate();
 
   /**

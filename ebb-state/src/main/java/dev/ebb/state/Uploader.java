@@ -19,7 +19,6 @@ final class Uploader {
   /** The uploads in progress, each with the actions that wait for it. */
   private final Map<Run, List<Runnable>> waiters = new HashMap<>();
 
-  private boolean isFailing;
   private boolean isClosed;
 
   Uploader(StateServices services) {
@@ -46,11 +45,6 @@ final class Uploader {
   /** Returns whether {@code run} is neither uploaded nor being uploaded. */
   boolean isUploadMissing(Run run) {
     return !run.isUploaded && !waiters.containsKey(run);
-  }
-
-  /** Returns whether the latest attempt failed. */
-  boolean isFailing() {
-    return isFailing;
   }
 
   void close() {
@@ -90,7 +84,7 @@ final class Uploader {
       services.uploadPermits().release();
       run.localFile.release();
       run.isUploaded = true;
-      isFailing = false;
+
       List<Runnable> actions = Objects.requireNonNull(waiters.remove(run));
       if (!isClosed) {
         actions.forEach(Runnable::run);
@@ -99,7 +93,7 @@ final class Uploader {
 
     private void onFailure(IOException failure) {
       services.uploadPermits().release();
-      isFailing = true;
+
       if (Background.shouldLog(++failureCount)) {
         LOG.warn("Cannot upload {}, retrying: {}", run.file.name(), failure.toString());
       }

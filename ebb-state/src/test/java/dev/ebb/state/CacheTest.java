@@ -65,15 +65,14 @@ final class CacheTest {
 
   @Test
   void storeThatCannotSpillBlocksOnlyItself() {
-    StateExport export = cluster.simulation.await(client.store.startExport());
     Bytes value = createValue(0, CACHE_BYTES);
-    client.put(encodeKey(0), value);
-    assertThat(client.store.isWritable()).isFalse();
+    // A store does not spill within a transaction.
+    client.store.put(encodeKey(0), value.array(), 0, value.length());
 
     node.open(new TaskId(1, 3), List.of()).putRange(0, 1000, 2048);
     assertThat(client.store.isWritable()).isFalse();
 
-    export.close();
+    client.store.commit();
     client.awaitWritable();
     assertThat(client.get(encodeKey(0))).isEqualTo(value);
   }

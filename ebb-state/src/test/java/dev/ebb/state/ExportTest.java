@@ -3,7 +3,7 @@ package dev.ebb.state;
 import static dev.ebb.state.TestCluster.TASK;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ebb.api.codec.Bytes;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -13,7 +13,7 @@ final class ExportTest {
   private final StoreClient source = cluster.addNode(8 << 20).open(TASK, List.of());
 
   @Test
-  void sendsHotAndDirtyEntriesOnly() {
+  void sendsHotAndDirtyEntriesOnly() throws IOException {
     source.putRange(0, 1000, 2048);
     source.checkpoint();
     source.assertRange(100, 200, 2048);
@@ -32,7 +32,7 @@ final class ExportTest {
   }
 
   @Test
-  void finalDeltaHoldsOnlyRecentWritesDespiteHotKeys() {
+  void finalDeltaHoldsOnlyRecentWritesDespiteHotKeys() throws IOException {
     source.putRange(0, 5000, 40);
     StateExport export = cluster.simulation.await(source.store.startExport());
     StoreClient target = openTarget(export);
@@ -50,7 +50,7 @@ final class ExportTest {
   }
 
   @Test
-  void taskKeepsWritingWhileTheExportWaitsForTheObjectStore() {
+  void taskKeepsWritingWhileTheExportWaitsForTheObjectStore() throws IOException {
     cluster.setObjectStoreAvailable(false);
     source.putRange(0, 1000, 2048);
     var started = source.store.startExport();
@@ -66,6 +66,33 @@ final class ExportTest {
   }
 
   @Test
+  void bothSidesSpillDuringTheCopy() throws IOException {
+    StateExport export = cluster.simulation.await(source.store.startExport());
+    TestCluster.Node targetNode = cluster.addNode(8 << 20);
+    StoreClient target = targetNode.openInactive(TASK, 2, export.getRuns(), null);
+
+    source.putRange(0, 10_000, 2048);
+    drainExport(export, target);
+
+    assertThat(targetNode.engine.getCachedBytes()).isLessThan(10 << 20);
+    target.assertRange(0, 10_000, 2048);
+  }
+
+  @Test
+  void spillKeepsTheRemovalOfAnExportedKey() throws IOException {
+    source.putRange(0, 1, 8);
+    StateExport export = cluster.simulation.await(source.store.startExport());
+    StoreClient target = openTarget(export);
+    drainExport(export, target);
+
+    source.removeRange(0, 1);
+    source.putRange(1, 1000, 2048);
+    drainExport(export, target);
+
+    assertThat(target.get(StoreClient.encodeKey(0))).isNull();
+  }
+
+  @Test
   void runsCarryTheCurrentEpoch() {
     cluster.simulation.await(source.store.startExport()).close();
     source.store.setEpoch(7);
@@ -78,12 +105,7 @@ final class ExportTest {
     return cluster.addNode(8 << 20).openInactive(TASK, 2, export.getRuns(), null);
   }
 
-  private static long drainExport(StateExport export, StoreClient target) {
-    long byteCount = 0;
-    for (Bytes chunk; (chunk = export.readChunk(64 << 10)).length() > 0; ) {
-      target.store.importChunk(chunk);
-      byteCount += chunk.length();
-    }
-    return byteCount;
+  private static long drainExport(StateExport export, StoreClient target) throws IOException {
+    return target.importRemainder(export, 64 << 10);
   }
 }

@@ -67,7 +67,7 @@ final class RunFuzzTest {
   }
 
   @Test
-  void mutatedChunkIsImportedOrRefused() {
+  void mutatedChunkIsImportedOrRefused() throws IOException {
     StateExport export = cluster.simulation.await(writer.store.startExport());
     var chunks = new ArrayList<byte[]>();
     while (export.getRemainingBytes() > 0) {

@@ -219,7 +219,7 @@ final class StateModelTest {
       StoreClient target = targetNode.openInactive(id, ++epoch, export.getRuns(), node);
       for (int remaining = random.nextInt(60); remaining > 0; remaining--) {
         target.store.importChunk(export.readChunk(random.nextInt(4000)));
-        runTransactions(random.nextInt(3), false);
+        runTransactions(random.nextInt(3), random.nextBoolean());
       }
       if (random.nextInt(4) == 0) {
         target.store.close();
@@ -227,9 +227,7 @@ final class StateModelTest {
         client.store.setEpoch(epoch);
         return;
       }
-      for (Bytes chunk; (chunk = export.readChunk(4000)).length() > 0; ) {
-        target.store.importChunk(chunk);
-      }
+      target.importRemainder(export, 4000);
       client.store.close();
       target.store.activate();
       client = target;

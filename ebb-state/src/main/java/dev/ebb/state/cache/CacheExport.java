@@ -9,7 +9,7 @@ import java.util.List;
 
 /**
  * Encodes a task's cache while the task runs: one scan for hot clean entries, then passes over the
- * dirty list. A dirty entry stays dirty during an export, so it always supersedes its clean copy.
+ * dirty list. The caller exports the entries that a flush takes off that list.
  *
  * <p>A chunk is a version byte, a byte that says whether its entries are dirty, and the entries.
  */
@@ -48,16 +48,19 @@ public final class CacheExport {
     return isDirty;
   }
 
+  /** Returns the start of a chunk, to which the caller appends dirty entries. */
+  public static Encoder createDirtyChunk() {
+    return createChunk(true);
+  }
+
   /** Returns the next chunk, or an empty one if nothing is left for now. */
   public Bytes readChunk(int maxBytes) {
     if (getRemainingBytes() == 0) {
       return Bytes.EMPTY;
     }
     int limit = Math.max(maxBytes, HEADER_BYTES + 1);
-    var chunk = new Encoder();
     boolean isDirty = unscannedPages.isEmpty();
-    chunk.writeByte(VERSION);
-    chunk.writeByte(isDirty ? 1 : 0);
+    Encoder chunk = createChunk(isDirty);
     if (isDirty) {
       while (chunk.getSize() < limit && dirty.getUnexportedBytes() > 0) {
         CacheEntry.encode(dirty.takeUnexported(), chunk);
@@ -75,6 +78,13 @@ public final class CacheExport {
 
   public void close() {
     dirty.resetExport();
+  }
+
+  private static Encoder createChunk(boolean isDirty) {
+    var chunk = new Encoder();
+    chunk.writeByte(VERSION);
+    chunk.writeByte(isDirty ? 1 : 0);
+    return chunk;
   }
 
   /** Scans the newest pages first. An entry that a sweep moves meanwhile is merely not exported. */

@@ -100,7 +100,7 @@ public final class TaskCache {
     finishedFlushCount++;
   }
 
-  /** Starts an export. No flush may be in progress, or start before it is closed. */
+  /** Starts an export. */
   public CacheExport startExport() {
     return new CacheExport(shared, pages.listPages(), dirty);
   }

@@ -68,7 +68,7 @@ final class InboundMigration {
     if (store != null) {
       store.importChunk(chunk.entries());
       if (!chunk.isLastDelta()) {
-        connection.send(new MigrationMessage.Ready());
+        store.whenWritable(() -> connection.send(new MigrationMessage.Ready()));
       }
     }
   }

@@ -15,6 +15,7 @@ import dev.ebb.worker.task.GroupCommit;
 import dev.ebb.worker.task.Task;
 import dev.ebb.worker.task.TaskSnapshot;
 import dev.ebb.worker.task.WarmUp;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -30,11 +31,11 @@ import org.slf4j.LoggerFactory;
  */
 final class OutboundMigration implements Receiver<MigrationMessage> {
   private static final Logger LOGGER = LoggerFactory.getLogger(OutboundMigration.class);
-  private static final int CHUNK_BYTES = 256 << 10;
 
   /** With one chunk in flight, this leaves most of both cores to their tasks. */
   private static final Duration CHUNK_INTERVAL = Duration.ofMillis(4);
 
+  private static final Duration SPILL_POLL_INTERVAL = Duration.ofMillis(1);
   private static final Duration COPY_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration PAUSE_TIMEOUT = Duration.ofMillis(800);
 
@@ -59,10 +60,12 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
   private @Nullable StateExport export;
   private @Nullable Connection<MigrationMessage> connection;
   private Cancellable timeout = () -> {};
-  private long initialExportBytes;
-  private long copyBudgetBytes;
+  private @Nullable StateCopy copy;
+  private long startNanos;
+  private long offerNanos;
   private boolean hasSentSample;
   private long freezeNanos;
+  private long handoverNanos;
 
   OutboundMigration(
       WorkerServices worker, TaskTable table, OwnedTask owned, Member target, Runnable onEnd) {
@@ -75,6 +78,7 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
   }
 
   void start() {
+    startNanos = worker.loop().getNanoTime();
     owned.lock(
         () -> {
           holdsLock = true;
@@ -91,7 +95,7 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
     if (message instanceof MigrationMessage.Ready && step == Step.COPYING) {
       worker.loop().schedule(CHUNK_INTERVAL, this::continueCopy);
     } else if (message instanceof MigrationMessage.Resumed && step == Step.HANDED_OVER) {
-      recordPause();
+      recordMove();
       end();
     }
   }
@@ -126,9 +130,8 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
       end();
       return;
     }
-    // A task that writes faster than the copy runs would never get down to a small delta.
-    initialExportBytes = export.getRemainingBytes();
-    copyBudgetBytes = 3 * initialExportBytes;
+    copy = new StateCopy(export);
+    offerNanos = worker.loop().getNanoTime();
     connection =
         worker
             .network()
@@ -144,22 +147,46 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
   }
 
   private void continueCopy() {
-    if (step != Step.COPYING || export == null || owned.isClosed()) {
+    if (step != Step.COPYING || copy == null || owned.isClosed()) {
       return;
     }
-    setTimeout(COPY_TIMEOUT);
     WarmUp.Sample sample = hasSentSample ? null : task.getSample();
-    if (export.getRemainingBytes() > CHUNK_BYTES && copyBudgetBytes > 0) {
-      copyBudgetBytes -= CHUNK_BYTES;
-      send(new MigrationMessage.Chunk(export.readChunk(CHUNK_BYTES), false));
-    } else if (sample != null) {
+    if (sample != null && (copy.hasConverged() || !copy.hasBudget()) && !copy.isThrottling()) {
       // The sample comes last, so that its calls find their state. The task writes on meanwhile.
       hasSentSample = true;
-      copyBudgetBytes = Math.max(copyBudgetBytes, initialExportBytes);
+      copy.renewBudget();
+      setTimeout(COPY_TIMEOUT);
       send(new MigrationMessage.Sample(sample));
-    } else {
+    } else if (copy.hasConverged()) {
+      copy.endThrottling();
+      setTimeout(COPY_TIMEOUT);
       task.runBetweenBlocks(this::freeze);
+    } else if (trySendChunk(copy, /* isLastDelta= */ false, this::continueCopy)) {
+      setTimeout(copy.isThrottling() ? PAUSE_TIMEOUT : COPY_TIMEOUT);
     }
+  }
+
+  /**
+   * Returns false if it has aborted, or will run {@code retry} because a spill is being written.
+   */
+  private boolean trySendChunk(StateCopy source, boolean isLastDelta, Runnable retry) {
+    boolean wasThrottling = source.isThrottling();
+    Bytes entries;
+    try {
+      entries = source.readChunk();
+    } catch (IOException e) {
+      abort(e.toString());
+      return false;
+    }
+    if (entries.length() > 0) {
+      send(new MigrationMessage.Chunk(entries, isLastDelta));
+      return true;
+    }
+    if (step == Step.COPYING && source.isThrottling() && !wasThrottling) {
+      setTimeout(PAUSE_TIMEOUT);
+    }
+    worker.loop().schedule(SPILL_POLL_INTERVAL, retry);
+    return false;
   }
 
   private void freeze() {
@@ -174,17 +201,24 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
     freezeNanos = worker.loop().getNanoTime();
     setTimeout(PAUSE_TIMEOUT);
     task.freeze();
-    TaskSnapshot snapshot = task.takeSnapshot();
-    for (Bytes entries = export.readChunk(CHUNK_BYTES);
-        entries.length() > 0;
-        entries = export.readChunk(CHUNK_BYTES)) {
-      send(new MigrationMessage.Chunk(entries, true));
+    sendLastDelta(task.takeSnapshot());
+  }
+
+  private void sendLastDelta(TaskSnapshot snapshot) {
+    if (step != Step.FROZEN || copy == null || owned.isClosed()) {
+      return;
+    }
+    while (!copy.isComplete()) {
+      if (!trySendChunk(copy, /* isLastDelta= */ true, () -> sendLastDelta(snapshot))) {
+        return;
+      }
     }
     GroupCommit groupCommit = worker.taskServices().groupCommit();
     groupCommit.commitNow(
         logEndIndex -> {
           if (step == Step.FROZEN) {
             step = Step.HANDED_OVER;
+            handoverNanos = worker.loop().getNanoTime();
             send(new MigrationMessage.Handover(snapshot, owned.getCheckpoint(), logEndIndex));
           }
         });
@@ -198,7 +232,7 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
     step = Step.ENDED;
     if (owned.isClosed()) {
       if (abortedStep == Step.HANDED_OVER) {
-        recordPause();
+        recordMove();
       }
       end();
       return;
@@ -232,6 +266,19 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
           recordPause();
           end();
         });
+  }
+
+  private void recordMove() {
+    recordPause();
+    LOGGER.info(
+        "Moved {} to {}: upload {} ms, copy {} ms for {} bytes, last commit {} ms, handover {} ms",
+        task.getId(),
+        target.getNodeId(),
+        Duration.ofNanos(offerNanos - startNanos).toMillis(),
+        Duration.ofNanos(freezeNanos - offerNanos).toMillis(),
+        Objects.requireNonNull(copy).getCopiedBytes(),
+        Duration.ofNanos(handoverNanos - freezeNanos).toMillis(),
+        Duration.ofNanos(worker.loop().getNanoTime() - handoverNanos).toMillis());
   }
 
   private void recordPause() {
