@@ -3,6 +3,7 @@ package dev.ebb.worker.task;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.worker.keyed.TaskState;
 import dev.ebb.worker.operator.ChainExecutor;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -11,11 +12,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs a stalled task's queued blocks without any effect, to start the remote reads that they will
  * need. Otherwise each block would wait for its own round trips, and a task would fall behind for
- * good once those take longer than a flush interval.
+ * good once those take longer than a flush interval. It takes no more time than the task has
+ * waited, so a task with costly records and rare misses hardly runs any record twice.
  */
 final class Lookahead {
   /** Bounds the CPU time that one stall spends on running records twice. */
   private static final int MAX_RECORD_COUNT = 8192;
+
+  private static final long MAX_CREDIT_NANOS = Duration.ofMillis(50).toNanos();
 
   /** The stalled call has already started the reads of its own batch. */
   private static final int MIN_STALLED_BLOCK_RECORDS = 2 * BlockReader.BATCH_SIZE;
@@ -26,6 +30,7 @@ final class Lookahead {
   private final ArrayDeque<BlockReader> blocks = new ArrayDeque<>();
   private @Nullable ChainExecutor executor;
   private long endBlockNumber;
+  private long creditNanos;
 
   Lookahead(TaskId task, TaskServices services, TaskState state) {
     this.task = task;
@@ -35,6 +40,9 @@ final class Lookahead {
 
   /** Takes the blocks that it has not seen from {@code queued}, of which the first is stalled. */
   void addBlocks(List<Block> queued) {
+    if (creditNanos < 0) {
+      return;
+    }
     long recordCount = 0;
     for (int index = 0; index < queued.size() && recordCount < MAX_RECORD_COUNT; index++) {
       Block block = queued.get(index);
@@ -53,6 +61,31 @@ final class Lookahead {
 
   boolean hasWork() {
     return !blocks.isEmpty();
+  }
+
+  /** Runs {@code action} once the store has its blocks, and credits the time until then. */
+  void whenReadsComplete(Runnable action) {
+    long startNanos = services.loop().getNanoTime();
+    state
+        .getStore()
+        .whenReadsComplete(
+            () -> {
+              creditNanos =
+                  Math.min(
+                      creditNanos + services.loop().getNanoTime() - startNanos, MAX_CREDIT_NANOS);
+              action.run();
+            });
+  }
+
+  /** Like {@link #runBatch}, and drops the remaining blocks once the credit is used up. */
+  void runBatchOnCredit(BooleanSupplier shouldYield) {
+    long startNanos = services.loop().getNanoTime();
+    runBatch(shouldYield);
+    creditNanos -= services.loop().getNanoTime() - startNanos;
+    if (creditNanos < 0 && hasWork()) {
+      endBlockNumber = blocks.getFirst().getBlock().number() + 1;
+      blocks.clear();
+    }
   }
 
   /** Runs one batch, or as much of it as {@code shouldYield} allows. */

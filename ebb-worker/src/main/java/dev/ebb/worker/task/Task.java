@@ -65,6 +65,7 @@ public final class Task {
   private @Nullable Runnable onReplayStarved;
   private boolean isWaitingForStore;
   private long processedRecords;
+  private long nanosPerRecord;
   private long executionNanos;
   private long reportedExecutionNanos;
 
@@ -210,7 +211,9 @@ public final class Task {
 
   /** Returns the latest inputs that the task has processed, or null if there were none. */
   public WarmUp.@Nullable Sample getSample() {
-    return sampleBlock == null ? null : new WarmUp.Sample(sampleBlock, state.getTableNames());
+    return sampleBlock == null
+        ? null
+        : new WarmUp.Sample(sampleBlock, state.getTableNames(), nanosPerRecord);
   }
 
   /** Stops admitting and processing until {@link #resume}. Call it between blocks. */
@@ -266,6 +269,7 @@ public final class Task {
             getStore().getCachedBytes(),
             outbox.blocksProcessing(),
             outputs.countDeadLetters());
+    nanosPerRecord = report.executionNanos() / Math.max(processedRecords, 1);
     processedRecords = 0;
     reportedExecutionNanos = executionNanos;
     return report;
@@ -309,7 +313,7 @@ public final class Task {
       if (!getStore().isWritable()) {
         waitForStore(getStore()::whenWritable);
       } else if (lookahead.hasWork()) {
-        lookahead.runBatch(shouldYield);
+        lookahead.runBatchOnCredit(shouldYield);
         waitForReadsAfterLookahead();
       } else {
         try {
@@ -329,7 +333,7 @@ public final class Task {
 
   private void waitForReadsAfterLookahead() {
     if (!lookahead.hasWork()) {
-      waitForStore(getStore()::whenReadsComplete);
+      waitForStore(lookahead::whenReadsComplete);
     }
   }
 
