@@ -3,6 +3,7 @@ package dev.ebb.peers.flink;
 import dev.ebb.peers.common.Settings;
 import java.util.List;
 import java.util.Map;
+import org.apache.flink.configuration.CheckpointingOptions;
 import org.apache.flink.configuration.Configuration;
 
 /** Builds the configuration that all processes of the cluster share. */
@@ -15,6 +16,9 @@ final class FlinkConfigurations {
     String directory = settings.getString("directory");
     int port = settings.getInt("port");
     var configuration = Configuration.fromMap(settings.getSection("flink.").values());
+if (!settings.isEnabled("exactly-once")) {
+  configuration.removeConfig(CheckpointingOptions.CHECKPOINTING_INTERVAL);
+}
     List.of(
             "jobmanager.rpc.address",
             "jobmanager.bind-host",

@@ -19,12 +19,15 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A processor's state. Jet's snapshots are never incremental, so large values go to a replicated
- * map once, and a snapshot holds only their checksums. The checksum is part of the map's key, so a
- * replay still reads the version that its snapshot names. Old versions are not deleted.
+ * A processor's state. Jet's snapshots are never incremental, so a large value is copied to a
+ * replicated map once, and a snapshot holds only its checksum. The checksum is part of the map's
+ * key, so a replay reads the version that its snapshot names. Old versions are not deleted.
  */
 @SuppressWarnings("UndefinedEquals") // These maps compare arrays by content.
 final class HeapStore implements ShardStore {
+  /** A value that is in the replicated map. After a restore, {@code bytes} is null until used. */
+  private record ExternalValue(int checksum, byte @Nullable [] bytes) {}
+
   private static final int MIN_EXTERNAL_BYTES = 1024;
   private static final int MAX_PENDING_WRITES = 256;
 
@@ -33,7 +36,7 @@ final class HeapStore implements ShardStore {
 
   private final Queue<CompletableFuture<Void>> pendingWrites = new ArrayDeque<>();
 
-  /** A value is its bytes, or the {@link Integer} checksum of an external one. */
+  /** A value is its bytes, or an {@link ExternalValue}. */
   private final Map<Integer, Map<byte[], Object>> entriesByShard = new HashMap<>();
 
   HeapStore(@Nullable IMap<byte[], byte[]> externalValues) {
@@ -43,11 +46,15 @@ final class HeapStore implements ShardStore {
   @Override
   public byte @Nullable [] get(int shard, byte[] key) {
     Object value = getEntries(shard).get(key);
-    if (value instanceof Integer checksum) {
-      awaitWrites(0);
-      return Objects.requireNonNull(externalValues).get(createExternalKey(key, checksum));
+    if (!(value instanceof ExternalValue(int checksum, byte[] bytes))) {
+      return (byte[]) value;
     }
-    return (byte[]) value;
+    if (bytes != null) {
+      return bytes;
+    }
+    byte[] loaded = Objects.requireNonNull(externalValues).get(createExternalKey(key, checksum));
+    getEntries(shard).put(key, new ExternalValue(checksum, loaded));
+    return loaded;
   }
 
   @Override
@@ -63,7 +70,7 @@ final class HeapStore implements ShardStore {
       awaitWrites(MAX_PENDING_WRITES);
       pendingWrites.add(
           externalValues.setAsync(createExternalKey(key, checksum), value).toCompletableFuture());
-      getEntries(shard).put(key, checksum);
+      getEntries(shard).put(key, new ExternalValue(checksum, value));
     }
   }
 
@@ -79,7 +86,7 @@ final class HeapStore implements ShardStore {
     while (decoder.getRemaining() > 0) {
       byte[] key = decoder.readBytes().toByteArray();
       entries.put(
-          key, decoder.readByte() == 0 ? decoder.readBytes().toByteArray() : decoder.readInt());
+          key, decoder.readByte() == 0 ? decoder.readBytes().toByteArray() : new ExternalValue(decoder.readInt(), null));
     }
   }
 
@@ -89,7 +96,7 @@ final class HeapStore implements ShardStore {
         .forEach(
             (key, value) -> {
               encoder.writeBytes(Bytes.wrap(key));
-              if (value instanceof Integer checksum) {
+              if (value instanceof ExternalValue(int checksum, _)) {
                 encoder.writeByte(1);
                 encoder.writeInt(checksum);
               } else {
