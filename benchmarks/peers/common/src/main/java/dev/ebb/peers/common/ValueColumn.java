@@ -1,10 +1,18 @@
 package dev.ebb.peers.common;
 
+import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.state.ValueState;
 
-/** A value that is decoded once, and encoded once per checkpoint in which it changed. */
-final class ValueColumn<V> extends StateCache.Column<V> implements ValueState<V> {
+/**
+ * A value that is cached encoded and overwritten in place, like the fields of a mutable object.
+ * Caching the pipeline's immutable records would cost more cache misses and garbage collection.
+ */
+final class ValueColumn<V> extends StateCache.Column<byte[]> implements ValueState<V> {
+  /** Padding lets a value grow a little without a new array. A codec ignores it. */
+  private static final int ALIGNMENT = 8;
+
   private final Descriptor<V> descriptor;
+  private final Encoder encoder = new Encoder();
 
   ValueColumn(StateCache cache, String name, Descriptor<V> descriptor) {
     super(cache, name);
@@ -13,12 +21,18 @@ final class ValueColumn<V> extends StateCache.Column<V> implements ValueState<V>
 
   @Override
   public V get() {
-    return getCell();
+    // The value may refer to the array that it is decoded from.
+    return descriptor.codec().fromByteArray(getCell().clone());
   }
 
   @Override
   public void set(V value) {
-    setCell(value);
+    encoder.clear();
+    descriptor.codec().encode(value, encoder);
+    if (getCell().length < encoder.getSize()) {
+      setCell(new byte[Math.ceilDiv(encoder.getSize(), ALIGNMENT) * ALIGNMENT]);
+    }
+    System.arraycopy(encoder.getArray(), 0, getCell(), 0, encoder.getSize());
     markDirty();
   }
 
@@ -28,13 +42,13 @@ final class ValueColumn<V> extends StateCache.Column<V> implements ValueState<V>
   }
 
   @Override
-  V loadCell(StateCache.Row row) {
+  byte[] loadCell(StateCache.Row row) {
     byte[] bytes = readEntry(row, startStoreKey(row));
-    return bytes == null ? descriptor.defaultValue() : descriptor.codec().fromByteArray(bytes);
+    return bytes == null ? descriptor.codec().toByteArray(descriptor.defaultValue()) : bytes.clone();
   }
 
   @Override
-  void flushCell(StateCache.Row row, V value) {
-    writeEntry(row, startStoreKey(row), descriptor.codec().toByteArray(value));
+  void flushCell(StateCache.Row row, byte[] cell) {
+    writeEntry(row, startStoreKey(row), cell.clone());
   }
 }
