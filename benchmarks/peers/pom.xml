@@ -13,6 +13,7 @@
   <description>The fleet pipeline on other engines. Each module has its own class path.</description>
 
   <modules>
+    <module>nexmark</module>
     <module>common</module>
     <module>broker</module>
     <module>flink</module>

@@ -20,6 +20,7 @@
       <groupId>dev.ebb</groupId>
       <artifactId>ebb-example-fleet</artifactId>
       <version>${project.version}</version>
+      <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>it.unimi.dsi</groupId>

@@ -17,6 +17,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.ebb</groupId>
+      <artifactId>ebb-peers-nexmark</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.ebb</groupId>
       <artifactId>ebb-peers-common</artifactId>
       <version>${project.version}</version>
     </dependency>

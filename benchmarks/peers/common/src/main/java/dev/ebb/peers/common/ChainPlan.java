@@ -2,11 +2,11 @@ package dev.ebb.peers.common;
 
 import dev.ebb.api.Parameters;
 import dev.ebb.api.Pipeline;
+import dev.ebb.api.PipelineDefinition;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.examples.fleet.FleetPipeline;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -15,12 +15,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.ServiceLoader;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /**
- * The fleet pipeline, cut into chains at each {@code keyBy}. A chain becomes one fused operator of
- * the engine. Chain 0 reads the input topic, and handoffs go only to higher chains.
+ * A pipeline, cut into chains at each {@code keyBy}. A chain becomes one fused operator of the
+ * engine. Chain 0 reads the input topic, and handoffs go only to higher chains.
  */
 public final class ChainPlan {
   /** One input of the stage {@code target}. */
@@ -28,13 +29,15 @@ public final class ChainPlan {
 
   private static final Map<Object, ChainPlan> PLANS_BY_OWNER = new ConcurrentHashMap<>();
 
+  private final boolean cachesEncodedRecords;
   private final List<Stage> stages;
   private final List<Stage> heads = new ArrayList<>();
 
   private ChainPlan(Settings settings) {
     var pipeline = new Pipeline();
-    new FleetPipeline()
-        .define(pipeline, new FenceParameters(Path.of(settings.getString("fences"))));
+    findDefinition(settings.getString("pipeline"))
+        .define(pipeline, new SettingParameters(settings.getSection("parameter.")));
+    cachesEncodedRecords = settings.isEnabled("cache-encoded-records");
     stages = pipeline.getStages();
     heads.add(stages.getFirst());
     // Producers partition by truck, so the first keyBy needs no shuffle if the engine can skip it.
@@ -98,6 +101,10 @@ public final class ChainPlan {
     };
   }
 
+  boolean cachesEncodedRecords() {
+    return cachesEncodedRecords;
+  }
+
   Stage getHead(int chain) {
     return heads.get(chain);
   }
@@ -126,18 +133,26 @@ public final class ChainPlan {
         .distinct();
   }
 
-  private record FenceParameters(Path fencesFile) implements Parameters {
+  private static PipelineDefinition findDefinition(String name) {
+    return ServiceLoader.load(PipelineDefinition.class, ChainPlan.class.getClassLoader()).stream()
+        .map(ServiceLoader.Provider::get)
+        .filter(definition -> definition.getName().equals(name))
+        .findFirst()
+        .orElseThrow(
+            () -> new IllegalArgumentException("this engine has no pipeline '" + name + "'"));
+  }
+
+  private record SettingParameters(Settings settings) implements Parameters {
     @Override
     public Optional<String> getString(String name) {
-      return Optional.empty();
+      return Optional.ofNullable(settings.values().get(name));
     }
 
     @Override
     public Optional<byte[]> getFile(String name) {
+      String file = settings.values().get(name);
       try {
-        return name.equals("fences")
-            ? Optional.of(Files.readAllBytes(fencesFile))
-            : Optional.empty();
+        return file == null ? Optional.empty() : Optional.of(Files.readAllBytes(Path.of(file)));
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

@@ -85,7 +85,7 @@ public final class ChainRunner {
   }
 
   private Consumer<Object> createConsumer(Stage stage) {
-    var context = new StageContext(stage, cache, timers);
+    var context = new StageContext(stage, cache, timers, plan.cachesEncodedRecords());
     for (ChainPlan.Edge edge : plan.getEdges(stage)) {
       context.addOutput(edge.input().tag(), connectEdge(edge));
     }

@@ -21,11 +21,13 @@ final class StageContext implements KeyedContext<Object, Object> {
   private final Stage stage;
   private final StateCache cache;
   private final TimerQueue timers;
+  private final boolean encodesRecords;
   private final Map<String, Consumer<Object>> sideOutputs = new HashMap<>();
   private final Map<String, StateCache.Column<?>> columns = new HashMap<>();
   private @Nullable Consumer<Object> mainOutput;
 
-  StageContext(Stage stage, StateCache cache, TimerQueue timers) {
+  StageContext(Stage stage, StateCache cache, TimerQueue timers, boolean encodesRecords) {
+    this.encodesRecords = encodesRecords;
     this.stage = stage;
     this.cache = cache;
     this.timers = timers;
@@ -74,6 +76,10 @@ final class StageContext implements KeyedContext<Object, Object> {
 
   @Override
   public <V> ValueState<V> getState(ValueState.Descriptor<V> descriptor) {
+    // A boxed number is mostly a shared instance, which costs no cache miss.
+    if (encodesRecords && descriptor.defaultValue() instanceof Record) {
+      return getColumn(descriptor.name(), descriptor, EncodedValueColumn<V>::new);
+    }
     return getColumn(descriptor.name(), descriptor, ValueColumn<V>::new);
   }
 

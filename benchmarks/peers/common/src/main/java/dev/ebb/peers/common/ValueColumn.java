@@ -1,18 +1,10 @@
 package dev.ebb.peers.common;
 
-import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.state.ValueState;
 
-/**
- * A value that is cached encoded and overwritten in place, like the fields of a mutable object.
- * Caching the pipeline's immutable records would cost more cache misses and garbage collection.
- */
-final class ValueColumn<V> extends StateCache.Column<byte[]> implements ValueState<V> {
-  /** Padding lets a value grow a little without a new array. A codec ignores it. */
-  private static final int ALIGNMENT = 8;
-
+/** A value that is decoded once, and encoded once per checkpoint in which it changed. */
+final class ValueColumn<V> extends StateCache.Column<V> implements ValueState<V> {
   private final Descriptor<V> descriptor;
-  private final Encoder encoder = new Encoder();
 
   ValueColumn(StateCache cache, String name, Descriptor<V> descriptor) {
     super(cache, name);
@@ -21,18 +13,12 @@ final class ValueColumn<V> extends StateCache.Column<byte[]> implements ValueSta
 
   @Override
   public V get() {
-    // The value may refer to the array that it is decoded from.
-    return descriptor.codec().fromByteArray(getCell().clone());
+    return getCell();
   }
 
   @Override
   public void set(V value) {
-    encoder.clear();
-    descriptor.codec().encode(value, encoder);
-    if (getCell().length < encoder.getSize()) {
-      setCell(new byte[Math.ceilDiv(encoder.getSize(), ALIGNMENT) * ALIGNMENT]);
-    }
-    System.arraycopy(encoder.getArray(), 0, getCell(), 0, encoder.getSize());
+    setCell(value);
     markDirty();
   }
 
@@ -42,13 +28,13 @@ final class ValueColumn<V> extends StateCache.Column<byte[]> implements ValueSta
   }
 
   @Override
-  byte[] loadCell(StateCache.Row row) {
+  V loadCell(StateCache.Row row) {
     byte[] bytes = readEntry(row, startStoreKey(row));
-    return bytes == null ? descriptor.codec().toByteArray(descriptor.defaultValue()) : bytes.clone();
+    return bytes == null ? descriptor.defaultValue() : descriptor.codec().fromByteArray(bytes);
   }
 
   @Override
-  void flushCell(StateCache.Row row, byte[] cell) {
-    writeEntry(row, startStoreKey(row), cell.clone());
+  void flushCell(StateCache.Row row, V value) {
+    writeEntry(row, startStoreKey(row), descriptor.codec().toByteArray(value));
   }
 }

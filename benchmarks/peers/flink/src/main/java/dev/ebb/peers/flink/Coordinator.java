@@ -16,8 +16,8 @@ public final class Coordinator {
     var cluster = new StandaloneSessionClusterEntrypoint(configuration);
     cluster.startCluster();
     var environment = new StreamExecutionEnvironment(configuration);
-    new FleetJob(settings).addOperators(environment);
-    environment.executeAsync("fleet");
+    new PipelineJob(settings).addOperators(environment);
+    environment.executeAsync(settings.getString("pipeline"));
     cluster.getTerminationFuture().join();
   }
 }

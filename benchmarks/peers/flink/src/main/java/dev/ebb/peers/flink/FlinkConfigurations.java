@@ -16,9 +16,9 @@ final class FlinkConfigurations {
     String directory = settings.getString("directory");
     int port = settings.getInt("port");
     var configuration = Configuration.fromMap(settings.getSection("flink.").values());
-if (!settings.isEnabled("exactly-once")) {
-  configuration.removeConfig(CheckpointingOptions.CHECKPOINTING_INTERVAL);
-}
+    if (!settings.isEnabled("exactly-once")) {
+      configuration.removeConfig(CheckpointingOptions.CHECKPOINTING_INTERVAL);
+    }
     List.of(
             "jobmanager.rpc.address",
             "jobmanager.bind-host",

@@ -5,23 +5,21 @@ import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 
-/** The figures that {@code ebb bench generate} and {@code check} print after a correct run. */
+/** The figures that a generator and a checker print after a correct run. */
 record ClientReport(long eventCount, long generatorLagMs, Latency overall, List<Latency> windows) {
   record Latency(long p50Ms, long p99Ms, long maxMs) {}
 
   private static final String LATENCY = "p50 (\\d+) ms, p99 (\\d+) ms, max (\\d+) ms";
   private static final long MAX_GROWTH_MS = 1_000;
 
-  static ClientReport parseOutputs(String generatorOutput, String checkerOutput)
-      throws IOException {
+  static ClientReport parseOutput(String output) throws IOException {
     MatchResult generator =
-        findMatches("([\\d,]+) timed events, at most ([\\d,]+) ms behind", generatorOutput)
-            .getFirst();
+        findMatches("([\\d,]+) timed events, at most ([\\d,]+) ms behind", output).getFirst();
     return new ClientReport(
         parseNumber(generator, 1),
         parseNumber(generator, 2),
-        parseLatency(findMatches("latency: " + LATENCY, checkerOutput).getFirst()),
-        findMatches("window at .*: " + LATENCY, checkerOutput).stream()
+        parseLatency(findMatches("latency: " + LATENCY, output).getFirst()),
+        findMatches("window at .*: " + LATENCY, output).stream()
             .map(ClientReport::parseLatency)
             .toList());
   }

@@ -13,6 +13,10 @@ final class Installation {
 
   private Installation() {}
 
+  static Path resolvePath(String relativePath) {
+    return HOME.resolve(relativePath);
+  }
+
   static Path getLauncher() {
     return HOME.resolve("bin", "ebb");
   }

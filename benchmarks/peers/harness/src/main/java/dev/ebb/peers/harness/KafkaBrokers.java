@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.function.IntFunction;
@@ -23,8 +22,6 @@ import org.apache.kafka.common.Uuid;
 final class KafkaBrokers implements AutoCloseable {
   private static final int BROKER_COUNT = 3;
   private static final String HOST = "127.0.0.1";
-  private static final String INPUT_TOPIC = "telemetry";
-  private static final List<String> OUTPUT_TOPICS = List.of("alerts", "rollups", "rejects");
   private static final String CONSUMER_GROUP = "fleet";
 
   private final Settings settings;
@@ -60,9 +57,15 @@ final class KafkaBrokers implements AutoCloseable {
       Thread.sleep(100);
     }
     var topics = new ArrayList<NewTopic>();
-    topics.add(new NewTopic(INPUT_TOPIC, settings.getInt("partitions"), (short) BROKER_COUNT));
+    topics.add(
+        new NewTopic(
+            settings.getString("input-topic"),
+            settings.getInt("partitions"),
+            (short) BROKER_COUNT));
     // One partition for each output topic makes the fewest requests and transaction markers.
-    OUTPUT_TOPICS.forEach(topic -> topics.add(new NewTopic(topic, 1, (short) BROKER_COUNT)));
+    settings
+        .getWords("output-topics")
+        .forEach(topic -> topics.add(new NewTopic(topic, 1, (short) BROKER_COUNT)));
     admin.createTopics(topics).all().get();
   }
 
@@ -70,7 +73,7 @@ final class KafkaBrokers implements AutoCloseable {
   long fetchConsumerLag() throws InterruptedException, ExecutionException {
     Map<TopicPartition, OffsetSpec> request =
         IntStream.range(0, settings.getInt("partitions"))
-            .mapToObj(partition -> new TopicPartition(INPUT_TOPIC, partition))
+            .mapToObj(partition -> new TopicPartition(settings.getString("input-topic"), partition))
             .collect(Collectors.toMap(partition -> partition, _ -> OffsetSpec.latest()));
     Map<TopicPartition, OffsetAndMetadata> committed =
         admin.listConsumerGroupOffsets(CONSUMER_GROUP).partitionsToOffsetAndMetadata().get();

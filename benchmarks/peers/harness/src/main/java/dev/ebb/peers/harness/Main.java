@@ -47,7 +47,7 @@ public final class Main implements Callable<Integer> {
   @Option(names = "--seed", description = "The workload's seed. The default is fresh.")
   private long seed = ThreadLocalRandom.current().nextLong(1_000_000_000_000L);
 
-  @Option(names = "--rate", description = "Positions per second. Default: the setup's own.")
+  @Option(names = "--rate", description = "Events per second. Default: the setup's own.")
   private @Nullable Integer rate;
 
   @Option(names = "--find-rate", description = "Search for the highest sustained rate, in 5 runs.")
@@ -57,6 +57,12 @@ public final class Main implements Callable<Integer> {
       names = "--event",
       description = "What happens 10 s into the timed phase: ${COMPLETION-CANDIDATES}.")
   private Event event = Event.NONE;
+
+  @Option(
+      names = "--nexmark",
+      paramLabel = "<query>",
+      description = "Run q1, q3, q5 or q8 instead, on Ebb or Flink.")
+  private @Nullable String nexmarkQuery;
 
   @Option(
       names = "--set",
@@ -137,6 +143,12 @@ public final class Main implements Callable<Integer> {
 
   private Settings loadSettings(String name) throws IOException {
     Settings settings = Installation.readSetup(name);
+    if (nexmarkQuery != null) {
+      settings =
+          settings
+              .withOverrides(settings.getSection("on-nexmark.").values())
+              .withOverrides(Map.of("parameter.query", nexmarkQuery));
+    }
     var commandLine = new Settings(overrides);
     return settings
         .withOverrides(settings.getSection(event.getSettingsPrefix()).values())

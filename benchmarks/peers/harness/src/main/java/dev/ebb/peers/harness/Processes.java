@@ -35,6 +35,10 @@ final class Processes implements AutoCloseable {
     this.logDirectory = logDirectory;
   }
 
+  CpuSet getCpus() {
+    return cpus;
+  }
+
   Child startProcess(String name, List<String> command) throws IOException {
     var pinnedCommand = new ArrayList<>(List.of("taskset", "--cpu-list", cpus.toString()));
     pinnedCommand.addAll(command);
@@ -51,7 +55,9 @@ final class Processes implements AutoCloseable {
 
   void killProcess(Child child) {
     children.remove(child);
+    List<ProcessHandle> descendants = child.process().descendants().toList();
     child.process().destroyForcibly().onExit().join();
+    descendants.forEach(ProcessHandle::destroyForcibly);
   }
 
   boolean containsProcess(ProcessHandle process) {

@@ -5,7 +5,7 @@ import java.util.Locale;
 /** The figures of a run in which every answer was correct. */
 record Result(String setupName, int rate, ClientReport report, CpuMeter.Usage usage) {
   static final String HEADER =
-      "setup               positions/s  sustained  events/CPU-s  brokers  p50 ms  p99 ms  max ms";
+      "setup                  events/s  sustained  events/CPU-s  brokers  p50 ms  p99 ms  max ms";
 
   String formatRow() {
     return String.format(

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -56,25 +55,24 @@ record Trial(String name, Settings settings, Event event, Environment environmen
         Files.createDirectories(environment.logDirectory().toAbsolutePath().resolve(name));
     Path directory =
         Files.createTempDirectory(environment.tempDirectory().toAbsolutePath(), "ebb-peers-");
-    Settings runSettings =
-        settings.withOverrides(
-            Map.of(
-                "directory",
-                directory.toString(),
-                "fences",
-                directory.resolve("fences.geojson").toString()));
     var clients = new Processes(environment.clientCpus(), logDirectory);
+    Load load =
+        settings.getString("pipeline").equals("fleet")
+            ? new FleetLoad(settings, environment, rate, clients)
+            : new NexmarkLoad(settings, environment.seed(), rate, clients);
+    Settings runSettings =
+        settings
+            .withOverrides(Map.of("directory", directory.toString()))
+            .withOverrides(load.createParameters(directory));
     Engine engine =
         settings.getString("engine").equals("ebb")
-            ? new EbbEngine(runSettings, environment.engineCpus(), clients)
+            ? new EbbEngine(runSettings, environment.engineCpus(), logDirectory, clients)
             : new PeerEngine(runSettings, environment.engineCpus(), logDirectory);
     Runnable cleanUp = () -> stopAndDelete(clients, engine, directory);
     Runtime.getRuntime().addShutdownHook(new Thread(cleanUp));
     try {
       printProgress("starting, with logs in " + logDirectory);
-      startClient(clients, "fences", List.of("fences", "--output", runSettings.getString("fences")))
-          .awaitOutput();
-      Result result = runWorkload(engine, clients, rate);
+      Result result = runWorkload(engine, load, clients, rate);
       printProgress(
           "correct; p99 of each 10 s window: "
               + result.report().windows().stream().map(ClientReport.Latency::p99Ms).toList());
@@ -85,34 +83,23 @@ record Trial(String name, Settings settings, Event event, Environment environmen
     }
   }
 
-  private Result runWorkload(Engine engine, Processes clients, int rate)
+  private Result runWorkload(Engine engine, Load load, Processes clients, int rate)
       throws IOException, InterruptedException, ExecutionException {
-    String workload =
-        "--bootstrap=%s --legs=%d --rate=%d --warm-up=%ds --duration=%ds"
-            .formatted(
-                engine.start(),
-                environment.legCount(),
-                rate,
-                settings.getInt("warm-up-seconds"),
-                settings.getInt("timed-seconds"));
+    String bootstrap = engine.start();
     printProgress("preloading");
-    startClient(clients, "preload", splitWords("generate --phase=preload " + workload))
-        .awaitOutput();
+    load.sendPreload(bootstrap);
     engine.awaitCatchUp();
 
-    printProgress("sending " + rate + " positions/s");
+    printProgress("sending " + rate + " events/s");
     long startMs = System.currentTimeMillis() + CLIENT_START_MS;
     long timedStartMs = startMs + settings.getInt("warm-up-seconds") * 1_000L;
     long timedEndMs = timedStartMs + settings.getInt("timed-seconds") * 1_000L;
-    String load = workload + " --start-time=" + startMs;
-    Processes.Child generator =
-        startClient(clients, "load", splitWords("generate --phase=load " + load));
-    Processes.Child checker = startClient(clients, "check", splitWords("check " + load));
+    List<Processes.Child> children = load.startClients(bootstrap, startMs);
     var meter = new CpuMeter(engine, clients);
     boolean isEventPending = event != Event.NONE;
-    while (checker.process().isAlive()) {
+    while (children.stream().anyMatch(child -> child.process().isAlive())) {
       engine.throwIfFailed();
-      generator.throwIfFailed();
+      clients.throwIfAnyFailed();
       meter.takeSample();
       if (isEventPending && System.currentTimeMillis() >= timedStartMs + EVENT_DELAY_MS) {
         isEventPending = false;
@@ -120,7 +107,11 @@ record Trial(String name, Settings settings, Event event, Environment environmen
       }
       Thread.sleep(SAMPLE_INTERVAL_MS);
     }
-    var report = ClientReport.parseOutputs(generator.awaitOutput(), checker.awaitOutput());
+    var output = new StringBuilder();
+    for (Processes.Child child : children) {
+      output.append(child.awaitOutput());
+    }
+    var report = ClientReport.parseOutput(output.toString());
     // An overloaded engine works off its backlog after the load, and that work counts.
     long backlogMs =
         report.isSustained()
@@ -138,20 +129,8 @@ record Trial(String name, Settings settings, Event event, Environment environmen
     }
   }
 
-  private Processes.Child startClient(Processes clients, String logName, List<String> arguments)
-      throws IOException {
-    var command = new ArrayList<>(List.of(Installation.getLauncher().toString(), "bench"));
-    command.addAll(arguments);
-    command.addAll(List.of("--seed=" + environment.seed(), "--trucks=" + environment.truckCount()));
-    return clients.startProcess(logName, command);
-  }
-
   private void printProgress(String text) {
     System.out.printf(Locale.ROOT, "%tT %s: %s%n", System.currentTimeMillis(), name, text);
-  }
-
-  private static List<String> splitWords(String text) {
-    return List.of(text.split(" "));
   }
 
   private static void stopAndDelete(Processes clients, Engine engine, Path directory) {

@@ -86,7 +86,10 @@ final class HeapStore implements ShardStore {
     while (decoder.getRemaining() > 0) {
       byte[] key = decoder.readBytes().toByteArray();
       entries.put(
-          key, decoder.readByte() == 0 ? decoder.readBytes().toByteArray() : new ExternalValue(decoder.readInt(), null));
+          key,
+          decoder.readByte() == 0
+              ? decoder.readBytes().toByteArray()
+              : new ExternalValue(decoder.readInt(), null));
     }
   }
 

@@ -27,7 +27,7 @@ import org.apache.flink.util.Collector;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /** Builds the job graph: one fused operator for each chain, with its Kafka sink chained to it. */
-final class FleetJob {
+final class PipelineJob {
   /** A record of the input topic, with its partition. */
   record Input(int partition, Message message) {}
 
@@ -36,7 +36,7 @@ final class FleetJob {
   private final ShardKeys shardKeys;
   private final Map<Integer, DataStream<Handoff>> inputsByChain = new HashMap<>();
 
-  FleetJob(Settings settings) {
+  PipelineJob(Settings settings) {
     this.settings = settings;
     this.plan = ChainPlan.getPlan(settings, 0);
     this.shardKeys = new ShardKeys(settings.getInt("partitions"));
