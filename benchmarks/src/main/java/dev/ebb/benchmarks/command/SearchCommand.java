@@ -41,8 +41,9 @@ public final class SearchCommand implements Callable<Integer> {
       paramLabel = "<step>",
       defaultValue = "offline",
       description =
-          "NAME[@RATE][:FACTOR], where NAME is offline, ebb, ebb-without-TERM, cpu-threshold, ds2"
-              + " or clasp. The step starts at FACTOR (1.25) times the latest offline best.")
+          "NAME[@PERCENT][:FACTOR], where NAME is calibrate, offline, ebb, ebb-without-TERM,"
+              + " cpu-threshold, ds2 or clasp. A step runs at PERCENT (100) of the rate, and starts"
+              + " at FACTOR (1) times the latest offline best.")
   private List<Step> steps = new ArrayList<>();
 
   @Mixin private final BootstrapOption bootstrap = new BootstrapOption();
@@ -64,7 +65,9 @@ public final class SearchCommand implements Callable<Integer> {
 
   @Option(
       names = "--initial-workers",
-      description = "A guess at the offline best. Default: --max-workers.")
+      description =
+          "A guess at the offline best, and the count for which 'calibrate' finds a rate. Default:"
+              + " --max-workers.")
   private @Nullable Integer initialWorkers;
 
   @Option(
@@ -77,7 +80,7 @@ public final class SearchCommand implements Callable<Integer> {
   @Option(
       names = "--flush-millis",
       split = ",",
-      defaultValue = "30,45,20,12",
+      defaultValue = "30,45,18",
       description = "The flush intervals that the search tries.")
   private List<Integer> flushMillis = new ArrayList<>();
 
@@ -87,13 +90,19 @@ public final class SearchCommand implements Callable<Integer> {
       description = "The longest run of a planner.")
   private Duration plannerTimeout = Duration.ZERO;
 
+  @Option(
+      names = "--timeout",
+      defaultValue = "12h",
+      description = "No step starts later than this after the preload.")
+  private Duration timeout = Duration.ZERO;
+
   @Mixin private final WorkloadOptions workloadOptions = new WorkloadOptions();
   @Mixin private final ClientOptions clients = new ClientOptions();
 
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     Workload workload = workloadOptions.createConstantWorkload(MAX_DURATION);
-    Experiment.Config config = createConfig(workload);
+    Experiment.Config config = createConfig();
     Report.printLine("workload: %s", workload);
     try (var admin = new AdminClient(adminUri)) {
       admin.awaitReady(Duration.ofMinutes(3));
@@ -101,16 +110,16 @@ public final class SearchCommand implements Callable<Integer> {
     }
   }
 
-  private Experiment.Config createConfig(Workload workload) {
-    int maxRate = (int) workload.getProfile().getPeakRate();
-    steps.forEach(step -> OptionChecks.requireInRange("a step's rate", step.rate(), 0, maxRate));
+  private Experiment.Config createConfig() {
+
     return new Experiment.Config(
         OptionChecks.requireInRange("--max-workers", maxWorkers, 1, MAX_WORKERS),
         Objects.requireNonNullElse(initialWorkers, maxWorkers),
         strategies,
         flushMillis,
         workloadOptions.getWarmUp(),
-        plannerTimeout);
+        plannerTimeout,
+        timeout);
   }
 
   private int runExperiment(Workload workload, Experiment.Config config, AdminClient admin)

@@ -2,6 +2,7 @@ package dev.ebb.benchmarks.search;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -12,7 +13,8 @@ public final class Experiment {
   /**
    * The bounds of an experiment.
    *
-   * @param initialWorkers the offline best at the workload's rate, as far as it is known
+   * @param initialWorkers the offline best, as far as it is known
+   * @param timeout the time after which no further step starts
    */
   public record Config(
       int maxWorkers,
@@ -20,9 +22,13 @@ public final class Experiment {
       List<String> strategies,
       List<Integer> flushMillis,
       Duration warmUp,
-      Duration plannerTimeout) {}
+      Duration plannerTimeout,
+      Duration timeout) {}
 
   private record Result(String title, Optional<Measurement> measurement) {}
+
+  private static final double CALIBRATION_FACTOR = 1.15;
+  private static final int MAX_CALIBRATION_DECREASES = 10;
 
   private final Testbed testbed;
   private final Config config;
@@ -30,9 +36,10 @@ public final class Experiment {
   private final Candidate evenPlacement;
   private final OfflineSearch search;
   private final List<Result> results = new ArrayList<>();
+  private double fullRate;
 
-  /** The latest offline best, per position per second. */
-  private double workersPerRate;
+  /** The latest offline best, scaled to the full rate. */
+  private double bestCount;
 
   public Experiment(Testbed testbed, Config config, Consumer<String> log) {
     this.testbed = testbed;
@@ -46,17 +53,27 @@ public final class Experiment {
                     config.flushMillis().stream().map(flush -> new Candidate(strategy, flush)))
             .toList();
     search = new OfflineSearch(new ClusterTrials(testbed, log), candidates, config.maxWorkers());
-    workersPerRate = config.initialWorkers() / testbed.getMaxRate();
+    fullRate = testbed.getMaxRate();
+    bestCount = config.initialWorkers();
   }
 
   /** Runs {@code steps}, and ends the load. */
   public void runSteps(List<Step> steps) throws IOException, InterruptedException {
+    Instant deadline = Instant.now().plus(config.timeout());
     warmUpWorkers(getRate(steps.getFirst()));
     for (Step step : steps) {
-      String title = "%s at %.0f/s".formatted(step.name(), getRate(step));
+      String title = "%s at %d/s".formatted(step.name(), Math.round(getRate(step)));
+      if (Instant.now().isAfter(deadline)) {
+        log.accept("skipping " + title + " after the timeout");
+        continue;
+      }
       log.accept("starting " + title);
-      results.add(new Result(title, runStep(step)));
-      log.accept("unverified: " + describeResult(results.getLast()));
+      if (step.name().equals(Step.CALIBRATE)) {
+        fullRate = findSustainedRate(getRate(step));
+      } else {
+        results.add(new Result(title, runStep(step)));
+        log.accept("unverified: " + describeResult(results.getLast()));
+      }
     }
     testbed.endLoad();
   }
@@ -72,22 +89,50 @@ public final class Experiment {
   private void warmUpWorkers(double rate) throws IOException, InterruptedException {
     testbed.applyCandidate(evenPlacement, config.maxWorkers());
     long seconds = config.warmUp().toSeconds();
-    for (int second = 1; second <= seconds; second++) {
+    Instant start = Instant.now();
+    for (long second = 1;
+        second <= seconds;
+        second = 1 + Duration.between(start, Instant.now()).toSeconds()) {
       testbed.setRate(rate * Math.min(1, 2.0 * second / seconds));
       Thread.sleep(1_000);
       testbed.drainBacklogAbove(Duration.ofSeconds(2));
     }
   }
 
+  /** Returns a rate that roughly needs {@code initialWorkers}, whatever the machines' speed. */
+  private double findSustainedRate(double initialRate) throws IOException, InterruptedException {
+    double rate = initialRate;
+    int decreaseCount = 0;
+    for (; !sustainsRate(rate); rate /= CALIBRATION_FACTOR) {
+      if (++decreaseCount > MAX_CALIBRATION_DECREASES) {
+        throw new IOException(
+            config.initialWorkers()
+                + " workers do not sustain even "
+                + Math.round(rate)
+                + " positions/s");
+      }
+    }
+    while (rate * CALIBRATION_FACTOR <= testbed.getMaxRate()
+        && sustainsRate(rate * CALIBRATION_FACTOR)) {
+      rate *= CALIBRATION_FACTOR;
+    }
+    return rate;
+  }
+
+  private boolean sustainsRate(double rate) throws IOException, InterruptedException {
+    testbed.setRate(rate);
+    return search.tryBestStrategy(config.initialWorkers());
+  }
+
   private Optional<Measurement> runStep(Step step) throws IOException, InterruptedException {
-    double rate = getRate(step);
+    double rateFraction = step.ratePercent() / 100.0;
     int initialCount =
         Math.clamp(
-            Math.round(step.initialFactor() * workersPerRate * rate), 1, config.maxWorkers());
-    testbed.setRate(rate);
+            Math.round(step.initialFactor() * bestCount * rateFraction), 1, config.maxWorkers());
+    testbed.setRate(getRate(step));
     if (step.name().equals(Step.OFFLINE)) {
       Optional<Measurement> best = search.findBest(initialCount);
-      best.ifPresent(measurement -> workersPerRate = measurement.workerCount() / rate);
+      best.ifPresent(measurement -> bestCount = measurement.workerCount() / rateFraction);
       return best;
     }
     testbed.applyCandidate(evenPlacement, initialCount);
@@ -95,7 +140,7 @@ public final class Experiment {
   }
 
   private double getRate(Step step) {
-    return step.rate() == 0 ? testbed.getMaxRate() : step.rate();
+    return fullRate * step.ratePercent() / 100;
   }
 
   private String describeResult(Result result) {

@@ -28,23 +28,34 @@ final class OfflineSearch {
   /** Returns nothing if even {@code maxCount} workers fail. */
   Optional<Measurement> findBest(int initialCount) throws IOException, InterruptedException {
     int count = initialCount;
-    while (count > 0 && tryCandidates(count, SHORT_TRIAL_SECONDS).isPresent()) {
+    while (count > 0 && tryCandidates(candidates, count, SHORT_TRIAL_SECONDS).isPresent()) {
       count--;
     }
     Optional<Measurement> best = Optional.empty();
     while (best.isEmpty() && count < maxCount) {
-      best = tryCandidates(++count, Criterion.HOLD_SECONDS);
+      best = tryCandidates(candidates, ++count, Criterion.HOLD_SECONDS);
     }
     return best;
   }
 
-  private Optional<Measurement> tryCandidates(int count, int minSeconds)
+  /**
+   * Returns whether the strategy that passed last passes a short trial on {@code count} workers.
+   */
+  boolean tryBestStrategy(int count) throws IOException, InterruptedException {
+    List<Candidate> subset =
+        candidates.stream()
+            .filter(candidate -> candidate.strategy().equals(winner.strategy()))
+            .toList();
+    return tryCandidates(subset, count, SHORT_TRIAL_SECONDS).isPresent();
+  }
+
+  private Optional<Measurement> tryCandidates(List<Candidate> subset, int count, int minSeconds)
       throws IOException, InterruptedException {
     Comparator<Candidate> winnerFirst =
         Comparator.comparing(
                 (Candidate candidate) -> !candidate.strategy().equals(winner.strategy()))
             .thenComparing(candidate -> !candidate.equals(winner));
-    for (Candidate candidate : candidates.stream().sorted(winnerFirst).toList()) {
+    for (Candidate candidate : subset.stream().sorted(winnerFirst).toList()) {
       Optional<Measurement> measurement = trials.runTrial(candidate, count, minSeconds);
       if (measurement.isPresent()) {
         winner = candidate;

@@ -1,33 +1,33 @@
 package dev.ebb.benchmarks.search;
 
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * An offline search, or the run of a planner.
+ * A calibration of the rate, an offline search, or the run of a planner.
  *
- * @param rate in positions per second, or 0 for the workload's
+ * @param ratePercent of the workload's rate, or of the calibrated one
  * @param initialFactor the first worker count, relative to the offline best
  */
-public record Step(String name, int rate, double initialFactor) {
+public record Step(String name, int ratePercent, double initialFactor) {
+  static final String CALIBRATE = "calibrate";
   static final String OFFLINE = "offline";
-  private static final double DEFAULT_INITIAL_FACTOR = 1.25;
+  private static final String NAMES =
+      "calibrate|offline|ebb|ebb-without-(?:local-handoffs|remote-handoffs|bytes|messages|base)|cpu-threshold|ds2|clasp";
   private static final Pattern SYNTAX =
-      Pattern.compile(
-          "(offline|ebb|ebb-without-[a-z-]+|cpu-threshold|ds2|clasp)(?:@(\\d{1,9}))?(?::(\\d+(?:\\.\\d+)?))?");
+      Pattern.compile("(" + NAMES + ")(?:@(100|[1-9]\\d?))?(?::(\\d+(?:\\.\\d+)?))?");
 
   public static Step parse(String text) {
     Matcher matcher = SYNTAX.matcher(text);
     if (!matcher.matches()) {
       throw new IllegalArgumentException(
-          "expected offline, ebb, ebb-without-TERM, cpu-threshold, ds2 or clasp, with an optional"
-              + " @RATE and :FACTOR, but got '"
-              + text
-              + "'");
+          "expected %s, with an optional @PERCENT and :FACTOR, but got '%s'"
+              .formatted(NAMES.replace("?:", ""), text));
     }
     return new Step(
         matcher.group(1),
-        matcher.group(2) == null ? 0 : Integer.parseInt(matcher.group(2)),
-        matcher.group(3) == null ? DEFAULT_INITIAL_FACTOR : Double.parseDouble(matcher.group(3)));
+        Integer.parseInt(Objects.requireNonNullElse(matcher.group(2), "100")),
+        Double.parseDouble(Objects.requireNonNullElse(matcher.group(3), "1")));
   }
 }

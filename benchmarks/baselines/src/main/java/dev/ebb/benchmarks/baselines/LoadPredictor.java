@@ -11,6 +11,9 @@ final class LoadPredictor {
   /** The part of the load outside execution that is assumed to move with a task. */
   private static final double MOVABLE_OVERHEAD_FRACTION = 0.5;
 
+  /** Keeps a passing burst of compilation or uploads from emptying a worker. */
+  private static final double MAX_BASE_DEVIATION = 0.15;
+
   /** Spreads the tasks that have no traffic. */
   private static final double MIN_TASK_LOAD = 1e-4;
 
@@ -29,10 +32,14 @@ final class LoadPredictor {
         executionLoad > 0 ? 1 + MOVABLE_OVERHEAD_FRACTION * (load / executionLoad - 1) : 1;
     var typical = new Measurements.WorkerAverages(load, executionLoad, executionLoad);
     speeds = averages.stream().mapToDouble(worker -> worker.orElse(typical).getSpeed()).toArray();
+    double meanBase = load - executionFactor * executionLoad;
     baseLoads =
         averages.stream()
             .map(worker -> worker.orElse(typical))
             .mapToDouble(worker -> worker.load() - executionFactor * worker.executionLoad())
+            .map(
+                base ->
+                    Math.clamp(base, meanBase - MAX_BASE_DEVIATION, meanBase + MAX_BASE_DEVIATION))
             .toArray();
   }
 
