@@ -97,6 +97,11 @@ final class CachedTaskStore implements TaskStore {
   }
 
   @Override
+  public KeyBatch createKeyBatch() {
+    return new CachedKeyBatch(this, cache.createHandles());
+  }
+
+  @Override
   public void commit() {
     cache.commit();
     reader.onCommit();

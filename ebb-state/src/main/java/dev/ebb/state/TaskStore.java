@@ -46,6 +46,8 @@ public interface TaskStore extends AutoCloseable {
   /** Loads the noted entries into the CPU's cache, together. It reads no file. */
   void runPrefetches();
 
+  KeyBatch createKeyBatch();
+
   /** Ends the transaction and keeps its writes. */
   void commit();
 

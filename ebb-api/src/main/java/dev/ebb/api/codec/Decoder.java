@@ -1,7 +1,10 @@
 package dev.ebb.api.codec;
 
+import java.util.Arrays;
+
 /** Reads what an {@link Encoder} wrote. Reading past the end throws {@link DecodingException}. */
 public final class Decoder {
+  private final boolean isCopying;
   private byte[] array;
   private int position;
   private int limit;
@@ -17,15 +20,27 @@ public final class Decoder {
    * @param maxElementCount limits the total over all lists, maps and arrays of numbers
    */
   public Decoder(Bytes bytes, long maxElementCount) {
+    this(bytes, maxElementCount, /* isCopying= */ false);
+  }
+
+  private Decoder(Bytes bytes, long maxElementCount, boolean isCopying) {
+    this.isCopying = isCopying;
     remainingElementCount = maxElementCount;
     array = bytes.array();
     position = bytes.offset();
     limit = position + bytes.length();
   }
 
+  /** Returns a decoder for buffers that are reused. It returns copies of its input, not views. */
+  public static Decoder createCopying() {
+    return new Decoder(Bytes.EMPTY, Long.MAX_VALUE, /* isCopying= */ true);
+  }
+
   /** Points this decoder at a range of {@code source}. */
   public void reset(byte[] source, int offset, int length) {
-    array = source;
+    if (array != source) {
+      array = source; // The store costs a write barrier.
+    }
     position = offset;
     limit = offset + length;
   }
@@ -76,7 +91,10 @@ public final class Decoder {
 
   /** Returns a view of the next {@code length} bytes. */
   public Bytes readRaw(int length) {
-    return new Bytes(array, advance(length), length);
+    int start = advance(length);
+    return isCopying
+        ? Bytes.wrap(Arrays.copyOfRange(array, start, start + length))
+        : new Bytes(array, start, length);
   }
 
   public int getRemaining() {

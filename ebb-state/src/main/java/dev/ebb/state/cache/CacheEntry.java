@@ -87,15 +87,14 @@ public final class CacheEntry {
     return getState(entry) == DEAD;
   }
 
-  static boolean hasKey(long entry, Encoder key) {
-    int length = key.getSize();
+  static boolean hasKey(long entry, byte[] key, int offset, int length) {
     if (getKeyLength(entry) != length) {
       return false;
     }
     for (int index = 0; index < length; index += Long.BYTES) {
       long word = NativeMemory.getLong(entry + KEY_OFFSET + index);
       if (KeyHash.truncateWord(word, length - index)
-          != KeyHash.readWord(key.getArray(), index, length - index)) {
+          != KeyHash.readWord(key, offset + index, length - index)) {
         return false;
       }
     }

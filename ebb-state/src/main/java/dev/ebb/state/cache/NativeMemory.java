@@ -39,7 +39,7 @@ final class NativeMemory {
   long allocate(long byteCount) {
     long address;
     try {
-      address = (long) MALLOC.invokeExact(byteCount);
+      address = (long) MALLOC.invokeExact(byteCount + Prefetcher.OVERREAD_BYTES);
     } catch (Throwable e) {
       throw new LinkageError("cannot call malloc", e);
     }

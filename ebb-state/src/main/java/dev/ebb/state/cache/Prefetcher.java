@@ -8,61 +8,70 @@ import dev.ebb.api.codec.Encoder;
  * tight loop, so the waits overlap. Java has no prefetch instruction, so these are ordinary loads.
  */
 final class Prefetcher {
+  /** How far past the end of a page a load may reach. Checking an entry's size would delay it. */
+  static final int OVERREAD_BYTES = 64;
+
   private static final int CAPACITY = 512;
   private static final int CACHE_LINE_BYTES = 64;
 
-  private final long[] hashes = new long[CAPACITY];
-  private final int[] offsets = new int[CAPACITY];
-  private final long[] addresses = new long[CAPACITY];
-  private int count;
+  private final long[] hintedHashes = new long[CAPACITY];
+  private final int[] hintedOffsets = new int[CAPACITY];
+  private final long[] hintedEntries = new long[CAPACITY];
+  private int hintCount;
 
   /** Keeps the compiler from removing the loads. */
   @SuppressWarnings("UnusedVariable")
   private long checksum;
 
   /** Adds the entry of {@code key}, and the line of it that holds {@code valueOffset}. */
-  void add(HashIndex index, Encoder key, int valueOffset) {
-    if (count == CAPACITY) {
-      loadEntries(index);
+  void addHint(HashIndex index, Encoder key, int valueOffset) {
+    if (hintCount == CAPACITY) {
+      loadHints(index);
     }
-    hashes[count] = index.computeHash(key);
-    offsets[count++] = Math.clamp(valueOffset, 0, Integer.MAX_VALUE / 2) + key.getSize();
+    hintedHashes[hintCount] = index.computeHash(key);
+    hintedOffsets[hintCount++] = Math.clamp(valueOffset, 0, Integer.MAX_VALUE / 2) + key.getSize();
   }
 
-  void loadEntries(HashIndex index) {
-    for (int position = 0; position < count; position++) {
-      addresses[position] = index.getFirstSlotAddress(hashes[position]);
-    }
-    loadAddresses(count);
-    int foundCount = 0;
-    for (int position = 0; position < count; position++) {
-      addresses[foundCount] = index.findCandidate(hashes[position]);
-      offsets[foundCount] = offsets[position];
-      foundCount += addresses[foundCount] == CacheEntry.NONE ? 0 : 1;
-    }
-    loadAddresses(foundCount);
-    loadValues(foundCount);
-    count = 0;
-  }
-
-  private void loadAddresses(int addressCount) {
+  /** Loads two lines from each hinted offset on, without leaving the entry. */
+  void loadHints(HashIndex index) {
+    loadCandidates(index, hintedHashes, hintedEntries, 0, hintCount);
     long sum = 0;
-    for (int position = 0; position < addressCount; position++) {
-      sum += NativeMemory.getInt(addresses[position]);
+    for (int position = 0; position < hintCount; position++) {
+      long entry = hintedEntries[position];
+      if (entry != CacheEntry.NONE) {
+        int lastOffset = CacheEntry.getSize(entry) - Integer.BYTES;
+        int offset = CacheEntry.KEY_OFFSET + hintedOffsets[position];
+        sum += NativeMemory.getInt(entry + Math.min(offset, lastOffset));
+        sum += NativeMemory.getInt(entry + Math.min(offset + CACHE_LINE_BYTES, lastOffset));
+      }
+    }
+    checksum += sum;
+    hintCount = 0;
+  }
+
+  /**
+   * Sets a range of {@code entries} to the {@link HashIndex#findCandidate candidates} for the same
+   * range of {@code hashes}, and loads the start of each.
+   */
+  void loadCandidates(HashIndex index, long[] hashes, long[] entries, int start, int end) {
+    for (int position = start; position < end; position++) {
+      entries[position] = index.getFirstSlotAddress(hashes[position]);
+    }
+    long sum = 0;
+    for (int position = start; position < end; position++) {
+      sum += NativeMemory.getInt(entries[position]);
+    }
+    for (int position = start; position < end; position++) {
+      entries[position] = index.findCandidate(hashes[position]);
+    }
+    for (int position = start; position < end; position++) {
+      long entry = entries[position];
+      if (entry != CacheEntry.NONE) {
+        sum += NativeMemory.getInt(entry) + NativeMemory.getInt(entry + CACHE_LINE_BYTES);
+      }
     }
     checksum += sum;
   }
 
-  /** Loads two lines from each value's offset on, without leaving the entry. */
-  private void loadValues(int entryCount) {
-    long sum = 0;
-    for (int position = 0; position < entryCount; position++) {
-      long entry = addresses[position];
-      int lastOffset = CacheEntry.getSize(entry) - Integer.BYTES;
-      int offset = CacheEntry.KEY_OFFSET + offsets[position];
-      sum += NativeMemory.getInt(entry + Math.min(offset, lastOffset));
-      sum += NativeMemory.getInt(entry + Math.min(offset + CACHE_LINE_BYTES, lastOffset));
-    }
-    checksum += sum;
-  }
+  
 }

@@ -19,6 +19,7 @@ public final class TaskCache {
   private final UndoLog undoLog;
   private int startedFlushCount;
   private int finishedFlushCount;
+  private long freedPageCount;
 
   public TaskCache(SharedCache shared) {
     this.shared = shared;
@@ -32,17 +33,21 @@ public final class TaskCache {
   public long find(Encoder key) {
     long entry = index.find(key);
     if (entry != CacheEntry.NONE) {
-      CacheEntry.recordAccess(entry, shared.getTime());
+      recordAccess(entry);
     }
     return entry;
   }
 
+  public EntryHandles createHandles() {
+    return new EntryHandles(this, index, shared.prefetcher);
+  }
+
   public void addPrefetch(Encoder key, int valueOffset) {
-    shared.prefetcher.add(index, key, valueOffset);
+    shared.prefetcher.addHint(index, key, valueOffset);
   }
 
   public void runPrefetches() {
-    shared.prefetcher.loadEntries(index);
+    shared.prefetcher.loadHints(index);
   }
 
   /** Caches what the runs hold for {@code key}, which is not cached, and returns the entry. */
@@ -58,9 +63,8 @@ public final class TaskCache {
     long entry = find(key);
     if (entry == CacheEntry.NONE) {
       entry = insertDirty(key, length);
-    } else if (CacheEntry.canHold(entry, length)) {
-      undoLog.recordOverwrite(entry);
-      dirty.markModified(entry);
+    } else if (tryOverwrite(entry, value, offset, length)) {
+      return;
     } else {
       entry = resizeEntry(entry, key, length);
     }
@@ -146,6 +150,27 @@ public final class TaskCache {
     dirty.clear();
     pages.listPages().forEach(pages::free);
     index.free();
+    freedPageCount++;
+  }
+
+  void recordAccess(long entry) {
+    CacheEntry.recordAccess(entry, shared.getTime());
+  }
+
+  /** Sets the value of {@code entry} within the transaction, unless it needs another size. */
+  boolean tryOverwrite(long entry, byte[] value, int offset, int length) {
+    if (!CacheEntry.canHold(entry, length)) {
+      return false;
+    }
+    undoLog.recordOverwrite(entry);
+    dirty.markModified(entry);
+    CacheEntry.setValue(entry, value, offset, length);
+    return true;
+  }
+
+  /** Returns a number that changes whenever the address of an entry may have become invalid. */
+  long getFreedPageCount() {
+    return freedPageCount;
   }
 
   /**
@@ -176,6 +201,7 @@ public final class TaskCache {
       }
     }
     pages.free(page);
+    freedPageCount++;
   }
 
   private boolean isSurvivor(long entry) {

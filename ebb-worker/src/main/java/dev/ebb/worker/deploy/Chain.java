@@ -1,10 +1,19 @@
 package dev.ebb.worker.deploy;
 
+import dev.ebb.api.KeyType;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+
 import dev.ebb.api.Stage;
 import java.util.List;
 
 /** Stages that run in one task, joined by method calls. They are in topological order. */
 public record Chain(int index, List<Stage> stages) {
+  /** Returns the type of the one key that the chain's keyed stages share, or null if it has none. */
+  public @Nullable KeyType<Object> findKeyType() {
+    return stages.stream().map(Stage::keyType).filter(Objects::nonNull).findFirst().orElse(null);
+  }
+
   /** Returns whether the chain begins at an input topic. */
   public boolean isSource() {
     return stages.getFirst().operation() instanceof Stage.Source;

@@ -14,28 +14,17 @@ import org.jspecify.annotations.Nullable;
 public final class StageState implements StatePrefetcher {
   private final TaskState state;
   private final String stageName;
-  private final Codec<Object> keyCodec;
-  private final Encoder encodedKey = new Encoder();
+  private final BatchKeys keys;
 
   /** Descriptors and their handles, alternating. A stage has few, so a scan beats hashing. */
   private final Object[] recentHandles = new Object[16];
 
   private int recentHandleCount;
 
-  public StageState(TaskState state, String stageName, Codec<Object> keyCodec) {
+  public StageState(TaskState state, String stageName, BatchKeys keys) {
     this.state = state;
     this.stageName = stageName;
-    this.keyCodec = keyCodec;
-  }
-
-  public void setCurrentKey(Object key) {
-    encodedKey.clear();
-    keyCodec.encode(key, encodedKey);
-  }
-
-  /** Returns the encoding of the current key, valid until the key changes. */
-  public Bytes getEncodedKey() {
-    return encodedKey.asBytes();
+    this.keys = keys;
   }
 
   public <V> ValueState<V> getHandle(ValueState.Descriptor<V> descriptor) {
@@ -43,7 +32,7 @@ public final class StageState implements StatePrefetcher {
     return handle != null
         ? handle
         : addHandle(
-            descriptor, new StoredValue<>(openTable("value", descriptor.name()), descriptor));
+            descriptor, new StoredValue<>(state, keys, stageName + "/" + descriptor.name(), descriptor));
   }
 
   public <M, V> MapState<M, V> getHandle(MapState.Descriptor<M, V> descriptor) {
@@ -70,11 +59,21 @@ public final class StageState implements StatePrefetcher {
             new StoredBlobs<>(openTable("blob", descriptor.name()), descriptor.nameCodec()));
   }
 
-  /** Hints at the current key's entries in the value states that the stage has used lately. */
-  public void prefetchValues() {
+  /** Returns whether a value state that the stage has used lately keeps values outside the rows. */
+  public boolean hasLargeValues() {
+    for (int index = 1; index < recentHandleCount; index += 2) {
+      if (recentHandles[index] instanceof StoredValue<?> value && value.hasOwnEntries()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Hints at the current key's entries in those states. */
+  public void prefetchLargeValues() {
     for (int index = 1; index < recentHandleCount; index += 2) {
       if (recentHandles[index] instanceof StoredValue<?> value) {
-        value.table().select().addPrefetch(0);
+        value.prefetch();
       }
     }
   }
@@ -91,7 +90,7 @@ public final class StageState implements StatePrefetcher {
 
   private KeyedTable openTable(String kind, String stateName) {
     return new KeyedTable(
-        state, state.openTable(kind + "/" + stageName + "/" + stateName), encodedKey);
+        state, state.openTable(kind + "/" + stageName + "/" + stateName), keys);
   }
 
   // A descriptor fixes its handle's type, and a miss on an equal descriptor only costs time.

@@ -1,22 +1,83 @@
 package dev.ebb.worker.keyed;
 
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.state.ValueState;
 
-/** A value in one entry. */
-record StoredValue<V>(KeyedTable table, ValueState.Descriptor<V> descriptor)
-    implements ValueState<V> {
+/**
+ * A value, in its key's {@link ValueRow} if it is small, and else in an entry of its own. The column
+ * and the table are each created by their first write, so a state whose values are all of one kind
+ * never looks for the other, and large values can be written without a read.
+ */
+final class StoredValue<V> implements ValueState<V> {
+  private final TaskState state;
+  private final BatchKeys keys;
+  private final Codec<V> codec;
+  private final V defaultValue;
+  private final TaskState.Table column;
+  private final TaskState.Table table;
+
+  StoredValue(TaskState state, BatchKeys keys, String name, ValueState.Descriptor<V> descriptor) {
+    this.state = state;
+    this.keys = keys;
+    codec = descriptor.codec();
+    defaultValue = descriptor.defaultValue();
+    column = state.getTable("column/" + name);
+    table = state.getTable("value/" + name);
+  }
+
   @Override
   public V get() {
-    return table.select().getOrDefault(descriptor.codec(), descriptor.defaultValue());
+    V value = column.exists() ? keys.loadRow().get(column.getNumber(), codec) : null;
+    if (value != null) {
+      return value;
+    }
+    return table.exists() ? selectOwnEntry().getOrDefault(codec, defaultValue) : defaultValue;
   }
 
   @Override
   public void set(V value) {
-    table.select().put(descriptor.codec(), value);
+    Encoder encoded = state.encodeValue(codec, value);
+    if (encoded.getSize() <= ValueRow.MAX_VALUE_BYTES && column.open() <= ValueRow.MAX_COLUMN) {
+      keys.loadRow().put(column.getNumber(), encoded);
+      removeOwnEntry();
+    } else {
+      selectOwnEntry().putRaw(encoded.getArray(), encoded.getSize());
+      removeFromRow();
+    }
   }
 
   @Override
   public void clear() {
-    table.select().remove();
+    removeFromRow();
+    removeOwnEntry();
+  }
+
+  boolean hasOwnEntries() {
+    return table.exists();
+  }
+
+  /** Hints at the current key's own entry. Rows are prefetched by {@link BatchKeys}. */
+  void prefetch() {
+    if (table.exists()) {
+      selectOwnEntry().addPrefetch(0);
+    }
+  }
+
+  private void removeFromRow() {
+    if (column.exists()) {
+      keys.loadRow().remove(column.getNumber());
+    }
+  }
+
+  private void removeOwnEntry() {
+    if (table.exists()) {
+      selectOwnEntry().remove();
+    }
+  }
+
+  private TaskState selectOwnEntry() {
+    keys.beginKey(table.open());
+    return state;
   }
 }

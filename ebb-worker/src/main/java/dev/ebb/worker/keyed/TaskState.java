@@ -1,5 +1,9 @@
 package dev.ebb.worker.keyed;
 
+import dev.ebb.api.codec.Decoder;
+import java.util.HashMap;
+import java.util.Map;
+
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.state.TaskStore;
@@ -15,8 +19,38 @@ import org.jspecify.annotations.Nullable;
  * returned encoder build the current key, which the other methods then use.
  */
 public final class TaskState {
+  /** A table, which gets its number when it is first opened. */
+  final class Table {
+    private final String name;
+    private int number;
+
+    private Table(String name) {
+      this.name = name;
+      number = tableNames.indexOf(name);
+    }
+
+    boolean exists() {
+      return number >= 0;
+    }
+
+    int getNumber() {
+      return number;
+    }
+
+    /** Returns the number, and creates the table if it does not exist. */
+    int open() {
+      if (number < 0) {
+        number = tableNames.size();
+        tableNames.add(name);
+      }
+      return number;
+    }
+  }
+
   private final TaskStore store;
   private final List<String> tableNames;
+  private final Map<String, Table> tables = new HashMap<>();
+  private final Decoder decoder = Decoder.createCopying();
   private final Encoder key = new Encoder();
   private final Encoder value = new Encoder();
 
@@ -36,10 +70,11 @@ public final class TaskState {
 
   /** Returns the number of the table {@code name}, and creates the table at its first use. */
   public int openTable(String name) {
-    if (!tableNames.contains(name)) {
-      tableNames.add(name);
-    }
-    return tableNames.indexOf(name);
+    return getTable(name).open();
+  }
+
+  Table getTable(String name) {
+    return tables.computeIfAbsent(name, Table::new);
   }
 
   public Encoder beginKey(int table) {
@@ -49,11 +84,14 @@ public final class TaskState {
   }
 
   public <V> @Nullable V get(Codec<V> codec) {
-    byte[] content = getRaw();
-    return content == null ? null : codec.fromByteArray(content);
+    if (!store.get(key, value)) {
+      return null;
+    }
+    decoder.reset(value.getArray(), 0, value.getSize());
+    return codec.decode(decoder);
   }
 
-  /** Returns a copy of the stored bytes, so that a decoded value may be a view of them. */
+  /** Returns a copy of the stored bytes. */
   public byte @Nullable [] getRaw() {
     return store.get(key, value) ? value.toByteArray() : null;
   }
@@ -79,9 +117,15 @@ public final class TaskState {
   }
 
   public <V> void put(Codec<V> codec, V newValue) {
+    Encoder encoded = encodeValue(codec, newValue);
+    putRaw(encoded.getArray(), encoded.getSize());
+  }
+
+  /** Returns the encoding of {@code newValue}, which is valid until the next get or put. */
+  <V> Encoder encodeValue(Codec<V> codec, V newValue) {
     value.clear();
     codec.encode(newValue, value);
-    putRaw(value.getArray(), value.getSize());
+    return value;
   }
 
   public void putRaw(byte[] content, int length) {

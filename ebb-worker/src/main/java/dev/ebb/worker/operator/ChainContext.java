@@ -1,5 +1,7 @@
 package dev.ebb.worker.operator;
 
+import dev.ebb.worker.keyed.BatchKeys;
+
 import dev.ebb.api.KeyType;
 import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
@@ -25,12 +27,13 @@ final class ChainContext {
   final TaskState state;
 
   /** Whether every call is undone, and only serves to find out which state it reads. */
-  final boolean isSpeculative;
+  boolean isSpeculative;
 
   final ShardSelector shardSelector = new ShardSelector();
   long blockNumber;
   long timeMs;
 
+  private final @Nullable BatchKeys keys;
   private final ChainOutput output;
   private final Encoder scratch = new Encoder();
 
@@ -41,22 +44,36 @@ final class ChainContext {
     this.topology = topology;
     this.state = state;
     this.output = output;
+    KeyType<Object> keyType = topology.getChain(task).findKeyType();
+    keys = keyType == null ? null : new BatchKeys(state, keyType.codec());
   }
 
-  void sendHandoff(
-      Edge edge,
-      int targetChain,
-      int targetShard,
-      @Nullable Object key,
-      Object record,
-      CRC32C checksum) {
-    scratch.clear();
-    scratch.writeVarLong(edge.id());
-    KeyType<Object> keyType = edge.target().keyType();
-    if (keyType != null) {
-      keyType.codec().encode(Objects.requireNonNull(key), scratch);
+  Edge getEdge(int id) {
+    return topology.graph().getEdges().get(id);
+  }
+
+  /** Returns the keys of the current batch. Only a keyed chain has them. */
+  BatchKeys getKeys() {
+    return Objects.requireNonNull(keys);
+  }
+
+  @Nullable Object findKey(int keyIndex) {
+    return keyIndex == BatchKeys.NO_KEY ? null : getKeys().get(keyIndex);
+  }
+
+  void clearKeys() {
+    if (keys != null) {
+      keys.clear();
     }
-    edge.input().codec().encode(record, scratch);
+  }
+
+  /** Returns the empty buffer for the record that {@link #sendHandoff} sends next. */
+  Encoder beginRecord() {
+    scratch.clear();
+    return scratch;
+  }
+
+  void sendHandoff(int targetChain, int targetShard, CRC32C checksum) {
     acceptScratch(checksum);
     output.appendHandoff(targetChain, targetShard, scratch);
   }
@@ -69,6 +86,9 @@ final class ChainContext {
 
   /** Writes {@code original} to the dead-letter topic. An exception's text may vary in a replay. */
   void sendDeadLetter(Stage stage, Message original, Throwable cause, CRC32C checksum) {
+    if (isSpeculative) {
+      return;
+    }
     checksum.update(stage.index());
     long timestampMs =
         encodeMessage(

@@ -1,5 +1,7 @@
 package dev.ebb.worker.operator;
 
+import dev.ebb.worker.keyed.BatchKeys;
+
 import dev.ebb.api.KeyType;
 import dev.ebb.api.Message;
 import dev.ebb.api.Stage;
@@ -24,11 +26,14 @@ import org.jspecify.annotations.Nullable;
  * depend only on the blocks, and on how the caller divides them into batches.
  */
 public final class ChainExecutor {
+  /** Enough records to overlap many reads, and few enough to stay in the CPU's cache. */
+  public static final int BATCH_SIZE = 256;
+
   private final ChainContext chain;
   private final Operator[] operators;
   private final Map<Integer, Operator> operatorsByStage = new HashMap<>();
   private final @Nullable Operator[] targetsByEdge;
-  private final List<Edge> edges;
+  private final Edge[] edges;
   private final Decoder decoder = new Decoder(Bytes.EMPTY);
 
   public ChainExecutor(
@@ -62,8 +67,8 @@ public final class ChainExecutor {
     for (Operator operator : operators) {
       operatorsByStage.put(operator.stage.index(), operator);
     }
-    edges = topology.graph().getEdges();
-    targetsByEdge = new Operator[edges.size()];
+    edges = topology.graph().getEdges().toArray(Edge[]::new);
+    targetsByEdge = new Operator[edges.length];
     for (Edge edge : edges) {
       Operator upstream = operatorsByStage.get(edge.upstream().index());
       targetsByEdge[edge.id()] = operatorsByStage.get(edge.target().index());
@@ -90,18 +95,18 @@ public final class ChainExecutor {
   /** Offers a record of the input topic of a source chain. */
   public void offerMessage(Message message) {
     operators[0].emit(message);
-    operators[0].finishCall(null);
   }
 
   /** Offers a record that another task's {@link ChainOutput#appendHandoff} received. */
   public void offerHandoff(Bytes encoded) {
     decoder.reset(encoded.array(), encoded.offset(), encoded.length());
-    Edge edge = edges.get((int) decoder.readVarLong());
+    Edge edge = edges[(int) decoder.readVarLong()];
     Operator target = Objects.requireNonNull(targetsByEdge[edge.id()]);
     KeyType<Object> keyType = edge.target().keyType();
     try {
       Object key = keyType == null ? null : keyType.codec().decode(decoder);
-      target.enqueue(key, Objects.requireNonNull(edge.input().codec().decode(decoder)), edge);
+      Object record = Objects.requireNonNull(edge.input().codec().decode(decoder));
+      target.getInputs().add(record, key == null ? BatchKeys.NO_KEY : chain.getKeys().add(key), edge);
     } catch (Exception | AssertionError e) {
       chain.sendDeadLetter(edge.target(), new Message(null, encoded), e, target.checksum);
     }
@@ -120,13 +125,17 @@ public final class ChainExecutor {
    * @throws dev.ebb.state.StateUnavailableException if it must wait for a remote read
    */
   public boolean drain(BooleanSupplier shouldYield) {
+    if (operators[0].stage.operation() instanceof Stage.Source) {
+      operators[0].routeOutputs();
+    }
     while (true) {
       for (Operator operator : operators) {
         if (!operator.drainInputs(shouldYield)) {
           return false;
         }
       }
-      if (chain.isSpeculative || !fireTimer()) {
+      if (chain.isSpeculative || !fireTimers(shouldYield)) {
+        chain.clearKeys();
         return true;
       }
       if (shouldYield.getAsBoolean()) {
@@ -159,9 +168,9 @@ public final class ChainExecutor {
         .toList();
   }
 
-  private boolean fireTimer() {
+  private boolean fireTimers(BooleanSupplier shouldYield) {
     for (Operator operator : operators) {
-      if (operator.fireTimer()) {
+      if (operator.fireTimers(shouldYield)) {
         return true;
       }
     }

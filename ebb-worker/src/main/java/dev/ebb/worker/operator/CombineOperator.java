@@ -1,5 +1,8 @@
 package dev.ebb.worker.operator;
 
+import dev.ebb.worker.keyed.BatchKeys;
+import java.util.function.BooleanSupplier;
+
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
@@ -25,7 +28,7 @@ final class CombineOperator extends Operator {
   }
 
   @Override
-  void process(@Nullable Object key, Object record) {
+  void process(Object record, int keyIndex) {
     groups.merge(combine.groupSelector().apply(record), record, this::mergeRecords);
     if (groups.size() >= MAX_GROUP_COUNT) {
       flushGroups();
@@ -40,12 +43,13 @@ final class CombineOperator extends Operator {
   }
 
   @Override
-  boolean fireTimer() {
+  boolean fireTimers(BooleanSupplier shouldYield) {
     if (flushTimeMs > chain.timeMs) {
       return false;
     }
     flushGroups();
-    finishCall(null);
+    finishCall();
+    routeOutputs();
     return true;
   }
 
@@ -71,6 +75,7 @@ final class CombineOperator extends Operator {
   }
 
   private void flushGroups() {
+    beginCall(BatchKeys.NO_KEY);
     groups.values().forEach(this::emit);
     groups.clear();
     flushTimeMs = Long.MAX_VALUE;

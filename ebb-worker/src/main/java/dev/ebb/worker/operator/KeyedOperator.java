@@ -1,57 +1,70 @@
 package dev.ebb.worker.operator;
 
-import dev.ebb.api.KeyedContext;
-import dev.ebb.api.KeyedProcessFunction;
-import dev.ebb.api.Message;
-import dev.ebb.api.Stage;
+import dev.ebb.worker.keyed.BatchKeys;
+import dev.ebb.api.state.BlobState;
+import java.util.function.BooleanSupplier;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
-import dev.ebb.api.state.BlobState;
+import dev.ebb.api.KeyedContext;
+import dev.ebb.api.KeyedProcessFunction;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
-import dev.ebb.api.state.ValueState;
-import dev.ebb.state.StateUnavailableException;
-import dev.ebb.worker.deploy.Edge;
-import dev.ebb.worker.keyed.StageState;
-import dev.ebb.worker.keyed.TimerQueue;
+import dev.ebb.api.Message;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import dev.ebb.api.Stage;
+import dev.ebb.worker.keyed.StageState;
+import dev.ebb.state.StateUnavailableException;
+import dev.ebb.state.TaskStore;
+import dev.ebb.worker.keyed.TimerQueue;
+import dev.ebb.api.state.ValueState;
 
 /** Runs a {@link KeyedProcessFunction} on records and timers. */
 final class KeyedOperator extends Operator implements KeyedContext<Object, Object> {
   private final KeyedProcessFunction<Object, Object, Object> function;
   private final Codec<Object> keyCodec;
+  private final TaskStore store;
+  private final BatchKeys keys;
   private final StageState state;
   private final TimerQueue timers;
-  private @Nullable Object currentKey;
+  private int timerCountInBatch;
 
   KeyedOperator(ChainContext chain, Stage stage, Stage.KeyedProcess process) {
     super(chain, stage);
     function = process.function();
     keyCodec = Objects.requireNonNull(stage.keyType()).codec();
-    state = new StageState(chain.state, stage.name(), keyCodec);
+    store = chain.state.getStore();
+    keys = chain.getKeys();
+    state = new StageState(chain.state, stage.name(), keys);
     timers = new TimerQueue(chain.state, stage.name());
   }
 
   @Override
-  void process(@Nullable Object key, Object record) {
-    setKey(Objects.requireNonNull(key));
+  void process(Object record, int keyIndex) {
+    keys.select(keyIndex);
     function.process(record, this);
+    if (chain.isSpeculative) {
+      store.rollback();
+    } else {
+      store.commit();
+    }
   }
 
   @Override
-  void prepareBatch(RecordQueue<Edge> batch) {
+  void prepareBatch(RecordBatch batch) {
     try {
+      boolean hasLargeValues = state.hasLargeValues();
       for (int index = 0; index < batch.size(); index++) {
-        state.setCurrentKey(Objects.requireNonNull(batch.getKey(index)));
-        state.prefetchValues();
+        keys.select(batch.getKeyIndex(index));
         function.prefetchState(batch.getRecord(index), state);
+        if (hasLargeValues) {
+          state.prefetchLargeValues();
+        }
       }
     } catch (Exception | AssertionError ignored) {
       // A hint must not change the outcome. If the record is at fault, its call fails too.
     }
-    chain.state.getStore().runPrefetches();
+    store.runPrefetches();
   }
 
   @Override
@@ -60,25 +73,29 @@ final class KeyedOperator extends Operator implements KeyedContext<Object, Objec
   }
 
   @Override
-  boolean fireTimer() {
-    TimerQueue.Timer timer = timers.findDue(chain.timeMs);
-    if (timer == null) {
-      return false;
+  boolean fireTimers(BooleanSupplier shouldYield) {
+    while (timerCountInBatch < ChainExecutor.BATCH_SIZE) {
+      TimerQueue.Timer timer = timers.findDue(chain.timeMs);
+      if (timer == null) {
+        break;
+      }
+      fireTimer(timer);
+      timerCountInBatch++;
+      if (shouldYield.getAsBoolean()) {
+        return true;
+      }
     }
-    try {
-      runTimer(timer);
-    } catch (StateUnavailableException e) {
-      abortCall();
-      throw e;
+    boolean hasFired = timerCountInBatch > 0;
+    if (hasFired) {
+      timerCountInBatch = 0;
+      routeOutputs();
     }
-    chain.state.getStore().commit();
-    finishCall(currentKey);
-    return true;
+    return hasFired;
   }
 
   @Override
   public Object getKey() {
-    return Objects.requireNonNull(currentKey);
+    return keys.getCurrent();
   }
 
   @Override
@@ -103,16 +120,32 @@ final class KeyedOperator extends Operator implements KeyedContext<Object, Objec
 
   @Override
   public void setTimer(long timeMs) {
-    timers.add(new TimerQueue.Timer(state.getEncodedKey(), timeMs), chain.timeMs);
+    timers.add(new TimerQueue.Timer(keys.encodeCurrent(), timeMs), chain.timeMs);
   }
 
   @Override
   public void deleteTimer(long timeMs) {
-    timers.remove(new TimerQueue.Timer(state.getEncodedKey(), timeMs));
+    timers.remove(new TimerQueue.Timer(keys.encodeCurrent(), timeMs));
+  }
+
+  private void fireTimer(TimerQueue.Timer timer) {
+    if (timerCountInBatch == 0) {
+      keys.clear(); // Timers fire only when no record is left in the chain.
+    }
+    int keyIndex = keys.add(keyCodec.decode(new Decoder(timer.key())));
+    keys.select(keyIndex);
+    beginCall(keyIndex);
+    try {
+      runTimer(timer);
+    } catch (StateUnavailableException e) {
+      abortCall();
+      throw e;
+    }
+    store.commit();
+    finishCall();
   }
 
   private void runTimer(TimerQueue.Timer timer) {
-    setKey(keyCodec.decode(new Decoder(timer.key())));
     timers.remove(timer);
     try {
       function.onTimer(timer.timeMs(), this);
@@ -124,10 +157,5 @@ final class KeyedOperator extends Operator implements KeyedContext<Object, Objec
               .withHeader("timer", Long.toString(timer.timeMs()));
       chain.sendDeadLetter(stage, failed, e, checksum);
     }
-  }
-
-  private void setKey(Object key) {
-    currentKey = key;
-    state.setCurrentKey(key);
   }
 }

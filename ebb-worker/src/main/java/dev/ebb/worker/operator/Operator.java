@@ -1,26 +1,26 @@
 package dev.ebb.worker.operator;
 
+import dev.ebb.worker.keyed.BatchKeys;
+
+import java.util.function.BooleanSupplier;
+import java.util.zip.CRC32C;
+import dev.ebb.api.codec.Codec;
 import dev.ebb.api.Context;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import dev.ebb.api.OutputTag;
+import java.util.random.RandomGenerator;
+import java.util.SplittableRandom;
 import dev.ebb.api.Stage;
 import dev.ebb.state.StateUnavailableException;
-import dev.ebb.worker.deploy.Edge;
-import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Objects;
-import java.util.SplittableRandom;
-import java.util.function.BooleanSupplier;
-import java.util.random.RandomGenerator;
-import java.util.zip.CRC32C;
-import org.jspecify.annotations.Nullable;
 
 /**
- * One stage in one task. It queues its inputs and calls user code on each as a transaction: the
- * call's outputs are routed only after it has returned, so that a failed call leaves no trace.
+ * One stage in one task. It calls user code on each record of a batch as a transaction, so that a
+ * failed call leaves no trace, and then routes the outputs of the whole batch.
  */
 abstract class Operator implements Context<Object> {
-  private static final Router[] NO_ROUTERS = {};
   private static final int RECORDS_PER_CLOCK_READ = 32;
 
   final ChainContext chain;
@@ -29,12 +29,13 @@ abstract class Operator implements Context<Object> {
   /** Covers the records that leave the task from this stage, in the current block. */
   final CRC32C checksum = new CRC32C();
 
-  private final RecordQueue<Edge> inputs = new RecordQueue<>();
-  private final RecordQueue<Router[]> emitted = new RecordQueue<>();
-  private final Map<String, Router[]> sideRouters = new HashMap<>();
-  private Router[] mainRouters = NO_ROUTERS;
+  private final OutputPort mainOutput = new OutputPort();
+  private final Map<String, OutputPort> sideOutputs = new LinkedHashMap<>();
+  private @Nullable RecordBatch inputs;
+  private int previousInputCount;
   private int nextInputIndex;
-  private long callCount;
+  private int keyIndex = BatchKeys.NO_KEY;
+  private long callNumber;
   private @Nullable RandomGenerator random;
 
   Operator(ChainContext chain, Stage stage) {
@@ -42,39 +43,42 @@ abstract class Operator implements Context<Object> {
     this.stage = stage;
   }
 
-  /** Calls the user's function, which may throw anything. */
-  abstract void process(@Nullable Object key, Object record);
+  /** Calls the user's function, which may throw anything, and commits what it wrote. */
+  abstract void process(Object record, int keyIndex);
 
   /** Prepares for the calls of a batch. It must have no visible effect. */
-  void prepareBatch(RecordQueue<Edge> batch) {}
+  void prepareBatch(RecordBatch batch) {}
 
-  /** Returns a time before which {@link #fireTimer} has nothing to do. */
+  /** Returns a time before which {@link #fireTimers} has nothing to do. */
   long getWakeupTimeMs() {
     return Long.MAX_VALUE;
   }
 
-  /** Fires one timer that is due in the current block, and returns whether there was one. */
-  boolean fireTimer() {
+  /**
+   * Fires a batch of the timers that are due in the current block, and routes their outputs. It may
+   * stop early to yield, and the next call then continues that batch.
+   *
+   * @return false if no timer was due
+   */
+  boolean fireTimers(BooleanSupplier shouldYield) {
     return false;
   }
 
   final void addRouter(@Nullable OutputTag<?> tag, Router router) {
-    Router[] present = tag == null ? mainRouters : sideRouters.getOrDefault(tag.name(), NO_ROUTERS);
-    Router[] extended = Arrays.copyOf(present, present.length + 1);
-    extended[present.length] = router;
-    if (tag == null) {
-      mainRouters = extended;
-    } else {
-      sideRouters.put(tag.name(), extended);
-    }
+    (tag == null ? mainOutput : sideOutputs.computeIfAbsent(tag.name(), _ -> new OutputPort()))
+        .addRouter(router);
   }
 
-  final void enqueue(@Nullable Object key, Object record, Edge edge) {
-    inputs.add(key, record, edge);
+  /** Returns the batch to which upstream stages add this one's inputs. */
+  final RecordBatch getInputs() {
+    if (inputs == null) {
+      inputs = new RecordBatch(previousInputCount);
+    }
+    return inputs;
   }
 
   final void beginBlock() {
-    callCount = 0;
+    callNumber = 0;
     checksum.reset();
   }
 
@@ -84,56 +88,61 @@ abstract class Operator implements Context<Object> {
    * @throws StateUnavailableException after undoing the call that needs a remote read
    */
   final boolean drainInputs(BooleanSupplier shouldYield) {
-    if (inputs.size() == 0) {
+    RecordBatch batch = inputs;
+    if (batch == null) {
       return true;
     }
     if (nextInputIndex == 0) {
-      prepareBatch(inputs);
+      prepareBatch(batch);
     }
-    while (nextInputIndex < inputs.size()) {
-      Object key = inputs.getKey(nextInputIndex);
-      Object record = inputs.getRecord(nextInputIndex);
-      if (chain.isSpeculative) {
-        callSpeculatively(key, record);
-      } else {
-        call(key, record);
-      }
-      finishCall(key);
+    while (nextInputIndex < batch.size()) {
+      call(batch, nextInputIndex);
+      finishCall();
       if (++nextInputIndex % RECORDS_PER_CLOCK_READ == 0 && shouldYield.getAsBoolean()) {
         return false;
       }
     }
-    inputs.clear();
+    inputs = null;
+    previousInputCount = Math.min(nextInputIndex, ChainExecutor.BATCH_SIZE);
     nextInputIndex = 0;
+    routeOutputs();
     return true;
   }
 
-  /** Routes what the call emitted, under {@code key}. */
-  final void finishCall(@Nullable Object key) {
-    for (int index = 0; index < emitted.size(); index++) {
-      for (Router router : emitted.getAttribute(index)) {
-        router.route(key, emitted.getRecord(index));
-      }
-    }
-    emitted.clear();
-    random = null;
-    callCount++;
+  /** Starts a call whose outputs carry the key at {@code newKeyIndex}. */
+  final void beginCall(int newKeyIndex) {
+    keyIndex = newKeyIndex;
+  }
+
+  final void finishCall() {
+    callNumber++;
+    dropRandom();
   }
 
   final void abortCall() {
     chain.state.getStore().rollback();
-    emitted.clear();
-    random = null;
+    mainOutput.undoCall(callNumber);
+    sideOutputs.values().forEach(port -> port.undoCall(callNumber));
+    dropRandom();
+  }
+
+  final void routeOutputs() {
+    mainOutput.routeBatch();
+    sideOutputs.values().forEach(OutputPort::routeBatch);
   }
 
   @Override
   public final void emit(Object record) {
-    emitTo(mainRouters, record);
+    mainOutput.add(requireRecord(record), keyIndex, callNumber);
   }
 
   @Override
   public final <S> void emit(OutputTag<S> tag, S record) {
-    emitTo(sideRouters.getOrDefault(tag.name(), NO_ROUTERS), record);
+    OutputPort port = sideOutputs.get(tag.name());
+    Object checked = requireRecord(record);
+    if (port != null) {
+      port.add(checked, keyIndex, callNumber);
+    }
   }
 
   @Override
@@ -148,7 +157,7 @@ abstract class Operator implements Context<Object> {
       long seed = 0;
       for (long part :
           new long[] {
-            chain.timeMs, chain.blockNumber, chain.task.shard(), stage.index(), callCount
+            chain.timeMs, chain.blockNumber, chain.task.shard(), stage.index(), callNumber
           }) {
         seed = new SplittableRandom(seed ^ part).nextLong();
       }
@@ -157,36 +166,44 @@ abstract class Operator implements Context<Object> {
     return random;
   }
 
-  private void emitTo(Router[] routers, Object record) {
-    emitted.add(null, Objects.requireNonNull(record, "the emitted record is null"), routers);
-  }
-
-  private void call(@Nullable Object key, Object record) {
+  private void call(RecordBatch batch, int index) {
+    beginCall(batch.getKeyIndex(index));
     try {
-      process(key, record);
-      chain.state.getStore().commit();
+      process(batch.getRecord(index), keyIndex);
     } catch (StateUnavailableException e) {
       abortCall();
-      // The reads of the batch's later calls then overlap with this one.
-      for (int index = nextInputIndex + 1; index < inputs.size(); index++) {
-        callSpeculatively(inputs.getKey(index), inputs.getRecord(index));
-        abortCall();
+      if (!chain.isSpeculative) {
+        startReads(batch, index + 1);
+        throw e;
       }
-      throw e;
     } catch (Exception | AssertionError e) {
       abortCall();
+      Codec<Object> codec = chain.getEdge(batch.getEdgeId(index)).input().codec();
       chain.sendDeadLetter(
-          stage, key, record, inputs.getAttribute(nextInputIndex).input().codec(), e, checksum);
+          stage, chain.findKey(keyIndex), batch.getRecord(index), codec, e, checksum);
     }
   }
 
-  /** Undoes the call's writes, and keeps what it emitted if it returned. */
-  private void callSpeculatively(@Nullable Object key, Object record) {
+  /** Runs the rest of a stalled batch without effect, so that its remote reads overlap. */
+  private void startReads(RecordBatch batch, int startIndex) {
+    chain.isSpeculative = true;
     try {
-      process(key, record);
-      chain.state.getStore().rollback();
-    } catch (StateUnavailableException | Exception | AssertionError e) {
-      abortCall(); // Only the real call's outcome counts.
+      for (int index = startIndex; index < batch.size(); index++) {
+        call(batch, index);
+        abortCall();
+      }
+    } finally {
+      chain.isSpeculative = false;
     }
+  }
+
+  private void dropRandom() {
+    if (random != null) {
+      random = null;
+    }
+  }
+
+  private static Object requireRecord(@Nullable Object record) {
+    return Objects.requireNonNull(record, "the emitted record is null");
   }
 }

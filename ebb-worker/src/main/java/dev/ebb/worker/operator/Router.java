@@ -1,11 +1,13 @@
 package dev.ebb.worker.operator;
 
-import dev.ebb.api.KeyType;
-import dev.ebb.worker.deploy.Edge;
-import java.util.Objects;
-import java.util.function.Function;
 import java.util.zip.CRC32C;
+import dev.ebb.api.codec.Codec;
+import dev.ebb.worker.deploy.Edge;
+import dev.ebb.api.codec.Encoder;
+import java.util.function.Function;
+import dev.ebb.api.KeyType;
 import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 
 /** Carries one task's records along one edge: by a queue within the task, or else by a handoff. */
 final class Router {
@@ -13,6 +15,9 @@ final class Router {
   private final Edge edge;
   private final @Nullable Operator localTarget;
   private final CRC32C checksum;
+  private final @Nullable Function<Object, Object> keySelector;
+  private final @Nullable KeyType<Object> keyType;
+  private final Codec<Object> codec;
   private final int targetChain;
   private final int shardCount;
 
@@ -22,34 +27,53 @@ final class Router {
     this.edge = edge;
     this.localTarget = localTarget;
     this.checksum = checksum;
+    keySelector = edge.input().keySelector();
+    keyType = edge.target().keyType();
+    codec = edge.input().codec();
     targetChain = chain.topology.graph().getChainIndex(edge.target());
     shardCount = chain.topology.getShardCount(targetChain);
   }
 
-  void route(@Nullable Object upstreamKey, Object record) {
-    Function<Object, Object> keySelector = edge.input().keySelector();
+  void route(RecordBatch batch) {
     if (localTarget != null && keySelector == null) {
-      localTarget.enqueue(upstreamKey, record, edge);
+      localTarget.getInputs().addAll(batch, edge);
       return;
     }
-    try {
-      Object key = keySelector == null ? upstreamKey : keySelector.apply(record);
-      int shard = selectShard(key);
-      if (localTarget != null && shard == chain.task.shard()) {
-        localTarget.enqueue(key, record, edge);
-      } else {
-        chain.sendHandoff(edge, targetChain, shard, key, record, checksum);
+    for (int index = 0; index < batch.size(); index++) {
+      Object record = batch.getRecord(index);
+      try {
+        routeRecord(record, batch.getKeyIndex(index));
+      } catch (Exception | AssertionError e) {
+        chain.sendDeadLetter(edge.target(), null, record, codec, e, checksum);
       }
-    } catch (Exception | AssertionError e) {
-      chain.sendDeadLetter(edge.target(), null, record, edge.input().codec(), e, checksum);
     }
   }
 
-  private int selectShard(@Nullable Object key) {
-    KeyType<Object> keyType = edge.target().keyType();
-    return keyType == null
-        ? chain.task.shard() % shardCount
-        : chain.shardSelector.selectShard(
-            keyType, Objects.requireNonNull(key, "the key is null"), shardCount);
+  private void routeRecord(Object record, int keyIndex) {
+    if (keyType == null) {
+      sendHandoff(beginHandoff(), record, chain.task.shard() % shardCount);
+      return;
+    }
+    Object key = keySelector == null ? chain.findKey(keyIndex) : keySelector.apply(record);
+    Objects.requireNonNull(key, "the key is null");
+    int shard = chain.shardSelector.selectShard(keyType, key, shardCount);
+    if (localTarget != null && shard == chain.task.shard()) {
+      localTarget.getInputs().add(record, chain.getKeys().add(key), edge);
+    } else {
+      Encoder handoff = beginHandoff();
+      keyType.codec().encode(key, handoff);
+      sendHandoff(handoff, record, shard);
+    }
+  }
+
+  private Encoder beginHandoff() {
+    Encoder handoff = chain.beginRecord();
+    handoff.writeVarLong(edge.id());
+    return handoff;
+  }
+
+  private void sendHandoff(Encoder handoff, Object record, int shard) {
+    codec.encode(record, handoff);
+    chain.sendHandoff(targetChain, shard, checksum);
   }
 }

@@ -15,7 +15,7 @@ final class SinkOperator extends Operator {
   }
 
   @Override
-  void process(@Nullable Object key, Object record) {
+  void process(Object record, int keyIndex) {
     chain.sendMessage(stage.name(), formatter.apply(record), checksum);
   }
 }

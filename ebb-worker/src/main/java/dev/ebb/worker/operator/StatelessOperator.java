@@ -14,7 +14,7 @@ final class StatelessOperator extends Operator {
   }
 
   @Override
-  void process(@Nullable Object key, Object record) {
+  void process(Object record, int keyIndex) {
     function.process(record, this);
   }
 }

@@ -13,8 +13,7 @@ import java.util.Iterator;
  * Offers the records of one block to a chain, in batches whose bounds depend on the block alone.
  */
 final class BlockReader {
-  /** Enough records to overlap many remote reads, and few enough to stay in the CPU's cache. */
-  static final int BATCH_SIZE = 256;
+  
 
   private final Block block;
   private final BatchDecoder batchDecoder;
@@ -34,7 +33,7 @@ final class BlockReader {
   /** Offers the next batch, and returns its size, which is 0 at the end of the block. */
   int offerBatch(ChainExecutor executor) {
     int count = 0;
-    while (count < BATCH_SIZE) {
+    while (count < ChainExecutor.BATCH_SIZE) {
       if (messages.hasNext()) {
         executor.offerMessage(messages.next());
         count++;

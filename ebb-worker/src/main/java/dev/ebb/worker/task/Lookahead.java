@@ -22,7 +22,7 @@ final class Lookahead {
   private static final long MAX_CREDIT_NANOS = Duration.ofMillis(50).toNanos();
 
   /** The stalled call has already started the reads of its own batch. */
-  private static final int MIN_STALLED_BLOCK_RECORDS = 2 * BlockReader.BATCH_SIZE;
+  private static final int MIN_STALLED_BLOCK_RECORDS = 2 * ChainExecutor.BATCH_SIZE;
 
   private final TaskId task;
   private final TaskServices services;

@@ -1,5 +1,7 @@
 package dev.ebb.worker.keyed;
 
+import java.util.stream.IntStream;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.codec.Codec;
@@ -26,7 +28,8 @@ class StageStateTest {
       new ValueState.Descriptor<>("items", Codecs.INT, -1);
 
   private final TaskState taskState = TaskStates.openEmptyState();
-  private final StageState state = createStageState("stage");
+  private final BatchKeys keys = createKeys();
+  private final StageState state = new StageState(taskState, "stage", keys);
   private final Random random = new Random(1);
 
   @Test
@@ -77,22 +80,56 @@ class StageStateTest {
   }
 
   @Test
+  void valuesOfAnySizeMatchModelThroughRollbacks() {
+    var committed = new HashMap<String, String>();
+    List<ValueState.Descriptor<String>> descriptors =
+        IntStream.range(0, 2 * ValueRow.MAX_COLUMN)
+            .mapToObj(index -> new ValueState.Descriptor<>("value-" + index, Codecs.STRING, "none"))
+            .toList();
+    for (int step = 0; step < 20_000; step++) {
+      if (step % 50 == 0) {
+        keys.clear();
+      }
+      String key = selectRandomKey();
+      var expected = new HashMap<>(committed);
+      for (int access = 0; access < 3; access++) {
+        var descriptor = descriptors.get(random.nextInt(random.nextBoolean() ? 3 : descriptors.size()));
+        String name = key + descriptor.name();
+        ValueState<String> actual = state.getHandle(descriptor);
+        assertThat(actual.get()).isEqualTo(expected.getOrDefault(name, "none"));
+        if (random.nextInt(4) == 0) {
+          expected.remove(name);
+          actual.clear();
+        } else {
+          expected.put(name, step + "x".repeat(random.nextInt(ValueRow.MAX_VALUE_BYTES + 20)));
+          actual.set(expected.get(name));
+        }
+      }
+      if (random.nextInt(5) == 0) {
+        taskState.getStore().rollback();
+      } else {
+        taskState.getStore().commit();
+        committed = expected;
+      }
+    }
+  }
+
+  @Test
   void separatesKeysStagesAndKinds() {
-    StageState otherStage = createStageState("other");
-    otherStage.setCurrentKey("a");
-    state.setCurrentKey("a");
+    StageState otherStage = new StageState(taskState, "other", keys);
+    keys.select(keys.add("a"));
     state.getHandle(VALUE).set(5);
 
     assertThat(state.getHandle(VALUE).get()).isEqualTo(5);
     assertThat(state.getHandle(MAP).size()).isZero();
     assertThat(otherStage.getHandle(VALUE).get()).isEqualTo(-1);
-    state.setCurrentKey("b");
+    keys.select(keys.add("b"));
     assertThat(state.getHandle(VALUE).get()).isEqualTo(-1);
   }
 
   @Test
   void readsRangeOfBlob() {
-    state.setCurrentKey("a");
+    keys.select(keys.add("a"));
     BlobState<Integer> blobs = state.getHandle(new BlobState.Descriptor<>("blobs", Codecs.INT));
     blobs.put(1, new byte[] {1, 2, 3, 4, 5});
     byte[] target = new byte[3];
@@ -105,12 +142,12 @@ class StageStateTest {
 
   private String selectRandomKey() {
     String key = "k".repeat(random.nextInt(4));
-    state.setCurrentKey(key);
+    keys.select(keys.add(key));
     return key;
   }
 
   @SuppressWarnings("unchecked")
-  private StageState createStageState(String name) {
-    return new StageState(taskState, name, (Codec<Object>) (Codec<?>) Codecs.STRING);
+  private BatchKeys createKeys() {
+    return new BatchKeys(taskState, (Codec<Object>) (Codec<?>) Codecs.STRING);
   }
 }
