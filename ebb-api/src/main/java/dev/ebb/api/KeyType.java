@@ -14,6 +14,8 @@ import java.util.function.Function;
  * @param textWriter appends a key's text form in UTF-8, without a length
  */
 public record KeyType<K>(Codec<K> codec, BiConsumer<K, Encoder> textWriter) {
+  private static final long WORD_DIGITS_LIMIT = 100_000_000;
+
   public static final KeyType<Integer> INT =
       new KeyType<>(Codecs.INT, (key, text) -> writeDecimal(key, text));
   public static final KeyType<Long> LONG = new KeyType<>(Codecs.LONG, KeyType::writeDecimal);
@@ -36,17 +38,24 @@ public record KeyType<K>(Codec<K> codec, BiConsumer<K, Encoder> textWriter) {
     if (value < 0) {
       text.writeByte('-');
     }
-    int start = text.getSize();
-    long remaining = value;
-    do {
-      text.writeByte('0' + Math.abs((int) (remaining % 10)));
-      remaining /= 10;
-    } while (remaining != 0);
-    byte[] digits = text.getArray();
-    for (int left = start, right = text.getSize() - 1; left < right; left++, right--) {
-      byte digit = digits[left];
-      digits[left] = digits[right];
-      digits[right] = digit;
+    long high = Math.abs(value / WORD_DIGITS_LIMIT);
+    long digits = splitDigits(Math.abs(value % WORD_DIGITS_LIMIT));
+    int zeroCount = 0;
+    if (high == 0) {
+      zeroCount = Math.min(Long.numberOfTrailingZeros(digits) >>> 3, Long.BYTES - 1);
+    } else {
+      writeDecimal(high, text);
     }
+    text.writeLong((digits | 0x3030303030303030L) >>> (zeroCount * Byte.SIZE));
+    text.truncate(text.getSize() - zeroCount);
+  }
+
+  /** Returns the eight decimal digits of {@code value}, one per byte, the first in the lowest. */
+  private static long splitDigits(long value) {
+    long quads = (value / 10_000) | ((value % 10_000) << 32);
+    long hundreds = ((quads * 10_486) >>> 20) & 0x0000007F0000007FL;
+    long pairs = hundreds | ((quads - 100 * hundreds) << 16);
+    long tens = ((pairs * 103) >>> 10) & 0x000F000F000F000FL;
+    return tens | ((pairs - 10 * tens) << 8);
   }
 }

@@ -37,6 +37,7 @@ public final class Decoder {
   }
 
   /** Points this decoder at a range of {@code source}. */
+  @SuppressWarnings("ReferenceEquality")
   public void reset(byte[] source, int offset, int length) {
     if (array != source) {
       array = source; // The store costs a write barrier.
@@ -58,6 +59,23 @@ public final class Decoder {
   }
 
   public long readVarLong() {
+    if (position > array.length - Long.BYTES) {
+      return readVarLongByBytes();
+    }
+    // No branch depends on the length, which varies from value to value.
+    long word = (long) Encoder.LONG.get(array, position);
+    long stopBits = ~word & Encoder.CONTINUATION_BITS;
+    if (stopBits == 0) {
+      return readVarLongByBytes();
+    }
+    advance((Long.numberOfTrailingZeros(stopBits) >>> 3) + 1);
+    word &= stopBits ^ (stopBits - 1);
+    word = (word & 0x007F007F007F007FL) | ((word & 0x7F007F007F007F00L) >>> 1);
+    word = (word & 0x00003FFF00003FFFL) | ((word & 0x3FFF00003FFF0000L) >>> 2);
+    return (word & 0x0FFFFFFFL) | ((word & 0x0FFFFFFF00000000L) >>> 4);
+  }
+
+  private long readVarLongByBytes() {
     long value = 0;
     for (int shift = 0; shift < Long.SIZE; shift += 7) {
       byte next = readByte();
@@ -117,10 +135,14 @@ public final class Decoder {
   private int advance(int byteCount) {
     int start = position;
     if (byteCount > limit - start) {
-      throw new DecodingException(
-          "expected " + byteCount + " bytes, but " + getRemaining() + " remain");
+      throw createUnderflowException(byteCount);
     }
     position = start + byteCount;
     return start;
+  }
+
+  private DecodingException createUnderflowException(int byteCount) {
+    return new DecodingException(
+        "expected " + byteCount + " bytes, but " + getRemaining() + " remain");
   }
 }

@@ -12,7 +12,12 @@ public final class Encoder {
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
   static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  static final long CONTINUATION_BITS = 0x8080808080808080L;
+
   private static final int MAX_VAR_LONG_BYTES = 10;
+
+  /** The bits that eight bytes of a variable-length integer hold. */
+  private static final int MAX_WORD_BITS = 56;
 
   private byte[] array;
   private int size;
@@ -45,6 +50,10 @@ public final class Encoder {
   /** Writes {@code value} as an unsigned number, seven bits per byte. */
   public void writeVarLong(long value) {
     reserve(MAX_VAR_LONG_BYTES);
+    if (value >>> MAX_WORD_BITS == 0) {
+      writeVarLongAsWord(value);
+      return;
+    }
     byte[] target = array;
     int index = size;
     long remaining = value;
@@ -108,9 +117,23 @@ public final class Encoder {
     return Arrays.copyOf(array, size);
   }
 
+  /** Has no branch on the length, which varies from value to value and so would be mispredicted. */
+  private void writeVarLongAsWord(long value) {
+    long word = (value & 0x0FFFFFFFL) | ((value & 0x00FFFFFFF0000000L) << 4);
+    word = (word & 0x00003FFF00003FFFL) | ((word & 0x0FFFC0000FFFC000L) << 2);
+    word = (word & 0x007F007F007F007FL) | ((word & 0x3F803F803F803F80L) << 1);
+    int leadingBytes = (Long.SIZE - 1 - Long.numberOfLeadingZeros(word | 1)) >>> 3;
+    LONG.set(array, size, word | (CONTINUATION_BITS & ~(-1L << (leadingBytes * Byte.SIZE))));
+    size += leadingBytes + 1;
+  }
+
   private void reserve(int byteCount) {
     if (byteCount > array.length - size) {
-      array = Arrays.copyOf(array, Math.max(Math.addExact(size, byteCount), array.length * 2));
+      grow(byteCount);
     }
+  }
+
+  private void grow(int byteCount) {
+    array = Arrays.copyOf(array, Math.max(Math.addExact(size, byteCount), array.length * 2));
   }
 }

@@ -6,6 +6,8 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.lang.ref.Cleaner;
 import java.nio.ByteOrder;
 
@@ -20,6 +22,12 @@ final class NativeMemory {
   private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED;
   private static final ValueLayout.OfLong LONG =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle ARRAY_LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  /** Up to this length, copying words takes less time than the checks of a bulk copy. */
+  private static final int MAX_WORD_COPY_BYTES = 128;
+
   private static final MethodHandle MALLOC =
       findFunction("malloc", FunctionDescriptor.of(ValueLayout.JAVA_LONG, ValueLayout.JAVA_LONG));
   private static final MethodHandle FREE =
@@ -81,11 +89,27 @@ final class NativeMemory {
   }
 
   static void read(long address, byte[] target, int offset, int length) {
-    MemorySegment.copy(ALL, ValueLayout.JAVA_BYTE, address, target, offset, length);
+    if (length < Long.BYTES || length > MAX_WORD_COPY_BYTES) {
+      readBytes(address, target, offset, length);
+      return;
+    }
+    int lastIndex = length - Long.BYTES;
+    for (int index = 0; index < lastIndex; index += Long.BYTES) {
+      ARRAY_LONG.set(target, offset + index, getLong(address + index));
+    }
+    ARRAY_LONG.set(target, offset + lastIndex, getLong(address + lastIndex));
   }
 
   static void write(long address, byte[] source, int offset, int length) {
-    MemorySegment.copy(source, offset, ALL, ValueLayout.JAVA_BYTE, address, length);
+    if (length < Long.BYTES || length > MAX_WORD_COPY_BYTES) {
+      writeBytes(address, source, offset, length);
+      return;
+    }
+    int lastIndex = length - Long.BYTES;
+    for (int index = 0; index < lastIndex; index += Long.BYTES) {
+      setLong(address + index, (long) ARRAY_LONG.get(source, offset + index));
+    }
+    setLong(address + lastIndex, (long) ARRAY_LONG.get(source, offset + lastIndex));
   }
 
   static void copy(long source, long target, int length) {
@@ -94,6 +118,14 @@ final class NativeMemory {
 
   static void clear(long address, int length) {
     ALL.asSlice(address, length).fill((byte) 0);
+  }
+
+  private static void readBytes(long address, byte[] target, int offset, int length) {
+    MemorySegment.copy(ALL, ValueLayout.JAVA_BYTE, address, target, offset, length);
+  }
+
+  private static void writeBytes(long address, byte[] source, int offset, int length) {
+    MemorySegment.copy(source, offset, ALL, ValueLayout.JAVA_BYTE, address, length);
   }
 
   private static void callFree(long address) {

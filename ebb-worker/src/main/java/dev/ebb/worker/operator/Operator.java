@@ -1,20 +1,20 @@
 package dev.ebb.worker.operator;
 
-import dev.ebb.worker.keyed.BatchKeys;
-
-import java.util.function.BooleanSupplier;
-import java.util.zip.CRC32C;
-import dev.ebb.api.codec.Codec;
 import dev.ebb.api.Context;
+import dev.ebb.api.OutputTag;
+import dev.ebb.api.Stage;
+import dev.ebb.api.codec.Codec;
+import dev.ebb.state.StateUnavailableException;
+import dev.ebb.worker.deploy.Edge;
+import dev.ebb.worker.keyed.BatchKeys;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import dev.ebb.api.OutputTag;
-import java.util.random.RandomGenerator;
 import java.util.SplittableRandom;
-import dev.ebb.api.Stage;
-import dev.ebb.state.StateUnavailableException;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One stage in one task. It calls user code on each record of a batch as a transaction, so that a
@@ -32,7 +32,7 @@ abstract class Operator implements Context<Object> {
   private final OutputPort mainOutput = new OutputPort();
   private final Map<String, OutputPort> sideOutputs = new LinkedHashMap<>();
   private @Nullable RecordBatch inputs;
-  private int previousInputCount;
+  private int inputCapacity;
   private int nextInputIndex;
   private int keyIndex = BatchKeys.NO_KEY;
   private long callNumber;
@@ -72,9 +72,19 @@ abstract class Operator implements Context<Object> {
   /** Returns the batch to which upstream stages add this one's inputs. */
   final RecordBatch getInputs() {
     if (inputs == null) {
-      inputs = new RecordBatch(previousInputCount);
+      inputs = new RecordBatch(inputCapacity);
     }
     return inputs;
+  }
+
+  /** Adds an upstream stage's outputs, and takes the batch itself if {@code isLastReader}. */
+  final void addInputs(RecordBatch outputs, Edge edge, boolean isLastReader) {
+    if (inputs == null && isLastReader) {
+      inputs = outputs;
+      outputs.setEdge(0, edge);
+    } else {
+      getInputs().addAll(outputs, edge);
+    }
   }
 
   final void beginBlock() {
@@ -103,7 +113,7 @@ abstract class Operator implements Context<Object> {
       }
     }
     inputs = null;
-    previousInputCount = Math.min(nextInputIndex, ChainExecutor.BATCH_SIZE);
+    inputCapacity = batch.suggestCapacity();
     nextInputIndex = 0;
     routeOutputs();
     return true;

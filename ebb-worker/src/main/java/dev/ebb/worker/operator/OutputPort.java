@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 final class OutputPort {
   private final List<Router> routers = new ArrayList<>();
   private @Nullable RecordBatch batch;
-  private int previousSize;
+  private int capacity;
   private long lastCallNumber = -1;
   private int sizeBeforeLastCall;
 
@@ -19,7 +19,7 @@ final class OutputPort {
   void add(Object record, int keyIndex, long callNumber) {
     RecordBatch target = batch;
     if (target == null) {
-      target = new RecordBatch(previousSize);
+      target = new RecordBatch(capacity);
       batch = target;
     }
     if (callNumber != lastCallNumber) {
@@ -41,9 +41,9 @@ final class OutputPort {
     if (finished != null) {
       batch = null;
       lastCallNumber = -1;
-      previousSize = Math.min(finished.size(), ChainExecutor.BATCH_SIZE);
-      for (Router router : routers) {
-        router.route(finished);
+      capacity = finished.suggestCapacity();
+      for (int index = 0; index < routers.size(); index++) {
+        routers.get(index).route(finished, index == routers.size() - 1);
       }
     }
   }

@@ -1,7 +1,8 @@
 package dev.ebb.worker.operator;
 
-import java.util.Arrays;
 import dev.ebb.worker.deploy.Edge;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Records on their way from one stage to the next, each with the index of its key and the id of its
@@ -11,7 +12,11 @@ import dev.ebb.worker.deploy.Edge;
 final class RecordBatch {
   private Object[] records;
   private int[] keyIndexes;
-  private int[] edgeIds = {};
+  private int commonEdgeId;
+
+  /** Null while all records have {@link #commonEdgeId}. */
+  private int @Nullable [] edgeIds;
+
   private int size;
 
   RecordBatch(int capacity) {
@@ -52,20 +57,31 @@ final class RecordBatch {
   }
 
   int getEdgeId(int index) {
-    return edgeIds[index];
+    return edgeIds == null ? commonEdgeId : edgeIds[index];
+  }
+
+  /** Returns the capacity for the next batch on the same path, which is likely to be similar. */
+  int suggestCapacity() {
+    return Math.min(2 * size, ChainExecutor.BATCH_SIZE);
   }
 
   void truncate(int newSize) {
     size = newSize;
   }
 
-  private void setEdge(int startIndex, Edge edge) {
-    if (edgeIds.length < size) {
+  /** Sets the edge of the records from {@code startIndex} on. */
+  void setEdge(int startIndex, Edge edge) {
+    if (edgeIds == null) {
+      if (startIndex == 0 || edge.id() == commonEdgeId) {
+        commonEdgeId = edge.id();
+        return;
+      }
+      edgeIds = new int[records.length];
+      Arrays.fill(edgeIds, commonEdgeId);
+    } else if (edgeIds.length < size) {
       edgeIds = Arrays.copyOf(edgeIds, records.length);
     }
-    for (int index = startIndex; index < size; index++) {
-      edgeIds[index] = edge.id();
-    }
+    Arrays.fill(edgeIds, startIndex, size, edge.id());
   }
 
   private void reserve(int count) {
@@ -75,7 +91,7 @@ final class RecordBatch {
   }
 
   private void grow(int minCapacity) {
-    int capacity = Math.max(minCapacity, Math.max(4 * size, 16));
+    int capacity = Math.max(minCapacity, Math.max(2 * size, 16));
     records = Arrays.copyOf(records, capacity);
     keyIndexes = Arrays.copyOf(keyIndexes, capacity);
   }

@@ -1,13 +1,13 @@
 package dev.ebb.worker.operator;
 
-import java.util.zip.CRC32C;
-import dev.ebb.api.codec.Codec;
-import dev.ebb.worker.deploy.Edge;
-import dev.ebb.api.codec.Encoder;
-import java.util.function.Function;
 import dev.ebb.api.KeyType;
-import org.jspecify.annotations.Nullable;
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Encoder;
+import dev.ebb.worker.deploy.Edge;
 import java.util.Objects;
+import java.util.function.Function;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** Carries one task's records along one edge: by a queue within the task, or else by a handoff. */
 final class Router {
@@ -34,9 +34,9 @@ final class Router {
     shardCount = chain.topology.getShardCount(targetChain);
   }
 
-  void route(RecordBatch batch) {
+  void route(RecordBatch batch, boolean isLastReader) {
     if (localTarget != null && keySelector == null) {
-      localTarget.getInputs().addAll(batch, edge);
+      localTarget.addInputs(batch, edge, isLastReader);
       return;
     }
     for (int index = 0; index < batch.size(); index++) {

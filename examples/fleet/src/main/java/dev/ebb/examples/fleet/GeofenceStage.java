@@ -5,6 +5,7 @@ import static dev.ebb.examples.fleet.event.GeofencedPosition.NO_FENCE;
 import dev.ebb.api.KeyedContext;
 import dev.ebb.api.KeyedProcessFunction;
 import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.state.StatePrefetcher;
 import dev.ebb.api.state.ValueState;
 import dev.ebb.examples.fleet.event.Enriched;
 import dev.ebb.examples.fleet.event.EnrichedPosition;
@@ -23,6 +24,10 @@ final class GeofenceStage implements KeyedProcessFunction<Integer, Enriched, Geo
   private final FenceIndex fences;
   private final Work work;
 
+  /** Keeps the JIT compiler from dropping the prefetches. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetchedSum;
+
   GeofenceStage(FenceIndex fences, Work work) {
     this.fences = fences;
     this.work = work;
@@ -35,6 +40,13 @@ final class GeofenceStage implements KeyedProcessFunction<Integer, Enriched, Geo
           case EnrichedPosition enriched -> applyFences(enriched, context.getState(FENCE_ID));
           case LegUpdate update -> update;
         });
+  }
+
+  @Override
+  public void prefetchState(Enriched event, StatePrefetcher prefetcher) {
+    if (event instanceof EnrichedPosition enriched) {
+      prefetchedSum += fences.prefetch(enriched.position().lat(), enriched.position().lon());
+    }
   }
 
   private GeofencedPosition applyFences(EnrichedPosition enriched, ValueState<Integer> state) {

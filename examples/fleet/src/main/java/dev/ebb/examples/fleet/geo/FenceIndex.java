@@ -53,12 +53,13 @@ public final class FenceIndex {
     entries.sort(
         Comparator.comparingInt(Entry::bucket).thenComparingInt(entry -> entry.fence.id()));
     entryFences = entries.stream().map(Entry::fence).toArray(Fence[]::new);
-    boxes =
+    int[] entryBoxes =
         Arrays.stream(entryFences)
             .flatMapToInt(
                 fence ->
                     IntStream.of(fence.minLat(), fence.maxLat(), fence.minLon(), fence.maxLon()))
             .toArray();
+    boxes = Arrays.copyOf(entryBoxes, entryBoxes.length + BOX_LENGTH);
     bucketStarts = new int[bucketMask + 2];
     for (Entry entry : entries) {
       bucketStarts[entry.bucket + 1]++;
@@ -79,6 +80,16 @@ public final class FenceIndex {
       }
     }
     return large;
+  }
+
+  /**
+   * Reads the memory at which {@link #findFence} starts, and returns a meaningless number. It has
+   * no branch on that memory, so the waits of consecutive calls overlap.
+   */
+  public int prefetch(int lat, int lon) {
+    int bucket = getBucketIndex(lat >> cellShift, lon >> cellShift);
+    // The last box is padding, so an empty bucket needs no branch either.
+    return boxes[bucketStarts[bucket] * BOX_LENGTH] + boxes[bucketStarts[bucket + 1] * BOX_LENGTH];
   }
 
   /** Tests the four signs at once, since each of four branches would be unpredictable. */

@@ -1,7 +1,9 @@
 package dev.ebb.examples.fleet.geo;
 
 import dev.ebb.api.codec.Bytes;
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 
 /**
  * Maps points to planar meters around an origin. The order of the floating-point operations is part
@@ -14,6 +16,8 @@ public record Projection(int originLat, int originLon, double scale) {
   public static final int POINT_BYTES = 2 * Integer.BYTES;
 
   private static final double METERS_PER_MICRODEGREE = 0.111195;
+  private static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
   public static Projection centerOn(int lat, int lon) {
     return new Projection(lat, lon, StrictMath.cos(Math.toRadians(lat / Microdegrees.PER_DEGREE)));
@@ -28,13 +32,15 @@ public record Projection(int originLat, int originLon, double scale) {
 
   /** Returns the distance from the origin to a polyline of two or more points, in whole meters. */
   public long measureDistance(Bytes polyline) {
-    ByteBuffer points = ByteBuffer.wrap(polyline.array(), polyline.offset(), polyline.length());
-    double startY = projectLat(points.getInt());
-    double startX = projectLon(points.getInt());
+    byte[] points = polyline.array();
+    int offset = polyline.offset();
+    int end = offset + polyline.length();
+    double startY = projectLat((int) INT.get(points, offset));
+    double startX = projectLon((int) INT.get(points, offset + Integer.BYTES));
     double leastSquare = Double.POSITIVE_INFINITY;
-    while (points.hasRemaining()) {
-      double endY = projectLat(points.getInt());
-      double endX = projectLon(points.getInt());
+    for (offset += POINT_BYTES; offset < end; offset += POINT_BYTES) {
+      double endY = projectLat((int) INT.get(points, offset));
+      double endX = projectLon((int) INT.get(points, offset + Integer.BYTES));
       leastSquare =
           Math.min(
               leastSquare, measureSquareToSegment(startX, startY, endX - startX, endY - startY));

@@ -1,6 +1,9 @@
 package dev.ebb.examples.fleet.telemetry;
 
 import dev.ebb.api.codec.Bytes;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * decides what is invalid. See {@code journal/fleet-json-parser.md}.
  */
 final class FlatJsonScanner {
+  private static final VarHandle WORD =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final int END = Integer.MIN_VALUE;
   private static final int MAX_DIGIT_COUNT = 18;
   private static final int MAX_NUMBER_LENGTH = 64;
@@ -46,9 +51,13 @@ final class FlatJsonScanner {
   }
 
   /** Reads the fields of {@code json}, or returns false if it is outside the supported subset. */
+  @SuppressWarnings("ReferenceEquality")
   boolean scanObject(Bytes json) {
     values.clear();
-    input = json.array();
+    if (input != json.array()) {
+      input =
+          json.array(); // The store costs a write barrier, and a batch's records share an array.
+    }
     position = json.offset();
     limit = position + json.length();
     if (readToken() != '{') {
@@ -100,18 +109,14 @@ final class FlatJsonScanner {
 
   private boolean scanNumber(@Nullable Field field, boolean isNegative) {
     int start = isNegative ? position : position - 1;
-    int index = start;
-    long digits = 0;
-    for (int next = peek(index); isDigit(next); next = peek(++index)) {
-      digits = digits * 10 + (next - '0');
-    }
-    int integerLength = index - start;
+    position = start;
+    long digits = scanDigits(0);
+    int integerLength = position - start;
     int fractionLength = 0;
-    if (peek(index) == '.') {
-      for (int next = peek(++index); isDigit(next); next = peek(++index)) {
-        digits = digits * 10 + (next - '0');
-      }
-      fractionLength = index - start - integerLength - 1;
+    if (peek(position) == '.') {
+      position++;
+      digits = scanDigits(digits);
+      fractionLength = position - start - integerLength - 1;
       if (fractionLength == 0) {
         return false;
       }
@@ -119,8 +124,7 @@ final class FlatJsonScanner {
     if (integerLength == 0 || (integerLength > 1 && input[start] == '0')) {
       return false;
     }
-    position = index;
-    if (isExponentMarker(peek(index))
+    if (isExponentMarker(peek(position))
         || integerLength + fractionLength > MAX_DIGIT_COUNT
         || digits > MAX_EXACT_DOUBLE) {
       return finishRareNumber(field, isNegative ? start - 1 : start);
@@ -131,7 +135,47 @@ final class FlatJsonScanner {
     return true;
   }
 
+  /**
+   * Consumes digits and appends them to {@code prefix}, eight at a time. A loop over single digits
+   * would mispredict its end for every number whose length varies.
+   */
+  private long scanDigits(long prefix) {
+    long value = prefix;
+    int count;
+    do {
+      long word = peekWord(position) ^ 0x3030303030303030L;
+      long nonDigits = ((word + 0x7676767676767676L) | word) & 0x8080808080808080L;
+      count = Math.min(Long.numberOfTrailingZeros(nonDigits) >>> 3, limit - position);
+      if (count <= 0) {
+        break;
+      }
+      // Sums neighbouring digits, then pairs, then groups of four.
+      word = ((word << (Long.SIZE - Byte.SIZE * count)) * (1 + (10 << 8))) >>> 8;
+      word = ((word & 0x00FF00FF00FF00FFL) * (1 + (100 << 16))) >>> 16;
+      word = ((word & 0x0000FFFF0000FFFFL) * (1 + (10_000L << 32))) >>> 32;
+      value = value * POWERS_OF_TEN[count] + word;
+      position += count;
+    } while (count == Long.BYTES);
+    return value;
+  }
+
+  /** Returns eight bytes, which may reach past the limit. Those past the array are zero. */
+  private long peekWord(int index) {
+    if (index <= input.length - Long.BYTES) {
+      return (long) WORD.get(input, index);
+    }
+    long word = 0;
+    for (int offset = input.length - 1; offset >= index; offset--) {
+      word = (word << Byte.SIZE) | (input[offset] & 0xFF);
+    }
+    return word;
+  }
+
   private void setNumber(Field field, long digits, long divisor) {
+    if (divisor == 1) {
+      values.setNumber(field, (double) digits, digits);
+      return;
+    }
     // Both operands are exact doubles, so the quotient is correctly rounded.
     double value = (double) digits / (double) divisor;
     long integer = (long) value;
