@@ -1,6 +1,7 @@
 package dev.ebb.benchmarks.search;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
 
