@@ -30,7 +30,7 @@ public final class Main implements Callable<Integer> {
   @Parameters(paramLabel = "<setup>", description = "Names of files in benchmarks/peers/setups.")
   private List<String> setupNames =
       List.of(
-          "ebb", "flink", "flink-low-latency", "flink-fastest", "streams", "jet", "jet-fastest");
+          "ebb", "flink", "streams-low-latency", "flink-fastest", "streams", "jet", "jet-fastest");
 
   @Option(
       names = "--cpus",
