@@ -40,6 +40,7 @@ record KubernetesLauncher(KubernetesClient client, String templateName) implemen
         client.send("GET", "podtemplates/" + templateName, null).withObjectProperty("template");
     pod.put("apiVersion", "v1").put("kind", "Pod");
     pod.withObjectProperty("metadata").put("name", getPodName(node));
+    pod.withObjectProperty("spec").put("hostname", getPodName(node)); // It needs a DNS record.
     for (JsonNode container : pod.path("spec").path("containers")) {
       container
           .withArrayProperty("env")

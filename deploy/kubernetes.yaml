@@ -1,0 +1,174 @@
+# Three coordinators that are workers too, and the template of the workers that the leader adds.
+# It needs Kubernetes 1.31, the image "ebb", and two secrets. See docs/deployment.md.
+apiVersion: v1
+kind: ConfigMap
+metadata:
+  name: ebb
+data:
+  ebb.yaml: |
+    coordinators:
+      1: ebb-1.ebb:7400
+      2: ebb-2.ebb:7400
+      3: ebb-3.ebb:7400
+    bind: 0.0.0.0
+    credentials: /etc/ebb/credentials
+    data: /var/lib/ebb
+    store: s3://BUCKET/fleet
+    pipeline: fleet
+    max-workers: 12
+    kubernetes-template: ebb-worker
+---
+apiVersion: v1
+kind: Service
+metadata:
+  name: ebb
+spec:
+  clusterIP: None
+  # Nodes must reach each other in order to become ready, and while they drain.
+  publishNotReadyAddresses: true
+  selector: {app: ebb}
+  ports:
+    - {name: kafka, port: 9092}
+    - {name: http, port: 8080}
+---
+apiVersion: v1
+kind: ServiceAccount
+metadata:
+  name: ebb-coordinator
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: Role
+metadata:
+  name: ebb-coordinator
+rules:
+  - {apiGroups: [""], resources: [pods], verbs: [create, get, delete]}
+  - {apiGroups: [""], resources: [podtemplates], resourceNames: [ebb-worker], verbs: [get]}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: RoleBinding
+metadata:
+  name: ebb-coordinator
+roleRef: {apiGroup: rbac.authorization.k8s.io, kind: Role, name: ebb-coordinator}
+subjects:
+  - {kind: ServiceAccount, name: ebb-coordinator}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: ebb-coordinator
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {app: ebb, role: coordinator}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: ebb
+spec:
+  serviceName: ebb
+  replicas: 3
+  ordinals: {start: 1}
+  # No coordinator is ready until all have started.
+  podManagementPolicy: Parallel
+  minReadySeconds: 10
+  selector:
+    matchLabels: {app: ebb, role: coordinator}
+  template:
+    metadata:
+      labels: {app: ebb, role: coordinator}
+    spec:
+      serviceAccountName: ebb-coordinator
+      terminationGracePeriodSeconds: 130
+      securityContext: {runAsNonRoot: true, fsGroup: 7400}
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: {app: ebb, role: coordinator}
+      containers:
+        - name: ebb
+          image: ebb
+          args:
+            - node
+            - --config=/etc/ebb/config/ebb.yaml
+            - --roles=worker,coordinator
+            - --id=$(EBB_NODE_ID)
+            - --advertise=ebb-$(EBB_NODE_ID).ebb
+          env:
+            - name: EBB_NODE_ID
+              valueFrom:
+                fieldRef: {fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']"}
+          envFrom:
+            - secretRef: {name: ebb-store}
+          resources:
+            requests: {cpu: 1, memory: 4Gi}
+            limits: {memory: 4Gi}
+          livenessProbe:
+            httpGet: {scheme: HTTPS, port: 8080, path: /health}
+            timeoutSeconds: 6
+          readinessProbe:
+            httpGet: {scheme: HTTPS, port: 8080, path: /ready}
+            periodSeconds: 2
+          volumeMounts:
+            - {name: data, mountPath: /var/lib/ebb}
+            - {name: config, mountPath: /etc/ebb/config}
+            - {name: credentials, mountPath: /etc/ebb/credentials}
+      volumes:
+        - {name: config, configMap: {name: ebb}}
+        - {name: credentials, secret: {secretName: ebb-credentials, defaultMode: 0440}}
+  volumeClaimTemplates:
+    - metadata:
+        name: data
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: {storage: 20Gi}
+---
+apiVersion: v1
+kind: PodTemplate
+metadata:
+  name: ebb-worker
+template:
+  metadata:
+    labels: {app: ebb, role: worker}
+  spec:
+    subdomain: ebb
+    automountServiceAccountToken: false
+    terminationGracePeriodSeconds: 130
+    securityContext: {runAsNonRoot: true, fsGroup: 7400}
+    topologySpreadConstraints:
+      - topologyKey: kubernetes.io/hostname
+        maxSkew: 1
+        whenUnsatisfiable: ScheduleAnyway
+        labelSelector:
+          matchLabels: {app: ebb}
+    containers:
+      - name: ebb
+        image: ebb
+        # The leader sets EBB_NODE_ID, and the pod's name and hostname.
+        args:
+          - node
+          - --config=/etc/ebb/config/ebb.yaml
+          - --id=$(EBB_NODE_ID)
+          - --advertise=ebb-worker-$(EBB_NODE_ID).ebb
+        envFrom:
+          - secretRef: {name: ebb-store}
+        resources:
+          requests: {cpu: 1, memory: 4Gi}
+          limits: {memory: 4Gi}
+        livenessProbe:
+          httpGet: {scheme: HTTPS, port: 8080, path: /health}
+          timeoutSeconds: 6
+        readinessProbe:
+          httpGet: {scheme: HTTPS, port: 8080, path: /ready}
+          periodSeconds: 2
+        volumeMounts:
+          - {name: data, mountPath: /var/lib/ebb}
+          - {name: config, mountPath: /etc/ebb/config}
+          - {name: credentials, mountPath: /etc/ebb/credentials}
+    volumes:
+      - {name: data, emptyDir: {}}
+      - {name: config, configMap: {name: ebb}}
+      - {name: credentials, secret: {secretName: ebb-credentials, defaultMode: 0440}}

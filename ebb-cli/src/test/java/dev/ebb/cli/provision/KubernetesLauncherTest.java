@@ -1,0 +1,90 @@
+package dev.ebb.cli.provision;
+
+import dev.ebb.cluster.NodeId;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Uses the manifests' own template and role. No kubelet runs, so pods are only recorded. */
+@EnabledIfEnvironmentVariable(named = "EBB_KUBERNETES_BIN", matches = ".+")
+class KubernetesLauncherTest {
+  private static KubernetesServer server;
+  private static KubernetesLauncher launcher;
+
+  @BeforeAll
+  static void startServer(@TempDir Path directory) throws Exception {
+    server = new KubernetesServer(directory);
+    server.start();
+    Path manifests = Path.of("../deploy/kubernetes.yaml").toAbsolutePath();
+    server.runKubectl("apply", "--validate=strict", "--filename=" + manifests);
+    launcher = createLauncher("ebb-coordinator");
+  }
+
+  @AfterAll
+  static void stopServer() {
+    server.close();
+  }
+
+  @Test
+  void startsAndStopsOnePodHoweverOftenItIsAsked() throws Exception {
+    launcher.startWorker(new NodeId(4));
+    String uid = readPod(4, "{.metadata.uid}");
+    launcher.startWorker(new NodeId(4));
+
+    assertThat(readPod(4, "{.metadata.uid} {.spec.hostname} {.spec.containers[0].env[0].value}"))
+        .isEqualTo(uid + " ebb-worker-4 4");
+
+    launcher.stopWorker(new NodeId(4));
+    launcher.stopWorker(new NodeId(4));
+    assertThat(readPod(4, "{.metadata.uid}")).isEmpty();
+  }
+
+  @Test
+  void replacesAPodThatHasFailed() throws Exception {
+    launcher.startWorker(new NodeId(5));
+    patchPod(5, "{\"status\": {\"phase\": \"Failed\"}}", "status");
+
+    assertThatThrownBy(() -> launcher.startWorker(new NodeId(5))).hasMessageContaining("had ended");
+    launcher.startWorker(new NodeId(5));
+    assertThat(readPod(5, "{.status.phase}")).isEqualTo("Pending");
+  }
+
+  @Test
+  void failsWhileThePreviousPodIsTerminating() throws Exception {
+    launcher.startWorker(new NodeId(6));
+    patchPod(6, "{\"metadata\": {\"finalizers\": [\"example.com/test\"]}}", "");
+    launcher.stopWorker(new NodeId(6));
+
+    assertThatThrownBy(() -> launcher.startWorker(new NodeId(6)))
+        .hasMessage("pod ebb-worker-6 is still terminating");
+  }
+
+  @Test
+  void reportsAMissingPermission() throws Exception {
+    KubernetesLauncher unauthorized = createLauncher("default");
+
+    assertThatThrownBy(() -> unauthorized.startWorker(new NodeId(7)))
+        .hasMessageContainingAll("status 403", "podtemplates");
+  }
+
+  private static KubernetesLauncher createLauncher(String serviceAccount) throws Exception {
+    var client = new KubernetesClient(server.getUrl(), server.writeCredentials(serviceAccount));
+    return new KubernetesLauncher(client, "ebb-worker");
+  }
+
+  private static String readPod(int id, String jsonPath) throws Exception {
+    return server.runKubectl(
+        "get", "pod/ebb-worker-" + id, "--ignore-not-found", "--output=jsonpath=" + jsonPath);
+  }
+
+  private static void patchPod(int id, String patch, String subresource) throws Exception {
+    server.runKubectl(
+        "patch", "pod/ebb-worker-" + id, "--subresource=" + subresource, "--patch=" + patch);
+  }
+}
