@@ -1,0 +1,152 @@
+package dev.ebb.process;
+
+import java.nio.file.Files;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.nio.charset.StandardCharsets;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import java.net.InetSocketAddress;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Does what an operator does, with a release archive outside the checkout. */
+@EnabledIfEnvironmentVariable(named = "EBB_CHROMIUM", matches = ".+")
+class OperationsIT {
+  private static final String MARKUP = "<img src=x onerror=alert(1)>";
+
+  @TempDir private static Path directory;
+  private static ReleasedCluster cluster;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster = new ReleasedCluster(directory);
+    cluster.install();
+    cluster.runCommand(
+        "bin/ebb", "bench", "fences", "--seed=7", "--trucks=1000", "--output=fences.geojson");
+    for (int id = 1; id <= 3; id++) {
+      cluster.startCoordinator(id, "node-" + id);
+    }
+    cluster.waitForText(1, "/status", "\"is_ready\":true");
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void keepsResultsExactThroughADrainAndTheReplacementOfTheLeader() throws Exception {
+    Path outputFile = directory.resolve("benchmark.txt");
+    Process benchmark =
+        cluster.startCommand(
+            outputFile,
+            "bin/ebb",
+            "bench",
+            "run",
+            "--bootstrap=" + cluster.getBootstrapAddress(),
+            "--seed=7",
+            "--trucks=1000",
+            "--rate=1000",
+            "--warm-up=2s",
+            "--duration=35s");
+    int leader = findLeader();
+    String url = "--url=" + cluster.getUrl(leader);
+    cluster.waitForText(leader, "/metrics", "ebb_workers 3.0");
+
+    assertThat(cluster.runCommand("bin/ebb", "drain", "2", url)).contains("node-2 is drained");
+    assertThat(cluster.fetchText(2, "/ready")).isEqualTo("the node is draining\n");
+    assertThat(cluster.fetchText(2, "/health")).isEqualTo("alive\n");
+    cluster.waitForText(leader, "/metrics", "ebb_node_tasks{node=\"4\"}");
+    cluster.runCommand("bin/ebb", "drain", "2", "--cancel", url);
+
+    cluster.stopCoordinator(leader);
+    assertThat(directory.resolve("node-" + leader + ".log"))
+        .content()
+        .contains("nothing depends on this node")
+        .doesNotContain("Stopping without");
+    cluster.startCoordinator(leader, "empty");
+    cluster.waitForText(leader, "/ready", "ready\n");
+    cluster.waitForText(findLeader(), "/metrics", "ebb_workers 3.0");
+
+    assertThat(ReleasedCluster.awaitOutput(benchmark, outputFile)).contains("verdict: CORRECT");
+  }
+
+  @Test
+  void rendersTheDashboard() throws Exception {
+    assertThat(renderPage(cluster.getUrl(1).toString()))
+        .contains("<title>fleet · Ebb</title>", "node-3", "class=\"chain\"", "class=\"task ")
+        .doesNotContain("No current data", "NaN", "undefined");
+  }
+
+  @Test
+  void keepsNamesAsTextInTheDashboard() throws Exception {
+    String overview =
+        cluster
+            .fetchText(1, "/overview")
+            .replaceAll("(\"(pipeline_name|reason|name)\":\"|\"stage_names\":\\[\")", "$1" + MARKUP)
+            .replaceAll("\"waits\":\\[[^]]*]", "\"waits\":[\"" + MARKUP + "\"]");
+    HttpServer proxy = startProxy(overview);
+    try {
+      String page = renderPage("http://127.0.0.1:" + proxy.getAddress().getPort());
+      assertThat(page.replaceAll(" title=\"[^\"]*\"", ""))
+          .contains("<li>&lt;img src=x", "class=\"stages\">&lt;img src=x")
+          .doesNotContain("<img src=\"x\"", "No current data");
+    } finally {
+      proxy.stop(0);
+    }
+  }
+
+  /** Serves the cluster's dashboard, with {@code overview} as its data. */
+  private static HttpServer startProxy(String overview) throws IOException {
+    HttpServer proxy = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    proxy.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            String path = exchange.getRequestURI().getPath();
+            String body = path.equals("/overview") ? overview : cluster.fetchText(1, path);
+            String type = path.endsWith(".js") ? "text/javascript" : "text/html";
+            exchange.getResponseHeaders().set("Content-Type", type);
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().write(body.getBytes(StandardCharsets.UTF_8));
+          }
+        });
+    proxy.start();
+    return proxy;
+  }
+
+  private static int findLeader() throws InterruptedException {
+    cluster.waitForText(1, "/status", "leader_id");
+    return JsonMapper.shared().readTree(cluster.fetchText(1, "/status")).path("leader_id").asInt();
+  }
+
+  private static String renderPage(String url) throws Exception {
+    Stream<String> command =
+        Stream.of(
+            System.getenv("EBB_CHROMIUM"),
+            "--headless",
+            "--disable-gpu",
+            "--disable-quic",
+            "--no-first-run",
+            "--disable-background-networking",
+            "--disable-component-update",
+            "--disable-sync",
+            "--user-data-dir=" + Files.createTempDirectory(directory, "browser"),
+            "--virtual-time-budget=1500",
+            "--dump-dom",
+            url);
+    boolean isRoot = System.getProperty("user.name").equals("root");
+    String output =
+        cluster.runCommand(
+            Stream.concat(command, isRoot ? Stream.of("--no-sandbox") : Stream.empty())
+                .toArray(String[]::new));
+    return output.substring(output.indexOf("<html"), output.indexOf("</html>"));
+  }
+}
