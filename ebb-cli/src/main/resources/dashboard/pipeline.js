@@ -1,8 +1,8 @@
 import { createElement, createSvg } from "./dom.js";
 import { formatBytes, formatCompact, formatCount, getChainColor } from "./format.js";
 
-const BOX = { width: 300, height: 94 };
-const GAP = { x: 130, y: 18 };
+const BOX = { width: 268, height: 112 };
+const GAP = { x: 94, y: 10 };
 
 export function createPipelineGraph({ chains }) {
   const positions = computePositions(chains);

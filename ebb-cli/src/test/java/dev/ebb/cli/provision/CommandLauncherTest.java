@@ -1,12 +1,12 @@
 package dev.ebb.cli.provision;
 
-import java.time.Duration;
-import dev.ebb.cluster.NodeId;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ebb.cluster.NodeId;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class CommandLauncherTest {
@@ -25,9 +25,11 @@ class CommandLauncherTest {
 
   @Test
   void reportsAnExitCodeAndATimeout() {
-    assertThatThrownBy(() -> new CommandLauncher("exit 3", "", Duration.ofMinutes(1)).startWorker(NODE))
+    assertThatThrownBy(
+            () -> new CommandLauncher("exit 3", "", Duration.ofMinutes(1)).startWorker(NODE))
         .hasMessage("--start-command exited with code 3");
-    assertThatThrownBy(() -> new CommandLauncher("", "exec sleep 60", Duration.ofSeconds(1)).stopWorker(NODE))
+    assertThatThrownBy(
+            () -> new CommandLauncher("", "exec sleep 60", Duration.ofSeconds(1)).stopWorker(NODE))
         .hasMessage("--stop-command has not exited within 1 s");
   }
 }

@@ -1,18 +1,17 @@
 package dev.ebb.cli.provision;
 
-import java.util.ArrayList;
-import java.time.Duration;
-import java.nio.file.Files;
 import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
-import java.nio.charset.StandardCharsets;
-import java.util.UUID;
-
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
 
 /** A real etcd and kube-apiserver on loopback, from the directory in EBB_KUBERNETES_BIN. */
 final class KubernetesServer implements AutoCloseable {
@@ -61,7 +60,9 @@ final class KubernetesServer implements AutoCloseable {
     return URI.create("https://127.0.0.1:" + port);
   }
 
-  /** Writes the files that a pod of {@code serviceAccount} would have, and returns their directory. */
+  /**
+   * Writes the files that a pod of {@code serviceAccount} would have, and returns their directory.
+   */
   Path writeCredentials(String serviceAccount) throws Exception {
     Path credentials = Files.createDirectories(directory.resolve(serviceAccount));
     Files.writeString(credentials.resolve("token"), runKubectl("create", "token", serviceAccount));
