@@ -19,6 +19,8 @@ public final class SimulatedDisk implements Disk {
   private Map<String, FileContent> syncedFiles = Map.of();
   private long capacityBytes = 100L << 30;
   private boolean isFull;
+  private int cacheMissPeriod;
+  private int cachedReadCount;
   private List<SimulatedDisk> volume = List.of(this);
 
   SimulatedDisk(Runnable beforeSync) {
@@ -39,6 +41,11 @@ public final class SimulatedDisk implements Disk {
   /** While {@code newValue} is true, no byte is usable, and a write that extends a file fails. */
   public void setFull(boolean newValue) {
     isFull = newValue;
+  }
+
+  /** Makes one in {@code readCount} calls of {@link DiskFile#tryRead} miss, or none for 0. */
+  public void setCacheMissPeriod(int readCount) {
+    cacheMissPeriod = readCount;
   }
 
   /** Inverts {@code bitCount} random bits in each of a random subset of the files. */
@@ -152,6 +159,12 @@ public final class SimulatedDisk implements Disk {
     public void read(ByteBuffer target, long position) throws IOException {
       checkAlignment(target, position);
       getContent().read(target, position);
+    }
+
+    @Override
+    public boolean tryRead(ByteBuffer target, long position) throws IOException {
+      return (cacheMissPeriod == 0 || ++cachedReadCount % cacheMissPeriod != 0)
+          && DiskFile.super.tryRead(target, position);
     }
 
     @Override

@@ -29,6 +29,7 @@ final class CachedTaskStore implements TaskStore {
   private final Downloader downloader;
   private final TaskCache cache;
   private final RunSet runSet;
+  private final BlockFetcher fetcher;
   private final RunReader reader;
   private final Flusher flusher;
   private final Merger merger;
@@ -49,7 +50,8 @@ final class CachedTaskStore implements TaskStore {
     this.cache = cache;
     this.runSet = runSet;
     this.services = services;
-    reader = new RunReader(services, runSet);
+    fetcher = new BlockFetcher(services, runSet);
+    reader = new RunReader(services, runSet, fetcher);
     merger = new Merger(services, runSet, memory::areMergesBehind);
     flusher = new Flusher(services, cache, runSet, memory::isOverLimit, this::onFlushed);
     uploader = new Uploader(services);
@@ -102,9 +104,21 @@ final class CachedTaskStore implements TaskStore {
   }
 
   @Override
+  public void preload(Encoder key) {
+    if (cache.find(key) == CacheEntry.NONE) {
+      memory.enforceBudgetIfGrown();
+      try {
+        insertEntry(key, reader.findOrPreload(key, this::preload));
+      } catch (StateUnavailableException _) {
+        // The reader calls this method again once it has the block.
+      }
+    }
+  }
+
+  @Override
   public void commit() {
     cache.commit();
-    reader.onCommit();
+    fetcher.onCommit();
     memory.enforceBudgetIfGrown();
   }
 
@@ -116,7 +130,7 @@ final class CachedTaskStore implements TaskStore {
 
   @Override
   public void whenReadsComplete(Runnable action) {
-    reader.whenIdle(() -> runLater(action));
+    fetcher.whenIdle(() -> runLater(action));
   }
 
   @Override
@@ -254,11 +268,11 @@ final class CachedTaskStore implements TaskStore {
   }
 
   void setMaxFetchedBytes(long byteCount) {
-    reader.setMaxFetchedBytes(byteCount);
+    fetcher.setMaxFetchedBytes(byteCount);
   }
 
   void releaseIdleBuffers() {
-    reader.dropIdleBlocks();
+    fetcher.dropIdleBlocks();
     cache.trimBuffers();
   }
 
@@ -269,7 +283,10 @@ final class CachedTaskStore implements TaskStore {
 
   private long loadEntry(Encoder key) {
     memory.enforceBudgetIfGrown();
-    EntryCursor stored = reader.find(key);
+    return insertEntry(key, reader.find(key));
+  }
+
+  private long insertEntry(Encoder key, @Nullable EntryCursor stored) {
     return stored == null
         ? cache.insertClean(key, Bytes.EMPTY.array(), 0, EntryCursor.TOMBSTONE)
         : cache.insertClean(

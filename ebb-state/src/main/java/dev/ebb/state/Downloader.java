@@ -2,7 +2,6 @@ package dev.ebb.state;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.io.DiskFile;
-import dev.ebb.state.storage.LoopLoad;
 import dev.ebb.state.storage.RemoteReader;
 import java.io.IOException;
 import java.time.Duration;
@@ -25,27 +24,28 @@ final class Downloader {
   private static final int CHUNK_BYTES = 1 << 20;
   private static final int MAX_CHUNK_COUNT = 4;
 
-  // From 33 MB/s down to 4 MB/s. On a small VM, the top rate takes half of the core.
-  private static final double MIN_NANOS_PER_BYTE = 30;
-  private static final double MAX_NANOS_PER_BYTE = 250;
-  private static final double SPEED_UP_FACTOR = 1.05;
-  private static final double SLOW_DOWN_FACTOR = 1.5;
+  /** What receiving and writing a byte costs a small VM. */
+  private static final double CPU_NANOS_PER_BYTE = 15;
+
+  /** Downloads use what the worker leaves below this load, within the next two limits. */
+  private static final double TARGET_LOAD = 0.65;
+
+  private static final double MIN_CORE_SHARE = 0.03;
+  private static final double MAX_CORE_SHARE = 0.5;
 
   private static final Duration DISK_RETRY_DELAY = Duration.ofSeconds(10);
 
   private final StateServices services;
-  private final LoopLoad load;
 
   /** The tasks, each with the action to run when one of its runs has become local. */
   private final Map<RunSet, Runnable> tasks = new LinkedHashMap<>();
 
   private final Set<Run> busyRuns = new HashSet<>();
-  private double nanosPerByte = MAX_NANOS_PER_BYTE;
+  private double coreShare = MIN_CORE_SHARE;
   private long nextStartNanos;
   private boolean isWaiting;
 
-  Downloader(StateServices services, LoopLoad load) {
-    this.load = load;
+  Downloader(StateServices services) {
     this.services = services;
     nextStartNanos = services.loop().getNanoTime();
   }
@@ -57,6 +57,15 @@ final class Downloader {
 
   void removeTask(RunSet runSet) {
     tasks.remove(runSet);
+  }
+
+  /**
+   * The share falls at once and rises slowly, since {@code load} includes part of the downloads.
+   */
+  void setWorkerLoad(double load) {
+    double spareShare = Math.clamp(TARGET_LOAD - load, MIN_CORE_SHARE, MAX_CORE_SHARE);
+    coreShare =
+        busyRuns.isEmpty() && !isWaiting ? MIN_CORE_SHARE : Math.min(spareShare, coreShare + 0.01);
   }
 
   void startDownloads() {
@@ -99,10 +108,9 @@ final class Downloader {
     busyRuns.add(run);
     run.localFile.retain();
     RemoteReader.Request request =
-        run.createRequest(chunk.firstBlock(), chunk.endBlock(), chunk.runSet().peer);
-    double factor = load.hasSpareCapacity() ? 1 / SPEED_UP_FACTOR : SLOW_DOWN_FACTOR;
-    nanosPerByte = Math.clamp(nanosPerByte * factor, MIN_NANOS_PER_BYTE, MAX_NANOS_PER_BYTE);
-    nextStartNanos = now + (long) (request.length() * nanosPerByte);
+        run.createRequest(
+            chunk.firstBlock(), chunk.endBlock(), RemoteReader.Priority.BULK, chunk.runSet().peer);
+    nextStartNanos = now + (long) (request.range().length() * CPU_NANOS_PER_BYTE / coreShare);
     services
         .remoteReader()
         .read(
@@ -114,7 +122,8 @@ final class Downloader {
   private void writeChunk(Chunk chunk, Bytes blocks) {
     services
         .background()
-        .run(
+        .runAtPriority(
+            /* isUrgent= */ false,
             () -> {
               services.files().requireSpace(DiskReserves.DOWNLOAD_BYTES);
               chunk.write(blocks);

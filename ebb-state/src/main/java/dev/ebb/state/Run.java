@@ -5,6 +5,7 @@ import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.state.format.RunIndex;
 import dev.ebb.state.storage.LocalFile;
 import dev.ebb.state.storage.PeerClient;
+import dev.ebb.state.storage.PeerMessage;
 import dev.ebb.state.storage.RemoteReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -68,27 +69,46 @@ final class Run {
     int position = index.getPosition(firstBlock);
     int length = index.getPosition(endBlock) - position;
     try {
-      Bytes blocks =
-          localFile.read(position, length <= buffer.length ? buffer : new byte[length], length);
-      if (!index.verifyBlocks(firstBlock, endBlock, blocks)) {
-        throw new IOException("checksum mismatch");
-      }
-      return blocks;
+      return verifyBlocks(
+          firstBlock, endBlock, localFile.read(position, fitBuffer(buffer, length), length));
     } catch (IOException e) {
       throw new DamagedRunException(this, firstBlock, e);
     }
   }
 
+  /** Like {@link #readBlocks} for one block, but returns null unless it is in the page cache. */
+  @Nullable Bytes tryReadBlock(int block, byte[] buffer) throws DamagedRunException {
+    int length = index.getBlockBytes(block);
+    try {
+      Bytes content =
+          localFile.tryRead(index.getPosition(block), fitBuffer(buffer, length), length);
+      return content == null ? null : verifyBlocks(block, block + 1, content);
+    } catch (IOException e) {
+      throw new DamagedRunException(this, block, e);
+    }
+  }
+
   /** Returns a request for a half-open range of blocks, which ends once they are local. */
-  RemoteReader.Request createRequest(int firstBlock, int endBlock, @Nullable PeerClient peer) {
+  RemoteReader.Request createRequest(
+      int firstBlock, int endBlock, RemoteReader.Priority priority, @Nullable PeerClient peer) {
     int position = index.getPosition(firstBlock);
     return new RemoteReader.Request(
-        file.name(),
-        position,
-        index.getPosition(endBlock) - position,
+        new PeerMessage.Range(file.name(), position, index.getPosition(endBlock) - position),
+        priority,
         peer,
         blocks -> index.verifyBlocks(firstBlock, endBlock, blocks),
         () -> !isReleased && localBlockCount < endBlock);
+  }
+
+  private Bytes verifyBlocks(int firstBlock, int endBlock, Bytes blocks) throws IOException {
+    if (!index.verifyBlocks(firstBlock, endBlock, blocks)) {
+      throw new IOException("checksum mismatch");
+    }
+    return blocks;
+  }
+
+  private static byte[] fitBuffer(byte[] buffer, int length) {
+    return length <= buffer.length ? buffer : new byte[length];
   }
 
   /** The local copy of a run is unreadable from some block on. */

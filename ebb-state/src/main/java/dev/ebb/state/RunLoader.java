@@ -6,6 +6,7 @@ import dev.ebb.state.format.RunIndex;
 import dev.ebb.state.storage.AsyncSemaphore;
 import dev.ebb.state.storage.LocalFile;
 import dev.ebb.state.storage.PeerClient;
+import dev.ebb.state.storage.PeerMessage;
 import dev.ebb.state.storage.RemoteReader;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -71,9 +72,8 @@ final class RunLoader {
   private void readRemoteIndex(int position, RunFile file, Runnable onDone) {
     var request =
         new RemoteReader.Request(
-            file.name(),
-            file.getIndexPosition(),
-            file.indexBytes(),
+            new PeerMessage.Range(file.name(), file.getIndexPosition(), file.indexBytes()),
+            RemoteReader.Priority.URGENT,
             peer,
             file::matchesIndex,
             () -> !result.isDone());

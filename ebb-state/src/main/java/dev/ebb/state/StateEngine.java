@@ -12,7 +12,6 @@ import dev.ebb.state.cache.TaskCache;
 import dev.ebb.state.storage.AsyncSemaphore;
 import dev.ebb.state.storage.Background;
 import dev.ebb.state.storage.LocalFiles;
-import dev.ebb.state.storage.LoopLoad;
 import dev.ebb.state.storage.PeerClient;
 import dev.ebb.state.storage.PeerMessage;
 import dev.ebb.state.storage.PeerServer;
@@ -34,6 +33,7 @@ public final class StateEngine implements AutoCloseable {
   private static final int MAX_MERGE_COUNT = 2;
   private static final int MAX_UPLOAD_COUNT = 8;
   private static final int MAX_INDEX_READ_COUNT = 4;
+  private static final int MAX_DISK_READ_COUNT = 8;
 
   private final StateServices services;
   private final SharedCache cache;
@@ -73,14 +73,14 @@ public final class StateEngine implements AutoCloseable {
             new AsyncSemaphore(MAX_FLUSH_COUNT),
             new AsyncSemaphore(MAX_MERGE_COUNT),
             new AsyncSemaphore(MAX_UPLOAD_COUNT),
+            new AsyncSemaphore(MAX_DISK_READ_COUNT),
             maxRunBytes);
     cache = new SharedCache(cacheBytes, loop.getRandom().nextLong());
     cache.setNanoTime(loop.getNanoTime());
     memory = new MemoryManager(cache, cacheBytes);
-    var load = new LoopLoad(loop);
-    downloader = new Downloader(services, load);
+    downloader = new Downloader(services);
     reclaimer = new DiskReclaimer(services, memory::listStores);
-    listener = network.listen(PeerMessage.PROTOCOL, loop, new PeerServer(files, background, load));
+    listener = network.listen(PeerMessage.PROTOCOL, loop, new PeerServer(files, background));
     ticker = loop.schedulePeriodically(TICK_PERIOD, this::onTick);
   }
 
@@ -109,6 +109,11 @@ public final class StateEngine implements AutoCloseable {
               result.complete(store);
             });
     return result;
+  }
+
+  /** Sets the busy fraction of the worker's core, whose remainder paces the downloads. */
+  public void setWorkerLoad(double load) {
+    downloader.setWorkerLoad(load);
   }
 
   /** Returns the off-heap memory in use, which exceeds the budget only briefly. */

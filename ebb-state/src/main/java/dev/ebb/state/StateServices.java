@@ -21,4 +21,5 @@ record StateServices(
     AsyncSemaphore flushPermits,
     AsyncSemaphore mergePermits,
     AsyncSemaphore uploadPermits,
+    AsyncSemaphore diskReadPermits,
     int maxRunBytes) {}

@@ -1,7 +1,7 @@
 package dev.ebb.state;
 
 /**
- * A read needs a block that is not on the local disk. The caller rolls back, and retries in {@link
+ * A read needs a block that is not in memory. The caller rolls back, and retries in {@link
  * TaskStore#whenReadsComplete}. It is an {@link Error} so that user code does not catch it.
  */
 public final class StateUnavailableException extends Error {

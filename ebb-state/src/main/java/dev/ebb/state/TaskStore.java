@@ -48,13 +48,16 @@ public interface TaskStore extends AutoCloseable {
 
   KeyBatch createKeyBatch();
 
+  /** Starts to bring {@code key} into the cache, without waiting. A hint only. */
+  void preload(Encoder key);
+
   /** Ends the transaction and keeps its writes. */
   void commit();
 
   /** Ends the transaction and undoes its writes. */
   void rollback();
 
-  /** Runs {@code action} later on the loop, once no fetch of this store is outstanding. */
+  /** Runs {@code action} later on the loop, once the blocks that reads have missed are fetched. */
   void whenReadsComplete(Runnable action);
 
   /** Returns false while dirty entries exceed their budget, so that the caller stops writing. */

@@ -55,6 +55,55 @@ final class RemoteReadTest {
   }
 
   @Test
+  void peerIsUsedAgainAfterItsSilence() {
+    StoreClient client = target.openInactive(TASK, 2, runs, source);
+    source.machine.pause();
+    client.assertRange(0, 1, VALUE_LENGTH);
+    source.machine.resume();
+    simulation.runFor(Duration.ofSeconds(1));
+    cluster.setObjectStoreAvailable(false);
+    Duration start = simulation.getElapsedTime();
+
+    client.assertRange(1, 11, VALUE_LENGTH);
+
+    // A read that tries the object store first waits 50 ms for its retry.
+    assertThat(simulation.getElapsedTime().minus(start)).isLessThan(Duration.ofMillis(50));
+  }
+
+  @Test
+  void preloadedKeysAreReadWithoutWaiting() {
+    StoreClient client = cluster.addNode(8 << 20).openInactive(TASK, 2, runs, source);
+    IntStream.range(0, 100).forEach(id -> client.store.preload(encodeKey(id)));
+
+    simulation.runFor(Duration.ofSeconds(1));
+
+    client.assertRange(0, 100, VALUE_LENGTH);
+
+    assertThat(client.retryCount).isZero();
+  }
+
+  @Test
+  void preloadDoesNotUndoALaterWrite() {
+    StoreClient client = target.openInactive(TASK, 2, runs, source);
+    client.store.preload(encodeKey(0));
+    client.putRange(0, 1, 8);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    client.assertRange(0, 1, 8);
+  }
+
+  @Test
+  void blockOutsideThePageCacheIsReadOffTheLoop() {
+    source.getDisk().setCacheMissPeriod(1);
+    cluster.setObjectStoreAvailable(false);
+    StoreClient client = source.open(TASK, runs);
+
+    client.assertRange(0, 1, VALUE_LENGTH);
+
+    assertThat(client.retryCount).isPositive();
+  }
+
+  @Test
   void ignoresCorruptCopiesAtThePeer() throws IOException {
     source.corruptFile(runs.getFirst(), 10);
     source.corruptFile(runs.getLast(), runs.getLast().sizeBytes() - 1);

@@ -43,6 +43,7 @@ final class StateModelTest {
     random = simulation.getRandom();
     for (long cacheBytes : new long[] {8 << 10, 128 << 10, 2 << 20}) {
       nodes.add(cluster.addNode(cacheBytes));
+      nodes.getLast().getDisk().setCacheMissPeriod(random.nextInt(4));
     }
     List<ModelTask> tasks = List.of(new ModelTask(0), new ModelTask(1), new ModelTask(2));
 
@@ -140,6 +141,7 @@ final class StateModelTest {
         int keyId = choices.nextInt(choices.nextBoolean() ? 12 : KEY_COUNT);
         Encoder key = createKey(keyId);
         Bytes expected = writes.getOrDefault(keyId, model.get(keyId));
+        client.store.preload(createKey(choices.nextInt(KEY_COUNT)));
         switch (choices.nextInt(8)) {
           case 0, 1 -> assertThat(client.getNow(key)).isEqualTo(expected);
           case 2 -> assertRangedRead(key, choices.nextInt(80), choices.nextInt(48), expected);

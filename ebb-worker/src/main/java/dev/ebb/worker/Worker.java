@@ -4,6 +4,7 @@ import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.control.Route;
+import dev.ebb.cluster.control.WorkerReport;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
@@ -98,7 +99,7 @@ public final class Worker implements AutoCloseable {
     topicService = new WorkerTopicService(loop, control, topology, table, isolation);
     reporting =
         loop.schedulePeriodically(
-            REPORT_INTERVAL, () -> control.sendReport(metrics.takeReport(table.takeReports())));
+            REPORT_INTERVAL, () -> publishReport(metrics.takeReport(table.takeReports())));
     nextTick = loop.schedule(control.getFlushInterval(), this::tick);
     control.addListener(new ControlListener());
     control.getDeployment().listTasks().forEach(table::reconcile);
@@ -134,6 +135,15 @@ public final class Worker implements AutoCloseable {
       groupCommit.finishRound();
     }
     sender.tick();
+  }
+
+  private void publishReport(WorkerReport report) {
+    control.sendReport(report);
+    services
+        .stateEngine()
+        .setWorkerLoad(
+            (double) Math.max(report.cpuNanos(), report.busyNanos())
+                / Math.max(report.intervalNanos(), 1));
   }
 
   /** The error may have interrupted any update, so nothing but the report follows it. */

@@ -111,6 +111,8 @@ final class Scenario {
     if (random.nextInt(3) == 0) {
       nodes.forEach(node -> node.getMachine().setPreemptionPeriod(100));
     }
+    int cacheMissPeriod = random.nextInt(4);
+    nodes.forEach(node -> node.getStateDisk().setCacheMissPeriod(cacheMissPeriod));
   }
 
   private void runSchedules() {

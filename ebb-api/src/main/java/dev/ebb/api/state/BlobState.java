@@ -18,5 +18,12 @@ public interface BlobState<M> {
    */
   int read(M name, int offset, byte[] target, int length);
 
+  /**
+   * Says that a later record will probably read {@code name}. If it is not cached, it is loaded in
+   * the background, so that the task need not wait for a disk or another machine then. This affects
+   * only speed.
+   */
+  default void preload(M name) {}
+
   void remove(M name);
 }

@@ -12,6 +12,12 @@ public interface DiskFile extends Closeable {
   /** Fills {@code target} from {@code position}, or throws {@link java.io.EOFException}. */
   void read(ByteBuffer target, long position) throws IOException;
 
+  /** Like {@link #read}, but returns false where that would wait for the device. */
+  default boolean tryRead(ByteBuffer target, long position) throws IOException {
+    read(target, position);
+    return true;
+  }
+
   /** Writes all of {@code source} at {@code position}. */
   void write(ByteBuffer source, long position) throws IOException;
 

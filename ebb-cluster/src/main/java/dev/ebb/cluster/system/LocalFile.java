@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** An open file of a {@link LocalDisk}. */
 final class LocalFile implements DiskFile {
@@ -17,6 +18,7 @@ final class LocalFile implements DiskFile {
 
   private final Path path;
   private final FileChannel channel;
+  private @Nullable PageCacheReader pageCacheReader;
 
   LocalFile(Path path, FileChannel channel) {
     this.path = path;
@@ -39,6 +41,20 @@ final class LocalFile implements DiskFile {
   }
 
   @Override
+  public synchronized boolean tryRead(ByteBuffer target, long position) throws IOException {
+    if (pageCacheReader == null && channel.isOpen()) {
+      pageCacheReader = new PageCacheReader(path);
+    }
+    return switch (pageCacheReader == null
+        ? PageCacheReader.Result.FAILED
+        : pageCacheReader.read(target, position)) {
+      case READ -> true;
+      case NOT_CACHED -> false;
+      case FAILED -> DiskFile.super.tryRead(target, position);
+    };
+  }
+
+  @Override
   public void write(ByteBuffer source, long position) throws IOException {
     long end = position + source.remaining();
     while (source.hasRemaining()) {
@@ -58,7 +74,10 @@ final class LocalFile implements DiskFile {
   }
 
   @Override
-  public void close() throws IOException {
+  public synchronized void close() throws IOException {
+    if (pageCacheReader != null) {
+      pageCacheReader.close();
+    }
     channel.close();
   }
 

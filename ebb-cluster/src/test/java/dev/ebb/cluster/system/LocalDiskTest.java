@@ -9,12 +9,26 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LocalDiskTest {
   @TempDir private Path directory;
+
+  @Test
+  void readsFromThePageCacheUntilClosed() throws IOException {
+    DiskFile file = new LocalDisk(directory).open("file");
+    var actual = ByteBuffer.allocate(2);
+    try (file) {
+      file.write(ByteBuffer.wrap(new byte[] {1, 2, 3}), 0);
+      assertThat(file.tryRead(actual, 1)).isTrue();
+    }
+
+    assertThat(actual.array()).containsExactly(2, 3);
+    assertThatThrownBy(() -> file.tryRead(actual.clear(), 0)).isInstanceOf(IOException.class);
+  }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

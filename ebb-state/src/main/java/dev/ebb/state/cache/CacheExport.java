@@ -17,6 +17,10 @@ public final class CacheExport {
   /** An entry is hot if it was used within this many {@link SharedCache#TIME_UNIT}s. */
   static final int HOT_TIME_UNITS = 8;
 
+  /** Copying a small entry costs a hundredth of fetching its block, so it stays hot for longer. */
+  private static final int SMALL_ENTRY_HOT_TIME_UNITS = 150;
+
+  private static final int MAX_SMALL_ENTRY_BYTES = 256;
   private static final int VERSION = 1;
   private static final int HEADER_BYTES = 2;
   private static final long MAX_CLEAN_BYTES = 64 << 20;
@@ -113,6 +117,9 @@ public final class CacheExport {
   private boolean isHotAndClean(long entry) {
     return !CacheEntry.isDead(entry)
         && !CacheEntry.isDirty(entry)
-        && CacheEntry.getIdleTime(entry, shared.getTime()) < HOT_TIME_UNITS;
+        && CacheEntry.getIdleTime(entry, shared.getTime())
+            < (CacheEntry.getSize(entry) <= MAX_SMALL_ENTRY_BYTES
+                ? SMALL_ENTRY_HOT_TIME_UNITS
+                : HOT_TIME_UNITS);
   }
 }

@@ -36,17 +36,20 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
  * 5 GB. The SDK retries failed requests with backoff.
  */
 public final class S3ObjectStore implements ObjectStore, AutoCloseable {
-  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(30);
+  static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+  static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(30);
   private static final long MIN_UPLOAD_BYTES_PER_SECOND = 256 * 1024;
   private static final int RANGE_NOT_SATISFIABLE = 416;
   private static final String CONTENT_TYPE = "application/octet-stream";
 
   private final S3Client client;
+  private final S3RangeReader rangeReader;
   private final String bucket;
   private final String keyPrefix;
 
-  private S3ObjectStore(S3Client client, String bucket, String keyPrefix) {
+  private S3ObjectStore(
+      S3Client client, S3RangeReader rangeReader, String bucket, String keyPrefix) {
+    this.rangeReader = rangeReader;
     this.client = client;
     this.bucket = bucket;
     this.keyPrefix = keyPrefix;
@@ -66,9 +69,12 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
           "location '" + location + "' is not of the form s3://bucket/prefix");
     }
     String path = location.getPath().replaceAll("^/+|/+$", "");
+    S3Client client = createClient(endpoint, region, credentials);
     var store =
         new S3ObjectStore(
-            createClient(endpoint, region, credentials),
+            client,
+            new S3RangeReader(
+                resolveBucketUrl(client, location.getAuthority()), region, credentials),
             location.getAuthority(),
             path.isEmpty() ? "" : path + "/");
     try {
@@ -112,6 +118,10 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
       return;
     }
     String range = "bytes=" + position + "-" + (position + length - 1);
+    if (target.hasArray() && rangeReader.tryRead(keyPrefix + name, range, target)) {
+      target.position(target.limit());
+      return;
+    }
     long availableLength;
     try {
       availableLength =
@@ -180,6 +190,12 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
       builder.endpointOverride(endpoint).forcePathStyle(true);
     }
     return builder.build();
+  }
+
+  /** The SDK resolves only the URLs of objects, so this takes one and removes its key. */
+  private static String resolveBucketUrl(S3Client client, String bucket) {
+    String url = client.utilities().getUrl(request -> request.bucket(bucket).key("k")).toString();
+    return url.substring(0, url.length() - 1);
   }
 
   /** Uses a listing, which needs no permission beyond those of the store's own operations. */

@@ -35,11 +35,15 @@ public final class LocalFile {
 
   /** Fills {@code length} bytes of {@code target} from {@code position}, and returns them. */
   public Bytes read(long position, byte[] target, int length) throws IOException {
-    if (!exists()) {
-      throw new NoSuchFileException(fileName);
-    }
-    open().read(ByteBuffer.wrap(target, 0, length), position);
+    openExisting().read(ByteBuffer.wrap(target, 0, length), position);
     return new Bytes(target, 0, length);
+  }
+
+  /** Like {@link #read}, but returns null where that would wait for the device. */
+  public @Nullable Bytes tryRead(long position, byte[] target, int length) throws IOException {
+    return openExisting().tryRead(ByteBuffer.wrap(target, 0, length), position)
+        ? new Bytes(target, 0, length)
+        : null;
   }
 
   public synchronized boolean exists() {
@@ -85,5 +89,12 @@ public final class LocalFile {
       exists = false;
       disk.delete(fileName);
     }
+  }
+
+  private synchronized DiskFile openExisting() throws IOException {
+    if (!exists) {
+      throw new NoSuchFileException(fileName);
+    }
+    return open();
   }
 }

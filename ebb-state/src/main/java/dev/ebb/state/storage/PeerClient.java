@@ -7,31 +7,44 @@ import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.io.Receiver;
+import dev.ebb.state.storage.PeerMessage.Range;
 import dev.ebb.state.storage.PeerMessage.ReadRequest;
 import dev.ebb.state.storage.PeerMessage.ReadResponse;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Reads files from one peer, over a connection that exists only while it is in use. */
+/**
+ * Reads files from one peer, over a connection that exists only while it is in use. A message costs
+ * as much as ten blocks, so reads are sent together, and those that no task waits for are delayed.
+ */
 public final class PeerClient implements Receiver<PeerMessage> {
+  private static final Duration BATCH_DELAY = Duration.ofMillis(40);
   private static final Duration RESPONSE_TIMEOUT = Duration.ofMillis(500);
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
-  private static final int MAX_REQUEST_COUNT = 32;
+  private static final Duration FIRST_PROBE_DELAY = Duration.ofMillis(250);
+  private static final int MAX_PROBE_COUNT = 6;
+  private static final int MAX_REQUEST_COUNT = 4;
+  private static final int MAX_REQUEST_BYTES = 512 << 10;
+
+  private record Read(Range range, Consumer<Bytes> callback) {}
 
   private final EventLoop loop;
   private final Network network;
   private final Address address;
-  private final AsyncSemaphore permits = new AsyncSemaphore(MAX_REQUEST_COUNT);
-  private final Map<Long, Consumer<Bytes>> callbacks = new LinkedHashMap<>();
+  private final ArrayDeque<Read> unsentReads = new ArrayDeque<>();
+  private final Map<Long, List<Read>> readsByRequest = new LinkedHashMap<>();
   private @Nullable Connection<PeerMessage> connection;
   private Cancellable timeout = () -> {};
+  private Cancellable nextSend = () -> {};
+  private boolean isSendDue;
   private long nextRequestId;
-  private int failureCount;
-  private boolean isSuspected;
+  private int consecutiveFailureCount;
 
   PeerClient(EventLoop loop, Network network, Address address) {
     this.loop = loop;
@@ -41,13 +54,18 @@ public final class PeerClient implements Receiver<PeerMessage> {
 
   @Override
   public void onMessage(Connection<PeerMessage> source, PeerMessage message) {
-    if (message instanceof ReadResponse response) {
-      Consumer<Bytes> callback = callbacks.remove(response.requestId());
-      if (callback != null) {
-        isSuspected = false;
+    if (message instanceof ReadResponse(long requestId, List<Bytes> contents)) {
+      List<Read> reads = readsByRequest.remove(requestId);
+      if (reads != null) {
+        consecutiveFailureCount = 0;
         restartTimeout();
-        permits.release();
-        callback.accept(response.content());
+        sendDueReads();
+        for (int index = 0; index < reads.size(); index++) {
+          reads
+              .get(index)
+              .callback
+              .accept(index < contents.size() ? contents.get(index) : Bytes.EMPTY);
+        }
       }
     }
   }
@@ -55,48 +73,68 @@ public final class PeerClient implements Receiver<PeerMessage> {
   @Override
   public void onClose(Connection<PeerMessage> source) {
     if (source.equals(connection)) {
-      failRequests();
+      failReads();
     }
   }
 
-  /** Passes the unverified range to {@code callback}, or empty bytes after any failure. */
-  void read(String name, long position, int length, Consumer<Bytes> callback) {
-    int initialFailureCount = failureCount;
-    permits.acquire(
-        () -> {
-          if (failureCount == initialFailureCount) {
-            send(new ReadRequest(nextRequestId++, name, position, length), callback);
-          } else {
-            permits.release();
-            callback.accept(Bytes.EMPTY);
-          }
-        });
+  /** Sends the reads so far as soon as the current action has added all of its own. */
+  public void expediteReads() {
+    if (!isSendDue && !unsentReads.isEmpty()) {
+      isSendDue = true;
+      nextSend.cancel();
+      nextSend = loop.schedule(Duration.ZERO, this::sendDueReads);
+    }
+  }
+
+  /** Later passes the unverified range to {@code callback}, or empty bytes after any failure. */
+  void read(Range range, Consumer<Bytes> callback) {
+    unsentReads.add(new Read(range, callback));
+    if (unsentReads.size() == 1) {
+      nextSend.cancel();
+      nextSend = loop.schedule(BATCH_DELAY, this::expediteReads);
+    }
   }
 
   /** Returns whether the last request timed out or lost its connection. */
   boolean isSuspected() {
-    return isSuspected;
+    return consecutiveFailureCount > 0;
   }
 
   void clearSuspicion() {
-    isSuspected = false;
+    consecutiveFailureCount = 0;
   }
 
   void disconnect() {
     timeout.cancel();
+    nextSend.cancel();
     if (connection != null) {
       connection.close();
       connection = null;
     }
   }
 
-  private void send(ReadRequest request, Consumer<Bytes> callback) {
+  private void sendDueReads() {
+    while (isSendDue && readsByRequest.size() < MAX_REQUEST_COUNT) {
+      var reads = new ArrayList<Read>();
+      for (long byteCount = 0;
+          !unsentReads.isEmpty()
+              && reads.size() < PeerMessage.MAX_RANGE_COUNT
+              && byteCount < MAX_REQUEST_BYTES;
+          byteCount += reads.getLast().range.length()) {
+        reads.add(unsentReads.removeFirst());
+      }
+      isSendDue = !unsentReads.isEmpty();
+      sendRequest(reads);
+    }
+  }
+
+  private void sendRequest(List<Read> reads) {
     if (connection == null) {
       connection = network.connect(address, PeerMessage.PROTOCOL, loop, this);
     }
-    connection.send(request);
-    callbacks.put(request.requestId(), callback);
-    if (callbacks.size() == 1) {
+    connection.send(new ReadRequest(nextRequestId, reads.stream().map(Read::range).toList()));
+    readsByRequest.put(nextRequestId++, reads);
+    if (readsByRequest.size() == 1) {
       restartTimeout();
     }
   }
@@ -104,18 +142,24 @@ public final class PeerClient implements Receiver<PeerMessage> {
   private void restartTimeout() {
     timeout.cancel();
     timeout =
-        loop.schedule(callbacks.isEmpty() ? IDLE_TIMEOUT : RESPONSE_TIMEOUT, this::failRequests);
+        loop.schedule(readsByRequest.isEmpty() ? IDLE_TIMEOUT : RESPONSE_TIMEOUT, this::failReads);
   }
 
-  private void failRequests() {
+  /** A peer that was only overloaded answers a probe, and is then used again. */
+  private void failReads() {
     disconnect();
-    List<Consumer<Bytes>> failed = List.copyOf(callbacks.values());
-    callbacks.clear();
-    isSuspected |= !failed.isEmpty();
-    failureCount++;
-    for (Consumer<Bytes> callback : failed) {
-      permits.release();
-      callback.accept(Bytes.EMPTY);
+    if (!readsByRequest.isEmpty() && consecutiveFailureCount++ < MAX_PROBE_COUNT) {
+      timeout =
+          loop.schedule(
+              FIRST_PROBE_DELAY.multipliedBy(1L << (consecutiveFailureCount - 1)),
+              () -> sendRequest(List.of()));
     }
+    var failed = new ArrayList<Read>();
+    readsByRequest.values().forEach(failed::addAll);
+    failed.addAll(unsentReads);
+    readsByRequest.clear();
+    unsentReads.clear();
+    isSendDue = false;
+    failed.forEach(read -> read.callback.accept(Bytes.EMPTY));
   }
 }

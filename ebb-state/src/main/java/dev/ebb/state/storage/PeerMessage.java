@@ -3,15 +3,20 @@ package dev.ebb.state.storage;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.io.Protocol;
+import java.util.List;
 
 /** Reads of another worker's local files. The reader verifies the checksums. */
 public sealed interface PeerMessage {
-  Protocol<PeerMessage> PROTOCOL = new Protocol<>("state", 1, Codecs.ofSealed(PeerMessage.class));
+  Protocol<PeerMessage> PROTOCOL = new Protocol<>("state", 2, Codecs.ofSealed(PeerMessage.class));
 
-  /** Asks for a range of the object {@code name}. */
-  record ReadRequest(long requestId, String name, long position, int length)
-      implements PeerMessage {}
+  int MAX_RANGE_COUNT = 128;
 
-  /** The range, or nothing if the server lacks it or is busy. */
-  record ReadResponse(long requestId, Bytes content) implements PeerMessage {}
+  /** A range of the object {@code name}. */
+  record Range(String name, long position, int length) {}
+
+  /** Asks for up to {@link #MAX_RANGE_COUNT} ranges. A request without any probes the server. */
+  record ReadRequest(long requestId, List<Range> ranges) implements PeerMessage {}
+
+  /** The content of each range, which is empty if the server lacks it or is busy. */
+  record ReadResponse(long requestId, List<Bytes> contents) implements PeerMessage {}
 }

@@ -3,61 +3,90 @@ package dev.ebb.state.storage;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.Receiver;
+import dev.ebb.state.storage.PeerMessage.Range;
 import dev.ebb.state.storage.PeerMessage.ReadRequest;
 import dev.ebb.state.storage.PeerMessage.ReadResponse;
-import java.util.function.Consumer;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Serves local files to peers. It refuses what exceeds its limits, since they have a fallback. */
 public final class PeerServer implements Receiver<PeerMessage> {
-  private static final int MAX_READ_COUNT = 64;
+  private static final int MAX_DISK_REQUEST_COUNT = 64;
   private static final int MAX_BUFFERED_BYTES = 16 << 20;
 
-  /** Reads above this size copy a file in the background, and no task waits for them. */
-  private static final int BULK_READ_BYTES = 64 << 10;
-
   private final LocalFiles files;
-  private final LoopLoad load;
   private final Background background;
-  private int readCount;
-  private long readBytes;
+  private int diskRequestCount;
+  private long diskReadBytes;
 
-  public PeerServer(LocalFiles files, Background background, LoopLoad load) {
+  public PeerServer(LocalFiles files, Background background) {
     this.files = files;
-    this.load = load;
     this.background = background;
   }
 
   @Override
   public void onMessage(Connection<PeerMessage> connection, PeerMessage message) {
-    if (!(message instanceof ReadRequest request)
-        || request.position() < 0
-        || request.position() > Integer.MAX_VALUE
-        || request.length() < 0) {
+    if (!(message instanceof ReadRequest(long requestId, List<Range> ranges))
+        || ranges.size() > PeerMessage.MAX_RANGE_COUNT
+        || !ranges.stream().allMatch(PeerServer::isValid)) {
       connection.close();
       return;
     }
-    int length = request.length();
-    Consumer<Bytes> respond =
-        content -> connection.send(new ReadResponse(request.requestId(), content));
-    if (readCount == MAX_READ_COUNT
-        || (length > BULK_READ_BYTES && !load.hasSpareCapacity())
-        || readBytes + connection.getQueuedBytes() + length > MAX_BUFFERED_BYTES) {
-      respond.accept(Bytes.EMPTY);
+    long byteCount = ranges.stream().mapToLong(Range::length).sum();
+    var contents = new ArrayList<>(Collections.nCopies(ranges.size(), Bytes.EMPTY));
+    Runnable respond = () -> connection.send(new ReadResponse(requestId, contents));
+    if (diskRequestCount == MAX_DISK_REQUEST_COUNT
+        || diskReadBytes + connection.getQueuedBytes() + byteCount > MAX_BUFFERED_BYTES
+        || readRanges(ranges, contents, /* mayBlock= */ false)) {
+      respond.run();
       return;
     }
-    LocalFile file = files.acquire(request.name());
-    readCount++;
-    readBytes += length;
-    Consumer<Bytes> finish =
-        content -> {
-          file.release();
-          readCount--;
-          readBytes -= length;
-          respond.accept(content);
+    // The first pass has started the disk reads, so they overlap.
+    diskRequestCount++;
+    diskReadBytes += byteCount;
+    Runnable finish =
+        () -> {
+          diskRequestCount--;
+          diskReadBytes -= byteCount;
+          respond.run();
         };
     background.run(
-        () -> file.read(request.position(), new byte[length], length),
-        finish,
-        _ -> finish.accept(Bytes.EMPTY));
+        () -> readRanges(ranges, contents, /* mayBlock= */ true),
+        _ -> finish.run(),
+        _ -> finish.run());
+  }
+
+  private static boolean isValid(Range range) {
+    return range.position() >= 0 && range.position() <= Integer.MAX_VALUE && range.length() >= 0;
+  }
+
+  /** Fills the empty {@code contents}, and returns false if one of them needs a blocking read. */
+  private boolean readRanges(List<Range> ranges, List<Bytes> contents, boolean mayBlock) {
+    boolean isComplete = true;
+    for (int index = 0; index < ranges.size(); index++) {
+      if (contents.get(index).length() == 0) {
+        Bytes content = readRange(ranges.get(index), mayBlock);
+        isComplete &= content != null;
+        contents.set(index, content == null ? Bytes.EMPTY : content);
+      }
+    }
+    return isComplete;
+  }
+
+  private @Nullable Bytes readRange(Range range, boolean mayBlock) {
+    LocalFile file = files.acquire(range.name());
+    try {
+      byte[] target = new byte[range.length()];
+      return mayBlock
+          ? file.read(range.position(), target, target.length)
+          : file.tryRead(range.position(), target, target.length);
+    } catch (IOException _) {
+      return Bytes.EMPTY;
+    } finally {
+      file.release();
+    }
   }
 }

@@ -22,6 +22,16 @@ public final class RemoteReader {
   private static final Logger LOG = LoggerFactory.getLogger(RemoteReader.class);
   private static final int MAX_OBJECT_READ_COUNT = 32;
 
+  /** How soon a range is needed. */
+  public enum Priority {
+    /** A task waits for it. */
+    URGENT,
+    /** A task will need it soon, so it may wait for other reads from the same peer. */
+    PRELOAD,
+    /** It is part of a file's copy, which spares the peer unless the object store fails. */
+    BULK
+  }
+
   private final EventLoop loop;
   private final Network network;
   private final ObjectStore objectStore;
@@ -41,14 +51,13 @@ public final class RemoteReader {
   /**
    * A range to read.
    *
-   * @param peer the preferred source
+   * @param peer a worker that probably has the file
    * @param isIntact verifies a copy of the range
    * @param isNeeded ends the retries once it is false
    */
   public record Request(
-      String name,
-      long position,
-      int length,
+      PeerMessage.Range range,
+      Priority priority,
       @Nullable PeerClient peer,
       Predicate<Bytes> isIntact,
       BooleanSupplier isNeeded) {}
@@ -62,7 +71,7 @@ public final class RemoteReader {
 
   /** Later calls {@code callback} with the range, or with nothing once it is no longer needed. */
   public void read(Request request, Consumer<Optional<Bytes>> callback) {
-    background.schedule(Duration.ZERO, new Read(request, callback)::start);
+    new Read(request, callback).start();
   }
 
   public void close() {
@@ -79,13 +88,17 @@ public final class RemoteReader {
       this.callback = callback;
     }
 
-    /** A suspected peer is asked only after the object store has failed too. */
+    /** After the object store has failed, the peer is asked in any case. */
     void start() {
       PeerClient peer = request.peer();
       if (!request.isNeeded().getAsBoolean()) {
-        callback.accept(Optional.empty());
-      } else if (peer != null && (failureCount > 0 || !peer.isSuspected())) {
-        peer.read(request.name(), request.position(), request.length(), this::onPeerResponse);
+        background.schedule(Duration.ZERO, () -> callback.accept(Optional.empty()));
+      } else if (peer != null
+          && (failureCount > 0 || (request.priority() != Priority.BULK && !peer.isSuspected()))) {
+        peer.read(request.range(), this::onPeerResponse);
+        if (request.priority() == Priority.URGENT) {
+          peer.expediteReads();
+        }
       } else {
         objectPermits.acquire(this::readObject);
       }
@@ -100,10 +113,12 @@ public final class RemoteReader {
     }
 
     private void readObject() {
-      background.run(
+      PeerMessage.Range range = request.range();
+      background.runAtPriority(
+          request.priority() != Priority.BULK,
           () -> {
-            byte[] content = new byte[request.length()];
-            objectStore.read(request.name(), ByteBuffer.wrap(content), request.position());
+            byte[] content = new byte[range.length()];
+            objectStore.read(range.name(), ByteBuffer.wrap(content), range.position());
             return Bytes.wrap(content);
           },
           this::onObjectRead,
@@ -123,7 +138,7 @@ public final class RemoteReader {
     private void retry(String cause) {
       objectPermits.release();
       if (Background.shouldLog(++consecutiveFailureCount)) {
-        LOG.warn("Cannot read {} at {}, retrying: {}", request.name(), request.position(), cause);
+        LOG.warn("Cannot read {}, retrying: {}", request.range(), cause);
       }
       background.scheduleRetry(++failureCount, this::start);
     }

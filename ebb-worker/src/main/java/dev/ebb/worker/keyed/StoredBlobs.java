@@ -21,6 +21,11 @@ record StoredBlobs<M>(KeyedTable table, Codec<M> nameCodec) implements BlobState
   }
 
   @Override
+  public void preload(M name) {
+    select(name).preload();
+  }
+
+  @Override
   public void remove(M name) {
     select(name).remove();
   }

@@ -116,6 +116,11 @@ public final class TaskState {
     store.addPrefetch(key, valueOffset);
   }
 
+  /** See {@link TaskStore#preload}. */
+  public void preload() {
+    store.preload(key);
+  }
+
   public <V> void put(Codec<V> codec, V newValue) {
     Encoder encoded = encodeValue(codec, newValue);
     putRaw(encoded.getArray(), encoded.getSize());

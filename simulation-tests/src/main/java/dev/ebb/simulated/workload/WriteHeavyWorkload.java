@@ -55,6 +55,7 @@ public final class WriteHeavyWorkload implements Workload {
     int blob = event.sequence() % BLOB_COUNT;
     var previous = new byte[Long.BYTES];
     blobs.read(blob, HASH_OFFSET, previous, Long.BYTES);
+    blobs.preload((blob + 1) % BLOB_COUNT);
     long hash = Event.mixHash(ByteBuffer.wrap(previous).getLong(), event.sequence());
     if (isRemoval(event)) {
       blobs.remove(blob);

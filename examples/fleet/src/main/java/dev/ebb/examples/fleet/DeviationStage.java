@@ -28,6 +28,10 @@ final class DeviationStage implements KeyedProcessFunction<Integer, Geofenced, D
 
   private static final int POINTS_BEHIND = 3;
   private static final int POINTS_AHEAD = 2;
+
+  /** The next leg is preloaded within this many waypoints of a leg's end. */
+  private static final int PRELOAD_DISTANCE = 8;
+
   private static final long MAX_ON_ROUTE_METERS = 500;
   private static final int ALERTING_RUN_LENGTH = 3;
 
@@ -106,6 +110,9 @@ final class DeviationStage implements KeyedProcessFunction<Integer, Geofenced, D
     int firstIndex = findFirstPointIndex(waypoint);
     int lastIndex = Math.min(Leg.POINT_COUNT - 1, waypoint % Leg.POINT_COUNT + POINTS_AHEAD);
     int length = (lastIndex - firstIndex + 1) * POINT_BYTES;
+    if (waypoint % Leg.POINT_COUNT >= Leg.POINT_COUNT - PRELOAD_DISTANCE) {
+      legs.preload(legNumber + 1);
+    }
     if (legs.read(legNumber, firstIndex * POINT_BYTES, nearbyPoints, length) < 0) {
       return DriverSample.UNROUTED;
     }
