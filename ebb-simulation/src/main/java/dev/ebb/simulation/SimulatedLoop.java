@@ -98,6 +98,10 @@ final class SimulatedLoop implements EventLoop {
     return offload(work, LOW_PRIORITY_OFFLOAD_NANOS);
   }
 
+  /** Offloaded work runs at one instant of simulated time. */
+  @Override
+  public void sleep(Duration duration) {}
+
   @Override
   public long getBusyNanos() {
     return busyNanos;

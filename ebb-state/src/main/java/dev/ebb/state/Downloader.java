@@ -23,16 +23,6 @@ final class Downloader {
   private static final Logger LOG = LoggerFactory.getLogger(Downloader.class);
   private static final int CHUNK_BYTES = 1 << 20;
   private static final int MAX_CHUNK_COUNT = 4;
-
-  /** What receiving and writing a byte costs a small VM. */
-  private static final double CPU_NANOS_PER_BYTE = 15;
-
-  /** Downloads use what the worker leaves below this load, within the next two limits. */
-  private static final double TARGET_LOAD = 0.65;
-
-  private static final double MIN_CORE_SHARE = 0.03;
-  private static final double MAX_CORE_SHARE = 0.5;
-
   private static final Duration DISK_RETRY_DELAY = Duration.ofSeconds(10);
 
   private final StateServices services;
@@ -41,7 +31,6 @@ final class Downloader {
   private final Map<RunSet, Runnable> tasks = new LinkedHashMap<>();
 
   private final Set<Run> busyRuns = new HashSet<>();
-  private double coreShare = MIN_CORE_SHARE;
   private long nextStartNanos;
   private boolean isWaiting;
 
@@ -57,15 +46,6 @@ final class Downloader {
 
   void removeTask(RunSet runSet) {
     tasks.remove(runSet);
-  }
-
-  /**
-   * The share falls at once and rises slowly, since {@code load} includes part of the downloads.
-   */
-  void setWorkerLoad(double load) {
-    double spareShare = Math.clamp(TARGET_LOAD - load, MIN_CORE_SHARE, MAX_CORE_SHARE);
-    coreShare =
-        busyRuns.isEmpty() && !isWaiting ? MIN_CORE_SHARE : Math.min(spareShare, coreShare + 0.01);
   }
 
   void startDownloads() {
@@ -110,7 +90,7 @@ final class Downloader {
     RemoteReader.Request request =
         run.createRequest(
             chunk.firstBlock(), chunk.endBlock(), RemoteReader.Priority.BULK, chunk.runSet().peer);
-    nextStartNanos = now + (long) (request.range().length() * CPU_NANOS_PER_BYTE / coreShare);
+    nextStartNanos = now + services.pacer().chargeTransfer(request.range().length()).toNanos();
     services
         .remoteReader()
         .read(
@@ -168,6 +148,8 @@ final class Downloader {
       if (endBlock == run.index.getBlockCount()) {
         file.write(run.index.encode().toByteBuffer(), run.index.getDataBytes());
       }
+      // The kernel would otherwise write hundreds of megabytes at once, and delay the log.
+      file.sync();
     }
   }
 }

@@ -98,6 +98,11 @@ final class Flusher implements RunBuilder.Listener {
   }
 
   @Override
+  public boolean isPaced() {
+    return false;
+  }
+
+  @Override
   public void onSuccess(List<Run> runs) {
     services.flushPermits().release();
     failureCount = 0;

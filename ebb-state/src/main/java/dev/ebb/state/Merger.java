@@ -16,6 +16,9 @@ final class Merger {
   private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
   private static final int MAX_SMALL_RUN_COUNT = 24;
 
+  /** Output of at least this fraction of the largest run, 8 MiB, gets a {@link PacedUpload}. */
+  private static final int LARGE_RUN_DIVISOR = 32;
+
   private final StateServices services;
   private final RunSet runSet;
   private final BooleanSupplier isUrgent;
@@ -121,10 +124,26 @@ final class Merger {
     }
 
     @Override
+    public boolean isPaced() {
+      return true;
+    }
+
+    @Override
     public void onSuccess(List<Run> runs) {
-      runSet.replace(range.start(), range.end(), runs);
       releaseResources();
-      resume();
+      Runnable replaceInputs =
+          () -> {
+            runSet.replace(range.start(), range.end(), runs);
+            resume();
+          };
+      long sizeBytes = runs.stream().mapToLong(run -> run.file.sizeBytes()).sum();
+      if (sizeBytes >= services.maxRunBytes() / LARGE_RUN_DIVISOR
+          && !isUrgent()
+          && inputs.stream().allMatch(run -> run.isUploaded)) {
+        new PacedUpload(services, runs, this).start(replaceInputs, Merger.this::resume);
+      } else {
+        replaceInputs.run();
+      }
     }
 
     @Override

@@ -8,6 +8,7 @@ import dev.ebb.state.format.RunIndex;
 import dev.ebb.state.format.RunWriter;
 import dev.ebb.state.storage.LocalFile;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
@@ -19,7 +20,10 @@ import org.jspecify.annotations.Nullable;
  * off the loop, so that the job can change its priority or be cancelled.
  */
 final class RunBuilder {
-  private static final int STEP_BYTES = 2 << 20;
+  private static final int STEP_BYTES = 1 << 20;
+
+  /** Smaller runs are often replaced before the kernel has written them. */
+  private static final int MIN_SYNCED_RUN_BYTES = 8 << 20;
 
   private final StateServices services;
   private final EntrySource source;
@@ -57,6 +61,9 @@ final class RunBuilder {
 
     boolean isCancelled();
 
+    /** Returns whether the job may take only the {@link Pacer}'s share, unless it is urgent. */
+    boolean isPaced();
+
     /** Receives the runs, which have disjoint keys. There are none if no entry was needed. */
     void onSuccess(List<Run> runs);
 
@@ -74,12 +81,20 @@ final class RunBuilder {
     } else if (isFinished) {
       listener.onSuccess(runs);
     } else {
+      boolean isPaced = listener.isPaced() && !listener.isUrgent();
       services
           .background()
           .runAtPriority(
               listener.isUrgent(),
-              this::runStep,
-              result -> continueJob(listener, result),
+              () -> runStep(isPaced),
+              result ->
+                  services
+                      .background()
+                      .schedule(
+                          isPaced && !result
+                              ? services.pacer().chargeMerge(STEP_BYTES)
+                              : Duration.ZERO,
+                          () -> continueJob(listener, result)),
               failure -> abort(listener, failure));
     }
   }
@@ -93,7 +108,7 @@ final class RunBuilder {
   }
 
   /** Returns whether the source is exhausted. */
-  private boolean runStep() throws IOException {
+  private boolean runStep(boolean isPaced) throws IOException {
     services.files().requireSpace(reservedDiskBytes);
     int byteCount = 0;
     while (byteCount < STEP_BYTES) {
@@ -103,6 +118,10 @@ final class RunBuilder {
       }
       addEntry(source.getHash(), source.getEntry());
       byteCount += source.getEntry().getEntryBytes();
+    }
+    if (isPaced && output != null && output.writer().getSizeBytes() >= MIN_SYNCED_RUN_BYTES) {
+      // The kernel would otherwise write hundreds of megabytes at once, and delay the log.
+      output.file().open().sync();
     }
     return false;
   }

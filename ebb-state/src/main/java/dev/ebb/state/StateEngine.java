@@ -12,6 +12,7 @@ import dev.ebb.state.cache.TaskCache;
 import dev.ebb.state.storage.AsyncSemaphore;
 import dev.ebb.state.storage.Background;
 import dev.ebb.state.storage.LocalFiles;
+import dev.ebb.state.storage.Pacer;
 import dev.ebb.state.storage.PeerClient;
 import dev.ebb.state.storage.PeerMessage;
 import dev.ebb.state.storage.PeerServer;
@@ -67,6 +68,7 @@ public final class StateEngine implements AutoCloseable {
         new StateServices(
             loop,
             background,
+            new Pacer(loop),
             objectStore,
             files,
             new RemoteReader(loop, network, objectStore, background),
@@ -111,9 +113,11 @@ public final class StateEngine implements AutoCloseable {
     return result;
   }
 
-  /** Sets the busy fraction of the worker's core, whose remainder paces the downloads. */
+  /**
+   * Sets the busy fraction of the core, which paces downloads and merges. Call it once a second.
+   */
   public void setWorkerLoad(double load) {
-    downloader.setWorkerLoad(load);
+    services.pacer().setWorkerLoad(load);
   }
 
   /** Returns the off-heap memory in use, which exceeds the budget only briefly. */

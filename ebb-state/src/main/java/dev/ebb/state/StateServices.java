@@ -5,6 +5,7 @@ import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.state.storage.AsyncSemaphore;
 import dev.ebb.state.storage.Background;
 import dev.ebb.state.storage.LocalFiles;
+import dev.ebb.state.storage.Pacer;
 import dev.ebb.state.storage.RemoteReader;
 
 /**
@@ -15,6 +16,7 @@ import dev.ebb.state.storage.RemoteReader;
 record StateServices(
     EventLoop loop,
     Background background,
+    Pacer pacer,
     ObjectStore objectStore,
     LocalFiles files,
     RemoteReader remoteReader,

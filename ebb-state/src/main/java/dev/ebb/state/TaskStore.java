@@ -71,8 +71,8 @@ public interface TaskStore extends AutoCloseable {
    * object store. Only one checkpoint or export may be in progress.
    *
    * <p>Every run that the store uploads is listed by this or {@link #startExport}. It is uploaded
-   * during that call, or earlier if the disk is low. A run that one result lists and the next omits
-   * is in no later result.
+   * during that call, or earlier if it is large or the disk is low. A run that one result lists and
+   * the next omits is in no later result.
    */
   CompletableFuture<List<RunFile>> checkpoint();
 

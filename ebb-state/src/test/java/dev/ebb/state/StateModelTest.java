@@ -12,8 +12,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -100,6 +102,7 @@ final class StateModelTest {
 
   private final class ModelTask {
     private final TaskId id;
+    private final Set<String> listedNames = new HashSet<>();
     private Node node = choose(nodes);
     private int epoch = 1;
     private StoreClient client;
@@ -181,7 +184,7 @@ final class StateModelTest {
       pendingModel = new HashMap<>(model);
     }
 
-    /** Commits the pending checkpoint, and deletes every object that it does not list. */
+    /** Commits the pending checkpoint, and deletes the objects that the store's contract allows. */
     void finishCheckpoint() throws IOException {
       if (pendingRuns == null) {
         return;
@@ -195,8 +198,11 @@ final class StateModelTest {
         assertThat(garbage.remove(run.name())).as("%s is uploaded", run).isTrue();
       }
       for (String name : garbage) {
-        simulation.getObjectStore().delete(name);
+        if (listedNames.contains(name) || !name.contains("/" + epoch + "-")) {
+          simulation.getObjectStore().delete(name);
+        }
       }
+      committedRuns.forEach(run -> listedNames.add(run.name()));
     }
 
     void recover() throws IOException {

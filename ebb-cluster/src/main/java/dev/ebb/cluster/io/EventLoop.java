@@ -43,6 +43,9 @@ public interface EventLoop extends Executor {
   /** Like {@link #offload}, on a thread that gets little CPU time while an event loop is busy. */
   <T> CompletableFuture<T> offloadAtLowPriority(Callable<T> work);
 
+  /** Blocks the caller, which must be offloaded work, for up to {@code duration}. */
+  void sleep(Duration duration);
+
   /** Returns the total time that this loop has spent not waiting for work. */
   long getBusyNanos();
 

@@ -19,6 +19,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -130,6 +131,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   @Override
   public <T> CompletableFuture<T> offloadAtLowPriority(Callable<T> work) {
     return offloadTo(lowPriorityPool, work);
+  }
+
+  @Override
+  public void sleep(Duration duration) {
+    LockSupport.parkNanos(duration.toNanos());
   }
 
   @Override
