@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class BlockFetcher {
   private static final int MAX_IDLE_TICK_COUNT = 10;
   private static final int MAX_PRELOAD_COUNT = 256;
+  private static final int MAX_ACTIONS_PER_PRELOAD = 16;
 
   private record BlockId(Run run, int block) {}
 
@@ -25,7 +26,7 @@ final class BlockFetcher {
   private final StateServices services;
   private final RunSet runSet;
   private final Set<BlockId> awaitedBlocks = new HashSet<>();
-  private final Map<BlockId, Runnable> preloads = new HashMap<>();
+  private final Map<BlockId, List<Runnable>> preloads = new HashMap<>();
   private final List<Runnable> waiters = new ArrayList<>();
 
   /**
@@ -77,10 +78,14 @@ final class BlockFetcher {
 
   /** Fetches a block and keeps it while {@code onFetched} runs. It may do nothing instead. */
   void preloadBlock(Run run, int block, Runnable onFetched) {
+    var id = new BlockId(run, block);
     if (preloads.size() < MAX_PRELOAD_COUNT && !isFetching(run, block)) {
-      var id = new BlockId(run, block);
-      preloads.put(id, onFetched);
+      preloads.put(id, new ArrayList<>());
       startFetch(id, Priority.PRELOAD);
+    }
+    List<Runnable> actions = preloads.get(id);
+    if (actions != null && actions.size() < MAX_ACTIONS_PER_PRELOAD) {
+      actions.add(onFetched);
     }
   }
 
@@ -153,14 +158,14 @@ final class BlockFetcher {
   }
 
   private void onFetched(BlockId id, Optional<Bytes> result) {
-    Runnable preload = preloads.remove(id);
+    List<Runnable> preloadActions = preloads.remove(id);
     int preloadCount = preloads.size();
     boolean isAwaited = awaitedBlocks.remove(id);
     if (result.isPresent() && !id.run.isReleased) {
       fetchedBlocks.put(id, new FetchedBlock(result.get(), tickCount));
       fetchedBytes += result.get().length();
-      if (preload != null) {
-        preload.run();
+      if (preloadActions != null) {
+        preloadActions.forEach(Runnable::run);
       }
       // A preload that goes on to an older run will read this block again.
       if (!isAwaited && preloads.size() == preloadCount) {
