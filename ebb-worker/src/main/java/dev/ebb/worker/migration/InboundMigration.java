@@ -64,12 +64,17 @@ final class InboundMigration {
             });
   }
 
-  void importChunk(MigrationMessage.Chunk chunk) {
-    if (store != null) {
-      store.importChunk(chunk.entries());
-      if (!chunk.isLastDelta()) {
-        store.whenWritable(() -> connection.send(new MigrationMessage.Ready()));
-      }
+  void importChunk(MigrationMessage.Chunk chunk, CopyPacer pacer) {
+    if (store == null) {
+      return;
+    }
+    store.importChunk(chunk.entries());
+    Runnable answer = () -> connection.send(new MigrationMessage.Ready());
+    if (chunk.pace() == MigrationMessage.Pace.PACED) {
+      long nanoTime = pacer.chargeChunk(chunk.entries().length());
+      store.whenWritable(() -> pacer.runAt(nanoTime, answer));
+    } else if (chunk.pace() == MigrationMessage.Pace.UNPACED) {
+      store.whenWritable(answer);
     }
   }
 

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The messages of one migration, which has a connection of its own. Closing it aborts. */
 sealed interface MigrationMessage {
   Protocol<MigrationMessage> PROTOCOL =
-      new Protocol<>("migration", 1, Codecs.ofSealed(MigrationMessage.class));
+      new Protocol<>("migration", 2, Codecs.ofSealed(MigrationMessage.class));
 
   /** Asks the target to open the task's store. It can fetch the runs from {@code source}. */
   record Offer(TaskId task, int epoch, Incarnation target, Address source, List<RunFile> runs)
@@ -24,8 +24,18 @@ sealed interface MigrationMessage {
   /** Asks the source for more. */
   record Ready() implements MigrationMessage {}
 
-  /** Cached entries. Those of the last delta are not answered. */
-  record Chunk(Bytes entries, boolean isLastDelta) implements MigrationMessage {}
+  /** Entries of the task's store. */
+  record Chunk(Bytes entries, Pace pace) implements MigrationMessage {}
+
+  /** When the target answers a chunk. */
+  enum Pace {
+    /** The task runs freely, so the answer waits for the {@link CopyPacer}. */
+    PACED,
+    /** The task is slowed by the copy, so the answer is immediate. */
+    UNPACED,
+    /** The task is frozen, and there is no answer. */
+    LAST_DELTA
+  }
 
   /**
    * The rest of the frozen task. The source's log holds all its blocks below {@code logEndIndex}.

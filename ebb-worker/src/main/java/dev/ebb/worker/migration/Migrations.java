@@ -28,12 +28,14 @@ public final class Migrations implements AutoCloseable {
   private final Map<OwnedTask, OutboundMigration> outbound = new LinkedHashMap<>();
   private final Map<Connection<MigrationMessage>, InboundMigration> inbound = new LinkedHashMap<>();
   private final WarmUp warmUp;
+  private final CopyPacer pacer;
   private final Cancellable listener;
 
   public Migrations(WorkerServices worker, TaskTable table) {
     this.worker = worker;
     this.table = table;
     warmUp = new WarmUp(worker.taskServices());
+    pacer = new CopyPacer(worker.loop());
     listener =
         worker.network().listen(MigrationMessage.PROTOCOL, worker.loop(), new InboundReceiver());
   }
@@ -50,7 +52,7 @@ public final class Migrations implements AutoCloseable {
       return;
     }
     var migration =
-        new OutboundMigration(worker, table, owned, member, () -> outbound.remove(owned));
+        new OutboundMigration(worker, table, owned, member, pacer, () -> outbound.remove(owned));
     outbound.put(owned, migration);
     migration.start();
   }
@@ -106,7 +108,7 @@ public final class Migrations implements AutoCloseable {
         InboundMigration migration,
         MigrationMessage.Chunk chunk) {
       try {
-        migration.importChunk(chunk);
+        migration.importChunk(chunk, pacer);
       } catch (DecodingException e) {
         LOGGER.warn("Refusing the migration of {}: {}", migration.getTask(), e.getMessage());
         refuse(connection);

@@ -8,6 +8,7 @@ import dev.ebb.cluster.io.Receiver;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.state.StateExport;
+import dev.ebb.worker.migration.MigrationMessage.Pace;
 import dev.ebb.worker.ownership.OwnedTask;
 import dev.ebb.worker.ownership.TaskTable;
 import dev.ebb.worker.ownership.WorkerServices;
@@ -32,9 +33,6 @@ import org.slf4j.LoggerFactory;
 final class OutboundMigration implements Receiver<MigrationMessage> {
   private static final Logger LOGGER = LoggerFactory.getLogger(OutboundMigration.class);
 
-  /** With one chunk in flight, this leaves most of both cores to their tasks. */
-  private static final Duration CHUNK_INTERVAL = Duration.ofMillis(4);
-
   private static final Duration SPILL_POLL_INTERVAL = Duration.ofMillis(1);
   private static final Duration COPY_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration PAUSE_TIMEOUT = Duration.ofMillis(800);
@@ -54,6 +52,7 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
   private final OwnedTask owned;
   private final Task task;
   private final Member target;
+  private final CopyPacer pacer;
   private final Runnable onEnd;
   private Step step = Step.COPYING;
   private boolean holdsLock;
@@ -64,11 +63,19 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
   private long startNanos;
   private long offerNanos;
   private boolean hasSentSample;
+  private long nextChunkNanos;
   private long freezeNanos;
   private long handoverNanos;
 
   OutboundMigration(
-      WorkerServices worker, TaskTable table, OwnedTask owned, Member target, Runnable onEnd) {
+      WorkerServices worker,
+      TaskTable table,
+      OwnedTask owned,
+      Member target,
+      CopyPacer pacer,
+      Runnable onEnd) {
+    this.pacer = pacer;
+    nextChunkNanos = worker.loop().getNanoTime();
     this.worker = worker;
     this.table = table;
     this.owned = owned;
@@ -93,7 +100,7 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
   @Override
   public void onMessage(Connection<MigrationMessage> source, MigrationMessage message) {
     if (message instanceof MigrationMessage.Ready && step == Step.COPYING) {
-      worker.loop().schedule(CHUNK_INTERVAL, this::continueCopy);
+      pacer.runAt(nextChunkNanos, this::continueCopy);
     } else if (message instanceof MigrationMessage.Resumed && step == Step.HANDED_OVER) {
       recordMove();
       end();
@@ -161,7 +168,8 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
       copy.endThrottling();
       setTimeout(COPY_TIMEOUT);
       task.runBetweenBlocks(this::freeze);
-    } else if (trySendChunk(copy, /* isLastDelta= */ false, this::continueCopy)) {
+    } else if (trySendChunk(
+        copy, copy.hasBudget() ? Pace.PACED : Pace.UNPACED, this::continueCopy)) {
       setTimeout(copy.isThrottling() ? PAUSE_TIMEOUT : COPY_TIMEOUT);
     }
   }
@@ -169,7 +177,7 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
   /**
    * Returns false if it has aborted, or will run {@code retry} because a spill is being written.
    */
-  private boolean trySendChunk(StateCopy source, boolean isLastDelta, Runnable retry) {
+  private boolean trySendChunk(StateCopy source, Pace pace, Runnable retry) {
     boolean wasThrottling = source.isThrottling();
     Bytes entries;
     try {
@@ -179,7 +187,10 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
       return false;
     }
     if (entries.length() > 0) {
-      send(new MigrationMessage.Chunk(entries, isLastDelta));
+      send(new MigrationMessage.Chunk(entries, pace));
+      if (pace == Pace.PACED) {
+        nextChunkNanos = pacer.chargeChunk(entries.length());
+      }
       return true;
     }
     if (step == Step.COPYING && source.isThrottling() && !wasThrottling) {
@@ -209,7 +220,7 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
       return;
     }
     while (!copy.isComplete()) {
-      if (!trySendChunk(copy, /* isLastDelta= */ true, () -> sendLastDelta(snapshot))) {
+      if (!trySendChunk(copy, Pace.LAST_DELTA, () -> sendLastDelta(snapshot))) {
         return;
       }
     }
