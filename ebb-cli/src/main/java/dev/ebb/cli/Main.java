@@ -6,6 +6,7 @@ import dev.ebb.cli.admin.ResumeCommand;
 import dev.ebb.cli.admin.ScaleCommand;
 import dev.ebb.cli.admin.StatusCommand;
 import dev.ebb.cli.config.ConfigFile;
+import dev.ebb.cli.credentials.CredentialsCommand;
 import dev.ebb.cli.local.LocalCommand;
 import dev.ebb.cli.node.NodeCommand;
 import dev.ebb.cli.options.ConfigurationException;
@@ -30,6 +31,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       LocalCommand.class,
       NodeCommand.class,
+      CredentialsCommand.class,
       StatusCommand.class,
       ScaleCommand.class,
       DrainCommand.class,

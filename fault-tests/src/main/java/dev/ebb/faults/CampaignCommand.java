@@ -1,5 +1,6 @@
 package dev.ebb.faults;
 
+import dev.ebb.faults.client.Endpoint;
 import dev.ebb.faults.client.Polling;
 import dev.ebb.faults.client.Workload;
 import dev.ebb.faults.cluster.Cluster;
@@ -87,7 +88,11 @@ final class CampaignCommand implements Callable<Integer> {
   private void runScenarios(Cluster cluster, History history) throws InterruptedException {
     Duration timeout = options.getRecoveryTimeout();
     var workload =
-        new Workload(cluster.getBootstrapServers(), options.eventsPerSecond, options.seed, history);
+        new Workload(
+            new Endpoint(cluster.getBootstrapServers(), cluster.getAdminCredentials()),
+            options.eventsPerSecond,
+            options.seed,
+            history);
     var nemesis = new Nemesis(cluster, workload, history, options.seed, timeout);
     try {
       if (scalingCycleCount > 0) {

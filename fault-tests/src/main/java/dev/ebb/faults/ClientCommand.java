@@ -1,5 +1,6 @@
 package dev.ebb.faults;
 
+import dev.ebb.faults.client.Endpoint;
 import dev.ebb.faults.client.Workload;
 import dev.ebb.faults.history.Entry;
 import dev.ebb.faults.history.History;
@@ -25,6 +26,12 @@ final class ClientCommand implements Callable<Integer> {
   @Option(names = "--bootstrap", paramLabel = "HOST:PORT,...", required = true)
   private String bootstrapServers;
 
+  @Option(
+      names = "--credentials",
+      paramLabel = "DIR",
+      description = "A user who may produce and consume.")
+  private @Nullable Path credentialsDirectory;
+
   @Option(names = "--history", paramLabel = "FILE", required = true)
   private Path historyFile;
 
@@ -40,7 +47,12 @@ final class ClientCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (var history = new History(historyFile)) {
-      var workload = new Workload(bootstrapServers, options.eventsPerSecond, options.seed, history);
+      var workload =
+          new Workload(
+              new Endpoint(bootstrapServers, credentialsDirectory),
+              options.eventsPerSecond,
+              options.seed,
+              history);
       long startMs = System.currentTimeMillis();
       for (int second = 0; second < durationSeconds; second++) {
         Thread.sleep(Duration.ofSeconds(1));

@@ -13,17 +13,16 @@ import java.util.Optional;
 public final class AdminClient implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
-  private final URI statusUri;
-  private final HttpClient httpClient =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final HttpRequest request;
+  private final HttpClient httpClient;
 
-  public AdminClient(URI adminUri) {
-    statusUri = adminUri.resolve("/status");
+  public AdminClient(URI adminUri, Credentials credentials) throws IOException {
+    request = credentials.createRequest(adminUri.resolve("/status")).timeout(TIMEOUT).build();
+    httpClient = credentials.createHttpClient();
   }
 
   /** Returns nothing while the cluster cannot answer, as during the election of a leader. */
   Optional<ClusterStatus> fetchStatus() throws InterruptedException {
-    HttpRequest request = HttpRequest.newBuilder(statusUri).timeout(TIMEOUT).build();
     try {
       HttpResponse<String> response =
           httpClient.send(request, HttpResponse.BodyHandlers.ofString());
@@ -46,7 +45,8 @@ public final class AdminClient implements AutoCloseable {
       Thread.sleep(TIMEOUT);
     }
     throw new IOException(
-        "%s did not report a ready cluster within %d s".formatted(statusUri, timeout.toSeconds()));
+        "%s did not report a ready cluster within %d s"
+            .formatted(request.uri(), timeout.toSeconds()));
   }
 
   @Override

@@ -52,7 +52,8 @@ public final class LocalCluster implements AutoCloseable {
   private final int port = FreePorts.findRange(2);
   private final int httpPort = port + 1;
   private final Path directory;
-  private final AdminClient adminClient = new AdminClient(getAdminUri());
+  private final AdminClient adminClient;
+  private final URI adminUri;
 
   /** One entry per start. All but the last have been killed. */
   private final List<ProcessTree> processTrees = new ArrayList<>();
@@ -60,6 +61,13 @@ public final class LocalCluster implements AutoCloseable {
   private boolean closed;
 
   public LocalCluster(Config config) throws IOException {
+    this(config, Credentials.NONE);
+  }
+
+  /** Prepares a cluster whose status is read with {@code credentials}. */
+  public LocalCluster(Config config, Credentials credentials) throws IOException {
+    adminUri = URI.create(credentials.getUrlScheme() + "://" + HOST + ":" + httpPort);
+    adminClient = new AdminClient(adminUri, credentials);
     this.config = config;
     this.directory =
         Files.createTempDirectory(config.parentDirectory().toAbsolutePath(), "ebb-benchmark-");
@@ -80,7 +88,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public URI getAdminUri() {
-    return URI.create("http://" + HOST + ":" + httpPort);
+    return adminUri;
   }
 
   /** Starts {@code ebb local}, and waits for its {@code ready} line. */

@@ -2,8 +2,10 @@ package dev.ebb.benchmarks.command;
 
 import dev.ebb.benchmarks.checker.Checker;
 import dev.ebb.benchmarks.checker.PipelineOutput;
+import dev.ebb.benchmarks.cluster.Credentials;
 import dev.ebb.benchmarks.generator.Generator;
 import dev.ebb.benchmarks.workload.Workload;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -95,6 +97,16 @@ final class ClientOptions {
       showDefaultValue = CommandLine.Help.Visibility.NEVER)
   private Duration stragglerTimeout = Duration.ofMinutes(2);
 
+  @Option(
+      names = "--credentials",
+      description =
+          "For a secured cluster: the directory of a user who may produce, consume and monitor.")
+  private @Nullable Path credentialsDirectory;
+
+  Credentials getCredentials() {
+    return new Credentials(credentialsDirectory);
+  }
+
   Generator createGenerator(String bootstrap, Workload workload, Generator.Slice slice) {
     Map<String, Object> settings = mergeSettings(bootstrap, PRODUCER_SETTINGS, producerOverrides);
     List<KafkaProducer<byte[], byte[]>> producers =
@@ -126,11 +138,12 @@ final class ClientOptions {
     return Math.clamp(neededCount, 1, Runtime.getRuntime().availableProcessors());
   }
 
-  private static Map<String, Object> mergeSettings(
+  private Map<String, Object> mergeSettings(
       String bootstrap, Map<String, Object> clientSettings, Map<String, String> overrides) {
     var settings = new HashMap<>(COMMON_SETTINGS);
     settings.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, bootstrap);
     settings.putAll(clientSettings);
+    settings.putAll(getCredentials().readKafkaSettings());
     settings.putAll(overrides);
     return settings;
   }

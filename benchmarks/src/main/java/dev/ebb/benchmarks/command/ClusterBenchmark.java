@@ -27,7 +27,7 @@ record ClusterBenchmark(
   int runBenchmark() throws IOException, InterruptedException, ExecutionException {
     Report.printLine("workload: %s", workload);
     Result result;
-    try (var cluster = new LocalCluster(config)) {
+    try (var cluster = new LocalCluster(config, clients.getCredentials())) {
       startCluster(cluster);
       result = runWorkload(cluster);
     }

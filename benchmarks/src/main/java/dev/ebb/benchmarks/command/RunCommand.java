@@ -41,7 +41,7 @@ public final class RunCommand implements Callable<Integer> {
     if (adminUri == null) {
       return runWorkload(workload, null);
     }
-    try (var admin = new AdminClient(adminUri)) {
+    try (var admin = new AdminClient(adminUri, clients.getCredentials())) {
       return runWorkload(workload, ClusterMonitor.ofRemote(admin));
     }
   }

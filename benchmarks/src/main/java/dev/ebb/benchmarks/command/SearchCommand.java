@@ -104,7 +104,7 @@ public final class SearchCommand implements Callable<Integer> {
     Workload workload = workloadOptions.createConstantWorkload(MAX_DURATION);
     Experiment.Config config = createConfig();
     Report.printLine("workload: %s", workload);
-    try (var admin = new AdminClient(adminUri)) {
+    try (var admin = new AdminClient(adminUri, clients.getCredentials())) {
       admin.awaitReady(Duration.ofMinutes(3));
       return runExperiment(workload, config, admin);
     }

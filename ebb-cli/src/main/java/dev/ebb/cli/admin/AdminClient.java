@@ -1,5 +1,6 @@
 package dev.ebb.cli.admin;
 
+import dev.ebb.cli.credentials.UserCredentials;
 import dev.ebb.cli.http.Json;
 import dev.ebb.cli.options.ConfigurationException;
 import dev.ebb.cluster.metadata.Waiver;
@@ -15,6 +16,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -24,24 +26,25 @@ public final class AdminClient implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   private final URI url;
+  private final @Nullable UserCredentials credentials;
   private final HttpClient client;
 
-  public AdminClient(URI url) {
+  public AdminClient(URI url, @Nullable UserCredentials credentials) {
     if (!List.of("http", "https").contains(String.valueOf(url.getScheme()))
         || url.getHost() == null) {
       throw new ConfigurationException("--url " + url + " is not of the form http://host:port");
     }
     this.url = url;
-    client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-  }
-
-  /** Returns whether the cluster has a leader, and all of its tasks are running. */
-  public boolean isClusterReady() throws InterruptedException {
-    try {
-      return getStatus().isReady();
-    } catch (IOException _) {
-      return false;
+    this.credentials = credentials;
+    HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+    if (credentials != null && credentials.getTlsContext().isPresent()) {
+      if (!url.getScheme().equals("https")) {
+        throw new ConfigurationException(
+            "--url " + url + " must be https, since --credentials are for TLS");
+      }
+      builder.sslContext(credentials.getTlsContext().get());
     }
+    client = builder.build();
   }
 
   ClusterStatus getStatus() throws IOException, InterruptedException {
@@ -80,13 +83,19 @@ public final class AdminClient implements AutoCloseable {
   }
 
   private JsonNode send(HttpRequest.Builder request) throws IOException, InterruptedException {
+    if (credentials != null) {
+      request.header("Authorization", credentials.getAuthorizationHeader());
+    }
     HttpResponse<String> response;
     JsonNode body;
     try {
       response = client.send(request.timeout(TIMEOUT).build(), BodyHandlers.ofString());
       body = Json.MAPPER.readTree(response.body());
     } catch (IOException | JacksonException failure) {
-      String cause = failure.getClass().getSimpleName();
+      String cause =
+          failure instanceof SSLException
+              ? failure.getMessage()
+              : failure.getClass().getSimpleName();
       throw new IOException("no Ebb cluster answers at " + url + " (" + cause + ")", failure);
     }
     if (response.statusCode() != HttpURLConnection.HTTP_OK) {

@@ -1,6 +1,7 @@
 package dev.ebb.cli.admin;
 
 import com.sun.net.httpserver.HttpServer;
+import dev.ebb.cli.http.AccessPolicy;
 import dev.ebb.cli.http.HttpServers;
 import dev.ebb.cli.http.Json;
 import dev.ebb.cli.http.Route;
@@ -9,6 +10,7 @@ import dev.ebb.cluster.Address;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.coordinator.ClusterOverview;
+import dev.ebb.coordinator.ClusterStatus;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.util.Collection;
@@ -19,18 +21,24 @@ import java.util.function.Function;
 
 /** A process's HTTP port. It serves the admin API, and the routes that are added to it. */
 public final class AdminServer implements AutoCloseable {
-  private final Router router = new Router();
+  private final Router router;
   private final Function<AdminMessage, CompletableFuture<AdminMessage.Reply>> leader;
   private final HttpServer server;
   private final URI url;
 
   /** Starts to serve at {@code address}, where port 0 chooses a free port. */
   public AdminServer(
-      Address address, EventLoop loop, Network network, Collection<Address> coordinators) {
+      Address address,
+      EventLoop loop,
+      Network network,
+      Collection<Address> coordinators,
+      AccessPolicy policy) {
+    router = new Router(policy);
     leader = request -> LeaderRelay.send(loop, network, coordinators, request);
     addRoutes(new AdminRoutes(leader.andThen(CompletableFuture::join)).createRoutes());
-    server = HttpServers.startServer(address, router);
-    url = URI.create("http://" + new Address(address.host(), server.getAddress().getPort()));
+    server = HttpServers.startServer(address, router, policy.getTls().orElse(null));
+    String scheme = policy.getTls().isPresent() ? "https://" : "http://";
+    url = URI.create(scheme + new Address(address.host(), server.getAddress().getPort()));
   }
 
   public void addRoutes(List<Route> routes) {
@@ -46,6 +54,13 @@ public final class AdminServer implements AutoCloseable {
                 reply.statusCode() == HttpURLConnection.HTTP_OK
                     ? Optional.of(Json.MAPPER.readValue(reply.json(), ClusterOverview.class))
                     : Optional.empty());
+  }
+
+  /** Returns whether the cluster has a leader, and all of its tasks are running. */
+  public boolean isClusterReady() {
+    AdminMessage.Reply reply = leader.apply(new AdminMessage.GetStatus()).join();
+    return reply.statusCode() == HttpURLConnection.HTTP_OK
+        && Json.MAPPER.readValue(reply.json(), ClusterStatus.class).isReady();
   }
 
   public URI getUrl() {

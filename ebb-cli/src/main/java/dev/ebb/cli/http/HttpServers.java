@@ -2,12 +2,16 @@ package dev.ebb.cli.http;
 
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
 import dev.ebb.cli.options.ConfigurationException;
 import dev.ebb.cluster.Address;
+import dev.ebb.cluster.security.Tls;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 
 /** Starts the JDK's HTTP server. */
 public final class HttpServers {
@@ -25,10 +29,12 @@ public final class HttpServers {
   private HttpServers() {}
 
   /** Serves every path at {@code address} with {@code handler}, which may block. */
-  public static HttpServer startServer(Address address, HttpHandler handler) {
+  public static HttpServer startServer(Address address, HttpHandler handler, @Nullable Tls tls) {
     try {
       var socketAddress = new InetSocketAddress(address.host(), address.port());
-      HttpServer server = HttpServer.create(socketAddress, 0, "/", handler);
+      HttpServer server =
+          tls == null ? HttpServer.create(socketAddress, 0) : createTlsServer(socketAddress, tls);
+      server.createContext("/", handler);
       // A thread per connection, since an incomplete request blocks its thread until the timeout.
       server.setExecutor(
           Executors.newCachedThreadPool(Thread.ofPlatform().name("http-", 1).daemon().factory()));
@@ -38,5 +44,12 @@ public final class HttpServers {
       throw new ConfigurationException(
           "cannot serve HTTP on " + address + ": " + failure.getMessage(), failure);
     }
+  }
+
+  private static HttpsServer createTlsServer(InetSocketAddress address, Tls tls)
+      throws IOException {
+    HttpsServer server = HttpsServer.create(address, 0);
+    server.setHttpsConfigurator(new HttpsConfigurator(tls.getServerContext()));
+    return server;
   }
 }

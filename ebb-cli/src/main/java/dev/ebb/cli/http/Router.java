@@ -12,6 +12,12 @@ import java.util.stream.Collectors;
 public final class Router implements HttpHandler {
   private final List<Route> routes = new CopyOnWriteArrayList<>();
 
+  private final AccessPolicy policy;
+
+  public Router(AccessPolicy policy) {
+    this.policy = policy;
+  }
+
   public void addRoutes(List<Route> addedRoutes) {
     routes.addAll(addedRoutes);
   }
@@ -25,8 +31,10 @@ public final class Router implements HttpHandler {
 
   private Response createResponse(HttpExchange exchange) throws IOException {
     try {
+      policy.checkOrigin(exchange);
       String path = exchange.getRequestURI().getPath();
       Route route = findRoute(exchange.getRequestMethod(), path);
+      policy.checkRight(exchange, route.right());
       return route
           .handler()
           .handle(new Request(exchange, path.substring(route.getPrefix().length())));

@@ -2,9 +2,9 @@ package dev.ebb.cli.local;
 
 import static dev.ebb.cli.local.ClusterDirectory.HOST;
 
-import dev.ebb.cli.admin.AdminClient;
 import dev.ebb.cli.admin.AdminServer;
 import dev.ebb.cli.config.ConfigFile;
+import dev.ebb.cli.credentials.CredentialsOption;
 import dev.ebb.cli.monitoring.MonitoringRoutes;
 import dev.ebb.cli.options.DataDirectoryLock;
 import dev.ebb.cli.options.Failures;
@@ -19,7 +19,6 @@ import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.system.NettyEventLoop;
 import dev.ebb.cluster.system.NettyNetwork;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -87,6 +86,7 @@ public final class LocalCommand implements Callable<Integer> {
 
   @Mixin private MemoryOptions memoryOptions;
   @Mixin private StoreOptions storeOptions;
+  @Mixin private CredentialsOption security;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -115,15 +115,23 @@ public final class LocalCommand implements Callable<Integer> {
   private void runCluster(NodeCommandFactory commands) throws IOException, InterruptedException {
     Collection<Address> coordinators = commands.coordinators().values();
     try (var loop = new NettyEventLoop("admin", Failures::halt);
-        var network = new NettyNetwork(loop, new Address(HOST, 0), HOST);
-        var admin = new AdminServer(new Address(HOST, httpPort), loop, network, coordinators);
-        var supervisor = new Supervisor(commands, cpuSet)) {
+        var network =
+            new NettyNetwork(loop, new Address(HOST, 0), HOST, security.getCredentials());
+        var admin =
+            new AdminServer(
+                new Address(HOST, httpPort),
+                loop,
+                network,
+                coordinators,
+                security.createAccessPolicy(HOST));
+        var supervisor = new Supervisor(commands, network.getAddress(), cpuSet)) {
+      ProvisioningServer.listen(loop, network, supervisor);
       admin.addRoutes(MonitoringRoutes.createRoutes(new ClusterMonitor(loop, admin)));
       Runtime.getRuntime().addShutdownHook(new Thread(supervisor::close));
       for (NodeId node : listInitialNodes(commands)) {
         supervisor.startNode(node);
       }
-      awaitReady(admin.getUrl(), supervisor);
+      awaitReady(admin, supervisor);
       System.out.printf(
           "ready kafka=%s admin=%s data=%s%n",
           new Address(HOST, kafkaPort), admin.getUrl(), commands.directory().root());
@@ -144,15 +152,14 @@ public final class LocalCommand implements Callable<Integer> {
     return nodes;
   }
 
-  private static void awaitReady(URI adminUrl, Supervisor supervisor) throws InterruptedException {
-    try (var client = new AdminClient(adminUrl)) {
-      do {
-        var failure = supervisor.getStartFailures().poll(READY_POLL_MS, TimeUnit.MILLISECONDS);
-        if (failure != null) {
-          throw failure;
-        }
-      } while (!client.isClusterReady());
-    }
+  private static void awaitReady(AdminServer admin, Supervisor supervisor)
+      throws InterruptedException {
+    do {
+      var failure = supervisor.getStartFailures().poll(READY_POLL_MS, TimeUnit.MILLISECONDS);
+      if (failure != null) {
+        throw failure;
+      }
+    } while (!admin.isClusterReady());
   }
 
   private List<String> createSharedArguments(ClusterDirectory directory, WorkerRange workers) {

@@ -3,7 +3,6 @@ package dev.ebb.cli.local;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
 import java.lang.management.ManagementFactory;
-import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,7 +24,7 @@ record NodeCommandFactory(
   /** Named as text, since the entry point depends on this package. */
   private static final String MAIN_CLASS = "dev.ebb.cli.Main";
 
-  List<String> createCommand(NodeId node, URI supervisorUrl) {
+  List<String> createCommand(NodeId node, Address supervisorAddress) {
     var command = new ArrayList<String>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
@@ -43,7 +42,7 @@ record NodeCommandFactory(
     command.add("--port=" + (node.value() == 1 ? kafkaPort : 0));
     command.add("--internal-port=" + (coordinator == null ? 0 : coordinator.port()));
     command.add("--http-port=0");
-    command.add("--supervisor=" + supervisorUrl);
+    command.add("--supervisor=" + supervisorAddress);
     coordinators.forEach(
         (id, address) -> command.add("--coordinators=" + id.value() + "=" + address));
     command.addAll(sharedArguments);

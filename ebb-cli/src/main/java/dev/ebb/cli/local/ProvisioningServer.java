@@ -1,73 +1,46 @@
 package dev.ebb.cli.local;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
-import dev.ebb.cli.http.HttpServers;
-import dev.ebb.cluster.Address;
+import dev.ebb.cli.provision.ProvisioningMessage;
 import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.io.Network;
 import java.io.IOException;
-import java.net.HttpURLConnection;
-import java.net.URI;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * The supervisor's side of the local provisioner: {@code PUT /workers/N} starts worker N, and
- * {@code DELETE /workers/N} releases it.
- */
-final class ProvisioningServer implements AutoCloseable {
+/** The supervisor's side of the local provisioner, which starts and releases workers. */
+final class ProvisioningServer {
   private static final Logger LOG = LoggerFactory.getLogger(ProvisioningServer.class);
-  private static final String PATH_PREFIX = "/workers/";
 
-  private final Supervisor supervisor;
-  private final HttpServer server;
+  private ProvisioningServer() {}
 
-  ProvisioningServer(Supervisor supervisor) {
-    this.supervisor = supervisor;
-    server = HttpServers.startServer(new Address(ClusterDirectory.HOST, 0), this::handleExchange);
+  static void listen(EventLoop loop, Network network, Supervisor supervisor) {
+    network.listen(
+        ProvisioningMessage.PROTOCOL,
+        loop,
+        (connection, request) ->
+            loop.whenComplete(
+                loop.offload(() -> handleRequest(request, supervisor)),
+                connection::send,
+                failure -> {
+                  LOG.warn("{} failed: {}", request, failure.toString());
+                  connection.close();
+                }));
   }
 
-  /** Returns the URL to which a node's id is appended. */
-  URI getUrl() {
-    var address = new Address(ClusterDirectory.HOST, server.getAddress().getPort());
-    return URI.create("http://" + address + PATH_PREFIX);
-  }
-
-  @Override
-  public void close() {
-    server.stop(0);
-  }
-
-  private void handleExchange(HttpExchange exchange) throws IOException {
-    try (exchange) {
-      String path = exchange.getRequestURI().getPath();
-      int statusCode =
-          path.matches(PATH_PREFIX + "\\d{1,9}")
-              ? handleRequest(
-                  exchange.getRequestMethod(),
-                  new NodeId(Integer.parseInt(path.substring(PATH_PREFIX.length()))))
-              : HttpURLConnection.HTTP_NOT_FOUND;
-      exchange.sendResponseHeaders(statusCode, -1);
+  private static ProvisioningMessage handleRequest(
+      ProvisioningMessage request, Supervisor supervisor) throws IOException, InterruptedException {
+    // A coordinator runs for as long as the cluster does, and its data is never deleted.
+    if (request instanceof ProvisioningMessage.StartWorker(NodeId node) && !isCoordinator(node)) {
+      supervisor.startNode(node);
+    } else if (request instanceof ProvisioningMessage.ReleaseWorker(NodeId node)
+        && !isCoordinator(node)) {
+      supervisor.releaseNode(node);
     }
+    return new ProvisioningMessage.Done();
   }
 
-  private int handleRequest(String method, NodeId node) {
-    if (node.value() <= ClusterDirectory.COORDINATOR_COUNT) {
-      // A coordinator runs for as long as the cluster does, and its data is never deleted.
-      return HttpURLConnection.HTTP_NO_CONTENT;
-    }
-    try {
-      switch (method) {
-        case "PUT" -> supervisor.startNode(node);
-        case "DELETE" -> supervisor.releaseNode(node);
-        default -> {
-          return HttpURLConnection.HTTP_BAD_METHOD;
-        }
-      }
-      return HttpURLConnection.HTTP_NO_CONTENT;
-    } catch (IOException | InterruptedException failure) {
-      LOG.warn("Cannot release {}: {}", node, failure.toString());
-      return HttpURLConnection.HTTP_INTERNAL_ERROR;
-    }
+  private static boolean isCoordinator(NodeId node) {
+    return node.value() <= ClusterDirectory.COORDINATOR_COUNT;
   }
 }

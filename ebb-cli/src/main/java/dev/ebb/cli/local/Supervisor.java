@@ -1,6 +1,7 @@
 package dev.ebb.cli.local;
 
 import dev.ebb.cli.options.ConfigurationException;
+import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,7 +23,7 @@ final class Supervisor implements AutoCloseable {
 
   private final NodeCommandFactory commands;
   private final @Nullable CpuSet cpuSet;
-  private final ProvisioningServer provisioningServer;
+  private final Address address;
   private final Map<NodeId, NodeProcess> processes = new TreeMap<>();
   private final Map<NodeId, Integer> pinnedCpus = new HashMap<>();
   private final BlockingQueue<ConfigurationException> startFailures = new LinkedBlockingQueue<>();
@@ -31,12 +32,13 @@ final class Supervisor implements AutoCloseable {
   /**
    * Creates a supervisor without nodes.
    *
+   * @param address where the leader reaches the {@link ProvisioningServer}
    * @param cpuSet the CPUs to pin nodes to, or null to leave them to the operating system
    */
-  Supervisor(NodeCommandFactory commands, @Nullable CpuSet cpuSet) {
+  Supervisor(NodeCommandFactory commands, Address address, @Nullable CpuSet cpuSet) {
     this.commands = commands;
     this.cpuSet = cpuSet;
-    provisioningServer = new ProvisioningServer(this);
+    this.address = address;
   }
 
   /** Returns the queue of the processes that could not start, or rejected their configuration. */
@@ -55,7 +57,7 @@ final class Supervisor implements AutoCloseable {
       pinnedCpus.put(node, cpu);
       command.addAll(CpuSet.createPinningPrefix(cpu));
     }
-    command.addAll(commands.createCommand(node, provisioningServer.getUrl()));
+    command.addAll(commands.createCommand(node, address));
     Path logFile = commands.directory().getLogFile(node);
     var process = new NodeProcess(node, command, logFile, startFailures::add);
     processes.put(node, process);
@@ -82,7 +84,6 @@ final class Supervisor implements AutoCloseable {
   @Override
   public synchronized void close() {
     isClosed = true;
-    provisioningServer.close();
     processes.values().forEach(NodeProcess::requestStop);
     try {
       for (NodeProcess process : processes.values()) {

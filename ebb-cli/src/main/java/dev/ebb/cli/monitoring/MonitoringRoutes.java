@@ -35,7 +35,7 @@ public final class MonitoringRoutes {
         new Route("GET", "/health", Right.NONE, _ -> checkHealth(subject)),
         new Route("GET", "/ready", Right.NONE, _ -> checkReadiness(subject)),
         new Route("GET", "/metrics", Right.ADMINISTER, _ -> exportMetrics(subject)),
-        new Route("GET", "/", Right.NONE, _ -> readAsset("index.html")),
+        new Route("GET", "/", Right.MONITOR, _ -> readAsset("index.html")),
         new Route("GET", "/dashboard/*", Right.NONE, request -> readAsset(request.pathSuffix())));
   }
 

@@ -74,7 +74,12 @@ public final class NodeCommand implements Callable<Integer> {
       ObjectStore store = storeOptions.openStore();
       var replicaLoop = new NettyEventLoop("replica", Failures::halt);
       var bindAddress = new Address(options.bindHost, options.getInternalPort());
-      var network = new NettyNetwork(replicaLoop, bindAddress, options.getAdvertisedHost());
+      var network =
+          new NettyNetwork(
+              replicaLoop,
+              bindAddress,
+              options.getAdvertisedHost(),
+              options.security.getCredentials());
       startHttpServer(replicaLoop, network);
       WorkerRole workerRole =
           options.hasRole(Role.WORKER)
@@ -95,7 +100,13 @@ public final class NodeCommand implements Callable<Integer> {
 
   private void startHttpServer(EventLoop loop, Network network) {
     var httpAddress = new Address(options.bindHost, options.httpPort);
-    var admin = new AdminServer(httpAddress, loop, network, options.getCoordinatorAddresses());
+    var admin =
+        new AdminServer(
+            httpAddress,
+            loop,
+            network,
+            options.getCoordinatorAddresses(),
+            options.security.createAccessPolicy(options.getAdvertisedHost()));
     admin.addRoutes(MonitoringRoutes.createRoutes(monitor));
     LOG.info("Serving HTTP at {}; waiting for the coordinators", admin.getUrl());
   }
@@ -111,7 +122,7 @@ public final class NodeCommand implements Callable<Integer> {
     var loop = new NettyEventLoop("coordinator", Failures::halt);
     Provisioner provisioner =
         provisionerOptions.createProvisioner(
-            loop, options.getCoordinatorIds(), scalingOptions.getProvisionDelay());
+            loop, network, options.getCoordinatorIds(), scalingOptions.getProvisionDelay());
     var consensus = new RatisConsensus(loop, network, options.createRaftConfig(), identity);
     Coordinator coordinator =
         awaitStart(

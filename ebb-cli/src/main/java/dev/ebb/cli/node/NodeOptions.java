@@ -1,5 +1,6 @@
 package dev.ebb.cli.node;
 
+import dev.ebb.cli.credentials.CredentialsOption;
 import dev.ebb.cli.options.ConfigurationException;
 import dev.ebb.cli.options.Ports;
 import dev.ebb.cluster.Address;
@@ -15,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** A node's identity, addresses and files. */
@@ -91,6 +93,8 @@ final class NodeOptions {
       description = "The longest drain after SIGTERM. Default: 2m.")
   Duration drainTimeout = Duration.ofMinutes(2);
 
+  @Mixin CredentialsOption security = new CredentialsOption();
+
   /** Throws if the options contradict each other. */
   void validate() {
     if (id < 1) {
@@ -109,6 +113,7 @@ final class NodeOptions {
     if (advertisedHost == null && resolveBindHost().isAnyLocalAddress()) {
       throw new ConfigurationException("--bind " + bindHost + " needs --advertise");
     }
+    security.checkBindAddress(resolveBindHost());
   }
 
   NodeId getNodeId() {

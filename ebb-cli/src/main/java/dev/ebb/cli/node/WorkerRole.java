@@ -34,7 +34,9 @@ final class WorkerRole {
   WorkerRole(NodeOptions options, Network network, ObjectStore store, long cacheBytes)
       throws IOException {
     this.options = options;
-    gateway = KafkaGateway.bind(loop, options.bindHost, options.kafkaPort);
+    gateway =
+        KafkaGateway.bind(
+            loop, options.bindHost, options.kafkaPort, options.security.getCredentials());
     environment =
         new WorkerEnvironment(
             loop,

@@ -1,8 +1,10 @@
 package dev.ebb.cli.provision;
 
 import dev.ebb.cli.options.ConfigurationException;
+import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.io.Network;
 import dev.ebb.coordinator.provision.Provisioner;
 import dev.ebb.coordinator.provision.StandbyPoolProvisioner;
 import java.io.IOException;
@@ -19,9 +21,9 @@ public final class ProvisionerOptions {
   private static final Duration PROCESS_START_TIME = Duration.ofSeconds(3);
   private static final Duration COMMAND_TIMEOUT_MARGIN = Duration.ofSeconds(45);
 
-  /** Set by {@code ebb local}, which starts and releases the workers at this URL. */
+  /** Set by {@code ebb local}, which starts and releases the workers at this address. */
   @Option(names = "--supervisor", hidden = true)
-  private @Nullable URI supervisorUrl;
+  private @Nullable Address supervisorAddress;
 
   @Option(
       names = "--start-command",
@@ -61,21 +63,21 @@ public final class ProvisionerOptions {
 
   /** Returns whether this node is a process of {@code ebb local}. */
   public boolean isSupervised() {
-    return supervisorUrl != null;
+    return supervisorAddress != null;
   }
 
   public Provisioner createProvisioner(
-      EventLoop loop, Set<NodeId> coordinators, Duration provisionDelay) {
-    WorkerLauncher launcher = createLauncher();
+      EventLoop loop, Network network, Set<NodeId> coordinators, Duration provisionDelay) {
+    WorkerLauncher launcher = createLauncher(loop, network);
     Duration startTime = isSupervised() ? PROCESS_START_TIME : workerStartTime;
     return launcher == null
         ? new StandbyPoolProvisioner(loop, provisionDelay)
         : new LaunchingProvisioner(loop, launcher, coordinators, provisionDelay, startTime);
   }
 
-  private @Nullable WorkerLauncher createLauncher() {
-    if (supervisorUrl != null) {
-      return new SupervisorLauncher(supervisorUrl);
+  private @Nullable WorkerLauncher createLauncher(EventLoop loop, Network network) {
+    if (supervisorAddress != null) {
+      return new SupervisorLauncher(loop, network, supervisorAddress);
     }
     if (startCommand == null && stopCommand == null) {
       return templateName == null ? null : createKubernetesLauncher(templateName);

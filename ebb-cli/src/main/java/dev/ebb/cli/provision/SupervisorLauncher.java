@@ -1,44 +1,60 @@
 package dev.ebb.cli.provision;
 
+import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.io.Connection;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.io.Network;
+import dev.ebb.cluster.io.Receiver;
 import java.io.IOException;
-import java.net.HttpURLConnection;
-import java.net.URI;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 
 /** Starts and releases workers as processes, through the supervisor of {@code ebb local}. */
-final class SupervisorLauncher implements WorkerLauncher {
-  private static final int REQUEST_TIMEOUT_MS = 30_000;
-
-  private final URI workersUrl;
-
-  SupervisorLauncher(URI workersUrl) {
-    this.workersUrl = workersUrl;
-  }
+record SupervisorLauncher(EventLoop loop, Network network, Address supervisor)
+    implements WorkerLauncher {
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
 
   @Override
   public void startWorker(NodeId node) throws IOException {
-    sendRequest("PUT", node);
+    sendRequest(new ProvisioningMessage.StartWorker(node));
   }
 
   @Override
   public void stopWorker(NodeId node) throws IOException {
-    sendRequest("DELETE", node);
+    sendRequest(new ProvisioningMessage.ReleaseWorker(node));
   }
 
-  /** Avoids {@code HttpClient}, whose start would take a busy worker's core for half a second. */
-  private void sendRequest(String method, NodeId node) throws IOException {
-    URI url = workersUrl.resolve(Integer.toString(node.value()));
-    var connection = (HttpURLConnection) url.toURL().openConnection();
-    try {
-      connection.setRequestMethod(method);
-      connection.setConnectTimeout(REQUEST_TIMEOUT_MS);
-      connection.setReadTimeout(REQUEST_TIMEOUT_MS);
-      int statusCode = connection.getResponseCode();
-      if (statusCode != HttpURLConnection.HTTP_NO_CONTENT) {
-        throw new IOException(method + " " + url + " failed with HTTP status " + statusCode);
-      }
-    } finally {
-      connection.disconnect();
+  private void sendRequest(ProvisioningMessage request) throws IOException {
+    var isDone = new CompletableFuture<Boolean>();
+    var receiver =
+        new Receiver<ProvisioningMessage>() {
+          @Override
+          public void onMessage(
+              Connection<ProvisioningMessage> connection, ProvisioningMessage answer) {
+            connection.close();
+            isDone.complete(true);
+          }
+
+          @Override
+          public void onClose(Connection<ProvisioningMessage> connection) {
+            isDone.complete(false);
+          }
+        };
+    loop.execute(
+        () -> {
+          var connection =
+              network.connect(supervisor, ProvisioningMessage.PROTOCOL, loop, receiver);
+          connection.send(request);
+          loop.schedule(
+              REQUEST_TIMEOUT,
+              () -> {
+                connection.close();
+                isDone.complete(false);
+              });
+        });
+    if (!isDone.join()) {
+      throw new IOException("the supervisor did not carry out " + request);
     }
   }
 }

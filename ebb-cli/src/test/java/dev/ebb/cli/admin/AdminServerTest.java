@@ -3,8 +3,10 @@ package dev.ebb.cli.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ebb.cli.http.AccessPolicy;
 import dev.ebb.cli.http.HttpServers;
 import dev.ebb.cluster.Address;
+import dev.ebb.cluster.security.NodeCredentials;
 import dev.ebb.cluster.system.NettyEventLoop;
 import dev.ebb.cluster.system.NettyNetwork;
 import java.io.BufferedReader;
@@ -28,6 +30,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class AdminServerTest {
   private static final Address ANY_PORT = new Address("127.0.0.1", 0);
+  private static final AccessPolicy POLICY = new AccessPolicy(NodeCredentials.NONE, List.of());
 
   private final NettyEventLoop loop = new NettyEventLoop("test", Throwable::printStackTrace);
   private NettyNetwork leader;
@@ -43,7 +46,7 @@ class AdminServerTest {
         loop,
         (connection, request) -> connection.send(AdminMessage.Reply.createSuccess(request)));
     var coordinators = List.of(unresponsive.getAddress(), leader.getAddress());
-    server = new AdminServer(ANY_PORT, loop, leader, coordinators);
+    server = new AdminServer(ANY_PORT, loop, leader, coordinators, POLICY);
   }
 
   @AfterEach
@@ -92,8 +95,9 @@ class AdminServerTest {
           connection.send(new AdminMessage.Waiting(List.of("node-2 does not vote")));
           connection.close();
         });
-    try (var leaderless = new AdminServer(ANY_PORT, loop, leader, List.of(follower.getAddress()));
-        var client = new AdminClient(leaderless.getUrl())) {
+    try (var leaderless =
+            new AdminServer(ANY_PORT, loop, leader, List.of(follower.getAddress()), POLICY);
+        var client = new AdminClient(leaderless.getUrl(), null)) {
       assertThatThrownBy(client::getStatus)
           .hasMessage("the coordinators have no leader; node-2 does not vote");
     }
@@ -123,8 +127,9 @@ class AdminServerTest {
   @Test
   void reportsThatThereIsNoLeader() {
     leader.close();
-    try (var leaderless = new AdminServer(ANY_PORT, loop, leader, List.of(leader.getAddress()));
-        var client = new AdminClient(leaderless.getUrl())) {
+    try (var leaderless =
+            new AdminServer(ANY_PORT, loop, leader, List.of(leader.getAddress()), POLICY);
+        var client = new AdminClient(leaderless.getUrl(), null)) {
       assertThatThrownBy(client::getStatus).hasMessage("the coordinators have no leader");
     }
   }

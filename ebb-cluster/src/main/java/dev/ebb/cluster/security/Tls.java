@@ -14,12 +14,12 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLKeyException;
 
-/** A node's TLS 1.3 settings, for all of its ports. */
+/** A node's TLS settings, for all of its ports. */
 public final class Tls {
   public static final String KEY_FILE = "tls.key";
   public static final String CERTIFICATE_FILE = "tls.crt";
   public static final String AUTHORITY_FILE = "ca.crt";
-  public static final String PROTOCOL = "TLSv1.3";
+  private static final String PROTOCOL = "TLSv1.3";
 
   private final JdkSslContext serverContext;
   private final JdkSslContext clientContext;

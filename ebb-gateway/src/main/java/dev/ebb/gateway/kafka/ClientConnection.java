@@ -7,6 +7,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -31,6 +32,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   private final EventLoop loop;
   private final Channel channel;
+  private final ClientSession session;
   private final RequestParser parser;
   private final MemoryBudget budget;
   private final ConnectionTimeouts timeouts;
@@ -54,7 +56,13 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private boolean isResumeScheduled;
   private boolean isClosed;
 
-  ClientConnection(EventLoop loop, Channel channel, RequestParser parser, MemoryBudget budget) {
+  ClientConnection(
+      EventLoop loop,
+      Channel channel,
+      ClientSession session,
+      RequestParser parser,
+      MemoryBudget budget) {
+    this.session = session;
     this.loop = loop;
     this.channel = channel;
     this.parser = parser;
@@ -122,6 +130,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     Object client = channel.remoteAddress();
     switch (cause) {
       case IOException _ -> LOGGER.debug("The connection from {} failed", client, cause);
+      case DecoderException _ -> session.logRejection("TLS failed: " + cause.getMessage());
+      case InvalidRequestException _ when session.isAwaitingAuthentication() ->
+          session.logRejection(String.valueOf(cause.getMessage()));
       case InvalidRequestException _ ->
           LOGGER.warn("Closing the connection from {}: {}", client, cause.getMessage());
       case Error error ->
@@ -182,7 +193,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     if (!reservation.isGranted() || input.readableBytes() < size) {
       return false;
     }
-    Request request = parser.parseRequest(input.readSlice(size).nioBuffer());
+    Request request = session.parseRequest(parser, input.readSlice(size).nioBuffer());
     if (!reservation.tryAddParsedBytes(request.heapBytes())) {
       throw new InvalidRequestException("too many requests with many partitions are in flight");
     }
@@ -201,7 +212,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   private int peekRequestSize() {
     int size = input.getInt(input.readerIndex());
-    boolean isProduce = input.getShort(input.readerIndex() + Integer.BYTES) == ApiKeys.PRODUCE.id;
+    short apiId = input.getShort(input.readerIndex() + Integer.BYTES);
+    session.checkRequestPrefix(size, apiId);
+    boolean isProduce = apiId == ApiKeys.PRODUCE.id;
     int maxSize = isProduce ? Limits.MAX_PRODUCE_REQUEST_BYTES : Limits.MAX_OTHER_REQUEST_BYTES;
     if (size <= 0 || size > maxSize) {
       throw new InvalidRequestException(
@@ -276,6 +289,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     @Override
     public long getConnectionId() {
       return id;
+    }
+
+    @Override
+    public ClientSession getSession() {
+      return session;
     }
 
     @Override

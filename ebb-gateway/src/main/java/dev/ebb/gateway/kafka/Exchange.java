@@ -7,6 +7,8 @@ import org.apache.kafka.common.protocol.ApiMessage;
 interface Exchange {
   short getVersion();
 
+  ClientSession getSession();
+
   /** Returns a random number that identifies the connection. */
   long getConnectionId();
 

@@ -3,6 +3,8 @@ package dev.ebb.gateway.kafka;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.io.Cancellable;
+import dev.ebb.cluster.security.NodeCredentials;
+import dev.ebb.cluster.security.UnauthenticatedChannels;
 import dev.ebb.cluster.system.NettyEventLoop;
 import dev.ebb.worker.topic.BatchDecoder;
 import dev.ebb.worker.topic.TopicService;
@@ -38,6 +40,9 @@ public final class KafkaGateway implements AutoCloseable {
   private final NettyEventLoop loop;
   private final Set<ClientConnection> connections = new LinkedHashSet<>();
   private final PendingBatches pendingBatches = new PendingBatches();
+  private final NodeCredentials credentials;
+  private final @Nullable ScramUsers users;
+  private final UnauthenticatedChannels unauthenticatedChannels;
   private final Channel listener;
   private final int port;
   private final Cancellable timeoutCheck;
@@ -45,8 +50,12 @@ public final class KafkaGateway implements AutoCloseable {
   private BooleanSupplier isIsolated = () -> false;
   private @Nullable Function<Channel, ClientConnection> connectionFactory;
 
-  private KafkaGateway(NettyEventLoop loop, String bindHost, int port) {
+  private KafkaGateway(
+      NettyEventLoop loop, String bindHost, int port, NodeCredentials credentials) {
     this.loop = loop;
+    this.credentials = credentials;
+    users = credentials.isAuthenticationRequired() ? new ScramUsers(credentials.getUsers()) : null;
+    unauthenticatedChannels = new UnauthenticatedChannels(loop);
     ChannelFuture binding =
         new ServerBootstrap()
             .group(loop.getNettyLoop())
@@ -81,8 +90,9 @@ public final class KafkaGateway implements AutoCloseable {
    *
    * @throws UncheckedIOException if the address is unavailable
    */
-  public static KafkaGateway bind(NettyEventLoop loop, String bindHost, int port) {
-    return new KafkaGateway(loop, bindHost, port);
+  public static KafkaGateway bind(
+      NettyEventLoop loop, String bindHost, int port, NodeCredentials credentials) {
+    return new KafkaGateway(loop, bindHost, port, credentials);
   }
 
   public int getPort() {
@@ -110,7 +120,14 @@ public final class KafkaGateway implements AutoCloseable {
           // A new budget, because the previous worker may never complete its requests.
           var budget = new MemoryBudget(this::closeSlowestReader);
           var parser = new RequestParser(loop, service, localNode, budget, pendingBatches);
-          connectionFactory = channel -> new ClientConnection(loop, channel, parser, budget);
+          connectionFactory =
+              channel ->
+                  new ClientConnection(
+                      loop,
+                      channel,
+                      new ClientSession(channel, unauthenticatedChannels, users),
+                      parser,
+                      budget);
         });
   }
 
@@ -150,6 +167,7 @@ public final class KafkaGateway implements AutoCloseable {
     } else {
       ClientConnection connection = connectionFactory.apply(channel);
       connections.add(connection);
+      credentials.getTls().ifPresent(tls -> tls.addServerHandler(channel));
       channel.pipeline().addLast(connection);
       var _ = channel.closeFuture().addListener(_ -> connections.remove(connection));
     }

@@ -27,6 +27,8 @@ import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.SaslAuthenticateRequestData;
+import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
@@ -56,6 +58,21 @@ final class RequestParser {
     // needs Produce 0 and FindCoordinator 0, idempotence InitProducerId 0, and batches Fetch 4.
     // No client that is offered version 3 of Produce sends an older one, and parsing rejects it.
     addApi(ApiKeys.API_VERSIONS, 0, 4, ApiVersionsRequestData::new, apiVersions::handleRequest);
+    addApi(
+        ApiKeys.SASL_HANDSHAKE,
+        0,
+        1,
+        SaslHandshakeRequestData::new,
+        (request, exchange) ->
+            exchange.sendResponse(
+                exchange.getSession().answerHandshake(request, exchange.getVersion())));
+    addApi(
+        ApiKeys.SASL_AUTHENTICATE,
+        0,
+        2,
+        SaslAuthenticateRequestData::new,
+        (request, exchange) ->
+            exchange.sendResponse(exchange.getSession().answerScramMessage(request)));
     addApi(ApiKeys.METADATA, 0, 12, MetadataRequestData::new, metadata::handleRequest);
     addApi(
         ApiKeys.INIT_PRODUCER_ID,

@@ -8,6 +8,7 @@ import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.catalog.CatalogClient;
 import dev.ebb.cluster.io.Cancellable;
+import dev.ebb.cluster.security.NodeCredentials;
 import dev.ebb.cluster.system.NettyEventLoop;
 import dev.ebb.worker.topic.FetchResult;
 import dev.ebb.worker.topic.ProduceResult;
@@ -52,7 +53,7 @@ final class FakeCluster implements AfterEachCallback {
 
   FakeCluster() {
     for (int node = 0; node < 2; node++) {
-      gateways.add(KafkaGateway.bind(loop, "127.0.0.1", 0));
+      gateways.add(KafkaGateway.bind(loop, "127.0.0.1", 0, NodeCredentials.NONE));
       brokers.add(new Broker(new NodeId(node), new Address("127.0.0.1", getPort(node))));
     }
     for (int partition = 0; partition < PARTITION_COUNT; partition++) {

@@ -10,9 +10,9 @@ final class ClientConfig {
 
   private ClientConfig() {}
 
-  static Map<String, Object> createCommonConfig(String bootstrapServers) {
-    var config = new HashMap<String, Object>();
-    config.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, bootstrapServers);
+  static Map<String, Object> createCommonConfig(Endpoint endpoint) {
+    var config = new HashMap<>(endpoint.readSecuritySettings());
+    config.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, endpoint.bootstrapServers());
     config.put(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, REQUEST_TIMEOUT_MS);
     config.put(CommonClientConfigs.SOCKET_CONNECTION_SETUP_TIMEOUT_MS_CONFIG, 1000);
     config.put(CommonClientConfigs.RETRY_BACKOFF_MS_CONFIG, 20);

@@ -49,16 +49,12 @@ final class EventProducer {
   private final Set<EventId> unansweredEvents = ConcurrentHashMap.newKeySet();
 
   EventProducer(
-      String bootstrapServers,
-      Mode mode,
-      History history,
-      Progress progress,
-      RandomGenerator random) {
+      Endpoint endpoint, Mode mode, History history, Progress progress, RandomGenerator random) {
     this.mode = mode;
     this.history = history;
     this.progress = progress;
     this.random = random;
-    Map<String, Object> config = ClientConfig.createCommonConfig(bootstrapServers);
+    Map<String, Object> config = ClientConfig.createCommonConfig(endpoint);
     config.put(ProducerConfig.LINGER_MS_CONFIG, 10);
     config.put(ProducerConfig.COMPRESSION_TYPE_CONFIG, "lz4");
     config.put(

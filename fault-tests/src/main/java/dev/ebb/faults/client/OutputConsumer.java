@@ -24,8 +24,8 @@ final class OutputConsumer implements AutoCloseable {
   private final KafkaConsumer<String, String> consumer;
   private final List<TopicPartition> partitions;
 
-  OutputConsumer(String bootstrapServers) {
-    Map<String, Object> config = ClientConfig.createCommonConfig(bootstrapServers);
+  OutputConsumer(Endpoint endpoint) {
+    Map<String, Object> config = ClientConfig.createCommonConfig(endpoint);
     config.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
     config.put(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG, 128 << 10);
     consumer = new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer());

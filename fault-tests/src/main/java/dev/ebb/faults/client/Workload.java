@@ -19,7 +19,7 @@ public final class Workload {
   /** Events whose sends timed out are not awaited, but may still be inside the pipeline. */
   private static final Duration IDLE_PERIOD = Duration.ofSeconds(3);
 
-  private final String bootstrapServers;
+  private final Endpoint endpoint;
   private final History history;
   private final Progress progress = new Progress();
   private final List<EventProducer> producers = new ArrayList<>();
@@ -30,17 +30,19 @@ public final class Workload {
   private volatile Entry.@Nullable Position lastPosition;
 
   /** Starts the clients, on a cluster that has processed no events yet. */
-  public Workload(String bootstrapServers, int eventsPerSecond, long seed, History history) {
-    this.bootstrapServers = bootstrapServers;
+  public Workload(Endpoint endpoint, int eventsPerSecond, long seed, History history) {
+    this.endpoint = endpoint;
     this.history = history;
-    var consumer = new OutputConsumer(bootstrapServers);
+    var consumer = new OutputConsumer(endpoint);
     if (consumer.hasRecords()) {
       throw new IllegalStateException(
-          "the cluster at " + bootstrapServers + " already has outputs; a run needs a new cluster");
+          "the cluster at "
+              + endpoint.bootstrapServers()
+              + " already has outputs; a run needs a new cluster");
     }
     var random = new SplittableRandom(seed);
     for (EventProducer.Mode mode : EventProducer.Mode.values()) {
-      producers.add(new EventProducer(bootstrapServers, mode, history, progress, random.split()));
+      producers.add(new EventProducer(endpoint, mode, history, progress, random.split()));
     }
     consumerThreads.add(startThread(() -> followOutputs(consumer)));
     consumerThreads.add(startThread(() -> rereadOutputs(random)));
@@ -78,7 +80,7 @@ public final class Workload {
     producers.forEach(EventProducer::close);
     areConsumersStopped = true;
     joinThreads(consumerThreads);
-    try (var consumer = new OutputConsumer(bootstrapServers)) {
+    try (var consumer = new OutputConsumer(endpoint)) {
       consumer.readToEnd(
           timeout, (position, value) -> history.append(new Entry.Reread(position, value, true)));
     } catch (KafkaException failure) {
@@ -106,7 +108,7 @@ public final class Workload {
   }
 
   private void rereadOutputs(RandomGenerator random) throws InterruptedException {
-    try (var consumer = new OutputConsumer(bootstrapServers)) {
+    try (var consumer = new OutputConsumer(endpoint)) {
       Polling.waitUntil(Duration.ofDays(1), () -> lastPosition != null || areConsumersStopped);
       while (!areConsumersStopped) {
         consumer.pollRandomRecords(

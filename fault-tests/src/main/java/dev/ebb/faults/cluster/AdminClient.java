@@ -18,7 +18,11 @@ public final class AdminClient {
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(TIMEOUT).build();
 
-  AdminClient() {}
+  private final String token;
+
+  AdminClient(String token) {
+    this.token = token;
+  }
 
   /** Returns the leader's status, or nothing if no coordinator reaches a leader. */
   public Optional<Status> fetchStatus() {
@@ -36,6 +40,7 @@ public final class AdminClient {
   }
 
   private Optional<Status> sendRequest(String path, HttpRequest.Builder request) {
+    request.header("Authorization", "Bearer " + token);
     for (int id = 1; id <= Cluster.COORDINATOR_COUNT; id++) {
       URI uri = URI.create("http://" + VirtualNetwork.getAddress(id) + ":8080" + path);
       HttpResponse<String> response =

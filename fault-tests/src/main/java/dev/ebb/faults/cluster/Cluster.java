@@ -19,7 +19,7 @@ public final class Cluster {
 
   private final Path directory;
   private final VirtualNetwork network = new VirtualNetwork();
-  private final AdminClient admin = new AdminClient();
+  private final AdminClient admin;
   private final List<NodeProcess> nodes = new ArrayList<>();
 
   /**
@@ -30,6 +30,15 @@ public final class Cluster {
   public Cluster(Path ebbHome, Path directory, boolean hasDedicatedCoordinators)
       throws IOException {
     this.directory = directory;
+    Path credentials = directory.resolve("credentials");
+    Commands.runProgram(
+        List.of(
+            ebbHome.resolve("bin/ebb").toString(),
+            "credentials",
+            "create",
+            "--no-tls",
+            credentials.toString()));
+    admin = new AdminClient(Files.readString(getAdminCredentials().resolve("token")).strip());
     Files.createDirectories(directory.resolve("objects"));
     setStoreAvailable(true);
     int nodeCount = MAX_WORKERS + (hasDedicatedCoordinators ? COORDINATOR_COUNT : 0);
@@ -44,6 +53,7 @@ public final class Cluster {
                   ebbHome.resolve("bin/ebb").toString(),
                   "node",
                   "--coordinators=" + coordinators,
+                  "--credentials=" + credentials.resolve("node"),
                   "--store=" + directory.resolve("store"),
                   // Small, so that state is evicted and read from files.
                   "--memory=8m"));
@@ -66,6 +76,10 @@ public final class Cluster {
 
   public VirtualNetwork getNetwork() {
     return network;
+  }
+
+  public Path getAdminCredentials() {
+    return directory.resolve("credentials/admin");
   }
 
   public AdminClient getAdmin() {
