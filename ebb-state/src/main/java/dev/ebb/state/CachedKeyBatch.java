@@ -1,9 +1,9 @@
 package dev.ebb.state;
 
-import dev.ebb.state.cache.CacheEntry;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.state.format.EntryCursor;
+import dev.ebb.state.cache.CacheEntry;
 import dev.ebb.state.cache.EntryHandles;
+import dev.ebb.state.format.EntryCursor;
 
 /** Serves a batch from the entries that it has found, and anything else through the store. */
 final class CachedKeyBatch implements KeyBatch {

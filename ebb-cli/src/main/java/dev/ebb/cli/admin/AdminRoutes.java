@@ -29,7 +29,7 @@ final class AdminRoutes {
     return List.of(
         new Route("GET", "/status", Right.MONITOR, _ -> relay(new AdminMessage.GetStatus())),
         createOperatorRoute("/scale", RequestParser::parseScale),
-        new Route("GET", "/overview", Right.ADMINISTER, _ -> relay(new AdminMessage.GetOverview())),
+        new Route("GET", "/overview", Right.MONITOR, _ -> relay(new AdminMessage.GetOverview())),
         createOperatorRoute("/drain", RequestParser::parseDrain),
         createOperatorRoute("/resume", RequestParser::parseResume),
         createOperatorRoute("/accept-loss", RequestParser::parseAcceptLoss));

@@ -34,7 +34,7 @@ public final class MonitoringRoutes {
     return List.of(
         new Route("GET", "/health", Right.NONE, _ -> checkHealth(subject)),
         new Route("GET", "/ready", Right.NONE, _ -> checkReadiness(subject)),
-        new Route("GET", "/metrics", Right.ADMINISTER, _ -> exportMetrics(subject)),
+        new Route("GET", "/metrics", Right.MONITOR, _ -> exportMetrics(subject)),
         new Route("GET", "/", Right.MONITOR, _ -> readAsset("index.html")),
         new Route("GET", "/dashboard/*", Right.NONE, request -> readAsset(request.pathSuffix())));
   }

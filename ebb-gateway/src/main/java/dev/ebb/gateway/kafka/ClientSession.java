@@ -4,9 +4,9 @@ import dev.ebb.cluster.security.UnauthenticatedChannels;
 import dev.ebb.cluster.security.User;
 import io.netty.channel.Channel;
 import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
 import java.util.List;
 import javax.security.sasl.SaslException;
-import javax.security.sasl.SaslServer;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
@@ -32,7 +32,7 @@ final class ClientSession {
   private final @Nullable ScramUsers users;
 
   private boolean hasStartedHandshake;
-  private @Nullable SaslServer scramServer;
+  private @Nullable ScramExchange scramExchange;
   private @Nullable User user;
 
   ClientSession(
@@ -91,16 +91,16 @@ final class ClientSession {
     } else if (users == null || !mechanisms.contains(request.mechanism())) {
       error = Errors.UNSUPPORTED_SASL_MECHANISM;
     } else {
-      scramServer = users.createServer();
+      scramExchange = new ScramExchange(users);
     }
     hasStartedHandshake = true;
     return new SaslHandshakeResponseData().setErrorCode(error.code()).setMechanisms(mechanisms);
   }
 
   SaslAuthenticateResponseData answerScramMessage(SaslAuthenticateRequestData request) {
-    SaslServer server = scramServer;
-    scramServer = null;
-    if (server == null || users == null) {
+    ScramExchange current = scramExchange;
+    scramExchange = null;
+    if (current == null) {
       return createFailure(Errors.ILLEGAL_SASL_STATE, "no SASL exchange is in progress");
     }
     if (request.authBytes().length > MAX_SCRAM_MESSAGE_BYTES) {
@@ -110,15 +110,17 @@ final class ClientSession {
     }
     byte[] answer;
     try {
-      answer = server.evaluateResponse(request.authBytes());
-    } catch (SaslException | RuntimeException _) { // Their messages quote the client's bytes.
+      answer = current.answerMessage(request.authBytes());
+    } catch (SaslException
+        | GeneralSecurityException
+        | RuntimeException _) { // Their messages quote the client's bytes.
       return createFailure(Errors.SASL_AUTHENTICATION_FAILED, "the user name or token is wrong");
     }
-    if (server.isComplete()) {
-      user = users.getUser(server);
+    user = current.getUser();
+    if (user != null) {
       unauthenticatedChannels.remove(channel);
     } else {
-      scramServer = server;
+      scramExchange = current;
     }
     return new SaslAuthenticateResponseData().setAuthBytes(answer).setErrorMessage(null);
   }

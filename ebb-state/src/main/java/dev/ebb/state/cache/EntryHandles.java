@@ -1,7 +1,7 @@
 package dev.ebb.state.cache;
 
-import java.util.Arrays;
 import dev.ebb.api.codec.Encoder;
+import java.util.Arrays;
 import java.util.Objects;
 
 /**
@@ -46,7 +46,9 @@ public final class EntryHandles {
     return size;
   }
 
-  /** Finds the cached entries of the keys added since the last call, and counts an access to each. */
+  /**
+   * Finds the cached entries of the keys added since the last call, and counts an access to each.
+   */
   public void findAddedEntries() {
     forgetEntriesIfMoved();
     prefetcher.loadCandidates(index, hashes, entries, searchedCount, size);
@@ -74,7 +76,9 @@ public final class EntryHandles {
     return entry;
   }
 
-  /** Writes {@code value} within the transaction, if the key has a cached entry that can hold it. */
+  /**
+   * Writes {@code value} within the transaction, if the key has a cached entry that can hold it.
+   */
   public boolean tryOverwrite(int position, Encoder value) {
     long entry = getEntry(position);
     return entry != CacheEntry.NONE

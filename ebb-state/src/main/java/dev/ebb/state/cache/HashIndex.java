@@ -42,7 +42,8 @@ final class HashIndex {
       if (slot == 0) {
         return CacheEntry.NONE;
       }
-      if (((slot ^ hash) & TAG_MASK) == 0 && CacheEntry.hasKey(getEntry(slot), key.getArray(), 0, key.getSize())) {
+      if (((slot ^ hash) & TAG_MASK) == 0
+          && CacheEntry.hasKey(getEntry(slot), key.getArray(), 0, key.getSize())) {
         return getEntry(slot);
       }
     }

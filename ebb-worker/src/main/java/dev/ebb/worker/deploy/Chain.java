@@ -1,15 +1,16 @@
 package dev.ebb.worker.deploy;
 
 import dev.ebb.api.KeyType;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-
 import dev.ebb.api.Stage;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Stages that run in one task, joined by method calls. They are in topological order. */
 public record Chain(int index, List<Stage> stages) {
-  /** Returns the type of the one key that the chain's keyed stages share, or null if it has none. */
+  /**
+   * Returns the type of the one key that the chain's keyed stages share, or null if it has none.
+   */
   public @Nullable KeyType<Object> findKeyType() {
     return stages.stream().map(Stage::keyType).filter(Objects::nonNull).findFirst().orElse(null);
   }

@@ -1,10 +1,10 @@
 package dev.ebb.worker.keyed;
 
-import java.util.Arrays;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.state.KeyBatch;
+import java.util.Arrays;
 
 /**
  * The keys of the records that are passing through a chain, of which one is current. Records refer

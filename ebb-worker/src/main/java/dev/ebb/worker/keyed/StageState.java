@@ -1,8 +1,5 @@
 package dev.ebb.worker.keyed;
 
-import dev.ebb.api.codec.Bytes;
-import dev.ebb.api.codec.Codec;
-import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
@@ -32,7 +29,8 @@ public final class StageState implements StatePrefetcher {
     return handle != null
         ? handle
         : addHandle(
-            descriptor, new StoredValue<>(state, keys, stageName + "/" + descriptor.name(), descriptor));
+            descriptor,
+            new StoredValue<>(state, keys, stageName + "/" + descriptor.name(), descriptor));
   }
 
   public <M, V> MapState<M, V> getHandle(MapState.Descriptor<M, V> descriptor) {
@@ -89,8 +87,7 @@ public final class StageState implements StatePrefetcher {
   }
 
   private KeyedTable openTable(String kind, String stateName) {
-    return new KeyedTable(
-        state, state.openTable(kind + "/" + stageName + "/" + stateName), keys);
+    return new KeyedTable(state, state.openTable(kind + "/" + stageName + "/" + stateName), keys);
   }
 
   // A descriptor fixes its handle's type, and a miss on an equal descriptor only costs time.

@@ -5,9 +5,9 @@ import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.state.ValueState;
 
 /**
- * A value, in its key's {@link ValueRow} if it is small, and else in an entry of its own. The column
- * and the table are each created by their first write, so a state whose values are all of one kind
- * never looks for the other, and large values can be written without a read.
+ * A value, in its key's {@link ValueRow} if it is small, and else in an entry of its own. The
+ * column and the table are each created by their first write, so a state whose values are all of
+ * one kind never looks for the other, and large values can be written without a read.
  */
 final class StoredValue<V> implements ValueState<V> {
   private final TaskState state;

@@ -1,14 +1,13 @@
 package dev.ebb.worker.keyed;
 
-import dev.ebb.api.codec.Decoder;
-import java.util.HashMap;
-import java.util.Map;
-
 import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.state.TaskStore;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

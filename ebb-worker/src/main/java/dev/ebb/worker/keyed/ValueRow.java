@@ -7,8 +7,9 @@ import dev.ebb.state.KeyBatch;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The small values of one key, from all stages of a chain, in one entry of the store. A lookup waits
- * for memory twice, so a chain with three value states would otherwise wait six times per record.
+ * The small values of one key, from all stages of a chain, in one entry of the store. A lookup
+ * waits for memory twice, so a chain with three value states would otherwise wait six times per
+ * record.
  *
  * <p>The entry is a sequence of cells: a column number, a length, and that many bytes.
  */

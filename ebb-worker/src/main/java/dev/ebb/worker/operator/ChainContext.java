@@ -1,7 +1,5 @@
 package dev.ebb.worker.operator;
 
-import dev.ebb.worker.keyed.BatchKeys;
-
 import dev.ebb.api.KeyType;
 import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
@@ -12,6 +10,7 @@ import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.worker.deploy.Edge;
 import dev.ebb.worker.deploy.Topology;
+import dev.ebb.worker.keyed.BatchKeys;
 import dev.ebb.worker.keyed.TaskState;
 import java.util.Objects;
 import java.util.zip.CRC32C;

@@ -1,7 +1,5 @@
 package dev.ebb.worker.operator;
 
-import dev.ebb.worker.keyed.BatchKeys;
-
 import dev.ebb.api.KeyType;
 import dev.ebb.api.Message;
 import dev.ebb.api.Stage;
@@ -11,6 +9,7 @@ import dev.ebb.api.codec.DecodingException;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.worker.deploy.Edge;
 import dev.ebb.worker.deploy.Topology;
+import dev.ebb.worker.keyed.BatchKeys;
 import dev.ebb.worker.keyed.TaskState;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -106,7 +105,9 @@ public final class ChainExecutor {
     try {
       Object key = keyType == null ? null : keyType.codec().decode(decoder);
       Object record = Objects.requireNonNull(edge.input().codec().decode(decoder));
-      target.getInputs().add(record, key == null ? BatchKeys.NO_KEY : chain.getKeys().add(key), edge);
+      target
+          .getInputs()
+          .add(record, key == null ? BatchKeys.NO_KEY : chain.getKeys().add(key), edge);
     } catch (Exception | AssertionError e) {
       chain.sendDeadLetter(edge.target(), new Message(null, encoded), e, target.checksum);
     }

@@ -1,16 +1,14 @@
 package dev.ebb.worker.operator;
 
-import dev.ebb.worker.keyed.BatchKeys;
-import java.util.function.BooleanSupplier;
-
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
+import dev.ebb.worker.keyed.BatchKeys;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import java.util.function.BooleanSupplier;
 
 /** Merges the records of each group, and emits all groups after a delay in logged time. */
 final class CombineOperator extends Operator {

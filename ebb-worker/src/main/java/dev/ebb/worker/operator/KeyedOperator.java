@@ -1,23 +1,23 @@
 package dev.ebb.worker.operator;
 
-import dev.ebb.worker.keyed.BatchKeys;
-import dev.ebb.api.state.BlobState;
-import java.util.function.BooleanSupplier;
+import dev.ebb.api.KeyedContext;
+import dev.ebb.api.KeyedProcessFunction;
+import dev.ebb.api.Message;
+import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
-import dev.ebb.api.KeyedContext;
-import dev.ebb.api.KeyedProcessFunction;
+import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
-import dev.ebb.api.Message;
-import java.util.Objects;
-import dev.ebb.api.Stage;
-import dev.ebb.worker.keyed.StageState;
+import dev.ebb.api.state.ValueState;
 import dev.ebb.state.StateUnavailableException;
 import dev.ebb.state.TaskStore;
+import dev.ebb.worker.keyed.BatchKeys;
+import dev.ebb.worker.keyed.StageState;
 import dev.ebb.worker.keyed.TimerQueue;
-import dev.ebb.api.state.ValueState;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
 
 /** Runs a {@link KeyedProcessFunction} on records and timers. */
 final class KeyedOperator extends Operator implements KeyedContext<Object, Object> {

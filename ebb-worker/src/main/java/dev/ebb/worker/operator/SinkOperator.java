@@ -3,7 +3,6 @@ package dev.ebb.worker.operator;
 import dev.ebb.api.Message;
 import dev.ebb.api.Stage;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** Formats records as the messages of an output topic. */
 final class SinkOperator extends Operator {

@@ -2,7 +2,6 @@ package dev.ebb.worker.operator;
 
 import dev.ebb.api.FlatMapFunction;
 import dev.ebb.api.Stage;
-import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link FlatMapFunction}. */
 final class StatelessOperator extends Operator {

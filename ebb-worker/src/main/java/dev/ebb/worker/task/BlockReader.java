@@ -13,7 +13,6 @@ import java.util.Iterator;
  * Offers the records of one block to a chain, in batches whose bounds depend on the block alone.
  */
 final class BlockReader {
-  
 
   private final Block block;
   private final BatchDecoder batchDecoder;

@@ -1,7 +1,5 @@
 package dev.ebb.worker.keyed;
 
-import java.util.stream.IntStream;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.codec.Codec;
@@ -16,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Compares each kind of state with a collection in memory, over several keys. */
@@ -93,7 +92,8 @@ class StageStateTest {
       String key = selectRandomKey();
       var expected = new HashMap<>(committed);
       for (int access = 0; access < 3; access++) {
-        var descriptor = descriptors.get(random.nextInt(random.nextBoolean() ? 3 : descriptors.size()));
+        var descriptor =
+            descriptors.get(random.nextInt(random.nextBoolean() ? 3 : descriptors.size()));
         String name = key + descriptor.name();
         ValueState<String> actual = state.getHandle(descriptor);
         assertThat(actual.get()).isEqualTo(expected.getOrDefault(name, "none"));
