@@ -1,37 +1,27 @@
 package dev.ebb.state.cache;
 
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.lang.ref.Cleaner;
 import java.nio.ByteOrder;
+import java.util.Objects;
+import org.agrona.UnsafeApi;
 
 /**
  * Memory from the C allocator, accessed by address. Unlike a segment per page, an address costs no
  * dependent load and fits in an index slot. Whatever is still allocated when this object becomes
  * unreachable is freed.
+ *
+ * <p>An access through a {@link java.lang.foreign.MemorySegment} inlines dozens of methods, which
+ * exhausts the compiler's budget: see {@code journal/cost-per-event.md}.
  */
-@SuppressWarnings("restricted") // Addresses never leave this package, except as entry handles.
 final class NativeMemory {
-  private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
-  private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED;
-  private static final ValueLayout.OfLong LONG =
-      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
-  private static final VarHandle ARRAY_LONG =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long ARRAY_BASE = UnsafeApi.arrayBaseOffset(byte[].class);
+  private static final boolean IS_LITTLE_ENDIAN =
+      ByteOrder.nativeOrder().equals(ByteOrder.LITTLE_ENDIAN);
 
-  /** Up to this length, copying words takes less time than the checks of a bulk copy. */
+  /** A bulk copy ends in a masked store, which stalls the loads that follow it at once. */
   private static final int MAX_WORD_COPY_BYTES = 128;
 
-  private static final MethodHandle MALLOC =
-      findFunction("malloc", FunctionDescriptor.of(ValueLayout.JAVA_LONG, ValueLayout.JAVA_LONG));
-  private static final MethodHandle FREE =
-      findFunction("free", FunctionDescriptor.ofVoid(ValueLayout.JAVA_LONG));
   private static final Cleaner CLEANER = Cleaner.create();
 
   private final Long2LongOpenHashMap sizesByAddress;
@@ -40,20 +30,12 @@ final class NativeMemory {
   NativeMemory() {
     var allocations = new Long2LongOpenHashMap();
     sizesByAddress = allocations;
-    CLEANER.register(this, () -> allocations.keySet().forEach(NativeMemory::callFree));
+    CLEANER.register(this, () -> allocations.keySet().forEach(UnsafeApi::freeMemory));
   }
 
   /** Returns the address of {@code byteCount} uninitialized bytes. */
   long allocate(long byteCount) {
-    long address;
-    try {
-      address = (long) MALLOC.invokeExact(byteCount + Prefetcher.OVERREAD_BYTES);
-    } catch (Throwable e) {
-      throw new LinkageError("cannot call malloc", e);
-    }
-    if (address == 0) {
-      throw new OutOfMemoryError("cannot allocate " + byteCount + " bytes for the state cache");
-    }
+    long address = UnsafeApi.allocateMemory(byteCount + Prefetcher.OVERREAD_BYTES);
     sizesByAddress.put(address, byteCount);
     allocatedBytes += byteCount;
     return address;
@@ -65,7 +47,7 @@ final class NativeMemory {
       throw new IllegalStateException("address " + address + " is not allocated");
     }
     allocatedBytes -= byteCount;
-    callFree(address);
+    UnsafeApi.freeMemory(address);
   }
 
   long getAllocatedBytes() {
@@ -73,71 +55,47 @@ final class NativeMemory {
   }
 
   static int getInt(long address) {
-    return ALL.get(INT, address);
+    return UnsafeApi.getInt(address);
   }
 
   static void setInt(long address, int value) {
-    ALL.set(INT, address, value);
+    UnsafeApi.putInt(address, value);
   }
 
+  /** Reads a little-endian number, so that a key's words compare with those of an array. */
   static long getLong(long address) {
-    return ALL.get(LONG, address);
+    long value = UnsafeApi.getLong(address);
+    return IS_LITTLE_ENDIAN ? value : Long.reverseBytes(value);
   }
 
   static void setLong(long address, long value) {
-    ALL.set(LONG, address, value);
+    UnsafeApi.putLong(address, IS_LITTLE_ENDIAN ? value : Long.reverseBytes(value));
   }
 
   static void read(long address, byte[] target, int offset, int length) {
+    Objects.checkFromIndexSize(offset, length, target.length);
     if (length < Long.BYTES || length > MAX_WORD_COPY_BYTES) {
-      readBytes(address, target, offset, length);
+      UnsafeApi.copyMemory(null, address, target, ARRAY_BASE + offset, length);
       return;
     }
     int lastIndex = length - Long.BYTES;
     for (int index = 0; index < lastIndex; index += Long.BYTES) {
-      ARRAY_LONG.set(target, offset + index, getLong(address + index));
+      UnsafeApi.putLong(target, ARRAY_BASE + offset + index, UnsafeApi.getLong(address + index));
     }
-    ARRAY_LONG.set(target, offset + lastIndex, getLong(address + lastIndex));
+    UnsafeApi.putLong(
+        target, ARRAY_BASE + offset + lastIndex, UnsafeApi.getLong(address + lastIndex));
   }
 
   static void write(long address, byte[] source, int offset, int length) {
-    if (length < Long.BYTES || length > MAX_WORD_COPY_BYTES) {
-      writeBytes(address, source, offset, length);
-      return;
-    }
-    int lastIndex = length - Long.BYTES;
-    for (int index = 0; index < lastIndex; index += Long.BYTES) {
-      setLong(address + index, (long) ARRAY_LONG.get(source, offset + index));
-    }
-    setLong(address + lastIndex, (long) ARRAY_LONG.get(source, offset + lastIndex));
+    Objects.checkFromIndexSize(offset, length, source.length);
+    UnsafeApi.copyMemory(source, ARRAY_BASE + offset, null, address, length);
   }
 
   static void copy(long source, long target, int length) {
-    MemorySegment.copy(ALL, source, ALL, target, length);
+    UnsafeApi.copyMemory(source, target, length);
   }
 
   static void clear(long address, int length) {
-    ALL.asSlice(address, length).fill((byte) 0);
-  }
-
-  private static void readBytes(long address, byte[] target, int offset, int length) {
-    MemorySegment.copy(ALL, ValueLayout.JAVA_BYTE, address, target, offset, length);
-  }
-
-  private static void writeBytes(long address, byte[] source, int offset, int length) {
-    MemorySegment.copy(source, offset, ALL, ValueLayout.JAVA_BYTE, address, length);
-  }
-
-  private static void callFree(long address) {
-    try {
-      FREE.invokeExact(address);
-    } catch (Throwable e) {
-      throw new LinkageError("cannot call free", e);
-    }
-  }
-
-  private static MethodHandle findFunction(String name, FunctionDescriptor descriptor) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
+    UnsafeApi.setMemory(address, length, (byte) 0);
   }
 }

@@ -14,6 +14,7 @@ import dev.ebb.examples.fleet.event.GeofencedPosition;
 import dev.ebb.examples.fleet.event.LegUpdate;
 import dev.ebb.examples.fleet.geo.Fence;
 import dev.ebb.examples.fleet.geo.FenceIndex;
+import dev.ebb.examples.fleet.geo.FencePrefetcher;
 import dev.ebb.examples.fleet.telemetry.Telemetry.Position;
 
 /** Keyed by truck: detects fence crossings and speeding. */
@@ -24,13 +25,12 @@ final class GeofenceStage implements KeyedProcessFunction<Integer, Enriched, Geo
   private final FenceIndex fences;
   private final Work work;
 
-  /** Keeps the JIT compiler from dropping the prefetches. */
-  @SuppressWarnings("UnusedVariable")
-  private int prefetchedSum;
+  private final FencePrefetcher fencePrefetcher;
 
   GeofenceStage(FenceIndex fences, Work work) {
     this.fences = fences;
     this.work = work;
+    fencePrefetcher = new FencePrefetcher(fences);
   }
 
   @Override
@@ -45,7 +45,7 @@ final class GeofenceStage implements KeyedProcessFunction<Integer, Enriched, Geo
   @Override
   public void prefetchState(Enriched event, StatePrefetcher prefetcher) {
     if (event instanceof EnrichedPosition enriched) {
-      prefetchedSum += fences.prefetch(enriched.position().lat(), enriched.position().lon());
+      fencePrefetcher.addPosition(enriched.position().lat(), enriched.position().lon());
     }
   }
 
@@ -54,6 +54,7 @@ final class GeofenceStage implements KeyedProcessFunction<Integer, Enriched, Geo
     work.runRounds();
 
     Position position = enriched.position();
+    fencePrefetcher.loadAdded();
     Fence fence = fences.findFence(position.lat(), position.lon());
     int limitKmh =
         Math.min(

@@ -83,13 +83,38 @@ public final class FenceIndex {
   }
 
   /**
-   * Reads the memory at which {@link #findFence} starts, and returns a meaningless number. It has
-   * no branch on that memory, so the waits of consecutive calls overlap.
+   * Reads the memory that {@link #findFence} will read for {@code count} points, and returns a
+   * meaningless number. Each level is read in one short loop, so that the waits overlap.
    */
-  public int prefetch(int lat, int lon) {
-    int bucket = getBucketIndex(lat >> cellShift, lon >> cellShift);
-    // The last box is padding, so an empty bucket needs no branch either.
-    return boxes[bucketStarts[bucket] * BOX_LENGTH] + boxes[bucketStarts[bucket + 1] * BOX_LENGTH];
+  int prefetch(int[] lats, int[] lons, int count) {
+    int[] starts = new int[count];
+    int[] ends = new int[count];
+    for (int point = 0; point < count; point++) {
+      int bucket = getBucketIndex(lats[point] >> cellShift, lons[point] >> cellShift);
+      starts[point] = bucketStarts[bucket];
+      ends[point] = bucketStarts[bucket + 1];
+    }
+    int sum = 0;
+    for (int point = 0; point < count; point++) {
+      // The last box is padding, so an empty bucket needs no branch.
+      sum += boxes[starts[point] * BOX_LENGTH] + boxes[ends[point] * BOX_LENGTH];
+    }
+    int[] matches = starts;
+    int matchCount = 0;
+    for (int point = 0; point < count; point++) {
+      int index = starts[point];
+      while (index < ends[point] && !isInBox(index * BOX_LENGTH, lats[point], lons[point])) {
+        index++;
+      }
+      if (index < ends[point]) {
+        matches[matchCount++] = index;
+      }
+    }
+    for (int match = 0; match < matchCount; match++) {
+      int[] ring = entryFences[matches[match]].ring();
+      sum += ring[ring.length - 1];
+    }
+    return sum;
   }
 
   /** Tests the four signs at once, since each of four branches would be unpredictable. */
