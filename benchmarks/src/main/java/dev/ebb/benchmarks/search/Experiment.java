@@ -135,7 +135,9 @@ public final class Experiment {
       best.ifPresent(measurement -> bestCount = measurement.workerCount() / rateFraction);
       return best;
     }
+    testbed.setRate(getRate(step) / 2);
     testbed.applyCandidate(evenPlacement, initialCount);
+    testbed.setRate(getRate(step));
     return Optional.of(new PlannerRun(testbed, config.plannerTimeout()).runPlanner(step.name()));
   }
 

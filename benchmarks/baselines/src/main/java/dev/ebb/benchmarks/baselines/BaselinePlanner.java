@@ -14,24 +14,26 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The control loop of all baselines. It applies a count rule at intervals, keeps the workers with
- * the lowest ids, and places the tasks again only when the workers change.
+ * The control loop of all baselines. It applies a count rule at intervals, keeps the workers that
+ * it prefers, and places the tasks again only when the workers change.
  */
 final class BaselinePlanner implements Planner {
   /** The time without migrations that a decision needs, so that it sees the last one's effect. */
   private static final long DECISION_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
 
-  private static final Duration FLUSH_INTERVAL = Duration.ofMillis(30);
+  static final Duration FLUSH_INTERVAL = Duration.ofMillis(30);
 
   private final CountRule countRule;
   private final PlacementStrategy strategy;
+  private final Comparator<NodeId> preference;
   private long intervalStartNanos;
   private int count;
   private int previousProposal = Integer.MAX_VALUE;
   private List<NodeId> workers = List.of();
   private Map<TaskId, NodeId> placement = Map.of();
 
-  BaselinePlanner(CountRule countRule, PlacementStrategy strategy) {
+  BaselinePlanner(CountRule countRule, PlacementStrategy strategy, Comparator<NodeId> preference) {
+    this.preference = preference;
     this.countRule = countRule;
     this.strategy = strategy;
   }
@@ -46,7 +48,9 @@ final class BaselinePlanner implements Planner {
     List<WorkerSlot> active =
         snapshot.workers().stream()
             .filter(slot -> !slot.isDraining())
-            .sorted(Comparator.comparing(WorkerSlot::isReleasable).thenComparing(WorkerSlot::node))
+            .sorted(
+                Comparator.comparing(WorkerSlot::isReleasable)
+                    .thenComparing(WorkerSlot::node, preference))
             .toList();
     List<NodeId> nodes = active.stream().map(WorkerSlot::node).toList();
     if (count == 0) {
@@ -61,7 +65,7 @@ final class BaselinePlanner implements Planner {
     int permanentCount = (int) active.stream().filter(slot -> !slot.isReleasable()).count();
     count = Math.max(permanentCount, Math.clamp(count, policy.minWorkers(), policy.maxWorkers()));
 
-    List<NodeId> kept = nodes.subList(0, Math.min(count, nodes.size()));
+    List<NodeId> kept = nodes.stream().limit(count).sorted().toList();
     if (!kept.equals(workers)) {
       workers = kept;
       placement = kept.isEmpty() ? Map.of() : strategy.placeTasks(kept, snapshot.placement());

@@ -10,11 +10,13 @@ import java.util.Set;
 /** Creates planners by name. */
 final class Planners {
   static final String EBB = "ebb";
+  static final String EVEN = "even";
   private static final String ABLATION_PREFIX = "ebb-without-";
 
   private Planners() {}
 
-  static Planner createPlanner(Selection selection, Measurements measurements) {
+  static Planner createPlanner(
+      Selection selection, Measurements measurements, WorkerRanking ranking) {
     String name = selection.planner();
     if (name.equals(EBB)) {
       return new CostBasedPlanner(measurements.getDeployment());
@@ -24,22 +26,24 @@ final class Planners {
           name.substring(ABLATION_PREFIX.length()).replace('-', '_').toUpperCase(Locale.ROOT);
       return new CostBasedPlanner(measurements.getDeployment(), Set.of(CostTerm.valueOf(term)));
     }
-    PlacementStrategy even = new EvenPlacement(measurements.getDeployment());
-    return switch (name) {
-      case "cpu-threshold" -> new BaselinePlanner(new CpuThresholdRule(measurements), even);
-      case "ds2" ->
-          new BaselinePlanner(new TrueRateRule(measurements, selection.offeredRate()), even);
-      case "clasp" -> {
-        var clasp = new ClaspScheduler(measurements, selection.offeredRate());
-        yield new BaselinePlanner(clasp, clasp);
-      }
-      case "even" -> new BaselinePlanner(CountRule.FIXED, even);
-      case "balanced" ->
-          new BaselinePlanner(CountRule.FIXED, new BalancedPlacement(measurements, task -> task));
-      case "aligned" ->
-          new BaselinePlanner(CountRule.FIXED, new BalancedPlacement(measurements, TaskId::shard));
-      case "staged" -> new BaselinePlanner(CountRule.FIXED, new StagedPlacement(measurements));
-      default -> throw new IllegalArgumentException("unknown planner '" + name + "'");
-    };
+    var even = new EvenPlacement(measurements.getDeployment());
+    var clasp = new ClaspScheduler(measurements, selection.offeredRate());
+    CountRule countRule =
+        switch (name) {
+          case "cpu-threshold" -> new CpuThresholdRule(measurements);
+          case "ds2" -> new TrueRateRule(measurements, selection.offeredRate());
+          case "clasp" -> clasp;
+          default -> CountRule.FIXED;
+        };
+    PlacementStrategy strategy =
+        switch (name) {
+          case EVEN, "cpu-threshold", "ds2" -> even;
+          case "clasp" -> clasp;
+          case "balanced" -> new BalancedPlacement(measurements, task -> task);
+          case "aligned" -> new BalancedPlacement(measurements, TaskId::shard);
+          case "staged" -> new StagedPlacement(measurements);
+          default -> throw new IllegalArgumentException("unknown planner '" + name + "'");
+        };
+    return new BaselinePlanner(countRule, strategy, ranking.getFastestFirst());
   }
 }

@@ -7,13 +7,16 @@ import dev.ebb.planner.ClusterSnapshot;
 import dev.ebb.planner.Plan;
 import dev.ebb.planner.Planner;
 import dev.ebb.planner.ScalingPolicy;
+import dev.ebb.planner.WorkerSlot;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Supplier;
 
 /** Delegates to the selected planner, and imposes the selection's count and flush interval. */
 final class SelectablePlanner implements Planner {
   private final Supplier<Selection> selectionSource;
   private final Measurements measurements;
+  private final WorkerRanking ranking = new WorkerRanking();
   private Selection selection;
   private Planner delegate;
 
@@ -21,7 +24,7 @@ final class SelectablePlanner implements Planner {
     this.selectionSource = selectionSource;
     measurements = new Measurements(deployment);
     selection = selectionSource.get();
-    delegate = Planners.createPlanner(selection, measurements);
+    delegate = Planners.createPlanner(selection, measurements, ranking);
   }
 
   @Override
@@ -34,10 +37,30 @@ final class SelectablePlanner implements Planner {
   public Plan plan(long nowNanos, ClusterSnapshot snapshot, ScalingPolicy policy) {
     Selection next = selectionSource.get();
     if (!next.equals(selection) && !next.continuesFrom(selection)) {
-      delegate = Planners.createPlanner(next, measurements);
+      delegate = Planners.createPlanner(next, measurements, ranking);
     }
     selection = next;
     int count = selection.workerCount();
+    List<NodeId> active =
+        snapshot.workers().stream()
+            .filter(slot -> !slot.isDraining())
+            .map(WorkerSlot::node)
+            .toList();
+    if (selection.planner().equals(Planners.EVEN)
+        && count == policy.maxWorkers()
+        && active.size() == count) {
+      ranking.updateSpeeds(active, measurements);
+    } else if (delegate instanceof BaselinePlanner
+        && !active.containsAll(ranking.listFastest(count))) {
+      // A plan cannot name the workers to add, only those to release.
+      return new Plan(
+          policy.maxWorkers(),
+          snapshot.placement(),
+          List.of(),
+          BaselinePlanner.FLUSH_INTERVAL,
+          "waiting for the fastest workers",
+          null);
+    }
     Plan plan =
         delegate.plan(
             nowNanos,

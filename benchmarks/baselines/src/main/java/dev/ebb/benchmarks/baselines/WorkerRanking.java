@@ -1,0 +1,32 @@
+package dev.ebb.benchmarks.baselines;
+
+import dev.ebb.cluster.NodeId;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Orders the pool by measured speed, so that a fixed count gets the best machines. */
+final class WorkerRanking {
+  private static final double NEW_SPEED_WEIGHT = 0.1;
+
+  private final Map<NodeId, Double> speeds = new HashMap<>();
+
+  /** Takes the speeds of the whole {@code pool}, while its workers all do the same kind of work. */
+  void updateSpeeds(List<NodeId> pool, Measurements measurements) {
+    for (NodeId worker : pool) {
+      double speed =
+          measurements.findWorker(worker).map(Measurements.WorkerAverages::getSpeed).orElse(1.0);
+      speeds.merge(worker, speed, (old, latest) -> old + NEW_SPEED_WEIGHT * (latest - old));
+    }
+  }
+
+  Comparator<NodeId> getFastestFirst() {
+    return Comparator.<NodeId>comparingDouble(worker -> -speeds.getOrDefault(worker, 0.0))
+        .thenComparing(Comparator.naturalOrder());
+  }
+
+  List<NodeId> listFastest(int count) {
+    return speeds.keySet().stream().sorted(getFastestFirst()).limit(count).toList();
+  }
+}
