@@ -5,6 +5,10 @@ import dev.ebb.cli.admin.DrainCommand;
 import dev.ebb.cli.admin.ResumeCommand;
 import dev.ebb.cli.admin.ScaleCommand;
 import dev.ebb.cli.admin.StatusCommand;
+import dev.ebb.cli.client.ConsumeCommand;
+import dev.ebb.cli.client.ProduceCommand;
+import dev.ebb.cli.client.StateCommand;
+import dev.ebb.cli.client.TopicsCommand;
 import dev.ebb.cli.config.ConfigFile;
 import dev.ebb.cli.credentials.CredentialsCommand;
 import dev.ebb.cli.local.LocalCommand;
@@ -33,6 +37,10 @@ import picocli.CommandLine.ScopeType;
       NodeCommand.class,
       CredentialsCommand.class,
       StatusCommand.class,
+      ProduceCommand.class,
+      ConsumeCommand.class,
+      TopicsCommand.class,
+      StateCommand.class,
       ScaleCommand.class,
       DrainCommand.class,
       CompletionCommand.class,

@@ -44,7 +44,7 @@ public final class Worker implements AutoCloseable {
   private final HandoffReceiver receiver;
   private final TaskTable table;
   private final Migrations migrations;
-  private final TopicService topicService;
+  private final WorkerTopicService topicService;
   private final Cancellable reporting;
   private final Cancellable isolationCheck;
   private Cancellable nextTick;
@@ -109,6 +109,10 @@ public final class Worker implements AutoCloseable {
     return topicService;
   }
 
+  public StateReader getStateReader() {
+    return new StateReader(services.taskServices().topology(), table);
+  }
+
   @Override
   public void close() {
     if (isClosed) {
@@ -118,6 +122,7 @@ public final class Worker implements AutoCloseable {
     nextTick.cancel();
     reporting.cancel();
     isolationCheck.cancel();
+    topicService.close();
     receiver.close();
     table.close();
     migrations.close();

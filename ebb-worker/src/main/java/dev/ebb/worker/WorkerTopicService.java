@@ -5,6 +5,7 @@ import dev.ebb.api.Pipeline;
 import dev.ebb.api.Stage;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.catalog.CatalogClient;
+import dev.ebb.cluster.catalog.TopicSettings;
 import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.io.Cancellable;
@@ -23,7 +24,7 @@ import dev.ebb.worker.topic.TopicService;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * Maps partitions to tasks. A topic's partitions are the shards of the chain that reads or writes
  * it, and the dead-letter topic has one partition for every task.
  */
-final class WorkerTopicService implements TopicService {
+final class WorkerTopicService implements TopicService, AutoCloseable {
   private static final Duration REMOTE_READ_RETRY_DELAY = Duration.ofMillis(5);
   private static final int GENERATION_BITS = 20;
 
@@ -44,7 +45,8 @@ final class WorkerTopicService implements TopicService {
   private final TaskTable table;
   private final IsolationDetector isolation;
   private final List<TopicDescriptor> topics = new ArrayList<>();
-  private final Map<String, List<TaskId>> partitionsByTopic = new HashMap<>();
+  private final Map<String, List<TaskId>> partitionsByTopic = new LinkedHashMap<>();
+  private final RetentionEnforcer retention;
   private long producerIdTimeMs;
 
   WorkerTopicService(
@@ -66,6 +68,7 @@ final class WorkerTopicService implements TopicService {
               stage -> addTopic(stage.name(), stage.operation() instanceof Stage.Source, shards));
     }
     addTopic(Pipeline.DEAD_LETTER_TOPIC, false, tasks);
+    retention = new RetentionEnforcer(loop, control, partitionsByTopic, table::getTask);
   }
 
   @Override
@@ -86,6 +89,16 @@ final class WorkerTopicService implements TopicService {
   @Override
   public CatalogClient getCatalog() {
     return control;
+  }
+
+  @Override
+  public @Nullable TopicSettings findSettings(String topic) {
+    return retention.findSettings(topic);
+  }
+
+  @Override
+  public void close() {
+    retention.close();
   }
 
   @Override
@@ -148,7 +161,10 @@ final class WorkerTopicService implements TopicService {
         callback,
         output ->
             new FetchResult.Records(
-                output.findOffset(timestampMs), List.of(), 0, output.getEndOffset()));
+                output.findOffset(timestampMs),
+                List.of(),
+                output.getStartOffset(),
+                output.getEndOffset()));
   }
 
   @Override
@@ -165,11 +181,12 @@ final class WorkerTopicService implements TopicService {
       // The offset may come from a later owner, of which this worker has not heard yet.
       return new FetchResult.NotLeader();
     }
-    long baseOffset = output.skipGap(offset);
+    long firstOffset = Math.max(offset, output.getStartOffset());
+    long baseOffset = output.skipGap(firstOffset);
     List<Message> messages = output.read(baseOffset, maxBytes);
     // A reader has caught up if only a gap lies ahead of it.
-    long endOffset = messages.isEmpty() ? offset : output.getEndOffset();
-    return new FetchResult.Records(baseOffset, messages, 0, endOffset);
+    long endOffset = messages.isEmpty() ? firstOffset : output.getEndOffset();
+    return new FetchResult.Records(baseOffset, messages, output.getStartOffset(), endOffset);
   }
 
   private void readPartition(

@@ -69,6 +69,20 @@ public final class AdminClient implements AutoCloseable {
     post("/accept-loss", Map.of("log", log));
   }
 
+  /** Returns the response to a GET of {@code target}, which is a path and a query. */
+  public JsonNode getJson(String target) throws IOException, InterruptedException {
+    return send(HttpRequest.newBuilder(url.resolve(target)));
+  }
+
+  /** Returns the response to a POST to {@code target}, which is a path and a query. */
+  public JsonNode postBytes(String target, String contentType, byte[] body)
+      throws IOException, InterruptedException {
+    return send(
+        HttpRequest.newBuilder(url.resolve(target))
+            .header("Content-Type", contentType)
+            .POST(BodyPublishers.ofByteArray(body)));
+  }
+
   @Override
   public void close() {
     client.shutdownNow();
@@ -76,10 +90,7 @@ public final class AdminClient implements AutoCloseable {
 
   private void post(String path, Map<String, Object> body)
       throws IOException, InterruptedException {
-    send(
-        HttpRequest.newBuilder(url.resolve(path))
-            .header("Content-Type", Json.CONTENT_TYPE)
-            .POST(BodyPublishers.ofString(Json.MAPPER.writeValueAsString(body))));
+    postBytes(path, Json.CONTENT_TYPE, Json.MAPPER.writeValueAsBytes(body));
   }
 
   private JsonNode send(HttpRequest.Builder request) throws IOException, InterruptedException {
@@ -99,7 +110,9 @@ public final class AdminClient implements AutoCloseable {
       throw new IOException("no Ebb cluster answers at " + url + " (" + cause + ")", failure);
     }
     if (response.statusCode() != HttpURLConnection.HTTP_OK) {
-      throw new IOException(body.path("error").asString("HTTP status " + response.statusCode()));
+      throw new HttpStatusException(
+          response.statusCode(),
+          body.path("error").asString("HTTP status " + response.statusCode()));
     }
     return body;
   }

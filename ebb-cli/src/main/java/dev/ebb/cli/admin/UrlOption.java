@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The cluster that a command addresses. */
-final class UrlOption {
+public final class UrlOption {
   @Option(
       names = "--url",
       paramLabel = "URL",
@@ -20,7 +20,7 @@ final class UrlOption {
       description = "A user's directory of 'ebb credentials create', if the cluster is secured.")
   private @Nullable Path credentialsDirectory;
 
-  AdminClient createClient() {
+  public AdminClient createClient() {
     return new AdminClient(
         url, credentialsDirectory == null ? null : UserCredentials.load(credentialsDirectory));
   }

@@ -12,6 +12,7 @@ import dev.ebb.cluster.system.LocalDisk;
 import dev.ebb.cluster.system.NettyEventLoop;
 import dev.ebb.coordinator.consensus.ClusterIdentity;
 import dev.ebb.gateway.kafka.KafkaGateway;
+import dev.ebb.gateway.relay.TopicServer;
 import dev.ebb.worker.Worker;
 import dev.ebb.worker.WorkerEnvironment;
 import dev.ebb.worker.deploy.Deployments;
@@ -75,6 +76,7 @@ final class WorkerRole {
   Worker startWorker(ControlPlane controlPlane) {
     var worker = new Worker(environment, controlPlane, Objects.requireNonNull(topology));
     gateway.serve(worker.getTopicService(), options.getNodeId());
+    TopicServer.serve(loop, environment.network(), controlPlane, worker);
     return worker;
   }
 }

@@ -13,7 +13,17 @@ public final class Quantities {
   private static final Pattern QUANTITY = Pattern.compile("(\\d{1,15}(?:\\.\\d+)?) ?([a-z]*)");
 
   private static final Map<String, Long> NANOS_PER_UNIT =
-      Map.of("ms", 1_000_000L, "s", 1_000_000_000L, "m", 60_000_000_000L, "h", 3_600_000_000_000L);
+      Map.of(
+          "ms",
+          1_000_000L,
+          "s",
+          1_000_000_000L,
+          "m",
+          60_000_000_000L,
+          "h",
+          3_600_000_000_000L,
+          "d",
+          86_400_000_000_000L);
 
   private static final Map<String, Long> BYTES_PER_UNIT =
       Map.of("", 1L, "k", 1L << 10, "m", 1L << 20, "g", 1L << 30, "t", 1L << 40);

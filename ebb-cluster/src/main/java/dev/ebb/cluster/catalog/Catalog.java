@@ -53,8 +53,10 @@ public final class Catalog {
         removeGroup(groupId);
         yield ACCEPTED;
       }
-      case CatalogChange.ConfigureTopic(TopicSettings settings) -> {
-        topics.put(settings.topic(), settings);
+      case CatalogChange.ConfigureTopic configure -> {
+        TopicSettings previous =
+            TopicSettings.find(configure.topic(), List.copyOf(topics.values()));
+        topics.put(configure.topic(), configure.applyTo(previous));
         yield ACCEPTED;
       }
     };

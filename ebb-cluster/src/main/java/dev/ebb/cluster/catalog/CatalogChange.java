@@ -1,6 +1,7 @@
 package dev.ebb.cluster.catalog;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A change to the {@link Catalog}. */
@@ -37,5 +38,21 @@ public sealed interface CatalogChange {
   /** Deletes a group. Rejected unless it has {@code expectedRevision}, or is absent. */
   record DeleteGroup(String groupId, long expectedRevision) implements CatalogChange {}
 
-  record ConfigureTopic(TopicSettings settings) implements CatalogChange {}
+  /** Changes those {@link TopicSettings} of a topic that are not null. */
+  record ConfigureTopic(
+      String topic,
+      @Nullable Boolean allowsDuplicates,
+      @Nullable Long retentionMs,
+      @Nullable Long retentionBytes,
+      @Nullable Boolean deletesUnread)
+      implements CatalogChange {
+    TopicSettings applyTo(TopicSettings previous) {
+      return new TopicSettings(
+          topic,
+          Objects.requireNonNullElse(allowsDuplicates, previous.allowsDuplicates()),
+          Objects.requireNonNullElse(retentionMs, previous.retentionMs()),
+          Objects.requireNonNullElse(retentionBytes, previous.retentionBytes()),
+          Objects.requireNonNullElse(deletesUnread, previous.deletesUnread()));
+    }
+  }
 }

@@ -13,8 +13,8 @@ import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes output records as an uncompressed version 2 batch. */
-final class BatchEncoder {
+/** Encodes records as an uncompressed version 2 batch. */
+public final class BatchEncoder {
   /** The longest varints of length, time, offset, key, value and header count, and attributes. */
   private static final int MAX_RECORD_OVERHEAD_BYTES = 36;
 
@@ -24,7 +24,7 @@ final class BatchEncoder {
   private BatchEncoder() {}
 
   /** Returns an upper bound on the bytes that {@code message} adds to a batch. */
-  static int estimateSize(Message message) {
+  public static int estimateSize(Message message) {
     int size = MAX_RECORD_OVERHEAD_BYTES + getLength(message.key()) + getLength(message.value());
     for (Message.Header header : message.headers()) {
       size += MAX_HEADER_OVERHEAD_BYTES + getLength(header.value());
@@ -59,6 +59,12 @@ final class BatchEncoder {
       builder.append(timestampMs, toBuffer(message.key()), toBuffer(message.value()), headers);
     }
     return builder.build();
+  }
+
+  /** Returns a payload for the log. {@code estimatedSize} is the sum of {@link #estimateSize}. */
+  public static Bytes encodePayload(List<Message> messages, int estimatedSize) {
+    ByteBuffer batch = encodeBatch(0, messages, BatchHeader.SIZE_BYTES + estimatedSize).buffer();
+    return new Bytes(batch.array(), batch.arrayOffset() + batch.position(), batch.remaining());
   }
 
   private static int getLength(@Nullable Bytes bytes) {

@@ -27,8 +27,14 @@ final class FindCoordinatorHandler {
                       .setPort(broker.address().port()),
               () -> response.setErrorCode(Errors.COORDINATOR_NOT_AVAILABLE.code()));
     } else {
+      // Java, which alone uses version 3, drops the message of an authorization error. librdkafka
+      // retries every other error until it times out.
+      Errors error =
+          exchange.getVersion() >= 3
+              ? Errors.UNSUPPORTED_VERSION
+              : Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED;
       response
-          .setErrorCode(Errors.UNSUPPORTED_VERSION.code())
+          .setErrorCode(error.code())
           .setErrorMessage("Ebb does not support transactions: unset transactional.id");
     }
     exchange.sendResponse(response);

@@ -1,5 +1,6 @@
 package dev.ebb.gateway.kafka;
 
+import dev.ebb.cluster.catalog.TopicSettings;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.worker.topic.ProduceResult;
@@ -12,12 +13,15 @@ import java.util.function.Consumer;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.errors.InvalidTopicException;
+import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.BaseRecords;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -68,8 +72,7 @@ final class ProduceHandler {
             offerBatch(
                 input,
                 data.index(),
-                validator.validateBatch(data.records()),
-                exchange.getConnectionId(),
+                validateBatch(input, data.records(), exchange.getConnectionId()),
                 pending.expectResult(input, response));
           } else {
             pending.expectResult(input, response).accept(new ProduceResult.Refused());
@@ -87,11 +90,33 @@ final class ProduceHandler {
     pending.completeStep();
   }
 
+  private BatchValidator.ValidBatch validateBatch(
+      TopicDescriptor topic, @Nullable BaseRecords records, long connectionId) {
+    if (records instanceof MemoryRecords batch
+        && AnonymousBatches.isAnonymous(batch)
+        && allowsDuplicates(topic)) {
+      AnonymousBatches.clearProducerFields(batch);
+      BatchValidator.ValidBatch valid = validator.validateBatch(batch);
+      return new BatchValidator.ValidBatch(valid.logged().removeProducerId(), valid.decoded());
+    }
+    BatchValidator.ValidBatch valid = validator.validateBatch(records);
+    var lastRecord = RecordFingerprint.of(valid.decoded().messages().getLast());
+    return new BatchValidator.ValidBatch(
+        valid.logged().withSession(connectionId, lastRecord), valid.decoded());
+  }
+
+  private boolean allowsDuplicates(TopicDescriptor topic) {
+    TopicSettings settings = service.findSettings(topic.name());
+    if (settings == null) {
+      throw new NotEnoughReplicasException("the worker has not yet read the topic's settings");
+    }
+    return settings.allowsDuplicates();
+  }
+
   private void offerBatch(
       TopicDescriptor topic,
       int partition,
       BatchValidator.ValidBatch batch,
-      long connectionId,
       Consumer<ProduceResult> callback) {
     if (!pendingBatches.hasCapacity(batch.decoded())) {
       callback.accept(new ProduceResult.Refused());
@@ -101,9 +126,7 @@ final class ProduceHandler {
     service.produce(
         topic,
         partition,
-        batch
-            .logged()
-            .withSession(connectionId, RecordFingerprint.of(batch.decoded().messages().getLast())),
+        batch.logged(),
         result -> {
           registration.cancel();
           callback.accept(result);

@@ -86,7 +86,7 @@ final class RequestParser {
     addApi(
         ApiKeys.FIND_COORDINATOR,
         0,
-        2,
+        3,
         FindCoordinatorRequestData::new,
         findCoordinator::handleRequest);
     addGroupApis(new MembershipHandler(loop, groups), new OffsetHandler(groups, directory));

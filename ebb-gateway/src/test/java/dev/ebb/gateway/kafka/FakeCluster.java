@@ -7,6 +7,7 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.catalog.CatalogClient;
+import dev.ebb.cluster.catalog.TopicSettings;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.security.NodeCredentials;
 import dev.ebb.cluster.system.NettyEventLoop;
@@ -191,6 +192,11 @@ final class FakeCluster implements AfterEachCallback {
     @Override
     public CatalogClient getCatalog() {
       return catalog;
+    }
+
+    @Override
+    public TopicSettings findSettings(String topic) {
+      return TopicSettings.find(topic, catalog.listTopicSettings().join());
     }
 
     @Override

@@ -103,7 +103,10 @@ final class FakePartition {
     if (batch.producerEpoch() < producer.epoch()) {
       return new ProduceResult.StaleEpoch();
     }
-    int expectedSequence = batch.producerEpoch() == producer.epoch() ? producer.nextSequence() : 0;
+    boolean isContinued =
+        batch.producerId() != ProducerBatch.NO_PRODUCER_ID
+            && batch.producerEpoch() == producer.epoch();
+    int expectedSequence = isContinued ? producer.nextSequence() : 0;
     if (batch.baseSequence() < expectedSequence) {
       return new ProduceResult.Acknowledged(-1);
     }

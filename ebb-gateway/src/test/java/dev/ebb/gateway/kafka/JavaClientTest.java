@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.ebb.cluster.catalog.CatalogChange;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -168,6 +169,20 @@ class JavaClientTest {
       assertThatThrownBy(producer.send(new ProducerRecord<>(INPUT, "value"))::get)
           .hasMessageContaining("enable.idempotence=true");
     }
+  }
+
+  @Test
+  void acceptsProducerWithoutIdempotenceOnceTheTopicAllowsDuplicates() throws Exception {
+    cluster.updateCatalog(
+        catalog ->
+            catalog
+                .changeCatalog(new CatalogChange.ConfigureTopic(INPUT, true, null, null, null))
+                .join());
+    try (var producer = cluster.createProducer(Map.of("enable.idempotence", false, "acks", "1"))) {
+      producer.send(new ProducerRecord<>(INPUT, 0, null, "value")).get();
+      producer.send(new ProducerRecord<>(INPUT, 0, null, "value")).get();
+    }
+    assertThat(cluster.getValues(0)).containsExactly("value", "value");
   }
 
   @Test

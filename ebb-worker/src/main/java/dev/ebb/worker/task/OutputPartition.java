@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A task's partition of an output topic. Its records are numbered chunks in the task's store, so
@@ -21,16 +22,27 @@ import java.util.function.Predicate;
  */
 public final class OutputPartition {
   private static final int CHUNK_BYTES = 32 << 10;
-  private static final int HEADER_BYTES = 2 * Long.BYTES;
+  private static final int HEADER_BYTES = 4 * Long.BYTES;
+  private static final int MAX_CHUNKS_PER_DELETION = 10_000;
 
-  /** Both fields rise from chunk to chunk, which allows a binary search by either. */
-  private record Header(long endOffset, long maxTimestampMs) {}
+  /** No field falls from chunk to chunk, which allows a binary search by any. */
+  private record Header(long endOffset, long maxTimestampMs, long blockTimeMs, long writtenBytes) {}
+
+  /**
+   * A chunk expires once it was written before {@code minTimeMs} or is followed by {@code
+   * maxBytes}, unless it has records from {@code unreadOffset} on.
+   */
+  public record RetentionLimits(long minTimeMs, long maxBytes, long unreadOffset) {}
 
   private final TaskState state;
   private final String topic;
   private final int table;
   private final RecordBuffer openRecords = new RecordBuffer();
   private final Set<Runnable> watchers = new LinkedHashSet<>();
+  private @Nullable Header firstHeader;
+  private long startOffset;
+  private long firstChunk;
+  private long writtenBytes;
   private long endOffset;
   private long chunkCount;
   private long maxTimestampMs;
@@ -41,11 +53,18 @@ public final class OutputPartition {
     this.state = state;
     topic = position.topic();
     table = state.openTable("output/" + topic);
+    startOffset = position.startOffset();
+    firstChunk = position.firstChunk();
+    writtenBytes = position.writtenBytes();
     endOffset = position.endOffset();
     chunkCount = position.chunkCount();
     maxTimestampMs = position.maxTimestampMs();
     readableEndOffset = endOffset;
     readableChunkCount = chunkCount;
+  }
+
+  public long getStartOffset() {
+    return startOffset;
   }
 
   public long getEndOffset() {
@@ -118,6 +137,41 @@ public final class OutputPartition {
     return offsets.isEmpty() ? readableEndOffset : offsets.getLong(0);
   }
 
+  /** Returns false if {@link #deleteExpired} would delete nothing. It reads no chunk. */
+  public boolean mayHaveExpiredRecords(RetentionLimits limits) {
+    return firstChunk < readableChunkCount
+        && (firstHeader == null || isExpired(firstHeader, limits));
+  }
+
+  /**
+   * Deletes a bounded number of expired chunks, and returns whether that was all of them.
+   *
+   * @throws dev.ebb.state.StateUnavailableException if a chunk must be fetched first
+   */
+  public boolean deleteExpired(RetentionLimits limits) {
+    long endChunk = Math.min(readableChunkCount, firstChunk + MAX_CHUNKS_PER_DELETION);
+    // Doubling steps read few of the deleted chunks, and none far beyond them.
+    for (long step = 1; firstChunk < endChunk; ) {
+      long probe = Math.min(firstChunk + step, endChunk) - 1;
+      Header header = probe == firstChunk && firstHeader != null ? firstHeader : readHeader(probe);
+      if (isExpired(header, limits)) {
+        while (firstChunk <= probe) {
+          selectChunk(firstChunk++).remove();
+        }
+        state.getStore().commit();
+        startOffset = header.endOffset;
+        firstHeader = null;
+        step *= 2;
+      } else if (probe == firstChunk) {
+        firstHeader = header;
+        return true;
+      } else {
+        step = 1;
+      }
+    }
+    return firstChunk == readableChunkCount;
+  }
+
   /** Calls {@code callback} once, when records arrive or the task closes. */
   public Cancellable watch(Runnable callback) {
     watchers.add(callback);
@@ -135,7 +189,7 @@ public final class OutputPartition {
   }
 
   /** Stores the records of the finished block, and returns the action that makes them readable. */
-  Runnable finishBlock() {
+  Runnable finishBlock(long blockTimeMs) {
     openRecords.drain(
         CHUNK_BYTES,
         (recordCount, records) -> {
@@ -143,6 +197,9 @@ public final class OutputPartition {
           var chunk = new Encoder(HEADER_BYTES + Integer.BYTES + records.length());
           chunk.writeLong(endOffset);
           chunk.writeLong(maxTimestampMs);
+          chunk.writeLong(blockTimeMs);
+          writtenBytes += records.length();
+          chunk.writeLong(writtenBytes);
           chunk.writeInt(recordCount);
           chunk.writeRaw(records.array(), records.offset(), records.length());
           selectChunk(chunkCount++).putRaw(chunk.getArray(), chunk.getSize());
@@ -167,14 +224,21 @@ public final class OutputPartition {
   }
 
   TaskSnapshot.OutputPosition takeSnapshot() {
-    return new TaskSnapshot.OutputPosition(topic, endOffset, chunkCount, maxTimestampMs);
+    return new TaskSnapshot.OutputPosition(
+        topic, startOffset, firstChunk, endOffset, chunkCount, maxTimestampMs, writtenBytes);
+  }
+
+  private boolean isExpired(Header header, RetentionLimits limits) {
+    return header.endOffset <= limits.unreadOffset
+        && (header.blockTimeMs < limits.minTimeMs
+            || writtenBytes - header.writtenBytes >= limits.maxBytes);
   }
 
   /**
    * Returns the first chunk that matches. It probes backwards, as most readers are near the end.
    */
   private long findChunk(Predicate<Header> matches) {
-    long low = 0;
+    long low = firstChunk;
     long high = readableChunkCount;
     for (long step = 1; low < high; step = Math.min(2 * step, readableChunkCount)) {
       long probe = Math.max(high - step, (low + high) / 2);
@@ -192,16 +256,19 @@ public final class OutputPartition {
     if (selectChunk(chunk).read(0, header, HEADER_BYTES) < 0) {
       throw new IllegalStateException("chunk " + chunk + " of topic '" + topic + "' is absent");
     }
-    var decoder = new Decoder(Bytes.wrap(header));
-    return new Header(decoder.readLong(), decoder.readLong());
+    return decodeHeader(new Decoder(Bytes.wrap(header)));
+  }
+
+  private static Header decodeHeader(Decoder decoder) {
+    return new Header(
+        decoder.readLong(), decoder.readLong(), decoder.readLong(), decoder.readLong());
   }
 
   /** Passes each record with its offset to {@code consumer}, and returns the chunk's size. */
   private int readChunk(long chunk, BiConsumer<Long, Message> consumer) {
     byte[] content = Objects.requireNonNull(selectChunk(chunk).getRaw());
     var decoder = new Decoder(Bytes.wrap(content));
-    long chunkEndOffset = decoder.readLong();
-    decoder.readLong();
+    long chunkEndOffset = decodeHeader(decoder).endOffset;
     for (long offset = chunkEndOffset - decoder.readInt(); offset < chunkEndOffset; offset++) {
       consumer.accept(offset, Message.CODEC.decode(new Decoder(decoder.readBytes())));
     }

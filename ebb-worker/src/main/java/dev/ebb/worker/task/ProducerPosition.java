@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
  */
 public record ProducerPosition(
     long producerId,
-    short epoch,
+    int epoch,
     int nextSequence,
     List<AdmittedBatch> unconfirmed,
     long evictedTimestampMs) {

@@ -2,6 +2,7 @@ package dev.ebb.worker.task;
 
 import dev.ebb.worker.topic.BatchDecoder;
 import dev.ebb.worker.topic.ProducerBatch;
+import dev.ebb.worker.topic.RecordFingerprint;
 import java.util.LinkedHashMap;
 import java.util.List;
 
@@ -66,8 +67,10 @@ public final class ProducerTable {
           : classifySequence(batch, position);
     }
     boolean mayBeEvicted = position == null && batch.producerId() <= maxEvictedId;
-    // Clients that stay in epoch 0 may give a retry new timestamps.
-    if (mayBeEvicted && (batch.producerEpoch() == 0 || batch.baseSequence() != 0)) {
+    boolean mayBeRenumbered =
+        batch.producerEpoch() > 0 && !batch.lastRecord().equals(RecordFingerprint.NONE);
+    // Only clients that renumber are known to keep their timestamps in a retry.
+    if (mayBeEvicted && (!mayBeRenumbered || batch.baseSequence() != 0)) {
       return Verdict.POSSIBLE_DUPLICATE;
     }
     // Kafka accepts any first sequence, which reorders records if the true first was refused.
@@ -75,7 +78,9 @@ public final class ProducerTable {
       return Verdict.AFTER_GAP;
     }
     boolean hasHistory = position != null || mayBeEvicted;
-    return hasHistory && getPosition(batch).mayHaveAdmitted(decoder.decodeBatch(batch.payload()))
+    return hasHistory
+            && mayBeRenumbered
+            && getPosition(batch).mayHaveAdmitted(decoder.decodeBatch(batch.payload()))
         ? Verdict.POSSIBLE_DUPLICATE
         : Verdict.NEXT;
   }

@@ -128,6 +128,15 @@ public final class Task {
     return outputs.getPartition(topic);
   }
 
+  /** Returns null if the task has neither written nor served {@code topic}. */
+  public @Nullable OutputPartition findOutputPartition(String topic) {
+    return outputs.findPartition(topic);
+  }
+
+  public List<String> getTableNames() {
+    return state.getTableNames();
+  }
+
   /** Offers a producer's batch to a task that {@link #isServing}. */
   public void offerBatch(ProducerBatch batch, Consumer<ProduceResult> callback) {
     ingress.offer(batch, callback);

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Holds what each block has sent, until the block and its checksums are durable. */
 final class TaskOutputs implements ChainOutput {
@@ -45,10 +46,14 @@ final class TaskOutputs implements ChainOutput {
   OutputPartition getPartition(String topic) {
     OutputPartition partition = partitions.get(topic);
     if (partition == null) {
-      partition = new OutputPartition(state, new TaskSnapshot.OutputPosition(topic, 0, 0, 0));
+      partition = new OutputPartition(state, TaskSnapshot.OutputPosition.createEmpty(topic));
       partitions.put(topic, partition);
     }
     return partition;
+  }
+
+  @Nullable OutputPartition findPartition(String topic) {
+    return partitions.get(topic);
   }
 
   long countDeadLetters() {
@@ -62,7 +67,7 @@ final class TaskOutputs implements ChainOutput {
     releases.add(outbox.finishBlock(block.getOriginTimeMs()));
     for (OutputPartition partition : partitions.values()) {
       if (partition.hasOpenRecords()) {
-        releases.add(partition.finishBlock());
+        releases.add(partition.finishBlock(block.timeMs()));
         releases.add(() -> notifyWatchers(partition));
       }
     }

@@ -40,7 +40,21 @@ public record TaskSnapshot(
   public record ChannelSnapshot(
       TaskId target, long nextSequence, List<Input.Slice> unacknowledged) {}
 
-  /** The end of the task's partition of an output topic. */
+  /**
+   * The bounds of the task's partition of an output topic.
+   *
+   * @param writtenBytes the size of all chunks, deleted ones too
+   */
   public record OutputPosition(
-      String topic, long endOffset, long chunkCount, long maxTimestampMs) {}
+      String topic,
+      long startOffset,
+      long firstChunk,
+      long endOffset,
+      long chunkCount,
+      long maxTimestampMs,
+      long writtenBytes) {
+    static OutputPosition createEmpty(String topic) {
+      return new OutputPosition(topic, 0, 0, 0, 0, 0, 0);
+    }
+  }
 }

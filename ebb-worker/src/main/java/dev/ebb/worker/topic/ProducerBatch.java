@@ -13,7 +13,7 @@ import dev.ebb.api.codec.Bytes;
  */
 public record ProducerBatch(
     long producerId,
-    short producerEpoch,
+    int producerEpoch,
     int baseSequence,
     int recordCount,
     long fingerprint,
@@ -25,7 +25,7 @@ public record ProducerBatch(
   /** Creates a batch without the fields that only matter once its producer changes the epoch. */
   public ProducerBatch(
       long producerId,
-      short producerEpoch,
+      int producerEpoch,
       int baseSequence,
       int recordCount,
       long fingerprint,
@@ -39,6 +39,10 @@ public record ProducerBatch(
         payload,
         0,
         RecordFingerprint.NONE);
+  }
+
+  public ProducerBatch removeProducerId() {
+    return new ProducerBatch(NO_PRODUCER_ID, 0, 0, recordCount, fingerprint, payload);
   }
 
   public ProducerBatch withSession(long sessionId, RecordFingerprint lastRecord) {

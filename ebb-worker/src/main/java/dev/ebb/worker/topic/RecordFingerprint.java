@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Records with different fingerprints are different. Equal fingerprints prove nothing. */
 public record RecordFingerprint(long timestampMs, int checksum) {
-  static final RecordFingerprint NONE = new RecordFingerprint(Long.MIN_VALUE, 0);
+  /** Marks the batches of a producer that never sends a record again in another epoch. */
+  public static final RecordFingerprint NONE = new RecordFingerprint(Long.MIN_VALUE, 0);
 
   public static RecordFingerprint of(Message message) {
     var crc = new CRC32C();

@@ -3,6 +3,7 @@ package dev.ebb.worker.topic;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.catalog.CatalogClient;
+import dev.ebb.cluster.catalog.TopicSettings;
 import dev.ebb.cluster.io.Cancellable;
 import java.util.List;
 import java.util.function.Consumer;
@@ -18,6 +19,9 @@ public interface TopicService {
   List<TopicDescriptor> getTopics();
 
   CatalogClient getCatalog();
+
+  /** Returns a topic's settings as of a few seconds ago, or null just after the worker's start. */
+  @Nullable TopicSettings findSettings(String topic);
 
   /** Returns the workers that clients can connect to. */
   List<Broker> getBrokers();

@@ -17,7 +17,7 @@ class OutputPartitionTest {
 
   private final OutputPartition partition =
       new OutputPartition(
-          TaskStates.openEmptyState(), new TaskSnapshot.OutputPosition("topic", 0, 0, 0));
+          TaskStates.openEmptyState(), TaskSnapshot.OutputPosition.createEmpty("topic"));
 
   /** Writes blocks of up to several chunks. The timestamp of a record is ten times its offset. */
   @BeforeEach
@@ -31,10 +31,39 @@ class OutputPartitionTest {
           encoder);
       partition.append(10L * offset, encoder);
       if (random.nextInt(20) == 0) {
-        partition.finishBlock().run();
+        partition.finishBlock(offset).run();
       }
     }
-    partition.finishBlock().run();
+    partition.finishBlock(RECORD_COUNT).run();
+  }
+
+  @Test
+  void deletesByAgeButNothingUnread() {
+    partition.deleteExpired(new OutputPartition.RetentionLimits(2000, Long.MAX_VALUE, 1000));
+    assertThat(partition.getStartOffset()).isBetween(950L, 1000L);
+
+    var limits = new OutputPartition.RetentionLimits(2000, Long.MAX_VALUE, Long.MAX_VALUE);
+    assertThat(partition.deleteExpired(limits)).isTrue();
+    assertThat(partition.mayHaveExpiredRecords(limits)).isFalse();
+    long startOffset = partition.getStartOffset();
+    assertThat(startOffset).isBetween(1900L, 2000L);
+    assertThat(partition.findOffset(0)).isEqualTo(startOffset);
+    assertThat(partition.read(startOffset, Integer.MAX_VALUE))
+        .hasSize(RECORD_COUNT - (int) startOffset);
+  }
+
+  @Test
+  void deletesBySize() {
+    partition.deleteExpired(new OutputPartition.RetentionLimits(0, 1_000_000, Long.MAX_VALUE));
+    assertThat(
+            partition.read(partition.getStartOffset(), Integer.MAX_VALUE).stream()
+                .mapToInt(message -> message.value().length())
+                .sum())
+        .isBetween(990_000, 1_040_000);
+
+    partition.deleteExpired(new OutputPartition.RetentionLimits(0, 0, Long.MAX_VALUE));
+    assertThat(partition.getStartOffset()).isEqualTo(RECORD_COUNT);
+    assertThat(partition.findOffset(0)).isEqualTo(RECORD_COUNT);
   }
 
   @Test

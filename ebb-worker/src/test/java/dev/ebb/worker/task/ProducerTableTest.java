@@ -184,7 +184,7 @@ class ProducerTableTest {
             .toList();
     return new ProducerBatch(
         producerId,
-        (short) epoch,
+        epoch,
         baseSequence,
         messages.size(),
         values.hashCode(),

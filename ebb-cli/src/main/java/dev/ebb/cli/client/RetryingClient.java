@@ -1,0 +1,62 @@
+package dev.ebb.cli.client;
+
+import dev.ebb.cli.admin.AdminClient;
+import dev.ebb.cli.admin.HttpStatusException;
+import dev.ebb.cli.http.Json;
+import dev.ebb.cli.topics.TopicRoutes;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import tools.jackson.databind.JsonNode;
+
+/** Repeats a request through backpressure and failures, once the cluster has answered at all. */
+final class RetryingClient implements AutoCloseable {
+  private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+
+  private final AdminClient client;
+  private boolean hasConnected;
+
+  RetryingClient(AdminClient client) {
+    this.client = client;
+  }
+
+  static String encodeText(String text) {
+    return URLEncoder.encode(text, StandardCharsets.UTF_8);
+  }
+
+  JsonNode postJson(String target, Object body) throws IOException, InterruptedException {
+    return post(target, Json.CONTENT_TYPE, Json.MAPPER.writeValueAsBytes(body));
+  }
+
+  JsonNode post(String target, String contentType, byte[] body)
+      throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
+    while (true) {
+      try {
+        JsonNode response = client.postBytes(target, contentType, body);
+        hasConnected = true;
+        return response;
+      } catch (IOException failure) {
+        if (!isRetriable(failure) || System.nanoTime() - deadlineNanos > 0) {
+          throw failure;
+        }
+        Thread.sleep(RETRY_DELAY);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  private boolean isRetriable(IOException failure) {
+    return failure instanceof HttpStatusException response
+        ? response.getStatusCode() == TopicRoutes.HTTP_TOO_MANY_REQUESTS
+            || response.getStatusCode() == HttpURLConnection.HTTP_UNAVAILABLE
+        : hasConnected;
+  }
+}

@@ -1,0 +1,71 @@
+package dev.ebb.gateway.relay;
+
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.cluster.Address;
+import dev.ebb.cluster.catalog.CatalogChange;
+import dev.ebb.cluster.catalog.TopicSettings;
+import dev.ebb.cluster.io.Protocol;
+import dev.ebb.worker.topic.FetchResult;
+import dev.ebb.worker.topic.ProduceResult;
+import dev.ebb.worker.topic.ProducerBatch;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The protocol between a {@link TopicClient} and a {@link TopicServer}. */
+public record RelayMessage(long requestId, Body body) {
+  static final Protocol<RelayMessage> PROTOCOL =
+      new Protocol<>("topics", 1, Codecs.ofRecord(RelayMessage.class));
+
+  /** A request, or the answer to it. */
+  public sealed interface Body {}
+
+  /** Answered by {@link Layout}. */
+  public record DescribeTopics() implements Body {}
+
+  /** Answered by {@link ProducerId}. */
+  public record AllocateProducerId() implements Body {}
+
+  /** Answered by {@link Produced}. */
+  public record Produce(String topic, int partition, ProducerBatch batch) implements Body {}
+
+  /** Answered by {@link Fetched}. An offset past the end of any partition reads no records. */
+  public record Fetch(String topic, int partition, long offset, int maxBytes) implements Body {
+    public static final long END_OFFSET = Long.MAX_VALUE;
+  }
+
+  /** Answered by {@link Layout}, once the change is stored. */
+  public record Configure(CatalogChange.ConfigureTopic change) implements Body {}
+
+  /** Answered by {@link State}, or {@link Redirect}. */
+  public record ReadState(String stage, String key) implements Body {}
+
+  /** The cluster as one worker sees it. */
+  public record Layout(String clusterId, List<Address> workers, List<Topic> topics)
+      implements Body {}
+
+  /** A topic, and the owner of each of its partitions, if it has one. */
+  public record Topic(boolean isInput, TopicSettings settings, List<Partition> partitions) {
+    public String getName() {
+      return settings.topic();
+    }
+  }
+
+  public record Partition(@Nullable Address owner) {}
+
+  public record ProducerId(long id) implements Body {}
+
+  public record Produced(ProduceResult result) implements Body {}
+
+  public record Fetched(FetchResult.Records records) implements Body {}
+
+  public record State(String json) implements Body {}
+
+  /** The request is for {@code owner}. */
+  public record Redirect(Address owner) implements Body {}
+
+  /** Answers any request that may succeed later, or on another worker. */
+  public record Unavailable() implements Body {}
+
+  /** Answers any request that cannot succeed. */
+  public record Invalid(String reason) implements Body {}
+}

@@ -1,0 +1,162 @@
+package dev.ebb.gateway.relay;
+
+import dev.ebb.cluster.Address;
+import dev.ebb.cluster.catalog.CatalogChange;
+import dev.ebb.cluster.control.CoordinatorClient;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.io.Network;
+import dev.ebb.cluster.metadata.Member;
+import dev.ebb.gateway.relay.RelayException.Kind;
+import dev.ebb.gateway.relay.RelayMessage.Body;
+import dev.ebb.gateway.relay.RelayMessage.Layout;
+import dev.ebb.gateway.relay.RelayMessage.Topic;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the workers, and sends them requests. Any thread but the loop's may call it. Its methods
+ * block for a few seconds at most, and throw {@link RelayException}.
+ */
+public final class TopicClient {
+  static final Duration RETRY_TIMEOUT = Duration.ofSeconds(2);
+
+  private static final Duration RETRY_DELAY = Duration.ofMillis(25);
+  private static final Duration MAX_LAYOUT_AGE = Duration.ofMillis(500);
+
+  private record CachedLayout(Layout layout, long expiryNanos) {}
+
+  private final EventLoop loop;
+  private final Network network;
+  private final List<Address> coordinators;
+  private final WorkerConnections connections;
+  private volatile List<Address> workers = List.of();
+  private volatile List<Address> lastKnownWorkers = List.of();
+  private volatile @Nullable Address preferredWorker;
+  private volatile @Nullable CachedLayout cachedLayout;
+
+  public TopicClient(EventLoop loop, Network network, Collection<Address> coordinators) {
+    this.loop = loop;
+    this.network = network;
+    this.coordinators = List.copyOf(coordinators);
+    connections = new WorkerConnections(loop, network);
+  }
+
+  public Layout getLayout() {
+    CachedLayout cached = cachedLayout;
+    return cached != null && cached.expiryNanos() - loop.getNanoTime() > 0
+        ? cached.layout()
+        : storeLayout((Layout) callAnyWorker(new RelayMessage.DescribeTopics()));
+  }
+
+  public Topic getTopic(String name) {
+    List<Topic> topics = getLayout().topics();
+    return topics.stream()
+        .filter(topic -> topic.getName().equals(name))
+        .findAny()
+        .orElseThrow(
+            () ->
+                new RelayException(
+                    Kind.NOT_FOUND,
+                    "the pipeline has no topic '"
+                        + name
+                        + "', but "
+                        + topics.stream().map(Topic::getName).toList()));
+  }
+
+  public long allocateProducerId() {
+    return ((RelayMessage.ProducerId) callAnyWorker(new RelayMessage.AllocateProducerId())).id();
+  }
+
+  public void configureTopic(CatalogChange.ConfigureTopic change) {
+    storeLayout((Layout) callAnyWorker(new RelayMessage.Configure(change)));
+  }
+
+  /** Returns the states of {@code key} in a keyed stage, as a JSON object. */
+  public String readState(String stage, String key) {
+    return ((RelayMessage.State) callAnyWorker(new RelayMessage.ReadState(stage, key))).json();
+  }
+
+  /** Sends {@code request} to the owner of a partition, without blocking. */
+  CompletableFuture<Body> send(Topic topic, int partition, Body request) {
+    return connections.send(topic.partitions().get(partition).owner(), request);
+  }
+
+  /** Waits briefly, and has the next {@link #getLayout} ask another worker. */
+  void prepareRetry() {
+    cachedLayout = null;
+    preferredWorker = null;
+    LockSupport.parkNanos(RETRY_DELAY.toNanos());
+  }
+
+  long getNanoTime() {
+    return loop.getNanoTime();
+  }
+
+  private Body callAnyWorker(Body request) {
+    long deadlineNanos = loop.getNanoTime() + RETRY_TIMEOUT.toNanos();
+    do {
+      Address worker = chooseWorker();
+      Body answer = connections.send(worker, request).join();
+      if (answer instanceof RelayMessage.Redirect(Address owner)) {
+        answer = connections.send(owner, request).join();
+      }
+      switch (answer) {
+        case RelayMessage.Invalid(String reason) -> throw new RelayException(Kind.INVALID, reason);
+        case RelayMessage.Redirect _ -> prepareRetry();
+        case RelayMessage.Unavailable() -> {
+          workers = workers.stream().filter(other -> !other.equals(worker)).toList();
+          prepareRetry();
+        }
+        default -> {
+          preferredWorker = worker;
+          return answer;
+        }
+      }
+    } while (loop.getNanoTime() - deadlineNanos < 0);
+    throw new RelayException(Kind.UNAVAILABLE, "no worker can serve the request now");
+  }
+
+  /** Asks the coordinators only when no known worker is left, so it works while they are down. */
+  private @Nullable Address chooseWorker() {
+    Address preferred = preferredWorker;
+    if (preferred != null) {
+      return preferred;
+    }
+    List<Address> candidates = workers;
+    if (candidates.isEmpty()) {
+      candidates = fetchWorkers();
+    }
+    return candidates.isEmpty()
+        ? null
+        : candidates.get(ThreadLocalRandom.current().nextInt(candidates.size()));
+  }
+
+  private List<Address> fetchWorkers() {
+    return CoordinatorClient.fetchView(loop, network, coordinators)
+        .orTimeout(RETRY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .thenApply(
+            view ->
+                view.content().members().stream()
+                    .filter(
+                        member ->
+                            member.descriptor().isWorker()
+                                && member.status() == Member.Status.ACTIVE)
+                    .map(member -> member.descriptor().address())
+                    .toList())
+        .exceptionally(_ -> lastKnownWorkers)
+        .join();
+  }
+
+  private Layout storeLayout(Layout layout) {
+    workers = layout.workers();
+    lastKnownWorkers = workers;
+    cachedLayout = new CachedLayout(layout, loop.getNanoTime() + MAX_LAYOUT_AGE.toNanos());
+    return layout;
+  }
+}

@@ -1,0 +1,191 @@
+package dev.ebb.gateway.relay;
+
+import dev.ebb.cluster.Address;
+import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.catalog.CatalogChange;
+import dev.ebb.cluster.catalog.TopicSettings;
+import dev.ebb.cluster.control.ControlPlane;
+import dev.ebb.cluster.control.Route;
+import dev.ebb.cluster.io.Cancellable;
+import dev.ebb.cluster.io.Connection;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.io.Network;
+import dev.ebb.cluster.io.Receiver;
+import dev.ebb.cluster.metadata.Member;
+import dev.ebb.gateway.relay.RelayMessage.Body;
+import dev.ebb.worker.StateReader;
+import dev.ebb.worker.Worker;
+import dev.ebb.worker.topic.FetchResult;
+import dev.ebb.worker.topic.ProduceResult;
+import dev.ebb.worker.topic.StateResult;
+import dev.ebb.worker.topic.TopicService;
+import dev.ebb.worker.topic.TopicService.TopicDescriptor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Serves one worker's topics and state on its internal port. */
+public final class TopicServer implements Receiver<RelayMessage> {
+  private static final long MAX_BYTES_IN_FLIGHT = 32 << 20;
+  private static final Body UNAVAILABLE = new RelayMessage.Unavailable();
+
+  private final EventLoop loop;
+  private final ControlPlane control;
+  private final TopicService service;
+  private final StateReader stateReader;
+  private long unansweredBatchBytes;
+
+  private TopicServer(EventLoop loop, ControlPlane control, Worker worker) {
+    this.loop = loop;
+    this.control = control;
+    service = worker.getTopicService();
+    stateReader = worker.getStateReader();
+  }
+
+  /** Serves {@code worker} until it is fenced. Call it on the worker's loop. */
+  public static void serve(EventLoop loop, Network network, ControlPlane control, Worker worker) {
+    Cancellable listener =
+        network.listen(RelayMessage.PROTOCOL, loop, new TopicServer(loop, control, worker));
+    control.addListener(
+        new ControlPlane.Listener() {
+          @Override
+          public void onFenced() {
+            listener.cancel();
+          }
+        });
+  }
+
+  @Override
+  public void onMessage(Connection<RelayMessage> connection, RelayMessage message) {
+    Consumer<Body> respond =
+        answer -> connection.send(new RelayMessage(message.requestId(), answer));
+    if (service.isIsolated() || connection.getQueuedBytes() > MAX_BYTES_IN_FLIGHT) {
+      connection.close();
+      return;
+    }
+    switch (message.body()) {
+      case RelayMessage.DescribeTopics() -> respond.accept(describeTopics(service::findSettings));
+      case RelayMessage.AllocateProducerId() ->
+          respond.accept(new RelayMessage.ProducerId(service.allocateProducerId()));
+      case RelayMessage.Produce request -> produce(request, respond);
+      case RelayMessage.Fetch request -> fetch(request, respond);
+      case RelayMessage.Configure request -> configureTopic(request.change(), respond);
+      case RelayMessage.ReadState(String stage, String key) ->
+          respond.accept(readState(stage, key));
+      default -> connection.close();
+    }
+  }
+
+  private Body describeTopics(Function<String, @Nullable TopicSettings> settingsByTopic) {
+    var topics = new ArrayList<RelayMessage.Topic>();
+    for (TopicDescriptor topic : service.getTopics()) {
+      TopicSettings settings = settingsByTopic.apply(topic.name());
+      if (settings == null) {
+        return UNAVAILABLE;
+      }
+      List<RelayMessage.Partition> partitions =
+          IntStream.range(0, topic.partitionCount())
+              .mapToObj(partition -> service.getLeader(topic, partition))
+              .map(
+                  leader ->
+                      new RelayMessage.Partition(
+                          leader == null ? null : getAddress(leader.broker())))
+              .toList();
+      topics.add(new RelayMessage.Topic(topic.isInput(), settings, partitions));
+    }
+    return new RelayMessage.Layout(
+        service.getClusterId(),
+        service.getBrokers().stream().map(this::getAddress).toList(),
+        topics);
+  }
+
+  private void produce(RelayMessage.Produce request, Consumer<Body> respond) {
+    TopicDescriptor topic = findTopic(request.topic(), request.partition(), true);
+    int sizeBytes = request.batch().payload().length();
+    if (topic == null) {
+      respond.accept(new RelayMessage.Invalid("the pipeline has no such input partition"));
+    } else if (unansweredBatchBytes > MAX_BYTES_IN_FLIGHT) {
+      respond.accept(new RelayMessage.Produced(new ProduceResult.Refused()));
+    } else {
+      unansweredBatchBytes += sizeBytes;
+      service.produce(
+          topic,
+          request.partition(),
+          request.batch(),
+          result -> {
+            unansweredBatchBytes -= sizeBytes;
+            respond.accept(new RelayMessage.Produced(result));
+          });
+    }
+  }
+
+  private void fetch(RelayMessage.Fetch request, Consumer<Body> respond) {
+    TopicDescriptor topic = findTopic(request.topic(), request.partition(), false);
+    Consumer<FetchResult> callback =
+        result ->
+            respond.accept(
+                result instanceof FetchResult.Records records
+                    ? new RelayMessage.Fetched(records)
+                    : UNAVAILABLE);
+    if (topic == null) {
+      respond.accept(new RelayMessage.Invalid("the pipeline has no such output partition"));
+    } else if (request.offset() == RelayMessage.Fetch.END_OFFSET) {
+      service.findOffset(topic, request.partition(), Long.MAX_VALUE, callback);
+    } else {
+      service.fetch(topic, request.partition(), request.offset(), request.maxBytes(), callback);
+    }
+  }
+
+  private void configureTopic(CatalogChange.ConfigureTopic change, Consumer<Body> respond) {
+    if (!control.isLeaderResponsive()) {
+      respond.accept(UNAVAILABLE);
+      return;
+    }
+    loop.whenSucceeded(
+        control.changeCatalog(change).thenCompose(_ -> control.listTopicSettings()),
+        settings -> respond.accept(describeTopics(topic -> TopicSettings.find(topic, settings))));
+  }
+
+  private Body readState(String stage, String key) {
+    return switch (stateReader.readState(stage, key)) {
+      case StateResult.Found found -> formatState(found);
+      case StateResult.Invalid(String reason) -> new RelayMessage.Invalid(reason);
+      case StateResult.Unavailable(TaskId task) -> {
+        Route route = control.getRoute(task);
+        Member owner = route == null ? null : control.findLiveMember(route.owner());
+        yield owner == null ? UNAVAILABLE : new RelayMessage.Redirect(owner.descriptor().address());
+      }
+    };
+  }
+
+  private static Body formatState(StateResult.Found found) {
+    try {
+      String json = JsonMapper.shared().writeValueAsString(found.states());
+      return json.length() > MAX_BYTES_IN_FLIGHT / 4
+          ? new RelayMessage.Invalid(
+              "the state is too large to show: its JSON has " + json.length() + " characters")
+          : new RelayMessage.State(json);
+    } catch (JacksonException e) {
+      return new RelayMessage.Invalid(
+          "the state cannot be written as JSON: " + e.getOriginalMessage());
+    }
+  }
+
+  private @Nullable TopicDescriptor findTopic(String name, int partition, boolean isInput) {
+    return service.getTopics().stream()
+        .filter(topic -> topic.name().equals(name) && topic.isInput() == isInput)
+        .filter(topic -> partition >= 0 && partition < topic.partitionCount())
+        .findAny()
+        .orElse(null);
+  }
+
+  private Address getAddress(TopicService.Broker broker) {
+    return Objects.requireNonNull(control.getMember(broker.node())).descriptor().address();
+  }
+}

@@ -1,0 +1,171 @@
+package dev.ebb.gateway.relay;
+
+import dev.ebb.api.Message;
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.gateway.kafka.BatchEncoder;
+import dev.ebb.gateway.relay.RelayException.Kind;
+import dev.ebb.gateway.relay.RelayMessage.Body;
+import dev.ebb.worker.topic.ProduceResult;
+import dev.ebb.worker.topic.ProducerBatch;
+import dev.ebb.worker.topic.RecordFingerprint;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes one request's records to their partitions, and keeps nothing between requests. The
+ * request's number is the producer epoch of its batches, and each partition's sequence starts at 0.
+ * A retry through any process thus forms the same batches, and the tasks recognize them.
+ */
+public final class TopicWriter {
+  /** With the largest record, a batch stays within the limits for Kafka clients. */
+  private static final int BATCH_BYTES = 2 << 20;
+
+  /**
+   * Identifies a request.
+   *
+   * @param producerId {@link ProducerBatch#NO_PRODUCER_ID} if a retry may duplicate records
+   * @param fingerprint a hash of the request's content
+   */
+  public record RequestId(long producerId, int sequence, long fingerprint) {}
+
+  private final TopicClient client;
+  private final String topicName;
+  private final RequestId request;
+  private final List<PartitionQueue> partitions;
+  private final int unkeyedPartition;
+
+  public TopicWriter(TopicClient client, RelayMessage.Topic topic, RequestId request) {
+    this.client = client;
+    this.request = request;
+    topicName = topic.getName();
+    partitions =
+        IntStream.range(0, topic.partitions().size()).mapToObj(PartitionQueue::new).toList();
+    unkeyedPartition = Math.floorMod(Long.hashCode(request.producerId()), partitions.size());
+  }
+
+  /** Queues a record for the partition that the Java producer would choose for its key. */
+  public void addRecord(Message message) {
+    Bytes key = message.key();
+    int partition =
+        key == null
+            ? unkeyedPartition
+            : Utils.toPositive(Utils.murmur2(key.toByteArray())) % partitions.size();
+    partitions.get(partition).addRecord(message);
+  }
+
+  /** Returns once all records are acknowledged. After an exception, any part may be stored. */
+  public void flush() {
+    partitions.forEach(PartitionQueue::closeBatch);
+    var pending = new ArrayList<>(partitions);
+    long progressNanos = client.getNanoTime();
+    while (true) {
+      pending.removeIf(partition -> partition.batches.isEmpty());
+      if (pending.isEmpty()) {
+        return;
+      }
+      RelayMessage.Topic topic = client.getTopic(topicName);
+      List<CompletableFuture<Body>> answers =
+          pending.stream().map(partition -> partition.sendBatch(topic)).toList();
+      @Nullable RelayException failure = null;
+      for (int index = 0; index < pending.size(); index++) {
+        RelayException error = findError(answers.get(index).join());
+        if (error == null) {
+          pending.get(index).batches.remove();
+          progressNanos = client.getNanoTime();
+        } else if (error.getKind() == Kind.OVERLOADED || error.getKind() == Kind.UNAVAILABLE) {
+          failure = error;
+        } else {
+          throw error;
+        }
+      }
+      if (failure != null) {
+        if (client.getNanoTime() - progressNanos > TopicClient.RETRY_TIMEOUT.toNanos()) {
+          throw failure;
+        }
+        client.prepareRetry();
+      }
+    }
+  }
+
+  private @Nullable RelayException findError(Body answer) {
+    if (answer instanceof RelayMessage.Invalid(String reason)) {
+      return new RelayException(Kind.INVALID, reason);
+    }
+    ProduceResult result =
+        answer instanceof RelayMessage.Produced produced
+            ? produced.result()
+            : new ProduceResult.NotLeader();
+    return switch (result) {
+      case ProduceResult.Acknowledged _ -> null;
+      case ProduceResult.NotLeader() ->
+          new RelayException(
+              Kind.UNAVAILABLE, "a partition is moving, recovering or stalled: repeat the request");
+      case ProduceResult.Refused() ->
+          new RelayException(
+              Kind.OVERLOADED, "backpressure: a partition has no capacity, so repeat the request");
+      case ProduceResult.StaleEpoch() ->
+          new RelayException(
+              Kind.CONFLICT,
+              "the producer has already used a sequence above " + request.sequence());
+      case ProduceResult.ReusedSequence() ->
+          new RelayException(
+              Kind.CONFLICT,
+              "the producer has used sequence " + request.sequence() + " for another body");
+      case ProduceResult.OutcomeUnknown() ->
+          new RelayException(
+              Kind.CONFLICT,
+              "outcome unknown: a partition has evicted the producer, so create a new one");
+    };
+  }
+
+  private final class PartitionQueue {
+    private final int index;
+    private final Queue<ProducerBatch> batches = new ArrayDeque<>();
+    private final List<Message> openRecords = new ArrayList<>();
+    private int openBytes;
+    private int nextSequence;
+
+    PartitionQueue(int index) {
+      this.index = index;
+    }
+
+    void addRecord(Message message) {
+      openRecords.add(message);
+      openBytes += BatchEncoder.estimateSize(message);
+      if (openBytes >= BATCH_BYTES) {
+        closeBatch();
+      }
+    }
+
+    void closeBatch() {
+      if (openRecords.isEmpty()) {
+        return;
+      }
+      // A session for each batch, since no answer confirms that the client has an earlier one.
+      batches.add(
+          new ProducerBatch(
+              request.producerId(),
+              request.sequence(),
+              nextSequence,
+              openRecords.size(),
+              request.fingerprint(),
+              BatchEncoder.encodePayload(openRecords, openBytes),
+              batches.size(),
+              RecordFingerprint.NONE));
+      nextSequence += openRecords.size();
+      openRecords.clear();
+      openBytes = 0;
+    }
+
+    CompletableFuture<Body> sendBatch(RelayMessage.Topic topic) {
+      return client.send(
+          topic, index, new RelayMessage.Produce(topicName, index, batches.element()));
+    }
+  }
+}

@@ -1,0 +1,149 @@
+package dev.ebb.worker;
+
+import dev.ebb.api.KeyType;
+import dev.ebb.api.Stage;
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.state.ListState;
+import dev.ebb.api.state.MapState;
+import dev.ebb.api.state.ValueState;
+import dev.ebb.cluster.TaskId;
+import dev.ebb.state.StateUnavailableException;
+import dev.ebb.worker.deploy.Topology;
+import dev.ebb.worker.keyed.BatchKeys;
+import dev.ebb.worker.keyed.StageState;
+import dev.ebb.worker.keyed.TaskState;
+import dev.ebb.worker.operator.ShardSelector;
+import dev.ebb.worker.ownership.TaskTable;
+import dev.ebb.worker.task.Task;
+import dev.ebb.worker.topic.StateResult;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one key's state for an operator. */
+public final class StateReader {
+  /** A larger map or list would hold up the worker's loop, so only its size is read. */
+  private static final int MAX_ELEMENT_COUNT = 10_000;
+
+  private final Topology topology;
+  private final TaskTable table;
+
+  StateReader(Topology topology, TaskTable table) {
+    this.topology = topology;
+    this.table = table;
+  }
+
+  /** Reads the value, list and map states of a keyed stage. Call it on the worker's loop. */
+  public StateResult readState(String stageName, String keyText) {
+    List<Stage> stages =
+        topology.graph().getChains().stream()
+            .flatMap(chain -> chain.stages().stream())
+            .filter(stage -> stage.operation() instanceof Stage.KeyedProcess)
+            .toList();
+    Stage stage =
+        stages.stream().filter(each -> each.name().equals(stageName)).findAny().orElse(null);
+    if (stage == null) {
+      return new StateResult.Invalid(
+          "the pipeline has no keyed stage '"
+              + stageName
+              + "', but "
+              + stages.stream().map(Stage::name).toList());
+    }
+    KeyType<Object> keyType = Objects.requireNonNull(stage.keyType());
+    Object key;
+    try {
+      key = parseKey(keyType.codec(), keyText);
+    } catch (IllegalArgumentException e) {
+      return new StateResult.Invalid(
+          "'" + keyText + "' is not a key of stage '" + stageName + "': " + e.getMessage());
+    }
+    int chain = topology.graph().getChainIndex(stage);
+    var taskId =
+        new TaskId(
+            chain, new ShardSelector().selectShard(keyType, key, topology.getShardCount(chain)));
+    Task task = table.getTask(taskId);
+    if (task == null || !task.isServing()) {
+      return new StateResult.Unavailable(taskId);
+    }
+    // A copy of the table names, so that reading a state that was never written creates no table.
+    var taskState = new TaskState(task.getStore(), task.getTableNames());
+    var keys = new BatchKeys(taskState, keyType.codec());
+    keys.select(keys.add(key));
+    var state = new StageState(taskState, stageName, keys);
+    try {
+      return new StateResult.Found(
+          readStates(((Stage.KeyedProcess) stage.operation()).function(), state));
+    } catch (StateUnavailableException _) {
+      return new StateResult.Unavailable(taskId);
+    } catch (ReflectiveOperationException | RuntimeException e) {
+      return new StateResult.Invalid("cannot read the state of stage '" + stageName + "': " + e);
+    }
+  }
+
+  private static Object parseKey(Codec<?> codec, String text) {
+    if (codec.equals(Codecs.STRING)) {
+      return text;
+    } else if (codec.equals(Codecs.INT)) {
+      return Integer.valueOf(text);
+    } else if (codec.equals(Codecs.LONG)) {
+      return Long.valueOf(text);
+    }
+    throw new IllegalArgumentException("only string, int and long keys can be given as text");
+  }
+
+  private static Map<String, @Nullable Object> readStates(Object function, StageState state)
+      throws ReflectiveOperationException {
+    var states = new TreeMap<String, @Nullable Object>();
+    for (Field field : listFields(function)) {
+      field.setAccessible(true);
+      switch (field.get(function)) {
+        case ValueState.Descriptor<?> value ->
+            states.put(value.name(), state.getHandle(value).get());
+        case ListState.Descriptor<?> list ->
+            states.put(list.name(), readList(state.getHandle(list)));
+        case MapState.Descriptor<?, ?> map -> states.put(map.name(), readMap(state.getHandle(map)));
+        case null, default -> {}
+      }
+    }
+    return states;
+  }
+
+  /** A stage does not declare its states, so they are found in the fields that its code can use. */
+  private static List<Field> listFields(Object function) {
+    var fields = new ArrayList<Field>();
+    Arrays.stream(function.getClass().getNestHost().getDeclaredFields())
+        .filter(field -> Modifier.isStatic(field.getModifiers()))
+        .forEach(fields::add);
+    for (Class<?> type = function.getClass(); type != null; type = type.getSuperclass()) {
+      fields.addAll(List.of(type.getDeclaredFields()));
+    }
+    var descriptorTypes =
+        Set.of(ValueState.Descriptor.class, ListState.Descriptor.class, MapState.Descriptor.class);
+    return fields.stream()
+        .filter(field -> descriptorTypes.contains(field.getType()))
+        .distinct()
+        .toList();
+  }
+
+  private static Object readList(ListState<?> list) {
+    return list.size() > MAX_ELEMENT_COUNT ? Map.of("size", list.size()) : list.getAll();
+  }
+
+  private static <M> Object readMap(MapState<M, ?> map) {
+    if (map.size() > MAX_ELEMENT_COUNT) {
+      return Map.of("size", map.size());
+    }
+    var entries = new LinkedHashMap<String, @Nullable Object>();
+    map.getKeys().forEach(key -> entries.put(String.valueOf(key), map.get(key)));
+    return entries;
+  }
+}
