@@ -13,7 +13,7 @@ class MainTest {
       delimiter = '|',
       textBlock =
           """
-          fleet --fault 5:reboot               | kill-worker, kill-leader, restart-cluster
+          fleet --fault 5:reboot               | kill-worker, kill-leader, pause-worker
           fleet --fault 40:kill-worker         | not within the timed phase
           fleet --workers 3 --max-workers 5    | either --workers
           fleet --min-workers 3                | either --workers

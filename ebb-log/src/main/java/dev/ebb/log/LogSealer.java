@@ -23,9 +23,12 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Seals one fenced writer's open segments, secures their entries, and fixes the log's end. */
 final class LogSealer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(LogSealer.class);
   private static final Duration POLL_PERIOD = Duration.ofMillis(100);
 
   /** How long a silent replica gets to restart, when two others have restarted. */
@@ -279,6 +282,7 @@ final class LogSealer implements AutoCloseable {
       return;
     }
     close();
+    LOG.info("Sealing the log of {} at entry {}", log.writer(), endIndex);
     loop.whenSucceeded(
         metadata.submit(
             new Command.ChangeLog(new LogCommand.SealLog(log.writer(), endIndex, closedSegments))),

@@ -32,6 +32,7 @@ public final class LatencyRecorder {
   private final LoadClock clock;
   private final List<Histogram> windows;
   private final Histogram interval = new Histogram(SIGNIFICANT_DIGITS);
+  private final StallTimeline stalls = new StallTimeline();
   private long lastReceiptMillis;
 
   LatencyRecorder(Workload workload, LoadClock clock) {
@@ -58,6 +59,7 @@ public final class LatencyRecorder {
     // The difference is negative only if the generator's machine has a clock that is ahead.
     long latencyMicros = Math.max(0, receiptMicros - sendMillis * 1_000);
     interval.recordValue(latencyMicros);
+    stalls.recordAlert(sendMillis, lastReceiptMillis);
     long timedMillis = sendMillis - workload.getWarmUpMillis();
     if (timedMillis >= 0) {
       windows.get((int) (timedMillis / WINDOW_MILLIS)).recordValue(latencyMicros);
@@ -90,6 +92,10 @@ public final class LatencyRecorder {
   public Window getWorstWindow() {
     return Collections.max(
         getWindows(), Comparator.comparingDouble(window -> window.summary().p99Millis()));
+  }
+
+  public StallTimeline getStalls() {
+    return stalls;
   }
 
   public synchronized long getLastReceiptMillis() {

@@ -7,7 +7,7 @@ import java.util.regex.Pattern;
 
 /** A failure to inject, {@code seconds} after the start of the timed phase. */
 public record Fault(int seconds, Kind kind) {
-  /** What receives SIGKILL, or SIGTERM. */
+  /** What receives SIGKILL, SIGTERM, or SIGSTOP and 8 s later SIGCONT. */
   public enum Kind {
     /** SIGTERM to each node in turn. The supervisor starts it again. */
     ROLLING_RESTART,
@@ -15,6 +15,8 @@ public record Fault(int seconds, Kind kind) {
     KILL_WORKER,
     /** The coordinators' leader. */
     KILL_LEADER,
+    PAUSE_WORKER,
+    PAUSE_LEADER,
     /** The supervisor and all nodes. The cluster then starts again on the same data and ports. */
     RESTART_CLUSTER;
 

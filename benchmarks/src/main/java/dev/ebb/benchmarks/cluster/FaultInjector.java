@@ -4,16 +4,26 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a list of faults to a cluster, each as soon as it is due and has a target. */
 public final class FaultInjector {
+  private static final Duration PAUSE_DURATION = Duration.ofSeconds(8);
+
+  /** A fault, and when its signal was sent. */
+  public record Injection(Fault fault, Instant time) {}
+
   private final LocalCluster cluster;
+  private final List<Injection> injections = new ArrayList<>();
+  private Instant lastSignalTime = Instant.EPOCH;
   private final Deque<Fault> pendingFaults;
   private @Nullable RollingRestart rollingRestart;
 
@@ -32,13 +42,18 @@ public final class FaultInjector {
     }
     Optional<String> outcome =
         switch (fault.kind()) {
-          case KILL_WORKER -> killBusiestNode(node -> node.isWorker() && !node.isLeader());
-          case KILL_LEADER -> killBusiestNode(ClusterStatus.Node::isLeader);
           case ROLLING_RESTART ->
               cluster.getAdminClient().fetchStatus().flatMap(this::advanceRollingRestart);
+          case KILL_WORKER -> stopBusiestNode(false, "killed", cluster::killNode);
+          case KILL_LEADER -> stopBusiestNode(true, "killed", cluster::killNode);
+          case PAUSE_WORKER -> stopBusiestNode(false, "paused", this::pauseNode);
+          case PAUSE_LEADER -> stopBusiestNode(true, "paused", this::pauseNode);
           case RESTART_CLUSTER -> Optional.of(restartCluster());
         };
     if (outcome.isPresent()) {
+      if (rollingRestart == null) {
+        injections.add(new Injection(fault, lastSignalTime));
+      }
       pendingFaults.remove();
       rollingRestart = null;
     }
@@ -53,18 +68,29 @@ public final class FaultInjector {
     }
   }
 
-  private Optional<String> killBusiestNode(Predicate<ClusterStatus.Node> filter)
+  public List<Injection> getInjections() {
+    return List.copyOf(injections);
+  }
+
+  private boolean pauseNode(long pid) {
+    CompletableFuture.delayedExecutor(PAUSE_DURATION.toMillis(), TimeUnit.MILLISECONDS)
+        .execute(() -> cluster.signalNode(pid, "CONT"));
+    return cluster.signalNode(pid, "STOP");
+  }
+
+  private Optional<String> stopBusiestNode(boolean isLeader, String verb, LongPredicate action)
       throws InterruptedException {
     List<ClusterStatus.Node> nodes =
         cluster.getAdminClient().fetchStatus().map(ClusterStatus::nodes).orElse(List.of());
+    lastSignalTime = Instant.now();
     return nodes.stream()
-        .filter(filter)
+        .filter(node -> isLeader ? node.isLeader() : node.isWorker() && !node.isLeader())
         .max(Comparator.comparingInt(ClusterStatus.Node::taskCount))
-        .filter(node -> cluster.killNode(node.pid()))
+        .filter(node -> action.test(node.pid()))
         .map(
             node ->
-                "killed node %s (pid %d, %d tasks)"
-                    .formatted(node.id(), node.pid(), node.taskCount()));
+                "%s node %s (pid %d, %d tasks)"
+                    .formatted(verb, node.id(), node.pid(), node.taskCount()));
   }
 
   private Optional<String> advanceRollingRestart(ClusterStatus status) {
@@ -75,8 +101,10 @@ public final class FaultInjector {
   }
 
   private String restartCluster() throws IOException, InterruptedException {
-    Instant start = Instant.now();
+    lastSignalTime = Instant.now();
     cluster.restart();
-    return "ready again after " + Duration.between(start, Instant.now()).toMillis() + " ms";
+    return "ready again after "
+        + Duration.between(lastSignalTime, Instant.now()).toMillis()
+        + " ms";
   }
 }

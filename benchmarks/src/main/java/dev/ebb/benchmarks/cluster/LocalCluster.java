@@ -127,6 +127,11 @@ public final class LocalCluster implements AutoCloseable {
     return processTrees.getLast().findDescendant(pid).map(ProcessHandle::destroy).orElse(false);
   }
 
+  /** Like {@link #killNode}, with a signal such as {@code STOP}. */
+  synchronized boolean signalNode(long pid, String signal) {
+    return processTrees.getLast().signalDescendant(pid, signal);
+  }
+
   /** Returns the CPU time of every process that this cluster has had. */
   synchronized double readCpuSeconds() {
     return processTrees.stream().mapToDouble(ProcessTree::readCpuSeconds).sum();

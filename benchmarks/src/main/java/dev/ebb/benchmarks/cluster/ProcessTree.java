@@ -1,6 +1,7 @@
 package dev.ebb.benchmarks.cluster;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -41,6 +42,19 @@ final class ProcessTree {
 
   Optional<ProcessHandle> findDescendant(long pid) {
     return findDescendants().stream().filter(process -> process.pid() == pid).findAny();
+  }
+
+  /** Like {@link #killDescendant}, with a signal that Java has no call for. */
+  boolean signalDescendant(long pid, String signal) {
+    if (findDescendants().stream().noneMatch(process -> process.pid() == pid)) {
+      return false;
+    }
+    try {
+      Process kill = new ProcessBuilder("kill", "-" + signal, Long.toString(pid)).start();
+      return kill.onExit().join().exitValue() == 0;
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot send SIG" + signal + " to process " + pid, e);
+    }
   }
 
   /** Sends SIGTERM to the root, and after it has exited or {@code timeout}, kills what is left. */

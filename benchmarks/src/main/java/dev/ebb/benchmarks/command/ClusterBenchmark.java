@@ -75,6 +75,9 @@ record ClusterBenchmark(
       Verdict verdict =
           Phases.runCheckedLoad(generator, clock, checker, clients.getTimeouts(), probes);
       injector.throwIfAnyPending();
+      for (FaultInjector.Injection injection : injector.getInjections()) {
+        Report.printStall(injection, latency.getStalls(), clock);
+      }
       return new Result(verdict, latency, generator, monitor);
     }
   }

@@ -1,9 +1,13 @@
 package dev.ebb.benchmarks.command;
 
 import dev.ebb.benchmarks.checker.LatencyRecorder;
+import dev.ebb.benchmarks.checker.StallTimeline;
 import dev.ebb.benchmarks.checker.Totals;
 import dev.ebb.benchmarks.checker.Verdict;
+import dev.ebb.benchmarks.cluster.FaultInjector;
 import dev.ebb.benchmarks.generator.Generator;
+import dev.ebb.benchmarks.workload.LoadClock;
+import java.time.Instant;
 import java.util.Locale;
 import java.util.function.Function;
 import picocli.CommandLine;
@@ -51,6 +55,20 @@ final class Report {
     printLine(
         "worst 10 s window: p99 %.0f ms, at %d s",
         worst.summary().p99Millis(), worst.startSeconds());
+  }
+
+  static void printStall(FaultInjector.Injection injection, StallTimeline stalls, LoadClock clock) {
+    long faultMillis = clock.getMillis() - injection.time().until(Instant.now()).toMillis();
+    StallTimeline.Stall stall = stalls.findStall(faultMillis);
+    printLine(
+        "fault %s at %s: alerts resumed after %d ms, with %.0f%% within %d ms meanwhile; backlog"
+            + " gone after %d ms",
+        injection.fault(),
+        injection.time(),
+        stall.resumeMillis(),
+        100 * stall.timelyShare(),
+        StallTimeline.LATENCY_LIMIT_MILLIS,
+        stall.catchUpMillis());
   }
 
   static void printGenerator(Generator generator) {

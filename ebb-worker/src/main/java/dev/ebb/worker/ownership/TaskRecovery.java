@@ -15,12 +15,15 @@ import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Rebuilds a task from its ownership record: loads the checkpoint, then replays the log ranges.
  * While it cannot go on, it watches that record for an operator's decision.
  */
 final class TaskRecovery implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(TaskRecovery.class);
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
   /** Learns of a recovery's progress. */
@@ -44,11 +47,14 @@ final class TaskRecovery implements AutoCloseable {
   private boolean hasStartedLoading;
   private boolean isLogRead;
   private boolean isClosed;
+  private final long startNanos;
+  private long loadMs;
 
   TaskRecovery(Route route, WorkerServices worker, Listener listener) {
     this.route = route;
     this.worker = worker;
     this.listener = listener;
+    startNanos = worker.loop().getNanoTime();
   }
 
   void start() {
@@ -141,6 +147,7 @@ final class TaskRecovery implements AutoCloseable {
           store.activate();
           var task = new Task(route.task(), worker.taskServices(), store, manifest.snapshot());
           loadedTask = task;
+          loadMs = getElapsedMs();
           applyWaiver();
           listener.onLoaded(new OwnedTask(task, route.epoch(), ownership.checkpoint()));
           replayNextRange(task);
@@ -152,6 +159,13 @@ final class TaskRecovery implements AutoCloseable {
     if (range == null) {
       task.finishReplay();
       isLogRead = true;
+      LOG.info(
+          "{} loaded its checkpoint after {} ms, and read its log after {} ms, with {} ms of"
+              + " execution",
+          route.task(),
+          loadMs,
+          getElapsedMs(),
+          task.getTotalExecutionNanos() / 1_000_000);
       return;
     }
     reader =
@@ -178,6 +192,10 @@ final class TaskRecovery implements AutoCloseable {
                 () -> readBlocks(task, rangeReader));
           }
         });
+  }
+
+  private long getElapsedMs() {
+    return (worker.loop().getNanoTime() - startNanos) / 1_000_000;
   }
 
   private <T> void whenSucceeded(CompletableFuture<T> future, Consumer<T> callback) {
