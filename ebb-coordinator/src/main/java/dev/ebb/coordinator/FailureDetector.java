@@ -9,6 +9,7 @@ import dev.ebb.cluster.metadata.Member;
 import dev.ebb.coordinator.state.Membership;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,6 +35,7 @@ final class FailureDetector implements AutoCloseable {
 
   private final Membership membership;
   private final Proposer proposer;
+  private final PartitionResolver partitions;
   private final Cancellable timer;
   private final Map<Incarnation, Liveness> nodes = new LinkedHashMap<>();
   private long clockMs;
@@ -53,6 +55,7 @@ final class FailureDetector implements AutoCloseable {
       EventLoop loop, Membership membership, Proposer proposer, @Nullable NodeId previousLeader) {
     this.membership = membership;
     this.proposer = proposer;
+    this.partitions = new PartitionResolver(loop, membership, proposer);
     for (Member member : membership.getMembers()) {
       boolean wasLeader = member.getNodeId().equals(previousLeader);
       nodes.put(
@@ -75,6 +78,14 @@ final class FailureDetector implements AutoCloseable {
     node.deadlineMs = Math.min(node.deadlineMs, clockMs + DISCONNECTION_TIMEOUT_MS);
   }
 
+  void recordUnreachable(Incarnation source, Incarnation target) {
+    partitions.recordUnreachable(source, target);
+  }
+
+  List<String> describeWaits() {
+    return partitions.describeWaits();
+  }
+
   /** Watches a member even if its join was committed after its last message had expired. */
   void watch(Member member) {
     getLiveness(member.getIncarnation());
@@ -93,6 +104,7 @@ final class FailureDetector implements AutoCloseable {
 
   private void fenceExpiredNodes() {
     clockMs += TICK_MS;
+    partitions.resolvePartition();
     for (var iterator = nodes.entrySet().iterator(); iterator.hasNext(); ) {
       var entry = iterator.next();
       Incarnation incarnation = entry.getKey();

@@ -123,6 +123,7 @@ final class Leader implements AutoCloseable {
     var waits = new ArrayList<String>();
     recovery.findStartupWait(createPolicy().minWorkers()).ifPresent(waits::add);
     waits.addAll(logMaintenance.describeWaits());
+    waits.addAll(detector.describeWaits());
     waits.addAll(scaler.describeWaits());
     return new StatusBuilder.LeaderView(reports, migrations.getMigrationCount(), waits, plan);
   }

@@ -170,6 +170,8 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
       case Heartbeat _ -> scheduleAnswer(session);
       case Report(WorkerReport report) when session.incarnation != null ->
           onReport.accept(session.incarnation, report);
+      case ControlMessage.Unreachable(Incarnation peer) when session.incarnation != null ->
+          detector.recordUnreachable(session.incarnation, peer);
       case Submit(long id, Command command) when proposer.getQueueLength() < MAX_QUEUED_COMMANDS ->
           proposer.propose(
               command, outcome -> respond(session, new Response.CommandResponse(id, outcome)));

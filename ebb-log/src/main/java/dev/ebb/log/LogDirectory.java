@@ -42,6 +42,11 @@ public final class LogDirectory {
     return List.copyOf(logs.values());
   }
 
+  /** Deletes a log, sealed or not. Its writer must be fenced, and no record may refer to it. */
+  public void deleteLog(Incarnation writer) {
+    logs.remove(writer);
+  }
+
   /** Returns whether any segment names an incarnation of {@code node}. */
   public boolean hasReplicasOn(NodeId node) {
     return logs.values().stream()

@@ -1,10 +1,13 @@
 package dev.ebb.simulation;
 
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.DecodingException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -50,6 +53,24 @@ public final class Fuzzer {
       output = random.nextInt(3) == 0 ? changeLength(output) : overwrite(output);
     }
     return output;
+  }
+
+  /**
+   * Decodes mutations of {@code samples}, and passes those that are valid to {@code consumer}. Any
+   * exception but {@link DecodingException} escapes.
+   */
+  public <T> void fuzzCodec(Codec<T> codec, List<T> samples, Consumer<T> consumer) {
+    for (T sample : samples) {
+      for (int count = 0; count < scaleCount(2000); count++) {
+        T decoded;
+        try {
+          decoded = codec.fromByteArray(mutate(codec.toByteArray(sample)));
+        } catch (DecodingException _) {
+          continue;
+        }
+        consumer.accept(decoded);
+      }
+    }
   }
 
   /** Returns a copy of {@code input} with one change and the same length. */

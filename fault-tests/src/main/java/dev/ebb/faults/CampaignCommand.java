@@ -60,6 +60,11 @@ final class CampaignCommand implements Callable<Integer> {
       description = "First check latency for a minute without coordinators, which are dedicated.")
   private boolean hasCoordinatorOutage;
 
+  @Option(
+      names = "--slow-consumers",
+      description = "First check latency for a minute without consumers, and one beside slow ones.")
+  private boolean hasSlowConsumers;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (Files.exists(directory)) {
@@ -100,6 +105,9 @@ final class CampaignCommand implements Callable<Integer> {
       }
       if (hasCoordinatorOutage) {
         nemesis.stopCoordinators();
+      }
+      if (hasSlowConsumers) {
+        nemesis.slowDownConsumers();
       }
       nemesis.injectFaults(faultCount, kinds);
     } catch (TimeoutException failure) {

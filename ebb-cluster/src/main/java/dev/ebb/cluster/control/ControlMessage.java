@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed interface ControlMessage {
   Protocol<ControlMessage> PROTOCOL =
-      new Protocol<>("control", 4, Codecs.ofSealed(ControlMessage.class));
+      new Protocol<>("control", 5, Codecs.ofSealed(ControlMessage.class));
 
   /** The period of a node's {@link Heartbeat}s. */
   Duration HEARTBEAT_INTERVAL = Duration.ofMillis(500);
@@ -37,6 +37,9 @@ public sealed interface ControlMessage {
   record Heartbeat() implements ControlMessage {}
 
   record Report(WorkerReport report) implements ControlMessage {}
+
+  /** Reports that {@code peer} answers no probe. It is repeated at every heartbeat. */
+  record Unreachable(Incarnation peer) implements ControlMessage {}
 
   record Submit(long requestId, Command command) implements ControlMessage {}
 

@@ -35,6 +35,9 @@ public interface ControlPlane extends MetadataClient, CatalogClient {
   /** Sends {@code report} to the leader, or discards it if there is none. */
   void sendReport(WorkerReport report);
 
+  /** Probes {@code peer}, and tells the leader for as long as it does not answer. */
+  void suspectPeer(Incarnation peer);
+
   void addListener(Listener listener);
 
   /** Receives what the leader announces. */

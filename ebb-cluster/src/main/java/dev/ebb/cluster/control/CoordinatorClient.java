@@ -47,6 +47,7 @@ import org.jspecify.annotations.Nullable;
 public final class CoordinatorClient implements ControlPlane, AutoCloseable {
   private final NodeDescriptor descriptor;
   private final LeaderConnection leader;
+  private final PeerProber prober;
   private final SortedMap<NodeId, Member> members = new TreeMap<>();
   private final Map<TaskId, Route> routes = new HashMap<>();
   private final Map<Long, Request> requests = new LinkedHashMap<>();
@@ -65,6 +66,9 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
     this.leader =
         new LeaderConnection(
             loop, network, coordinators, descriptor.incarnation(), this::handleMessage);
+    this.prober =
+        new PeerProber(
+            loop, network, this, peer -> leader.send(new ControlMessage.Unreachable(peer)));
   }
 
   /**
@@ -83,7 +87,9 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
     loop.execute(
         () -> {
           var client = new CoordinatorClient(loop, network, coordinators, descriptor);
-          loop.whenSucceeded(client.firstView, _ -> client.submitJoin(isStandby, joined));
+          loop.whenSucceeded(
+              client.firstView,
+              _ -> client.whenWorkersReached(() -> client.submitJoin(isStandby, joined)));
         });
     return joined;
   }
@@ -193,6 +199,11 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
   }
 
   @Override
+  public void suspectPeer(Incarnation peer) {
+    prober.probe(peer);
+  }
+
+  @Override
   public void addListener(Listener listener) {
     listeners.add(listener);
   }
@@ -201,8 +212,25 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
   @Override
   public void close() {
     isClosed = true;
+    prober.close();
     leader.close();
     requests.clear();
+  }
+
+  /** A worker that was fenced for a partition would get its tasks back, and stall them again. */
+  private void whenWorkersReached(Runnable callback) {
+    Member previous = members.get(descriptor.incarnation().node());
+    List<Member> running = members.values().stream().filter(Member::isRunning).toList();
+    // A single node cannot keep a log, so it needs this one whatever the links are.
+    if (descriptor.isWorker()
+        && previous != null
+        && previous.status() == Member.Status.FENCED
+        && running.size() >= 2) {
+      running.stream()
+          .filter(member -> member.descriptor().isWorker())
+          .forEach(member -> prober.probe(member.getIncarnation()));
+    }
+    prober.whenAllReached(callback);
   }
 
   private void submitJoin(boolean isStandby, CompletableFuture<CoordinatorClient> joined) {
@@ -281,6 +309,7 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
       notifyListeners(Listener::onFenced);
     }
     if (haveMembersChanged) {
+      prober.removeFinishedProbes();
       notifyListeners(Listener::onMembersChanged);
     }
     if (!changedRoutes.isEmpty()) {

@@ -24,6 +24,11 @@ public record Member(NodeDescriptor descriptor, int generation, Status status) {
     return descriptor.incarnation();
   }
 
+  /** Returns whether the member is active or draining. */
+  public boolean isRunning() {
+    return status == Status.ACTIVE || status == Status.DRAINING;
+  }
+
   public NodeId getNodeId() {
     return descriptor.incarnation().node();
   }

@@ -41,6 +41,9 @@ import org.jspecify.annotations.Nullable;
  * Ratis's own Netty transport does neither, and reads exceptions by Java deserialization.
  */
 final class NetworkRaftRpc implements RaftServerRpc {
+  /** Twice what Ratis puts in one call. With the queue's length, it bounds the heap. */
+  static final int MAX_CALL_BYTES = 4 << 20;
+
   private static final int MAX_QUEUED_CALLS = 16;
 
   private final Network network;
@@ -148,6 +151,11 @@ final class NetworkRaftRpc implements RaftServerRpc {
   private void onMessage(Connection<RaftMessage> connection, RaftMessage message) {
     if (!(message instanceof RaftMessage.Call call)) {
       connection.close();
+      return;
+    }
+    if (call.payload().length > MAX_CALL_BYTES) {
+      connection.send(
+          new RaftMessage.Failure(call.callId(), "the call exceeds " + MAX_CALL_BYTES + " bytes"));
       return;
     }
     try {

@@ -107,6 +107,12 @@ public final class ClusterState {
 
   public Outcome apply(Command command) {
     version++;
+    Outcome outcome = execute(command);
+    membership.drainFencedIncarnations().forEach(ownerships::truncateLog);
+    return outcome;
+  }
+
+  private Outcome execute(Command command) {
     return switch (command) {
       case Command.BeginTerm(long termId) -> {
         terms.beginTerm(termId, version);

@@ -10,6 +10,7 @@ import dev.ebb.cluster.metadata.Member;
 import dev.ebb.cluster.metadata.Member.Status;
 import dev.ebb.cluster.metadata.NodeDescriptor;
 import dev.ebb.cluster.metadata.Outcome;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -28,6 +29,7 @@ public final class Membership {
   private final Set<NodeId> releasedNodes = new TreeSet<>();
   private final Set<NodeId> cordonedNodes = new TreeSet<>();
   private final SortedMap<NodeId, Member> changedMembers = new TreeMap<>();
+  private final List<Incarnation> fencedIncarnations = new ArrayList<>();
   private int lastGeneration;
 
   record Snapshot(
@@ -81,7 +83,7 @@ public final class Membership {
   public List<Member> listRunningWorkers() {
     return members.values().stream()
         .filter(member -> member.descriptor().isWorker())
-        .filter(member -> member.status() == Status.ACTIVE || member.status() == Status.DRAINING)
+        .filter(Member::isRunning)
         .toList();
   }
 
@@ -208,6 +210,13 @@ public final class Membership {
     return changes;
   }
 
+  /** Returns the incarnations that were fenced or replaced since the previous call. */
+  List<Incarnation> drainFencedIncarnations() {
+    List<Incarnation> fenced = List.copyOf(fencedIncarnations);
+    fencedIncarnations.clear();
+    return fenced;
+  }
+
   Snapshot createSnapshot() {
     return new Snapshot(
         List.copyOf(members.values()),
@@ -217,7 +226,10 @@ public final class Membership {
   }
 
   private void put(Member member) {
-    members.put(member.getNodeId(), member);
+    Member previous = members.put(member.getNodeId(), member);
+    if (previous != null && isFenced(previous.getIncarnation())) {
+      fencedIncarnations.add(previous.getIncarnation());
+    }
     changedMembers.put(member.getNodeId(), member);
     if (member.status() != Status.DRAINING) {
       cordonedNodes.remove(member.getNodeId());

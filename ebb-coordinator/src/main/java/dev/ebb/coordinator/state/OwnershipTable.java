@@ -216,7 +216,11 @@ public final class OwnershipTable {
   /** Drops the part of {@code writer}'s log that no record refers to. */
   void truncateLog(Incarnation writer) {
     Map<TaskId, Long> indexes = neededIndexes.get(writer);
-    logs.truncate(writer, indexes == null ? LogRange.OPEN : Collections.min(indexes.values()));
+    if (indexes == null && membership.isFenced(writer)) {
+      logs.deleteLog(writer); // A fenced writer gets no task, so this log needs no seal.
+    } else {
+      logs.truncate(writer, indexes == null ? LogRange.OPEN : Collections.min(indexes.values()));
+    }
   }
 
   List<Route> drainChanges() {

@@ -262,6 +262,19 @@ class ClusterStateTest {
     return state.getOwnerships().getRecord(TASK);
   }
 
+  @Test
+  void dropsAFencedLogThatNoTaskNeedsWithoutASeal() {
+    assertAccepted(new Command.AssignTask(TASK, 0, A));
+    assertAccepted(new Command.ChangeLog(new LogCommand.RegisterSegment(B, 0, List.of(A, B))));
+    assertAccepted(new Command.SetStatus(A, Member.Status.FENCED));
+    assertThat(state.findReleaseBlocker(A.node())).isPresent();
+
+    assertAccepted(new Command.SetStatus(B, Member.Status.FENCED));
+    assertThat(state.getLog(A)).isNotNull();
+    assertThat(state.getLog(B)).isNull();
+    assertThat(state.findReleaseBlocker(A.node())).isEmpty();
+  }
+
   private void assertAccepted(Command command) {
     assertThat(state.apply(command)).as("%s", command).isInstanceOf(Outcome.Accepted.class);
   }

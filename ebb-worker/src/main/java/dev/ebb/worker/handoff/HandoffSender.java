@@ -107,6 +107,7 @@ public final class HandoffSender implements AutoCloseable {
                       || control.findLiveMember(entry.getKey()) == null;
               if (hasFailed) {
                 entry.getValue().close();
+                control.suspectPeer(entry.getKey());
               }
               return hasFailed;
             });

@@ -19,6 +19,7 @@ final class Inbox {
   private int openBytes;
   private long nextBlockNumber;
   private long releasedEndNumber;
+  private final TaskClock clock = new TaskClock();
   private long blockTimeMs;
   private long sizeBytes;
 
@@ -48,7 +49,7 @@ final class Inbox {
 
   /** Seals the open block even if it is empty: such a block advances the task's time. */
   void seal(long nowMs) {
-    blockTimeMs = Math.max(blockTimeMs, nowMs);
+    blockTimeMs = readTimeMs(nowMs);
     var block = new Block(nextBlockNumber++, blockTimeMs, openInputs);
     unprocessedBlocks.add(block);
     unloggedBlocks.add(block);
@@ -99,6 +100,11 @@ final class Inbox {
 
   boolean isEmpty() {
     return unprocessedBlocks.isEmpty() && openInputs.isEmpty();
+  }
+
+  /** Returns the time that a block would get if it were sealed at {@code wallTimeMs}. */
+  long readTimeMs(long wallTimeMs) {
+    return clock.readTimeMs(wallTimeMs, blockTimeMs);
   }
 
   long getBlockTimeMs() {

@@ -159,7 +159,8 @@ public final class Task {
   /** Prepares for a group commit: retries waiting batches, and logs the time if a timer is due. */
   public void tick(long nowMs) {
     ingress.advance();
-    if (hasCapacity() && inbox.isEmpty() && executor.getWakeupTimeMs() <= nowMs) {
+    long taskTimeMs = inbox.readTimeMs(nowMs);
+    if (hasCapacity() && inbox.isEmpty() && executor.getWakeupTimeMs() <= taskTimeMs) {
       inbox.seal(nowMs);
       services.groupCommit().onAdmitted(this, 0);
     }

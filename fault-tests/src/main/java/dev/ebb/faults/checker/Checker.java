@@ -12,31 +12,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 
 /** Takes a history's entries in order, and reports the promises that they violate. */
 public final class Checker {
-  /** The errors by which the Java producer refuses an event that it has not transmitted. */
-  private static final Set<String> REFUSAL_ERRORS =
-      Set.of("TimeoutException", "BufferExhaustedException");
-
-  /**
-   * The errors by which it reports a delivery timeout. If the timeout is first noticed on a
-   * retriable error, it reports that error. The stored batches behind it fail as "outcome unknown".
-   */
-  private static final Set<String> TIMEOUT_ERRORS =
-      Set.of(
-          "TimeoutException",
-          "NetworkException",
-          "NotLeaderOrFollowerException",
-          "NotEnoughReplicasException",
-          "UnknownServerException");
-
   private final Report report = new Report();
   private final Map<EventId, EventRecord> events = new LinkedHashMap<>();
   private final OffsetChecker offsetChecker = new OffsetChecker(report);
   private final ChainChecker chainChecker = new ChainChecker(report);
+  private final TimeoutChecker timeoutChecker = new TimeoutChecker(report);
   private final List<Entry.Window> windows = new ArrayList<>();
   private final Map<String, Integer> faultCounts = new TreeMap<>();
 
@@ -51,7 +35,11 @@ public final class Checker {
       case Entry.Send send -> events.put(send.event(), new EventRecord(send));
       case Entry.Acknowledgement acknowledgement ->
           getEvent(acknowledgement.event()).acknowledgement = acknowledgement;
-      case Entry.Failure failure -> getEvent(failure.event()).failure = failure;
+      case Entry.Failure failure -> {
+        EventRecord event = getEvent(failure.event());
+        event.failure = failure;
+        timeoutChecker.addFailure(event.send, failure);
+      }
       case Entry.Receipt receipt -> addReceipt(receipt);
       case Entry.Reread reread -> offsetChecker.addReread(reread);
       case Entry.UnexpectedError error ->
@@ -114,13 +102,6 @@ public final class Checker {
     if (failure == null) {
       report.addViolation(Promise.P3_EXPLICIT_BACKPRESSURE, "never answered: " + event.send);
       return "unanswered";
-    }
-    boolean isExpected =
-        failure.isRefusal()
-            ? REFUSAL_ERRORS.contains(failure.error())
-            : event.send.hasShortTimeout() && TIMEOUT_ERRORS.contains(failure.error());
-    if (!isExpected) {
-      report.addViolation(Promise.P3_EXPLICIT_BACKPRESSURE, "not retried: " + failure);
     }
     if (!failure.isRefusal()) {
       return event.receipt != null ? "timed out and applied" : "timed out and not applied";

@@ -26,7 +26,10 @@ final class LatencyChecker {
   }
 
   private void checkWindow(Entry.Window window) {
-    Histogram latencies = measureLatencies(window.startMs(), window.endMs());
+    Histogram latencies =
+        window.condition() == Entry.Condition.NO_CONSUMER
+            ? measureAcknowledgements(window)
+            : measureLatencies(window.startMs(), window.endMs());
     long outputGapMs = findLongestOutputGapMs(window);
     String summary =
         "%s for %d s: %s, longest gap between outputs %d ms"
@@ -59,6 +62,16 @@ final class LatencyChecker {
     for (EventRecord event : events) {
       if (event.receipt != null && isSentIn(event, startMs, endMs)) {
         latencies.recordValue(Math.max(0, event.receipt.timeMs() - event.send.timeMs()));
+      }
+    }
+    return latencies;
+  }
+
+  private Histogram measureAcknowledgements(Entry.Window window) {
+    var latencies = new Histogram(3);
+    for (EventRecord event : events) {
+      if (event.acknowledgement != null && isSentIn(event, window.startMs(), window.endMs())) {
+        latencies.recordValue(Math.max(0, event.acknowledgement.timeMs() - event.send.timeMs()));
       }
     }
     return latencies;

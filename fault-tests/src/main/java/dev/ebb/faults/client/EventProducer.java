@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 /** Sends the events of its own range of keys, open loop, with a few keys far busier than others. */
 final class EventProducer {
   private static final int KEY_COUNT = 2000;
-  private static final int SHORT_TIMEOUT_MS = ClientConfig.REQUEST_TIMEOUT_MS + 500;
 
   /** How a producer chooses partitions, and whether it times out. */
   enum Mode {
@@ -38,6 +37,8 @@ final class EventProducer {
     }
   }
 
+  private record FailedBatch(Exception failure, int partition, long startMs, long failureMs) {}
+
   private final Mode mode;
   private final History history;
   private final Progress progress;
@@ -47,6 +48,9 @@ final class EventProducer {
   private final int[] lastSequences = new int[KEY_COUNT];
   private final Set<Integer> blockedKeys = ConcurrentHashMap.newKeySet();
   private final Set<EventId> unansweredEvents = ConcurrentHashMap.newKeySet();
+
+  /** Used only by the producer's network thread. */
+  private @Nullable FailedBatch lastFailedBatch;
 
   EventProducer(
       Endpoint endpoint, Mode mode, History history, Progress progress, RandomGenerator random) {
@@ -59,7 +63,8 @@ final class EventProducer {
     config.put(ProducerConfig.COMPRESSION_TYPE_CONFIG, "lz4");
     config.put(
         ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG,
-        mode == Mode.SHORT_TIMEOUT ? SHORT_TIMEOUT_MS : Integer.MAX_VALUE);
+        mode == Mode.SHORT_TIMEOUT ? Entry.Send.SHORT_TIMEOUT_MS : Integer.MAX_VALUE);
+    config.put(ProducerConfig.MAX_BLOCK_MS_CONFIG, Entry.Send.MAX_BLOCK_MS);
     producer = new KafkaProducer<>(config, new StringSerializer(), new StringSerializer());
     partitionCount = producer.partitionsFor(HashChainPipeline.INPUT_TOPIC).size();
   }
@@ -94,13 +99,14 @@ final class EventProducer {
     history.append(new Entry.Send(scheduledMs, event, mode == Mode.SHORT_TIMEOUT));
     unansweredEvents.add(event);
     Thread sendingThread = Thread.currentThread();
+    long callMs = System.currentTimeMillis();
     producer.send(
         new ProducerRecord<>(
             HashChainPipeline.INPUT_TOPIC,
             choosePartition(event.key()),
             Integer.toString(event.key()),
             event.toString()),
-        (_, failure) -> {
+        (metadata, failure) -> {
           long timeMs = System.currentTimeMillis();
           if (failure == null) {
             history.append(new Entry.Acknowledgement(timeMs, event));
@@ -109,11 +115,32 @@ final class EventProducer {
           } else {
             // The callback runs inside send() only if the record did not enter the buffer.
             boolean isRefusal = Thread.currentThread().equals(sendingThread);
+            long startMs =
+                isRefusal
+                    ? callMs
+                    : findBatchStartMs(failure, metadata.partition(), callMs, timeMs);
             history.append(
-                new Entry.Failure(timeMs, event, isRefusal, failure.getClass().getSimpleName()));
+                new Entry.Failure(
+                    timeMs, startMs, event, isRefusal, failure.getClass().getSimpleName()));
           }
           unansweredEvents.remove(event);
         });
+  }
+
+  /** The callbacks of a batch run in order and back to back, with one exception object. */
+  @SuppressWarnings("ReferenceEquality")
+  private long findBatchStartMs(Exception failure, int partition, long callMs, long timeMs) {
+    FailedBatch last = lastFailedBatch;
+    boolean isSameBatch =
+        last != null
+            && last.failure() == failure
+            && last.partition() == partition
+            && callMs <= last.failureMs();
+    if (last == null || !isSameBatch) {
+      last = new FailedBatch(failure, partition, callMs, timeMs);
+      lastFailedBatch = last;
+    }
+    return last.startMs();
   }
 
   private @Nullable Integer choosePartition(int key) {

@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 public final class Workload {
   /** Events whose sends timed out are not awaited, but may still be inside the pipeline. */
   private static final Duration IDLE_PERIOD = Duration.ofSeconds(3);
+
+  private static final int SLOW_CONSUMER_COUNT = 8;
 
   private final Endpoint endpoint;
   private final History history;
@@ -27,6 +31,7 @@ public final class Workload {
   private final List<Thread> consumerThreads = new ArrayList<>();
   private volatile boolean areProducersStopped;
   private volatile boolean areConsumersStopped;
+  private volatile boolean areConsumersPaused;
   private volatile Entry.@Nullable Position lastPosition;
 
   /** Starts the clients, on a cluster that has processed no events yet. */
@@ -66,6 +71,32 @@ public final class Workload {
     return Polling.waitUntil(timeout, () -> awaited.stream().noneMatch(progress::isAwaited));
   }
 
+  /** Lets no consumer poll for {@code duration}. */
+  public void pauseConsumers(Duration duration) throws InterruptedException {
+    areConsumersPaused = true;
+    Thread.sleep(duration);
+    areConsumersPaused = false;
+  }
+
+  /**
+   * Runs further consumers for {@code duration}, which fetch from offset 0. One polls once a
+   * second, and the others leave their responses unread.
+   */
+  public void runSlowConsumers(Duration duration) throws InterruptedException {
+    List<OutputConsumer> consumers =
+        IntStream.range(0, SLOW_CONSUMER_COUNT)
+            .mapToObj(_ -> new OutputConsumer(endpoint))
+            .toList();
+    BiConsumer<Entry.Position, String> recorder =
+        (position, value) -> history.append(new Entry.Reread(position, value, false));
+    consumers.forEach(consumer -> consumer.pollRecords(recorder));
+    for (long second = 0; second < duration.toSeconds(); second++) {
+      consumers.getFirst().pollRecords(recorder);
+      Thread.sleep(Duration.ofSeconds(1));
+    }
+    consumers.forEach(OutputConsumer::close);
+  }
+
   /** Stops sending, waits for the outputs, and reads all of them once more. */
   public void finishRun(Duration timeout) throws InterruptedException {
     areProducersStopped = true;
@@ -94,9 +125,15 @@ public final class Workload {
     return progress + ", unanswered " + unansweredCount;
   }
 
-  private void followOutputs(OutputConsumer consumer) {
+  /** Waits while the consumers are paused, and returns whether they go on. */
+  private boolean awaitNextPoll() throws InterruptedException {
+    Polling.waitUntil(Duration.ofDays(1), () -> !areConsumersPaused);
+    return !areConsumersStopped;
+  }
+
+  private void followOutputs(OutputConsumer consumer) throws InterruptedException {
     try (consumer) {
-      while (!areConsumersStopped) {
+      while (awaitNextPoll()) {
         consumer.pollRecords(
             (position, value) -> {
               history.append(new Entry.Receipt(System.currentTimeMillis(), position, value));
@@ -110,7 +147,7 @@ public final class Workload {
   private void rereadOutputs(RandomGenerator random) throws InterruptedException {
     try (var consumer = new OutputConsumer(endpoint)) {
       Polling.waitUntil(Duration.ofDays(1), () -> lastPosition != null || areConsumersStopped);
-      while (!areConsumersStopped) {
+      while (awaitNextPoll()) {
         consumer.pollRandomRecords(
             Objects.requireNonNull(lastPosition),
             random,

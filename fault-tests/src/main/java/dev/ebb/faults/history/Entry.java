@@ -12,7 +12,13 @@ public sealed interface Entry {
    * @param timeMs the scheduled time, which is earlier than the call if the producer blocks
    * @param hasShortTimeout whether the producer is configured to time out during an outage
    */
-  record Send(long timeMs, EventId event, boolean hasShortTimeout) implements Entry {}
+  record Send(long timeMs, EventId event, boolean hasShortTimeout) implements Entry {
+    /** The delivery timeout if {@code hasShortTimeout}; other sends have none. */
+    public static final int SHORT_TIMEOUT_MS = 3500;
+
+    /** How long a send waits for space in the producer's buffer. */
+    public static final int MAX_BLOCK_MS = 60_000;
+  }
 
   record Acknowledgement(long timeMs, EventId event) implements Entry {}
 
@@ -20,8 +26,11 @@ public sealed interface Entry {
    * A send fails with an exception of the class {@code error}.
    *
    * @param isRefusal whether the event was never transmitted; otherwise it may have been stored
+   * @param batchStartMs when the batch's first event was passed to the producer, which starts the
+   *     timeout
    */
-  record Failure(long timeMs, EventId event, boolean isRefusal, String error) implements Entry {}
+  record Failure(long timeMs, long batchStartMs, EventId event, boolean isRefusal, String error)
+      implements Entry {}
 
   /** The consumer that follows the output topics receives a record. */
   record Receipt(long timeMs, Position position, String value) implements Entry {}
@@ -47,6 +56,10 @@ public sealed interface Entry {
   enum Condition {
     STEADY_LOAD,
     MIGRATIONS,
-    COORDINATOR_OUTAGE
+    COORDINATOR_OUTAGE,
+    /** Further consumers read everything from the start, and then poll rarely or never. */
+    SLOW_CONSUMERS,
+    /** No consumer polls, so the latency is that of the acknowledgements. */
+    NO_CONSUMER
   }
 }

@@ -73,6 +73,12 @@ final class FaultInjector {
       case ISOLATE_WORKER, ISOLATE_LEADER, ISOLATE_IN_MIGRATION ->
           partitionNodes(
               outage, (source, target) -> source.equals(victim) || target.equals(victim));
+      case ISOLATE_FROM_PEERS ->
+          partitionNodes(
+              outage,
+              (source, target) ->
+                  (source.equals(victim) || target.equals(victim))
+                      && !victims.containsAll(List.of(source, target)));
       case PARTITION_ONE_WAY -> {
         boolean isOutbound = random.nextBoolean();
         partitionNodes(outage, (source, target) -> victim.equals(isOutbound ? source : target));
@@ -127,6 +133,12 @@ final class FaultInjector {
               migration ->
                   selector.selectAny(
                       List.of(migration.source(), migration.target(), migration.leader())));
+      case ISOLATE_FROM_PEERS -> {
+        NodeProcess worker = selector.selectWorker();
+        yield cluster.getCoordinators().contains(worker)
+            ? List.of()
+            : List.of(worker, selector.selectLeader());
+      }
       case KILL_TWO -> addOtherNode(selector.selectWorker());
       case EMPTY_DISK, OLD_DISK -> {
         List<NodeProcess> candidates =

@@ -16,6 +16,10 @@ public enum FaultKind {
   ISOLATE_WORKER(2),
   ISOLATE_LEADER(2),
   ISOLATE_IN_MIGRATION(2),
+  /**
+   * Separates a worker without a coordinator from all nodes but the leader, until it is replaced.
+   */
+  ISOLATE_FROM_PEERS(1),
   /** Drops either all that a node sends to the other nodes, or all that it receives from them. */
   PARTITION_ONE_WAY(2),
   /** Blocks a random subset of the links, so that reachability is not transitive. */

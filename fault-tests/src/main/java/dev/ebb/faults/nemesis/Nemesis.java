@@ -26,6 +26,7 @@ public final class Nemesis {
 
   private static final Duration WARM_UP = Duration.ofSeconds(15);
   private static final Duration COORDINATOR_OUTAGE = Duration.ofMinutes(1);
+  private static final Duration CONSUMER_OUTAGE = Duration.ofMinutes(1);
   private static final int MAX_OVERLAPPING_FAULTS = 4;
 
   private final Cluster cluster;
@@ -117,6 +118,21 @@ public final class Nemesis {
     history.append(
         new Entry.Window(startMs, System.currentTimeMillis(), Entry.Condition.COORDINATOR_OUTAGE));
     cluster.getCoordinators().forEach(NodeProcess::startProcess);
+    awaitRecovery();
+  }
+
+  /** Measures latency without any consumer, and then beside slow ones. */
+  public void slowDownConsumers() throws InterruptedException, TimeoutException {
+    Thread.sleep(WARM_UP);
+    long startMs = System.currentTimeMillis();
+    workload.pauseConsumers(CONSUMER_OUTAGE);
+    history.append(
+        new Entry.Window(startMs, System.currentTimeMillis(), Entry.Condition.NO_CONSUMER));
+    awaitRecovery();
+    startMs = System.currentTimeMillis();
+    workload.runSlowConsumers(CONSUMER_OUTAGE);
+    history.append(
+        new Entry.Window(startMs, System.currentTimeMillis(), Entry.Condition.SLOW_CONSUMERS));
     awaitRecovery();
   }
 

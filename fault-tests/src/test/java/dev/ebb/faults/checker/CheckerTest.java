@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CheckerTest {
   private static final EventId FIRST = new EventId(1, 1);
@@ -165,7 +167,24 @@ class CheckerTest {
     addAcknowledged(FIRST);
     addOutputs(FIRST);
     entries.add(new Entry.Send(timeMs, SECOND, false));
-    entries.add(new Entry.Failure(timeMs, SECOND, false, "NetworkException"));
+    entries.add(
+        new Entry.Failure(
+            timeMs, timeMs - Entry.Send.MAX_BLOCK_MS, SECOND, false, "NetworkException"));
+    assertViolations(Promise.P3_EXPLICIT_BACKPRESSURE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "false, NetworkException, 3499",
+    "true, TimeoutException, 59999",
+    "false, UnknownServerException, 9000"
+  })
+  void detectsAFailureBeforeAnyTimeoutHasElapsed(boolean isRefusal, String error, long elapsedMs)
+      throws IOException {
+    addAcknowledged(FIRST);
+    addOutputs(FIRST);
+    entries.add(new Entry.Send(timeMs, SECOND, true));
+    entries.add(new Entry.Failure(timeMs + elapsedMs, timeMs, SECOND, isRefusal, error));
     assertViolations(Promise.P3_EXPLICIT_BACKPRESSURE);
   }
 
@@ -237,7 +256,13 @@ class CheckerTest {
 
   private void addFailed(EventId event, boolean isRefusal, String error) {
     entries.add(new Entry.Send(timeMs, event, true));
-    entries.add(new Entry.Failure(timeMs, event, isRefusal, error));
+    entries.add(
+        new Entry.Failure(
+            timeMs,
+            timeMs - (isRefusal ? Entry.Send.MAX_BLOCK_MS : Entry.Send.SHORT_TIMEOUT_MS),
+            event,
+            isRefusal,
+            error));
   }
 
   private Trace applyEvent(EventId event) {

@@ -11,6 +11,7 @@ import dev.ebb.simulated.cluster.SimulatedNode;
 import dev.ebb.simulated.workload.Event;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
@@ -56,7 +57,11 @@ final class ProgressChecks {
         || (node.isCoordinator() && cluster.getConfig().coordinatorCount() == 1)) {
       return;
     }
-    switch (cluster.getSimulation().getRandom().nextInt(4)) {
+    switch (cluster.getSimulation().getRandom().nextInt(6)) {
+      case 4, 5 -> {
+        List<SimulatedNode> workers = cluster.listNodes(peer -> !peer.isCoordinator());
+        faults.partitionNode(chooser.chooseElement(workers), workers, UNTIL_REPAIRED);
+      }
       case 0 -> faults.pauseNode(node, UNTIL_REPAIRED);
       case 1 -> faults.partitionNode(node, cluster.listNodes(_ -> true), UNTIL_REPAIRED);
       default -> faults.crashNode(node, UNTIL_REPAIRED);

@@ -106,10 +106,8 @@ final class RandomFaults {
     }
   }
 
-  /** A task's time never goes back, so its timers wait for as long as a forward jump was wrong. */
   private Duration drawClockOffset() {
-    return cluster.getSimulation().getRandom().nextBoolean()
-        ? chooser.drawDuration(10, 15_000)
-        : chooser.drawDuration(10, 86_400_000).negated();
+    Duration offset = chooser.drawDuration(10, 86_400_000);
+    return cluster.getSimulation().getRandom().nextBoolean() ? offset : offset.negated();
   }
 }

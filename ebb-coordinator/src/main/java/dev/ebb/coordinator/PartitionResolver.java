@@ -1,0 +1,96 @@
+package dev.ebb.coordinator;
+
+import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.metadata.Command;
+import dev.ebb.cluster.metadata.Member;
+import dev.ebb.coordinator.state.Membership;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Ends a partition between workers that all reach the leader, by fencing the worker that has the
+ * most broken links. That node joins again only once it reaches the others.
+ */
+final class PartitionResolver {
+  private static final Logger LOG = LoggerFactory.getLogger(PartitionResolver.class);
+
+  /** Lets the reports of the other workers arrive, which show where the fault is. */
+  private static final long COLLECTION_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private static final long REPORT_TIMEOUT_NANOS = Duration.ofMillis(1500).toNanos();
+
+  private record Link(Incarnation source, Incarnation target) {}
+
+  private record Outage(long firstReportNanos, long lastReportNanos) {}
+
+  private final EventLoop loop;
+  private final Membership membership;
+  private final Proposer proposer;
+  private final Map<Link, Outage> outages = new LinkedHashMap<>();
+
+  PartitionResolver(EventLoop loop, Membership membership, Proposer proposer) {
+    this.loop = loop;
+    this.membership = membership;
+    this.proposer = proposer;
+  }
+
+  void recordUnreachable(Incarnation source, Incarnation target) {
+    long nowNanos = loop.getNanoTime();
+    if (!membership.isFenced(target)) {
+      outages.merge(
+          new Link(source, target),
+          new Outage(nowNanos, nowNanos),
+          (earlier, _) -> new Outage(earlier.firstReportNanos(), nowNanos));
+    }
+  }
+
+  void resolvePartition() {
+    long nowNanos = loop.getNanoTime();
+    outages.values().removeIf(outage -> nowNanos - outage.lastReportNanos() > REPORT_TIMEOUT_NANOS);
+    var brokenPeers = new LinkedHashMap<Incarnation, Set<NodeId>>();
+    boolean isDue = false;
+    for (var entry : outages.entrySet()) {
+      Link link = entry.getKey();
+      if (!membership.isFenced(link.source()) && !membership.isFenced(link.target())) {
+        brokenPeers.computeIfAbsent(link.source(), _ -> new TreeSet<>()).add(link.target().node());
+        brokenPeers.computeIfAbsent(link.target(), _ -> new TreeSet<>()).add(link.source().node());
+        Outage outage = entry.getValue();
+        isDue |= outage.lastReportNanos() - outage.firstReportNanos() >= COLLECTION_NANOS;
+      }
+    }
+    // The rest of the cluster must still have two nodes for a log.
+    if (isDue && membership.getMembers().stream().filter(Member::isRunning).count() > 2) {
+      var victim =
+          Collections.max(
+              brokenPeers.entrySet(),
+              Comparator.<Map.Entry<Incarnation, Set<NodeId>>>comparingInt(
+                      entry -> entry.getValue().size())
+                  .thenComparing(entry -> entry.getKey().node()));
+      LOG.warn("Fencing {}: it is cut off from {}", victim.getKey(), victim.getValue());
+      proposer.propose(new Command.SetStatus(victim.getKey(), Member.Status.FENCED));
+      outages.clear();
+    }
+  }
+
+  List<String> describeWaits() {
+    return outages.keySet().stream()
+        .map(
+            link ->
+                "%s cannot reach %s%s"
+                    .formatted(
+                        link.source().node(),
+                        link.target().node(),
+                        membership.isFenced(link.source()) ? ", and waits to join" : ""))
+        .toList();
+  }
+}
