@@ -44,7 +44,7 @@ final class ProcessTree {
     return findDescendants().stream().filter(process -> process.pid() == pid).findAny();
   }
 
-  /** Like {@link #killDescendant}, with a signal that Java has no call for. */
+  /** Sends a signal that Java has no call for. Returns false if {@code pid} is no descendant. */
   boolean signalDescendant(long pid, String signal) {
     if (findDescendants().stream().noneMatch(process -> process.pid() == pid)) {
       return false;
