@@ -34,8 +34,7 @@ import org.jspecify.annotations.Nullable;
 public final class Worker implements AutoCloseable {
   private static final Duration REPORT_INTERVAL = Duration.ofSeconds(1);
 
-  /** How long a worker stays up after a JVM error, to report it. */
-  public static final Duration CRASH_REPORT_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration CRASH_REPORT_TIMEOUT = Duration.ofSeconds(3);
 
   private final EventLoop loop;
   private final ControlPlane control;

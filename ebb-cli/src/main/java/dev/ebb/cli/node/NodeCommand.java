@@ -25,7 +25,6 @@ import dev.ebb.coordinator.CoordinatorConfig;
 import dev.ebb.coordinator.consensus.ClusterIdentity;
 import dev.ebb.coordinator.consensus.RatisConsensus;
 import dev.ebb.coordinator.provision.Provisioner;
-import dev.ebb.worker.Worker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Callable;
@@ -55,7 +54,6 @@ public final class NodeCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     options.validate();
     Thread.setDefaultUncaughtExceptionHandler(NodeCommand::handleUncaughtException);
-    HeapWatchdog.start(Worker.CRASH_REPORT_TIMEOUT);
     try (var _ = DataDirectoryLock.acquire(options.dataDirectory);
         var shutdown = new GracefulShutdown()) {
       if (provisionerOptions.isSupervised()) {

@@ -100,8 +100,9 @@ public record RatisConfig(
   private static void configureLog(RaftProperties properties) {
     Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf("2MB"));
     Log.setWriteBufferSize(properties, SizeInBytes.valueOf((2 << 20) + 8));
-    Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("2MB"));
-    Log.setPreallocatedSize(properties, SizeInBytes.valueOf("2MB"));
+    // The open segment's entries stay on the heap, at about 350 bytes beyond their own size.
+    Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("256KB"));
+    Log.setPreallocatedSize(properties, SizeInBytes.valueOf("256KB"));
     Log.setSegmentCacheNumMax(properties, 2);
     Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf("8MB"));
     // Logging the commit index would double the syncs. A leader commits its log anyway.
