@@ -1,5 +1,7 @@
 package dev.ebb.coordinator;
 
+import java.util.Comparator;
+
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.control.ControlMessage;
 import dev.ebb.cluster.io.EventLoop;
@@ -173,10 +175,12 @@ public final class Coordinator implements AutoCloseable {
     consensus.close();
   }
 
+  /** Prefers the earliest to have joined, since a JVM that has just started is busy compiling. */
   private Optional<NodeId> findSuccessor() {
     return state.getMembership().getMembers().stream()
         .filter(member -> member.descriptor().isCoordinator())
         .filter(member -> member.status() != Member.Status.FENCED)
+        .sorted(Comparator.comparingInt(Member::generation))
         .map(Member::getNodeId)
         .filter(node -> leadership.isLocal() && !node.equals(leadership.leader()))
         .findFirst();
