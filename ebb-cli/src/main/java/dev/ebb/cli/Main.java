@@ -2,6 +2,7 @@ package dev.ebb.cli;
 
 import dev.ebb.cli.admin.AcceptLossCommand;
 import dev.ebb.cli.admin.DrainCommand;
+import dev.ebb.cli.admin.PlanCommand;
 import dev.ebb.cli.admin.ResumeCommand;
 import dev.ebb.cli.admin.ScaleCommand;
 import dev.ebb.cli.admin.StatusCommand;
@@ -41,6 +42,7 @@ import picocli.CommandLine.ScopeType;
       ConsumeCommand.class,
       TopicsCommand.class,
       StateCommand.class,
+      PlanCommand.class,
       ScaleCommand.class,
       DrainCommand.class,
       CompletionCommand.class,

@@ -16,6 +16,7 @@ import dev.ebb.coordinator.consensus.Consensus.Leadership;
 import dev.ebb.coordinator.history.HistoryVerifier;
 import dev.ebb.coordinator.provision.Provisioner;
 import dev.ebb.coordinator.state.ClusterState;
+import dev.ebb.planner.CapacityEstimate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -128,6 +129,21 @@ public final class Coordinator implements AutoCloseable {
             status ->
                 Optional.ofNullable(leader).map(term -> term.getMonitor().createOverview(status)),
             loop);
+  }
+
+  /**
+   * Returns what the ingress rate {@code rate} would need, or nothing while costs are unknown. The
+   * future fails with {@link NotLeaderException} on a follower.
+   */
+  public CompletableFuture<Optional<CapacityEstimate>> estimateCapacity(double rate) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          if (leader == null) {
+            throw new NotLeaderException(leadership.leader());
+          }
+          return leader.estimateCapacity(rate);
+        },
+        loop);
   }
 
   /** Fixes the number of workers, or leaves it to the planner if {@code workerCount} is empty. */

@@ -16,15 +16,19 @@ import dev.ebb.coordinator.provision.Provisioner;
 import dev.ebb.coordinator.state.ClusterState;
 import dev.ebb.coordinator.state.Membership;
 import dev.ebb.log.LogMaintenance;
+import dev.ebb.planner.CapacityEstimate;
 import dev.ebb.planner.ClusterSnapshot;
+import dev.ebb.planner.Explanation;
 import dev.ebb.planner.Plan;
 import dev.ebb.planner.Planner;
+import dev.ebb.planner.RateHistory;
 import dev.ebb.planner.ScalingPolicy;
 import dev.ebb.planner.WorkerSlot;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -87,6 +91,7 @@ final class Leader implements AutoCloseable {
             loop.schedulePeriodically(Monitor.SAMPLE_INTERVAL, monitor::takeSample),
             loop.schedulePeriodically(PLAN_INTERVAL, this::executeNextPlan),
             loop.schedulePeriodically(MAINTENANCE_INTERVAL, this::runMaintenance),
+            loop.schedulePeriodically(RateHistory.SAMPLE_INTERVAL, () -> recordRate(proposer)),
             loop.schedulePeriodically(USAGE_INTERVAL, () -> proposer.propose(usage.getTotals())));
   }
 
@@ -96,6 +101,10 @@ final class Leader implements AutoCloseable {
 
   Monitor getMonitor() {
     return monitor;
+  }
+
+  Optional<CapacityEstimate> estimateCapacity(double rate) {
+    return planner.estimateCapacity(rate, createSnapshot(), createPolicy());
   }
 
   OperatorService getOperatorService() {
@@ -187,7 +196,20 @@ final class Leader implements AutoCloseable {
     migrations.adoptPlacement(plan.placement());
   }
 
+  private void recordRate(Proposer proposer) {
+    Explanation explanation = plan.explanation();
+    if (explanation != null && explanation.requiredWorkerCount() > 0) {
+      proposer.propose(new Command.RecordRate(loop.getWallTimeMs(), explanation.inputRate()));
+    }
+  }
+
   private Plan createPlan() {
+    // A planner keeps to its earlier placements, so it must not see a cluster that is half started.
+    Planner currentPlanner = recovery.isClusterRunning() ? planner : createPlanner();
+    return currentPlanner.plan(loop.getNanoTime(), createSnapshot(), createPolicy());
+  }
+
+  private ClusterSnapshot createSnapshot() {
     List<WorkerSlot> workers =
         state.getMembership().listRunningWorkers().stream().map(Leader::toWorkerSlot).toList();
     var placement = new TreeMap<TaskId, NodeId>();
@@ -197,12 +219,12 @@ final class Leader implements AutoCloseable {
         placement.put(record.task(), owner.node());
       }
     }
-    var snapshot =
-        new ClusterSnapshot(
-            workers, scaler.countStartingWorkers(), placement, migrations.getMigrationCount());
-    // A planner keeps to its earlier placements, so it must not see a cluster that is half started.
-    Planner currentPlanner = recovery.isClusterRunning() ? planner : createPlanner();
-    return currentPlanner.plan(loop.getNanoTime(), snapshot, createPolicy());
+    return new ClusterSnapshot(
+        workers,
+        scaler.countStartingWorkers(),
+        placement,
+        migrations.getMigrationCount(),
+        state.getRateHistory());
   }
 
   private Planner createPlanner() {

@@ -7,6 +7,7 @@ import dev.ebb.cluster.control.ControlMessage;
 import dev.ebb.cluster.control.ControlMessage.Migrate;
 import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.control.TaskReport;
+import dev.ebb.cluster.control.WorkerReport;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.coordinator.state.ClusterState;
@@ -14,7 +15,9 @@ import dev.ebb.coordinator.state.Membership;
 import dev.ebb.coordinator.state.OwnershipTable;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,6 +34,11 @@ import org.slf4j.LoggerFactory;
  */
 final class MigrationScheduler {
   static final int MAX_MIGRATIONS_PER_WORKER = 3;
+
+  /**
+   * A target above this load takes one task at a time, since each costs it compilation and reads.
+   */
+  private static final double BUSY_LOAD = 0.6;
 
   private static final Logger LOG = LoggerFactory.getLogger(MigrationScheduler.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -69,7 +77,7 @@ final class MigrationScheduler {
     return migration == null ? null : migration.move().target().node();
   }
 
-  /** Replaces the moves that have not started. */
+  /** Replaces the moves that have not started. Those from the busiest workers go first. */
   void adoptPlacement(Map<TaskId, NodeId> placement) {
     plannedMoves.clear();
     for (Route route : ownerships.listLiveRoutes()) {
@@ -79,6 +87,7 @@ final class MigrationScheduler {
         plannedMoves.add(new Move(route, target));
       }
     }
+    plannedMoves.sort(Comparator.comparingDouble(move -> -getLoad(move.source().owner())));
   }
 
   /** Asks again, since a source ignores a request that it cannot serve at the time. */
@@ -92,14 +101,20 @@ final class MigrationScheduler {
     migrations.values().removeIf(this::hasEnded);
     plannedMoves.removeIf(this::isObsolete);
     var counts = new HashMap<Incarnation, Integer>();
-    migrations.values().forEach(migration -> countMove(migration.move(), counts));
+    var targets = new HashSet<Incarnation>();
+    for (Migration migration : migrations.values()) {
+      countMove(migration.move(), counts);
+      targets.add(migration.move().target());
+    }
     for (Move move : plannedMoves) {
       Route source = move.source();
       if (!migrations.containsKey(source.task())
           && counts.getOrDefault(source.owner(), 0) < MAX_MIGRATIONS_PER_WORKER
           && counts.getOrDefault(move.target(), 0) < MAX_MIGRATIONS_PER_WORKER
+          && (!targets.contains(move.target()) || getLoad(move.target()) < BUSY_LOAD)
           && isMovable(source)
           && isListening(move.target())) {
+        targets.add(move.target());
         countMove(move, counts);
         migrations.put(source.task(), new Migration(move, loop.getNanoTime() + TIMEOUT.toNanos()));
         sendRequest(move);
@@ -110,6 +125,14 @@ final class MigrationScheduler {
   private static void countMove(Move move, Map<Incarnation, Integer> counts) {
     counts.merge(move.source().owner(), 1, Integer::sum);
     counts.merge(move.target(), 1, Integer::sum);
+  }
+
+  private double getLoad(Incarnation worker) {
+    WorkerReport report = reports.getWorkerReport(worker);
+    return report == null
+        ? 0
+        : (double) report.cpuTime().servingNanos()
+            / Math.max(1, report.intervalNanos() * report.coreCount());
   }
 
   private boolean isMovable(Route route) {

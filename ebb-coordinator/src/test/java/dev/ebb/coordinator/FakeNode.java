@@ -6,6 +6,7 @@ import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.control.CoordinatorClient;
+import dev.ebb.cluster.control.CpuTime;
 import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.control.WorkerReport;
@@ -146,6 +147,7 @@ final class FakeNode implements ControlPlane.Listener {
               "",
               100,
               100,
+              10_000,
               1_000_000,
               List.of(0L),
               0,
@@ -164,9 +166,10 @@ final class FakeNode implements ControlPlane.Listener {
     client.sendReport(
         new WorkerReport(
             REPORT_INTERVAL.toNanos(),
+            1,
             busyNanos,
             0,
-            busyNanos,
+            CpuTime.ofLoop(busyNanos),
             0,
             0,
             1000,
@@ -174,6 +177,7 @@ final class FakeNode implements ControlPlane.Listener {
             0,
             0,
             20,
+            List.of(),
             List.copyOf(pausesMs),
             reports));
     pausesMs.clear();

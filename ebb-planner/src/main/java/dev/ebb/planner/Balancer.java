@@ -3,176 +3,259 @@ package dev.ebb.planner;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
-import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Improves a {@link Placement} by local search, moving as few bytes as it can. */
+/** Improves a {@link Placement} by local search, with few moved bytes and few new links. */
 final class Balancer {
-  private static final int CANDIDATE_COUNT = 12;
-  private static final int MAX_MOVE_COUNT = 1_000;
+  /** The least loaded workers that are tried for a task, and as many hosts of its chain. */
+  private static final int CANDIDATE_COUNT = 6;
+
+  private static final int MAX_SCAN_COUNT = 100;
+  private static final int MAX_MOVE_COUNT = 4_000;
+  private static final int MAX_EXCHANGE_COUNT = 100;
 
   /** The load that counts against a worker for each task it has to adopt at the same time. */
-  private static final double ADOPTION_LOAD = 0.01;
-
-  // A worker starts to give up tasks when its load exceeds the lowest by a fraction of the mean,
-  // and stops at a smaller fraction. The difference keeps noise from moving tasks.
-  private static final double START_GAP = 0.35;
-  private static final double OVERLOADED_START_GAP = 0.18;
-  private static final double STOP_GAP = 0.1;
-  private static final double MIN_MEAN_LOAD = 0.15;
-
-  /**
-   * An unsettled worker speeds up by itself, so it keeps its tasks until it is nearly saturated.
-   */
-  private static final double UNSETTLED_OVERLOAD = 0.95;
+  private static final double ADOPTION_LOAD = 0.002;
 
   // A move must lower the load by this much, or by this fraction of the source's load per task.
   private static final double MIN_GAIN = 0.01;
   private static final double MIN_RELATIVE_GAIN = 0.1;
 
-  /** A chain's additional host is an additional peer for every worker that talks to the chain. */
-  private static final double NEW_HOST_DISCOUNT = 0.25;
+  /** A move whose new links add this much load to other workers is worth half as much. */
+  private static final double HALVING_PEER_LOAD = 0.005;
 
-  private record RankedBin(Bin bin, int index, double load) {}
+  private static final double MIN_RELATIVE_GAP = 0.2;
+  private static final double MAX_LOAD_WITH_COMPILER = 0.85;
+  private static final double DOMINANT_LOAD = 0.5;
 
-  private record Move(TaskProfile task, RankedBin target, double score) {}
-
-  private static final Comparator<RankedBin> BY_LOAD =
-      Comparator.comparingDouble(RankedBin::load).thenComparingInt(RankedBin::index);
+  private record Move(TaskProfile task, Bin source, Bin target) {}
 
   private final Placement placement;
-  private final TreeSet<RankedBin> ranking = new TreeSet<>(BY_LOAD);
+
+  /** By bin index. A move also changes the links of third workers, which this overlooks. */
+  private final double[] loads;
+
+  private final Comparator<Bin> byLoad;
+  private final TreeSet<Bin> ranking;
+  private int moveCount;
+  private int exchangeCount;
 
   Balancer(Placement placement) {
     this.placement = placement;
-    for (Bin bin : placement.getBins()) {
-      ranking.add(new RankedBin(bin, ranking.size(), placement.predictLoad(bin)));
-    }
+    loads = placement.getBins().stream().mapToDouble(placement::predictLoad).toArray();
+    byLoad = Comparator.comparingDouble(this::getLoad).thenComparingInt(Bin::getIndex);
+    ranking = new TreeSet<>(byLoad);
+    ranking.addAll(placement.getBins());
   }
 
   /** Adds {@code tasks}, largest first, spread over the least loaded workers that have space. */
   void placeTasks(List<TaskProfile> tasks) {
-    int[] adoptedCounts = new int[ranking.size()];
-    var byLoad = Comparator.<TaskProfile>comparingDouble(placement.getModel()::getProcessingLoad);
-    for (TaskProfile task : tasks.stream().sorted(byLoad.reversed()).toList()) {
-      RankedBin target =
+    int[] adoptedCounts = new int[loads.length];
+    var byTaskLoad =
+        Comparator.<TaskProfile>comparingDouble(placement.getModel()::getProcessingLoad);
+    for (TaskProfile task : tasks.stream().sorted(byTaskLoad.reversed()).toList()) {
+      ToDoubleFunction<Bin> cost =
+          bin ->
+              placement.predictLoadWith(bin, task)
+                  + 2 * placement.predictPeerLoadWith(bin, task)
+                  + bin.getCapacity().compilerLoad() / 2
+                  + ADOPTION_LOAD * adoptedCounts[bin.getIndex()];
+      Bin target =
           listTargets(task).stream()
-              .min(
-                  Comparator.comparingDouble(
-                      ranked ->
-                          placement.predictLoadWith(ranked.bin(), task)
-                              + ADOPTION_LOAD * adoptedCounts[ranked.index()]))
+              .min(Comparator.comparingDouble(cost))
               .orElseGet(
                   () ->
-                      Collections.max(
-                          ranking,
-                          Comparator.comparingDouble(ranked -> ranked.bin().getFreeDiskBytes())));
-      adoptedCounts[target.index()]++;
-      placement.addTask(target.bin(), task);
+                      Collections.max(ranking, Comparator.comparingDouble(Bin::getFreeDiskBytes)));
+      adoptedCounts[target.getIndex()]++;
+      placement.addTask(target, task);
       updateRank(target);
     }
   }
 
-  /** Moves tasks off every worker whose disk limit is exceeded, while another has space. */
-  void enforceDiskLimits() {
+  /** Moves tasks off every worker that has too much state, while another has space. */
+  void enforceStateLimits() {
     for (Bin bin : placement.getBins()) {
       for (TaskProfile task :
-          bin.getFreeDiskBytes() < 0 ? List.copyOf(bin.getTasks()) : List.<TaskProfile>of()) {
-        if (bin.getFreeDiskBytes() < 0 && task.stateBytes() > 0 && !listTargets(task).isEmpty()) {
+          bin.getExcessState() > 0 ? List.copyOf(bin.getTasks()) : List.<TaskProfile>of()) {
+        if (bin.getExcessState() > 0 && task.stateBytes() > 0 && !listTargets(task).isEmpty()) {
           placement.removeTask(bin, task);
+          updateRank(bin);
           placeTasks(List.of(task));
         }
       }
     }
-    List.copyOf(ranking).forEach(this::updateRank);
   }
 
-  /** Moves tasks from workers that are much more loaded than others. */
-  void balanceLoads(double targetLoad) {
-    double meanLoad =
-        Math.max(MIN_MEAN_LOAD, ranking.stream().mapToDouble(RankedBin::load).average().orElse(0));
-    var sources = new PriorityQueue<>(BY_LOAD.reversed());
-    ranking.stream()
-        .filter(ranked -> shouldUnload(ranked, meanLoad, targetLoad))
-        .forEach(sources::add);
-    int moveCount = 0;
-    while (!sources.isEmpty() && moveCount < MAX_MOVE_COUNT) {
-      RankedBin source = sources.remove();
-      // A source whose rank is outdated has since received a task.
-      Move move = ranking.contains(source) ? findBestMove(source.bin(), STOP_GAP * meanLoad) : null;
+  /**
+   * Unloads {@code sources} toward {@code goalLoad}, the most loaded first. Above {@code
+   * exchangeLoad}, a worker that no single move helps may make room on another.
+   */
+  void unloadBins(List<Bin> sources, double goalLoad, double exchangeLoad) {
+    Set<Bin> pending = new HashSet<>(sources);
+    while (!pending.isEmpty() && moveCount < MAX_MOVE_COUNT) {
+      Bin source = ranking.reversed().stream().filter(pending::contains).findFirst().orElseThrow();
+      if (getLoad(source) <= goalLoad) {
+        return;
+      }
+      double ceiling = getLoad(source) - computeMinGain(source);
+      // A worker that copes gives tasks only to one with clearly less.
+      Move move =
+          findBestMove(
+              source, ceiling, getLoad(source) > exchangeLoad ? 0 : MIN_RELATIVE_GAP * goalLoad);
       if (move != null) {
-        placement.removeTask(source.bin(), move.task());
-        placement.addTask(move.target().bin(), move.task());
-        updateRank(move.target());
-        sources.add(updateRank(source));
-        moveCount++;
+        applyMove(move);
+        if (getLoad(move.target()) > exchangeLoad) {
+          pending.add(move.target());
+        }
+      } else if (getLoad(source) <= exchangeLoad || !exchangeTasks(source)) {
+        pending.remove(source);
       }
     }
   }
 
-  private boolean shouldUnload(RankedBin source, double meanLoad, double targetLoad) {
-    if (!source.bin().getCapacity().canUnload()
-        && source.load() < UNSETTLED_OVERLOAD
-        && !hasEmptyBin()) {
-      return false;
+  /** Moves a task that fits nowhere, and then smaller ones off its target, or changes nothing. */
+  private boolean exchangeTasks(Bin source) {
+    double ceiling = getLoad(source) - MIN_GAIN;
+    for (TaskProfile task : listExchangeCandidates(source, ceiling)) {
+      for (Bin target : listTargets(task)) {
+        if (getLoad(target) + target.getCapacity().compilerLoad() < ceiling
+            && exchangeCount++ < MAX_EXCHANGE_COUNT
+            && tryExchange(new Move(task, source, target), ceiling)) {
+          return true;
+        }
+      }
     }
-    double startGap = source.load() > targetLoad ? OVERLOADED_START_GAP : START_GAP;
-    return source.load() - ranking.first().load() > startGap * meanLoad;
+    return false;
   }
 
-  private boolean hasEmptyBin() {
-    return ranking.stream().limit(CANDIDATE_COUNT).anyMatch(ranked -> ranked.bin().isEmpty());
+  /** Returns the smallest and the largest of the tasks whose removal would help. */
+  private List<TaskProfile> listExchangeCandidates(Bin source, double ceiling) {
+    List<TaskProfile> tasks =
+        source.getTasks().stream()
+            .filter(
+                task ->
+                    placement.predictLoadWithout(source, task) < ceiling
+                        && !isDominant(source, task))
+            .sorted(Comparator.comparingDouble(placement.getModel()::getProcessingLoad))
+            .toList();
+    return tasks.size() <= 2 ? tasks : List.of(tasks.getFirst(), tasks.getLast());
   }
 
-  /** Returns the move that lowers the higher of two loads by the most per byte, if there is one. */
-  private @Nullable Move findBestMove(Bin source, double stopGap) {
+  private boolean tryExchange(Move first, double ceiling) {
+    var moves = new ArrayList<Move>();
+    for (Move move = first; move != null; move = findBestMove(first.target(), ceiling, 0)) {
+      applyMove(move);
+      moves.add(move);
+      if (getLoad(first.target()) <= ceiling) {
+        return true;
+      }
+    }
+    moves
+        .reversed()
+        .forEach(
+            move ->
+                applyMove(
+                    new Move(
+                        move.task(), /* source= */ move.target(), /* target= */ move.source())));
+    moveCount -= 2 * moves.size();
+    return false;
+  }
+
+  /**
+   * Returns the move that lowers the higher of its two workers' loads by the most per byte and new
+   * link, among those that leave the target at or below {@code ceiling} and find it at least {@code
+   * minGap} below.
+   */
+  private @Nullable Move findBestMove(Bin source, double ceiling, double minGap) {
     double sourceLoad = placement.predictLoad(source);
-    double minGain =
-        Math.min(MIN_GAIN, MIN_RELATIVE_GAIN * sourceLoad / Math.max(1, source.getTasks().size()));
+    double minGain = computeMinGain(source);
     Move best = null;
+    double bestScore = 0;
     for (TaskProfile task : source.getTasks()) {
       double remainingLoad = placement.predictLoadWithout(source, task);
-      for (RankedBin target : listTargets(task)) {
-        if (target.load() > sourceLoad - stopGap) {
+      double maxScore = (sourceLoad - remainingLoad) / task.getMigrationBytes();
+      if (sourceLoad - remainingLoad < minGain
+          || maxScore <= bestScore
+          || isDominant(source, task)) {
+        continue;
+      }
+      for (Bin target : listTargets(task)) {
+        if (getLoad(target) >= ceiling - minGap) {
           break;
         }
-        double targetLoad = placement.predictLoadWith(target.bin(), task);
-        double gain = sourceLoad - Math.max(remainingLoad, targetLoad);
-        if (gain < minGain || targetLoad > sourceLoad - stopGap / 2) {
+        double targetLoad = placement.predictLoadWith(target, task);
+        if (target == source
+            || targetLoad > ceiling
+            || !hasRoomToCompile(target, targetLoad, ceiling)) {
           continue;
         }
         double score =
-            gain
+            (sourceLoad - Math.max(remainingLoad, targetLoad))
                 / task.getMigrationBytes()
-                * (target.bin().hostsChain(task.getChain()) ? 1 : NEW_HOST_DISCOUNT);
-        if (best == null || score > best.score()) {
-          best = new Move(task, target, score);
+                / (1 + placement.predictPeerLoadWith(target, task) / HALVING_PEER_LOAD);
+        if (score > bestScore) {
+          best = new Move(task, source, target);
+          bestScore = score;
         }
       }
     }
     return best;
   }
 
-  /** Returns the least loaded workers that have space for {@code task}, in ascending order. */
-  private List<RankedBin> listTargets(TaskProfile task) {
-    var targets = new ArrayList<RankedBin>(CANDIDATE_COUNT);
-    for (var iterator = ranking.iterator();
-        iterator.hasNext() && targets.size() < CANDIDATE_COUNT; ) {
-      RankedBin ranked = iterator.next();
-      if (ranked.bin().hasSpaceFor(task)) {
-        targets.add(ranked);
+  private static boolean hasRoomToCompile(Bin bin, double load, double ceiling) {
+    return load + bin.getCapacity().compilerLoad() <= Math.max(ceiling, MAX_LOAD_WITH_COMPILER);
+  }
+
+  /** A task that takes most of a worker stays, and the others leave it. */
+  private boolean isDominant(Bin bin, TaskProfile task) {
+    ToDoubleFunction<TaskProfile> load = placement.getModel()::getProcessingLoad;
+    return load.applyAsDouble(task) > DOMINANT_LOAD
+        && task.equals(Collections.max(bin.getTasks(), Comparator.comparingDouble(load)));
+  }
+
+  private double computeMinGain(Bin source) {
+    double loadPerTask = getLoad(source) / Math.max(1, source.getTasks().size());
+    return Math.clamp(MIN_RELATIVE_GAIN * loadPerTask, MIN_GAIN / 100, MIN_GAIN);
+  }
+
+  /** Returns the least loaded workers, and hosts of the task's chain, that have space for it. */
+  private List<Bin> listTargets(TaskProfile task) {
+    var targets = new ArrayList<Bin>();
+    int hostCount = 0;
+    int scanCount = 0;
+    for (Bin bin : ranking) {
+      boolean isHost = bin.hostsChain(task.getChain());
+      if ((isHost || targets.size() < CANDIDATE_COUNT) && bin.hasSpaceFor(task)) {
+        targets.add(bin);
+        hostCount += isHost ? 1 : 0;
+      }
+      if (hostCount == CANDIDATE_COUNT || (++scanCount >= MAX_SCAN_COUNT && !targets.isEmpty())) {
+        break;
       }
     }
     return targets;
   }
 
-  private RankedBin updateRank(RankedBin previous) {
-    var current =
-        new RankedBin(previous.bin(), previous.index(), placement.predictLoad(previous.bin()));
-    ranking.remove(previous);
-    ranking.add(current);
-    return current;
+  private void applyMove(Move move) {
+    placement.removeTask(move.source(), move.task());
+    placement.addTask(move.target(), move.task());
+    updateRank(move.source());
+    updateRank(move.target());
+    moveCount++;
+  }
+
+  private void updateRank(Bin bin) {
+    ranking.remove(bin);
+    loads[bin.getIndex()] = placement.predictLoad(bin);
+    ranking.add(bin);
+  }
+
+  private double getLoad(Bin bin) {
+    return loads[bin.getIndex()];
   }
 }

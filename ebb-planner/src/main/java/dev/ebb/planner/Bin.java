@@ -1,9 +1,11 @@
 package dev.ebb.planner;
 
+import dev.ebb.cluster.NodeId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The tasks of one worker, real or hypothetical, with their totals. */
 final class Bin {
@@ -20,12 +22,20 @@ final class Bin {
   /**
    * What a worker offers.
    *
-   * @param residualLoad observed load that the model does not explain
-   * @param canUnload false while the worker copes, and its load is expected to fall by itself
+   * @param node null for a worker that does not exist yet
+   * @param speed in cores of the cluster's average speed
+   * @param extraLoad the load that the worker's tasks do not explain
+   * @param compilerLoad passing load, which limits what the worker takes but not what it keeps
    */
   record Capacity(
-      double speed, double residualLoad, boolean canUnload, long memoryBytes, long diskBytes) {}
+      @Nullable NodeId node,
+      double speed,
+      double extraLoad,
+      double compilerLoad,
+      long memoryBytes,
+      long diskBytes) {}
 
+  private final int index;
   private final Capacity capacity;
   private final List<TaskProfile> tasks = new ArrayList<>();
   private final double[] shares;
@@ -33,7 +43,8 @@ final class Bin {
   private long stateBytes;
   private long cachedBytes;
 
-  Bin(Capacity capacity, int chainCount) {
+  Bin(int index, Capacity capacity, int chainCount) {
+    this.index = index;
     this.capacity = capacity;
     shares = new double[chainCount];
     taskCounts = new int[chainCount];
@@ -68,6 +79,22 @@ final class Bin {
     return DISK_UTILIZATION * capacity.diskBytes() - stateBytes;
   }
 
+  /** Returns by how many workers' disks or memories the tasks' state is too large. */
+  double getExcessState() {
+    double memoryUse =
+        Rates.divideOrZero((double) cachedBytes, MEMORY_OVERCOMMIT * capacity.memoryBytes());
+    return tasks.size() <= 1 ? 0 : Math.max(0, Math.max(getDiskUse(), memoryUse) - 1);
+  }
+
+  /** Returns the size of the state, relative to the disk space that it may take. */
+  double getDiskUse() {
+    return Rates.divideOrZero((double) stateBytes, DISK_UTILIZATION * capacity.diskBytes());
+  }
+
+  int getIndex() {
+    return index;
+  }
+
   Capacity getCapacity() {
     return capacity;
   }
@@ -78,6 +105,11 @@ final class Bin {
 
   boolean isEmpty() {
     return tasks.isEmpty();
+  }
+
+  /** Returns the bin's fraction of each chain's records. The caller must not change them. */
+  double[] getShares() {
+    return shares;
   }
 
   double getShare(int chain) {

@@ -1,23 +1,31 @@
 package dev.ebb.planner;
 
+import dev.ebb.cluster.control.WorkerReport;
+import java.util.List;
+
 /**
  * A summary of the latest report of every worker.
  *
  * @param ingressRate the admitted records per second
- * @param warmBacklogSeconds the backlog of warm workers, relative to the rate of processing
- * @param busyFraction the fraction of workers that are warm and have little capacity to spare
- * @param isOverloaded whether ingress is throttled while a worker is saturated
- * @param isCatchingUp whether there is throttling, saturation, a backlog or a recovery
+ * @param processedRate the records per second that the source chains process
+ * @param backlogSeconds the time that the queued records took to arrive, weighted by their cost
+ * @param isThrottled whether a saturated worker delays producers, so that the offered rate is
+ *     unknown
+ * @param isOverloaded whether, in addition, the other workers have little capacity to spare
+ * @param isCatchingUp whether a worker lags behind, or a task is recovering
  * @param isColdStart whether workers are warming up and none is warm, so that costs are uncertain
- * @param peakLoad the highest load of a warm worker
- * @param latencyP99Ms the highest p99 latency on a warm worker
+ * @param isSettled whether no worker is warming up or has just got a task
+ * @param peakLoad the highest average load of a worker
+ * @param outputLatencies the histograms of all workers
  */
 record ClusterSample(
     double ingressRate,
-    double warmBacklogSeconds,
-    double busyFraction,
+    double processedRate,
+    double backlogSeconds,
+    boolean isThrottled,
     boolean isOverloaded,
     boolean isCatchingUp,
     boolean isColdStart,
+    boolean isSettled,
     double peakLoad,
-    int latencyP99Ms) {}
+    List<WorkerReport.LatencyCount> outputLatencies) {}

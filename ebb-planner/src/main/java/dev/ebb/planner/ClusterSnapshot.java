@@ -16,7 +16,17 @@ public record ClusterSnapshot(
     List<WorkerSlot> workers,
     int startingWorkerCount,
     Map<TaskId, NodeId> placement,
-    int migrationsInProgress) {
+    int migrationsInProgress,
+    RateHistory rateHistory) {
+  /** Describes a cluster that has no history. */
+  public ClusterSnapshot(
+      List<WorkerSlot> workers,
+      int startingWorkerCount,
+      Map<TaskId, NodeId> placement,
+      int migrationsInProgress) {
+    this(workers, startingWorkerCount, placement, migrationsInProgress, RateHistory.EMPTY);
+  }
+
   List<WorkerSlot> listActiveWorkers() {
     return workers.stream().filter(worker -> !worker.isDraining()).toList();
   }

@@ -6,37 +6,39 @@ import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.control.WorkerReport;
 import dev.ebb.cluster.metadata.Deployment;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that the planner has learned from reports. */
 final class ClusterStatistics {
-  private static final double CATCH_UP_BACKLOG_SECONDS = 0.25;
-  private static final double BUSY_LOAD = 0.7;
+  private static final double OVERLOAD_MEAN_LOAD = 0.85;
 
   /** Keeps a few queued records from counting as a long backlog when the cluster is nearly idle. */
-  private static final double MIN_PROCESSING_RATE = 1_000;
+  private static final double MIN_EXECUTION_NANOS = 0.05 * Rates.NANOS_PER_SECOND;
 
   private final Deployment deployment;
   private final Map<NodeId, WorkerStatistics> workers = new TreeMap<>();
   private final TaskStatistics tasks;
   private final TrafficStatistics traffic;
   private final CostEstimator costEstimator;
+  private CostModel costs;
   private @Nullable Map<TaskId, NodeId> previousPlacement;
 
   ClusterStatistics(Deployment deployment, Set<CostTerm> omittedTerms) {
-    costEstimator = new CostEstimator(omittedTerms);
     this.deployment = deployment;
     tasks = new TaskStatistics(deployment);
     traffic = new TrafficStatistics(deployment.chains().size());
+    costEstimator = new CostEstimator(omittedTerms);
+    costs = costEstimator.fitCosts(listExecutionNanos());
   }
 
   void recordReport(NodeId node, long nowNanos, WorkerReport report) {
@@ -44,15 +46,12 @@ final class ClusterStatistics {
     WorkerStatistics worker = getWorker(node);
     worker.recordReport(nowNanos, report);
     traffic.recordReport(report, worker);
-    double nominalNanos = 0;
-    for (TaskReport task : report.tasks()) {
-      tasks.recordReport(node, task, seconds);
-      nominalNanos += task.processedRecords() * traffic.getExecutionNanos(task.task().chain());
-    }
+    report.tasks().forEach(task -> tasks.recordReport(node, task, seconds));
+    worker.updateBacklog(computeBacklogNanos(report) / Rates.NANOS_PER_SECOND);
     if (worker.isRepresentative()) {
-      worker.updateSpeed(nominalNanos / report.intervalNanos(), seconds);
-      if (worker.isWarm()) {
-        costEstimator.addSample(report, worker);
+      worker.updateSpeed(computeExecutionNanos(report) / seconds, seconds);
+      if (worker.isWarm() || worker.isWarmingUp()) {
+        costEstimator.addSample(worker, seconds);
       }
     }
   }
@@ -80,9 +79,11 @@ final class ClusterStatistics {
     previousPlacement = new HashMap<>(snapshot.placement());
   }
 
+  /** Refits the costs, and lets the reports so far fade. */
   void advanceTime(double elapsedSeconds) {
     traffic.advanceTime(elapsedSeconds);
     costEstimator.advanceTime(elapsedSeconds);
+    costs = costEstimator.fitCosts(listExecutionNanos());
   }
 
   WorkerStatistics getWorker(NodeId node) {
@@ -93,83 +94,128 @@ final class ClusterStatistics {
     return tasks.listProfiles();
   }
 
-  CostModel fitCosts() {
-    return costEstimator.fitCosts(
-        IntStream.range(0, deployment.chains().size())
-            .mapToObj(traffic::getExecutionNanos)
-            .toList());
+  /** Returns the model for {@code ingressRate} on about {@code workerCount} workers. */
+  LoadModel createModel(double ingressRate, Duration flushInterval, int workerCount) {
+    return new LoadModel(costs, traffic.projectTraffic(ingressRate, flushInterval, workerCount));
   }
 
-  Traffic projectTraffic(double ingressRate, Duration flushInterval) {
-    return traffic.projectTraffic(ingressRate, flushInterval);
+  /** Returns the residual load to expect of a worker that is not warm yet. */
+  double getTypicalResidualLoad() {
+    return Rates.computeMedian(
+        workers.values().stream()
+            .filter(WorkerStatistics::isWarm)
+            .mapToDouble(WorkerStatistics::getResidualLoad));
   }
 
   /** Summarizes the current reports, or returns null unless every owner of a task has one. */
   @Nullable ClusterSample takeSample(long nowNanos, ClusterSnapshot snapshot) {
-    if (snapshot.placement().isEmpty()
-        || snapshot.placement().values().stream()
-            .anyMatch(node -> getWorker(node).getCurrentReport(nowNanos) == null)) {
+    List<WorkerStatistics> owners =
+        new TreeSet<>(snapshot.placement().values()).stream().map(this::getWorker).toList();
+    if (owners.isEmpty()
+        || owners.stream().anyMatch(owner -> owner.getCurrentReport(nowNanos) == null)) {
       return null;
     }
     double ingressRate = 0;
-    double processingRate = MIN_PROCESSING_RATE;
-    long backlog = 0;
-    long warmBacklog = 0;
-    int latencyP99Ms = 0;
+    double processedRate = 0;
+    double executionNanos = MIN_EXECUTION_NANOS;
+    double backlogNanos = 0;
+    var outputLatencies = new ArrayList<WorkerReport.LatencyCount>();
     boolean isThrottled = false;
     boolean isRecovering = snapshot.placement().size() < deployment.listTasks().size();
     for (WorkerStatistics worker : workers.values()) {
       WorkerReport report = worker.getCurrentReport(nowNanos);
-      if (report == null) {
-        continue;
-      }
-      isThrottled |= report.throttledBatches() > 0;
-      latencyP99Ms = Math.max(latencyP99Ms, worker.isWarm() ? report.latencyP99Ms() : 0);
-      double seconds = Rates.toSeconds(report.intervalNanos());
-      for (TaskReport task : report.tasks()) {
-        ingressRate += task.ingressRecords() / seconds;
-        processingRate += task.processedRecords() / seconds;
-        isRecovering |= task.phase() == TaskReport.Phase.RECOVERING;
-        if (task.phase() == TaskReport.Phase.RUNNING) {
-          backlog += task.backlogRecords();
-          warmBacklog += worker.isWarm() ? task.backlogRecords() : 0;
-        }
+      if (report != null) {
+        double seconds = Rates.toSeconds(report.intervalNanos());
+        ingressRate +=
+            report.tasks().stream().mapToLong(TaskReport::ingressRecords).sum() / seconds;
+        processedRate +=
+            report.tasks().stream()
+                    .filter(task -> deployment.chains().get(task.task().chain()).isSource())
+                    .mapToLong(TaskReport::processedRecords)
+                    .sum()
+                / seconds;
+        executionNanos += computeExecutionNanos(report) / seconds;
+        backlogNanos += computeBacklogNanos(report);
+        outputLatencies.addAll(report.outputLatencies());
+        isThrottled |= report.throttledBatches() > 0;
+        isRecovering |= !worker.isRepresentative();
       }
     }
-    List<WorkerStatistics> warmWorkers =
-        workers.values().stream().filter(WorkerStatistics::isWarm).toList();
-    boolean isSaturated = workers.values().stream().anyMatch(WorkerStatistics::isSaturated);
+    double backlogSeconds = backlogNanos / executionNanos;
+    isThrottled &= owners.stream().anyMatch(WorkerStatistics::wasSaturatedLately);
+    double meanLoad =
+        owners.stream()
+            .mapToDouble(owner -> owner.getLoad() + owner.getCompilerLoad())
+            .average()
+            .orElseThrow();
+    long warmCount = owners.stream().filter(WorkerStatistics::isWarm).count();
     return new ClusterSample(
         ingressRate,
-        warmBacklog / processingRate,
-        (double) warmWorkers.stream().filter(worker -> worker.getLoad() > BUSY_LOAD).count()
-            / workers.size(),
-        isThrottled && isSaturated,
-        isRecovering
-            || isThrottled
-            || isSaturated
-            || backlog / processingRate > CATCH_UP_BACKLOG_SECONDS,
-        warmWorkers.isEmpty() && workers.values().stream().anyMatch(WorkerStatistics::isWarmingUp),
-        warmWorkers.stream().mapToDouble(WorkerStatistics::getLoad).max().orElse(0),
-        latencyP99Ms);
+        processedRate,
+        backlogSeconds,
+        isThrottled,
+        isThrottled
+            && meanLoad > OVERLOAD_MEAN_LOAD
+            && owners.stream().anyMatch(WorkerStatistics::isLagging),
+        isRecovering || owners.stream().anyMatch(WorkerStatistics::isLagging),
+        warmCount == 0 && owners.stream().anyMatch(WorkerStatistics::isWarmingUp),
+        owners.stream().allMatch(WorkerStatistics::isSettled),
+        owners.stream().mapToDouble(WorkerStatistics::getAverageLoad).max().orElseThrow(),
+        outputLatencies);
   }
 
   /**
-   * Updates each warm worker's residual load. The mean error is left to the fit, so that busy time
-   * does not cancel what saturated workers have shown.
+   * Compares each worker's load with the prediction for the records that it processed. Unlike its
+   * tasks' arrival rates, those explain the load during an overload or a migration too.
    */
-  void updateResidualLoads(Map<NodeId, Double> predictedLoads, double elapsedSeconds) {
-    var errors = new LinkedHashMap<WorkerStatistics, Double>();
-    predictedLoads.forEach(
-        (node, predictedLoad) -> {
-          WorkerStatistics worker = getWorker(node);
-          if (worker.isWarm() && worker.isRepresentative()) {
-            errors.put(
-                worker, worker.getLoad() - Math.min(1, predictedLoad) + worker.getResidualLoad());
-          }
-        });
-    double meanError =
-        errors.values().stream().mapToDouble(Double::doubleValue).average().orElse(0);
-    errors.forEach((worker, error) -> worker.updateResidualLoad(error - meanError, elapsedSeconds));
+  void updateResidualLoads(long nowNanos, Placement actual, double elapsedSeconds) {
+    LoadModel model = actual.getModel();
+    actual
+        .getBinsByNode()
+        .forEach(
+            (node, bin) -> {
+              WorkerStatistics worker = getWorker(node);
+              WorkerReport report = worker.getCurrentReport(nowNanos);
+              if (report != null && worker.isRepresentative() && !bin.isEmpty()) {
+                Usage usage =
+                    model.predictUsage(computeShares(report, model), actual.countLinks(bin));
+                double predictedLoad = costs.computeLoad(usage) / worker.getSpeed();
+                worker.updateResidualLoad(worker.getLoad() - predictedLoad, elapsedSeconds);
+              }
+            });
+  }
+
+  private static double[] computeShares(WorkerReport report, LoadModel model) {
+    double[] shares = new double[model.getChainCount()];
+    for (TaskReport task : report.tasks()) {
+      int chain = task.task().chain();
+      double rate = task.processedRecords() / Rates.toSeconds(report.intervalNanos());
+      shares[chain] =
+          Math.min(1, shares[chain] + Rates.divideOrZero(rate, model.getChainRate(chain)));
+    }
+    return shares;
+  }
+
+  private double computeExecutionNanos(WorkerReport report) {
+    return sumNominalNanos(report, TaskReport::processedRecords);
+  }
+
+  private double computeBacklogNanos(WorkerReport report) {
+    return sumNominalNanos(
+        report, task -> task.phase() == TaskReport.Phase.RUNNING ? task.backlogRecords() : 0);
+  }
+
+  /** Returns the time that a core of speed 1 takes for some of each task's records. */
+  private double sumNominalNanos(WorkerReport report, ToLongFunction<TaskReport> recordCount) {
+    return report.tasks().stream()
+        .mapToDouble(
+            task -> recordCount.applyAsLong(task) * traffic.getExecutionNanos(task.task().chain()))
+        .sum();
+  }
+
+  private List<Double> listExecutionNanos() {
+    return IntStream.range(0, deployment.chains().size())
+        .mapToObj(traffic::getExecutionNanos)
+        .toList();
   }
 }

@@ -5,35 +5,42 @@ import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.control.WorkerReport;
 import dev.ebb.cluster.metadata.Deployment;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Chooses the worker count and the placement of tasks from the workers' reports. The same sequence
- * of calls gives the same plans. Not thread-safe.
- */
+/** Ebb's planner. The same sequence of calls gives the same plans. */
 public final class CostBasedPlanner implements Planner {
   /** Calls to {@link #plan} that follow a sample more closely than this do not take another. */
   private static final double MIN_SAMPLE_INTERVAL_SECONDS = 0.75;
 
+  /** The time from a worker's start until it has taken over its tasks. */
+  private static final double HANDOVER_SECONDS = 5;
+
+  /** The time after that until it carries a full load. */
+  private static final double WARM_UP_SECONDS = 10;
+
   /** The time after a catch-up during which the cluster does not scale in. */
-  private static final double CATCH_UP_COOLDOWN_SECONDS = 3;
+  private static final double CATCH_UP_COOLDOWN_SECONDS = 5;
+
+  /** The load at which workers run while they catch up. */
+  private static final double CATCH_UP_LOAD = 0.95;
 
   private final Deployment deployment;
   private final ClusterStatistics statistics;
-  private final PlacementPlanner placementPlanner;
+  private final PlacementPlanner placementPlanner = new PlacementPlanner();
   private final DemandForecaster demand = new DemandForecaster();
-  private final UtilizationController utilization = new UtilizationController();
+  private final LatencyController latency;
   private final WorkerCountController workerCount = new WorkerCountController();
 
   private @Nullable Long startNanos;
   private double lastSampleSeconds = -1;
   private double lastCatchUpSeconds;
-  private CostModel costs;
+  private double lastSustainedSeconds;
+  private boolean isSettled;
+  private boolean isOverloaded;
 
   /** What the latest sample calls for, or null if reports are missing. */
   private @Nullable Requirement requirement;
@@ -46,8 +53,7 @@ public final class CostBasedPlanner implements Planner {
   public CostBasedPlanner(Deployment deployment, Set<CostTerm> omittedTerms) {
     this.deployment = deployment;
     statistics = new ClusterStatistics(deployment, omittedTerms);
-    placementPlanner = new PlacementPlanner(statistics);
-    costs = statistics.fitCosts();
+    latency = new LatencyController(deployment);
   }
 
   @Override
@@ -65,136 +71,169 @@ public final class CostBasedPlanner implements Planner {
     }
     double nowSeconds = Rates.toSeconds(nowNanos - startNanos);
     statistics.updateMembers(snapshot);
-    List<TaskProfile> tasks = statistics.listTasks();
-    if (nowSeconds - lastSampleSeconds >= MIN_SAMPLE_INTERVAL_SECONDS) {
-      processSample(nowSeconds, statistics.takeSample(nowNanos, snapshot), snapshot, policy, tasks);
-    }
-    List<WorkerSlot> activeWorkers = snapshot.listActiveWorkers();
+    Situation situation = createSituation(snapshot, policy);
     if (!demand.hasEnoughSamples()) {
-      workerCount.clampCount(
-          activeWorkers.size() + snapshot.startingWorkerCount(), Integer.MAX_VALUE);
+      int allocatedCount = snapshot.listActiveWorkers().size() + snapshot.startingWorkerCount();
+      workerCount.clampCount(allocatedCount, Integer.MAX_VALUE);
     }
-    int permanentCount = (int) activeWorkers.stream().filter(slot -> !slot.isReleasable()).count();
-    workerCount.clampCount(
-        Math.max(policy.minWorkers(), permanentCount),
-        Math.max(policy.maxWorkers(), permanentCount));
+    int minCount = Math.max(policy.minWorkers(), situation.pool().countPermanentWorkers());
+    int maxCount = Math.max(policy.maxWorkers(), minCount);
+    workerCount.clampCount(minCount, maxCount);
+    if (nowSeconds - lastSampleSeconds >= MIN_SAMPLE_INTERVAL_SECONDS) {
+      processSample(nowNanos, nowSeconds, snapshot, policy, situation);
+      workerCount.clampCount(minCount, maxCount);
+    }
 
-    List<NodeId> workersToRelease =
-        placementPlanner.selectWorkersToRelease(snapshot, tasks, workerCount.getCount());
+    int count = workerCount.getCount();
+    int presentCount = Math.min(count, snapshot.listActiveWorkers().size());
     Placement placement =
         placementPlanner.planPlacement(
             new PlacementPlanner.Request(
                 nowSeconds,
-                snapshot,
-                activeWorkers.stream()
-                    .filter(slot -> !workersToRelease.contains(slot.node()))
-                    .toList(),
-                tasks,
-                createModel(demand.estimateCurrentRate(), policy),
-                utilization.getTarget(),
-                requirement != null));
+                situation,
+                count,
+                situation.createModel(demand.forecastRate(HANDOVER_SECONDS), presentCount),
+                requirement != null,
+                isSettled && count == snapshot.workers().size(),
+                count > minCount),
+            snapshot);
+    if (isOverloaded) {
+      latency.respondToOverload();
+    } else if (placementPlanner.isMigrating() || snapshot.startingWorkerCount() > 0) {
+      latency.expectDisturbance();
+    }
     return new Plan(
-        workerCount.getCount(),
+        count,
         placement.getOwners(),
-        workersToRelease,
-        LatencyBudget.computeFlushInterval(deployment, policy.latencyLimit()),
-        describeCount(policy),
-        createExplanation(placement));
+        situation.pool().listWorkersBeyond(count),
+        latency.getFlushInterval(policy.latencyLimit()),
+        Explainer.describeCount(count, requirement, situation.limits(), policy),
+        createExplanation(placement, situation));
   }
 
-  private Explanation createExplanation(Placement placement) {
-    var workers = new ArrayList<Explanation.WorkerLoad>();
-    placement
-        .predictLoads()
-        .forEach(
-            (node, load) ->
-                workers.add(
-                    new Explanation.WorkerLoad(
-                        node.value(), statistics.getWorker(node).getLoad(), load)));
-    double inputRate = demand.estimateCurrentRate();
-    return new Explanation(
-        inputRate,
-        requirement == null ? inputRate : requirement.rate(),
-        utilization.getTarget(),
-        costs,
-        workers);
+  @Override
+  public Optional<CapacityEstimate> estimateCapacity(
+      double rate, ClusterSnapshot snapshot, ScalingPolicy policy) {
+    if (requirement == null || demand.getCurrentRate() == 0) {
+      return Optional.empty();
+    }
+    Situation situation = createSituation(snapshot, policy);
+    Packing packing = Packing.compute(rate, situation);
+    LoadModel model = situation.createModel(packing.rate(), packing.bins().size());
+    return Optional.of(
+        new CapacityEstimate(
+            rate,
+            packing.rate(),
+            packing.bins().size(),
+            situation.limits().targetLoad(),
+            Explainer.sumTerms(packing, model),
+            packing.isLimitedByMessaging()
+                ? "more workers would add more messaging than capacity"
+                : Explainer.describeHotTask(
+                    model, situation.tasks(), situation.pool().getSpareCapacity().speed())));
   }
 
-  /** Advances the estimators and controllers. Without a {@code sample}, they keep their outputs. */
+  private Situation createSituation(ClusterSnapshot snapshot, ScalingPolicy policy) {
+    List<TaskProfile> tasks = statistics.listTasks();
+    Map<TaskId, NodeId> owners = placementPlanner.getIntendedOwners(snapshot);
+    return new Situation(
+        statistics,
+        new WorkerPool(snapshot.listActiveWorkers(), statistics, tasks, owners),
+        tasks,
+        owners,
+        latency.getLimits(),
+        latency.getFlushInterval(policy.latencyLimit()));
+  }
+
+  /**
+   * Advances the estimators and controllers. While reports are missing, they keep their outputs.
+   */
   private void processSample(
+      long nowNanos,
       double nowSeconds,
-      @Nullable ClusterSample sample,
       ClusterSnapshot snapshot,
       ScalingPolicy policy,
-      List<TaskProfile> tasks) {
+      Situation situation) {
     double elapsedSeconds = nowSeconds - lastSampleSeconds;
     lastSampleSeconds = nowSeconds;
     statistics.advanceTime(elapsedSeconds);
-    costs = statistics.fitCosts();
+    ClusterSample sample = statistics.takeSample(nowNanos, snapshot);
     requirement = null;
-    if (sample == null || sample.isCatchingUp()) {
+    isSettled = false;
+    // The backlog of a task that no worker can sustain is no reason to add or to keep workers.
+    boolean hasHotTask =
+        Explainer.describeHotTask(
+                situation.createModel(demand.getCurrentRate(), workerCount.getCount()),
+                situation.tasks(),
+                situation.pool().getSpareCapacity().speed())
+            != null;
+    if (sample == null || ((sample.isCatchingUp() || sample.isThrottled()) && !hasHotTask)) {
       lastCatchUpSeconds = nowSeconds;
     }
     if (sample == null) {
       return;
     }
-    demand.addSample(nowSeconds, sample);
+    demand.addSample(nowSeconds, sample, snapshot.rateHistory());
+    int runningCount = Math.max(1, snapshot.listActiveWorkers().size());
+    var actual =
+        new Placement(
+            situation.createModel(demand.getCurrentRate(), runningCount),
+            situation.pool().listSettledCapacities(runningCount));
+    actual.addOwnedTasks(situation.tasks(), snapshot.placement());
+    statistics.updateResidualLoads(nowNanos, actual, elapsedSeconds);
     if (!demand.hasEnoughSamples()) {
       return;
     }
-    boolean isMigrating = snapshot.migrationsInProgress() > 0;
-    if (!isMigrating) {
-      Placement actual =
-          placementPlanner.createPlacement(
-              createModel(sample.ingressRate(), policy), snapshot.workers());
-      actual.addOwnedTasks(tasks, snapshot.placement());
-      statistics.updateResidualLoads(actual.predictLoads(), elapsedSeconds);
+
+    boolean isMoving = snapshot.migrationsInProgress() > 0 || snapshot.startingWorkerCount() > 0;
+    isSettled = sample.isSettled() && !isMoving;
+    double meanLoad = actual.summarizeLoads().getAverage();
+    if (isSettled && meanLoad < situation.limits().getScaleOutLoad()) {
+      latency.addSample(sample, policy.latencyLimit(), elapsedSeconds);
     }
-    boolean isSteady =
-        !isMigrating
+    isOverloaded = sample.isOverloaded() || (isOverloaded && demand.isThrottled());
+    if (meanLoad <= 1 || sample.isColdStart()) {
+      lastSustainedSeconds = nowSeconds;
+    }
+    // At a cold start, the backlog and the growth of the admitted rate come from compilation.
+    double rate =
+        sample.isColdStart() || hasHotTask
+            ? demand.getCurrentRate()
+            : chooseRate(nowSeconds, meanLoad, policy, situation.limits());
+    requirement = new Sizer(rate, situation).computeRequirement(workerCount.getCount());
+    workerCount.updateCount(
+        nowSeconds,
+        demand.getCurrentRate(),
+        Math.min(requirement.count(), policy.maxWorkers()),
+        !isMoving
             && !sample.isColdStart()
-            && nowSeconds - lastCatchUpSeconds >= CATCH_UP_COOLDOWN_SECONDS;
-    if (isSteady && snapshot.startingWorkerCount() == 0) {
-      utilization.updateTarget(sample, policy.latencyLimit(), elapsedSeconds);
-    }
-    double horizonSeconds =
-        Rates.toSeconds(policy.provisioningDelay()) + WorkerStatistics.WARM_UP_SECONDS;
-    requirement =
-        Requirement.compute(
-            demand.forecastRate(horizonSeconds),
-            utilization.getTarget(),
-            rate -> new Packer(createModel(rate, policy), tasks, snapshot.workers()));
-    workerCount.updateCount(nowSeconds, requirement, isSteady);
+            && nowSeconds - lastCatchUpSeconds >= CATCH_UP_COOLDOWN_SECONDS);
   }
 
-  private LoadModel createModel(double ingressRate, ScalingPolicy policy) {
-    Duration flushInterval = LatencyBudget.computeFlushInterval(deployment, policy.latencyLimit());
-    return new LoadModel(costs, statistics.projectTraffic(ingressRate, flushInterval));
+  /** Returns the rate to size the cluster for, given the running workers' {@code meanLoad}. */
+  private double chooseRate(
+      double nowSeconds, double meanLoad, ScalingPolicy policy, LoadLimits limits) {
+    double arrivalSeconds = Rates.toSeconds(policy.provisioningDelay()) + HANDOVER_SECONDS;
+
+    double waitSeconds = Math.max(0, arrivalSeconds - (nowSeconds - lastSustainedSeconds));
+    double catchUpRate = demand.computeCatchUpRate(1 - 1 / Math.max(1, meanLoad), waitSeconds);
+    return Math.max(
+        demand.forecastRateWithMargin(arrivalSeconds + WARM_UP_SECONDS),
+        catchUpRate * limits.targetLoad() / CATCH_UP_LOAD);
   }
 
-  private String describeCount(ScalingPolicy policy) {
-    if (requirement == null) {
-      return "waiting for reports";
-    }
-    int count = workerCount.getCount();
-    String constraint = "";
-    if (policy.minWorkers() == policy.maxWorkers()) {
-      constraint = "; the count is fixed";
-    } else if (requirement.sustainableRate() < requirement.rate()) {
-      constraint = "; more workers would add more messaging than capacity";
-    } else if (requirement.count() > policy.maxWorkers()) {
-      constraint = "; limited by the maximum";
-    } else if (requirement.count() < count) {
-      constraint = count == policy.minWorkers() ? "; held at the minimum" : "; not scaling in yet";
-    }
-    return String.format(
-        Locale.ROOT,
-        "%,.0f records/s need %d %s at %.0f%% load%s",
-        requirement.sustainableRate(),
-        requirement.count(),
-        requirement.count() == 1 ? "worker" : "workers",
-        100 * utilization.getTarget(),
-        constraint);
+  private Explanation createExplanation(Placement placement, Situation situation) {
+    return new Explanation(
+        demand.getKnownRate(),
+        requirement == null ? demand.getCurrentRate() : requirement.rate(),
+        situation.limits().targetLoad(),
+        requirement == null ? 0 : requirement.count(),
+        requirement == null ? null : requirement.loadWithOneFewer(),
+        Explainer.describeBottleneck(
+            placement, situation.tasks(), situation.pool().getSpareCapacity().speed()),
+        demand.getPatternPeriodSeconds(),
+        placement.getModel().getCosts(),
+        Explainer.listWorkerLoads(placement, statistics));
   }
 
   private void checkTask(NodeId worker, TaskReport report) {

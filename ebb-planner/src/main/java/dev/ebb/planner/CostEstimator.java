@@ -1,59 +1,47 @@
 package dev.ebb.planner;
 
-import dev.ebb.cluster.control.WorkerReport;
 import dev.ebb.planner.NonNegativeLeastSquares.Prior;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.ToDoubleFunction;
 
 /**
  * Fits the {@link CostModel}, with one equation per report. Execution enters as the time that the
  * worker measured, times one fitted factor, so a change in the cost of user code does not disturb
  * the fitted communication costs.
  */
-@SuppressWarnings("EnumOrdinal")
 final class CostEstimator {
-  private static final List<Prior> PRIORS =
-      List.of(
-          new Prior(1, 0.3), // factor on measured execution time
-          new Prior(30, 100), // nanoseconds per local record
-          new Prior(100, 300), // nanoseconds per remote record
-          new Prior(3, 5), // nanoseconds per byte
-          new Prior(20_000, 80_000), // nanoseconds per message
-          new Prior(0.02, 0.05)); // base load
-  private static final double LOAD_TOLERANCE = 0.005;
-  private static final double HALF_LIFE_SECONDS = 20;
+  private static final double LOAD_TOLERANCE = 0.02;
+  private static final double HALF_LIFE_SECONDS = 60;
 
   /** Busy time misses work outside the process, whereas a saturated worker's load is exactly 1. */
-  private static final double SATURATED_WEIGHT = 20;
+  private static final double SATURATED_WEIGHT = 5;
 
+  /** A cold worker's reports matter only while there are no others. */
+  private static final double COLD_WEIGHT = 0.01;
+
+  private final List<CostTerm> terms;
   private final NonNegativeLeastSquares fit;
 
   CostEstimator(Set<CostTerm> omittedTerms) {
-    List<Prior> priors =
-        Arrays.stream(CostTerm.values())
-            .map(
-                term ->
-                    omittedTerms.contains(term)
-                        ? new Prior(0, Double.MIN_NORMAL)
-                        : PRIORS.get(term.ordinal()))
-            .toList();
-    fit = new NonNegativeLeastSquares(priors, LOAD_TOLERANCE);
+    terms = Arrays.stream(CostTerm.values()).filter(term -> !omittedTerms.contains(term)).toList();
+    fit =
+        new NonNegativeLeastSquares(
+            terms.stream().map(CostEstimator::getPrior).toList(), LOAD_TOLERANCE);
   }
 
-  /** Adds the equation for {@code report}, which is the latest report of {@code worker}. */
-  void addSample(WorkerReport report, WorkerStatistics worker) {
-    double scale = 1 / (report.intervalNanos() * worker.getSpeed());
-    double[] features = {
-      worker.getExecutionLoad(),
-      report.localRecords() * scale,
-      report.remoteRecords() * scale,
-      report.byteCount() * scale,
-      report.messageCount() * scale,
-      1
-    };
-    double weight = worker.isSaturated() ? SATURATED_WEIGHT : 1;
-    fit.addSample(features, worker.getLoad(), weight * Rates.toSeconds(report.intervalNanos()));
+  /** Adds the equation for the latest report of {@code worker}, which covers {@code seconds}. */
+  void addSample(WorkerStatistics worker, double seconds) {
+    double[] features = new double[terms.size()];
+    for (int index = 0; index < features.length; index++) {
+      // A measured time already shows the speed of the worker's cores.
+      CostTerm term = terms.get(index);
+      double speed = term == CostTerm.EXECUTION ? worker.getCoreCount() : worker.getSpeed();
+      features[index] = worker.getUsage().getAmount(term) / Rates.NANOS_PER_SECOND / speed;
+    }
+    double weight = !worker.isWarm() ? COLD_WEIGHT : worker.isSaturated() ? SATURATED_WEIGHT : 1;
+    fit.addSample(features, worker.getLoad(), weight * seconds);
   }
 
   void advanceTime(double elapsedSeconds) {
@@ -61,10 +49,29 @@ final class CostEstimator {
   }
 
   /** Returns the best fit, given each chain's measured execution time per record. */
-  CostModel fitCosts(List<Double> measuredExecutionNanos) {
-    double[] costs = fit.solveCoefficients();
-    List<Double> executionNanos =
-        measuredExecutionNanos.stream().map(nanos -> nanos * costs[0]).toList();
-    return new CostModel(executionNanos, costs[1], costs[2], costs[3], costs[4], costs[5]);
+  CostModel fitCosts(List<Double> executionNanos) {
+    double[] coefficients = fit.solveCoefficients();
+    ToDoubleFunction<CostTerm> cost =
+        term -> terms.contains(term) ? coefficients[terms.indexOf(term)] : 0;
+    return new CostModel(
+        executionNanos,
+        cost.applyAsDouble(CostTerm.EXECUTION),
+        cost.applyAsDouble(CostTerm.LOCAL_HANDOFFS),
+        cost.applyAsDouble(CostTerm.REMOTE_HANDOFFS),
+        cost.applyAsDouble(CostTerm.BYTES),
+        cost.applyAsDouble(CostTerm.MESSAGES),
+        cost.applyAsDouble(CostTerm.BASE) / Rates.NANOS_PER_SECOND);
+  }
+
+  /** Returns the prior in nanoseconds per unit of {@link Usage#getAmount}. */
+  private static Prior getPrior(CostTerm term) {
+    return switch (term) {
+      case EXECUTION -> new Prior(1, 0.2);
+      case LOCAL_HANDOFFS -> new Prior(20, 100);
+      case REMOTE_HANDOFFS -> new Prior(50, 300);
+      case BYTES -> new Prior(4, 15);
+      case MESSAGES -> new Prior(50_000, 300_000);
+      case BASE -> new Prior(0.03 * Rates.NANOS_PER_SECOND, 0.1 * Rates.NANOS_PER_SECOND);
+    };
   }
 }

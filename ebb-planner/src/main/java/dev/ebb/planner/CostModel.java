@@ -1,21 +1,56 @@
 package dev.ebb.planner;
 
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 
 /**
- * The time that each unit of work takes on a worker of speed 1.
+ * The time that each unit of work takes on a core of speed 1.
  *
- * @param executionNanos per processed record, by chain number
+ * @param executionNanos the measured CPU time per record, by chain number
+ * @param executionFactor the load that a nanosecond of execution causes, with garbage collection
  * @param localRecordNanos per handoff within a worker
  * @param remoteRecordNanos per handoff between workers, at each end
  * @param byteNanos per byte sent or received
  * @param messageNanos per message sent or received
- * @param baseLoad the load of a worker that has no work, as a fraction of its capacity
+ * @param baseLoad the load of a core that has no work
  */
 public record CostModel(
     List<Double> executionNanos,
+    double executionFactor,
     double localRecordNanos,
     double remoteRecordNanos,
     double byteNanos,
     double messageNanos,
-    double baseLoad) {}
+    double baseLoad) {
+  /** Returns the load of {@code usage} on one core of speed 1. */
+  double computeLoad(Usage usage) {
+    double nanos =
+        usage.executionNanos() * executionFactor
+            + usage.localRecords() * localRecordNanos
+            + usage.remoteRecords() * remoteRecordNanos
+            + usage.byteCount() * byteNanos
+            + usage.messageCount() * messageNanos;
+    return nanos / Rates.NANOS_PER_SECOND + baseLoad;
+  }
+
+  /** Returns the load of each term on a worker that is as fast as {@code speed} cores. */
+  Map<CostTerm, Double> splitLoad(Usage usage, double speed) {
+    var loads = new EnumMap<CostTerm, Double>(CostTerm.class);
+    for (CostTerm term : CostTerm.values()) {
+      loads.put(term, usage.getAmount(term) * getNanos(term) / Rates.NANOS_PER_SECOND / speed);
+    }
+    return loads;
+  }
+
+  private double getNanos(CostTerm term) {
+    return switch (term) {
+      case EXECUTION -> executionFactor;
+      case LOCAL_HANDOFFS -> localRecordNanos;
+      case REMOTE_HANDOFFS -> remoteRecordNanos;
+      case BYTES -> byteNanos;
+      case MESSAGES -> messageNanos;
+      case BASE -> baseLoad * Rates.NANOS_PER_SECOND;
+    };
+  }
+}

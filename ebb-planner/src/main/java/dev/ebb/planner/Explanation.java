@@ -1,6 +1,8 @@
 package dev.ebb.planner;
 
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The measurements and predictions behind a {@link Plan}. Rates are ingress records per second, and
@@ -8,14 +10,36 @@ import java.util.List;
  *
  * @param plannedRate the rate that the worker count is chosen for
  * @param targetLoad the load that no worker should exceed at {@code plannedRate}
+ * @param requiredWorkerCount the fewest workers that do so, whatever the operator's bounds; 0 while
+ *     reports are missing
+ * @param loadWithOneFewer the highest load if one of the required workers were missing, or null if
+ *     that was not computed
+ * @param bottleneck the worker, task or resource that is closest to its limit
+ * @param patternPeriodSeconds the period of the ingress rate, or null if it has not repeated yet
  * @param workers in the order of their node ids
  */
 public record Explanation(
     double inputRate,
     double plannedRate,
     double targetLoad,
+    int requiredWorkerCount,
+    @Nullable Double loadWithOneFewer,
+    String bottleneck,
+    @Nullable Double patternPeriodSeconds,
     CostModel costs,
     List<WorkerLoad> workers) {
-  /** One worker's measured load, and the model's prediction for its planned tasks. */
-  public record WorkerLoad(int node, double observedLoad, double predictedLoad) {}
+  /**
+   * One worker's measured load, and the model's prediction for its planned tasks. The terms leave
+   * out compilation and the load that the model does not explain.
+   *
+   * @param speed in cores of the cluster's average speed
+   * @param observedTerms the measured quantities, times their fitted costs
+   */
+  public record WorkerLoad(
+      int node,
+      double speed,
+      double observedLoad,
+      double predictedLoad,
+      Map<CostTerm, Double> observedTerms,
+      Map<CostTerm, Double> predictedTerms) {}
 }

@@ -6,14 +6,14 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.stream.IntStream;
 
 /** Packs all tasks onto identical, hypothetical workers, regardless of the present placement. */
 final class Packer {
   private static final int MAX_FAN_IN_ITERATIONS = 6;
+  private static final int MAX_DISSOLVED_COUNT = 3;
   private static final int MAX_DOUBLINGS = 12;
-  private static final int BISECTION_STEPS = 5;
+  private static final int BISECTION_STEPS = 7;
 
   /** The room that a bin has for tasks even if the fixed load alone is near the limit. */
   private static final double MIN_TASK_LOAD = 0.25;
@@ -25,19 +25,14 @@ final class Packer {
 
   private final LoadModel model;
   private final Bin.Capacity capacity;
+  private final double fixedLoad;
   private final List<List<TaskProfile>> tasksByChain;
   private final List<List<Integer>> chainOrders;
 
-  /** Creates a packer for workers of speed 1 with the least memory and disk of {@code workers}. */
-  Packer(LoadModel model, List<TaskProfile> tasks, List<WorkerSlot> workers) {
+  Packer(LoadModel model, List<TaskProfile> tasks, Bin.Capacity capacity) {
     this.model = model;
-    capacity =
-        new Bin.Capacity(
-            1,
-            0,
-            true,
-            workers.stream().mapToLong(WorkerSlot::memoryBytes).min().orElse(Long.MAX_VALUE),
-            workers.stream().mapToLong(WorkerSlot::diskBytes).min().orElse(Long.MAX_VALUE));
+    this.capacity = capacity;
+    fixedLoad = model.getFixedLoad() / capacity.speed() + capacity.extraLoad();
     List<Integer> chains = IntStream.range(0, model.getChainCount()).boxed().toList();
     tasksByChain =
         chains.stream()
@@ -61,17 +56,32 @@ final class Packer {
    * Returns the fewest bins within {@code loadLimit}, or nothing if messaging rules out every
    * count. A task that exceeds the limit by itself gets a bin of its own.
    */
-  OptionalInt countBins(double loadLimit) {
-    return packInBestOrder(
-            Math.max(loadLimit, model.getFixedLoad() + MIN_TASK_LOAD), Integer.MAX_VALUE)
-        .stream()
-        .mapToInt(List::size)
-        .findAny();
+  Optional<List<Bin>> packWithin(double loadLimit) {
+    return packInBestOrder(Math.max(loadLimit, fixedLoad + MIN_TASK_LOAD), Integer.MAX_VALUE)
+        .map(bins -> dissolveBins(bins, loadLimit));
+  }
+
+  /** Local search counts links exactly and exchanges tasks, so it often empties another bin. */
+  private List<Bin> dissolveBins(List<Bin> packing, double loadLimit) {
+    List<Bin> bins = packing;
+    for (int step = 0; step < MAX_DISSOLVED_COUNT && bins.size() > 1; step++) {
+      Placement placement = Placement.of(model, bins.subList(0, bins.size() - 1));
+      var balancer = new Balancer(placement);
+      balancer.placeTasks(bins.getLast().getTasks());
+      balancer.enforceStateLimits();
+      new Balancer(placement).unloadBins(placement.getBins(), loadLimit, loadLimit);
+      if (placement.summarizeLoads().getMax() > loadLimit || placement.sumExcess(loadLimit) > 0) {
+        break;
+      }
+      bins = placement.getBins();
+    }
+    return bins;
   }
 
   /** Returns at most {@code maxBinCount} bins, packed to about the lowest load limit that fits. */
   Optional<List<Bin>> findBalancedPacking(int maxBinCount) {
-    double highLimit = model.getFixedLoad() + model.getProcessingLoad() / maxBinCount;
+    double highLimit =
+        Math.max(0, fixedLoad) + model.getProcessingLoad() / capacity.speed() / maxBinCount;
     double lowLimit = highLimit;
     Optional<List<Bin>> packing = Optional.empty();
     for (int step = 0; packing.isEmpty() && step < MAX_DOUBLINGS; step++) {
@@ -133,12 +143,12 @@ final class Packer {
       int hostCount = 0;
       for (int index = 0; !remaining.isEmpty(); index++) {
         if (index == bins.size()) {
-          var newBin = new Bin(capacity, hostCounts.length);
+          var newBin = new Bin(index, capacity, hostCounts.length);
           newBin.addTask(remaining.removeFirst());
           bins.add(newBin);
           workerCount = Math.max(workerCount, bins.size());
-          if (model.predictPeerLoad(newBin, hostCounts, workerCount)
-              > MAX_PEER_FRACTION * (loadLimit - model.getFixedLoad())) {
+          if (estimateLinkCount(newBin) * model.getLinkLoad() / capacity.speed()
+              > MAX_PEER_FRACTION * (loadLimit - fixedLoad)) {
             return false;
           }
         }
@@ -158,8 +168,23 @@ final class Packer {
     private boolean canAdd(Bin bin, TaskProfile task) {
       return bin.hasSpaceFor(task)
           && bin.evaluateChange(
-                  task, 1, changed -> model.predictLoad(changed, hostCounts, workerCount))
+                  task, 1, changed -> model.predictLoad(changed, estimateLinkCount(changed)))
               <= loadLimit;
+    }
+
+    /** A worker that hosts several neighboring chains counts once for each: an upper bound. */
+    private int estimateLinkCount(Bin bin) {
+      int targetCount = 0;
+      int sourceCount = 0;
+      for (LoadModel.Edge edge : model.getEdges()) {
+        targetCount += bin.hostsChain(edge.source()) ? countOtherHosts(bin, edge.target()) : 0;
+        sourceCount += bin.hostsChain(edge.target()) ? countOtherHosts(bin, edge.source()) : 0;
+      }
+      return Math.min(targetCount, workerCount - 1) + Math.min(sourceCount, workerCount - 1);
+    }
+
+    private int countOtherHosts(Bin bin, int chain) {
+      return Math.max(0, hostCounts[chain] - (bin.hostsChain(chain) ? 1 : 0));
     }
   }
 }

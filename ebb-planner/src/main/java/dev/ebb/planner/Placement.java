@@ -3,42 +3,53 @@ package dev.ebb.planner;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** A mutable assignment of tasks to real workers, with the loads that the model predicts for it. */
+/** A mutable assignment of tasks to workers, with the loads that the model predicts for it. */
 final class Placement {
+  /** The load of other tasks that may stay beside a task that exceeds a limit by itself. */
+  private static final double ISOLATION_TOLERANCE = 0.02;
+
   private final LoadModel model;
-  private final SortedMap<NodeId, Bin> binsByNode = new TreeMap<>();
-  private final List<Bin> bins;
-  private final int[] hostCounts;
+  private final List<Bin> bins = new ArrayList<>();
+
+  /** For each chain, the indices of the bins that have one of its tasks. */
+  private final BitSet[] hosts;
+
+  private final BitSet targets = new BitSet();
+  private final BitSet sources = new BitSet();
 
   /** Creates a placement without tasks. */
-  Placement(LoadModel model, Map<NodeId, Bin.Capacity> capacities) {
+  Placement(LoadModel model, List<Bin.Capacity> capacities) {
     this.model = model;
-    hostCounts = new int[model.getChainCount()];
-    capacities.forEach(
-        (node, capacity) -> binsByNode.put(node, new Bin(capacity, hostCounts.length)));
-    bins = List.copyOf(binsByNode.values());
+    hosts = new BitSet[model.getChainCount()];
+    Arrays.setAll(hosts, _ -> new BitSet());
+    capacities.forEach(capacity -> bins.add(new Bin(bins.size(), capacity, hosts.length)));
   }
 
-  Placement createCopy() {
-    var capacities = new HashMap<NodeId, Bin.Capacity>();
-    binsByNode.forEach((node, bin) -> capacities.put(node, bin.getCapacity()));
-    var copy = new Placement(model, capacities);
-    for (int index = 0; index < bins.size(); index++) {
-      for (TaskProfile task : bins.get(index).getTasks()) {
-        copy.addTask(copy.bins.get(index), task);
-      }
+  /** Returns a placement with copies of {@code bins}, which are in the order of their indices. */
+  static Placement of(LoadModel model, List<Bin> bins) {
+    var copy = new Placement(model, bins.stream().map(Bin::getCapacity).toList());
+    for (Bin bin : bins) {
+      bin.getTasks().forEach(task -> copy.addTask(copy.bins.get(bin.getIndex()), task));
     }
     return copy;
   }
 
+  Placement createCopy() {
+    return of(model, bins);
+  }
+
   /** Adds the {@code tasks} whose owner is one of the workers, and returns the others. */
   List<TaskProfile> addOwnedTasks(List<TaskProfile> tasks, Map<TaskId, NodeId> owners) {
+    Map<NodeId, Bin> binsByNode = getBinsByNode();
     var unplaced = new ArrayList<TaskProfile>();
     for (TaskProfile task : tasks) {
       NodeId owner = owners.get(task.id());
@@ -53,26 +64,68 @@ final class Placement {
   }
 
   void addTask(Bin bin, TaskProfile task) {
-    hostCounts[task.getChain()] += bin.hostsChain(task.getChain()) ? 0 : 1;
     bin.addTask(task);
+    hosts[task.getChain()].set(bin.getIndex());
   }
 
   void removeTask(Bin bin, TaskProfile task) {
     bin.removeTask(task);
-    hostCounts[task.getChain()] -= bin.hostsChain(task.getChain()) ? 0 : 1;
+    hosts[task.getChain()].set(bin.getIndex(), bin.hostsChain(task.getChain()));
   }
 
   LoadModel getModel() {
     return model;
   }
 
-  /** Returns the bins in the order of their node ids. */
   List<Bin> getBins() {
-    return bins;
+    return Collections.unmodifiableList(bins);
+  }
+
+  /** Returns the bins of the workers that exist. */
+  SortedMap<NodeId, Bin> getBinsByNode() {
+    var binsByNode = new TreeMap<NodeId, Bin>();
+    for (Bin bin : bins) {
+      NodeId node = bin.getCapacity().node();
+      if (node != null) {
+        binsByNode.put(node, bin);
+      }
+    }
+    return binsByNode;
+  }
+
+  SortedMap<TaskId, NodeId> getOwners() {
+    var owners = new TreeMap<TaskId, NodeId>();
+    getBinsByNode()
+        .forEach((node, bin) -> bin.getTasks().forEach(task -> owners.put(task.id(), node)));
+    return owners;
+  }
+
+  /** Counts the workers that {@code bin} sends handoffs to, plus those that it receives from. */
+  int countLinks(Bin bin) {
+    targets.clear();
+    sources.clear();
+    for (LoadModel.Edge edge : model.getEdges()) {
+      if (bin.hostsChain(edge.source())) {
+        targets.or(hosts[edge.target()]);
+      }
+      if (bin.hostsChain(edge.target())) {
+        sources.or(hosts[edge.source()]);
+      }
+    }
+    targets.clear(bin.getIndex());
+    sources.clear(bin.getIndex());
+    return targets.cardinality() + sources.cardinality();
+  }
+
+  /** Returns the load that the other workers gain in all if {@code bin} takes {@code task}. */
+  double predictPeerLoadWith(Bin bin, TaskProfile task) {
+    return bin.hostsChain(task.getChain())
+        ? 0
+        : (bin.evaluateChange(task, 1, this::countLinks) - countLinks(bin)) * model.getLinkLoad();
   }
 
   double predictLoad(Bin bin) {
-    return model.predictLoad(bin, hostCounts, bins.size());
+    return model.predictLoad(bin, countLinks(bin));
   }
 
   double predictLoadWith(Bin bin, TaskProfile task) {
@@ -83,19 +136,32 @@ final class Placement {
     return bin.evaluateChange(task, -1, this::predictLoad);
   }
 
-  double predictPeakLoad() {
-    return bins.stream().mapToDouble(this::predictLoad).max().orElse(0);
+  DoubleSummaryStatistics summarizeLinkLoads() {
+    return bins.stream()
+        .mapToDouble(bin -> countLinks(bin) * model.getLinkLoad() / bin.getCapacity().speed())
+        .summaryStatistics();
   }
 
-  SortedMap<NodeId, Double> predictLoads() {
-    var loads = new TreeMap<NodeId, Double>();
-    binsByNode.forEach((node, bin) -> loads.put(node, predictLoad(bin)));
-    return loads;
+  DoubleSummaryStatistics summarizeLoads() {
+    return bins.stream().mapToDouble(this::predictLoad).summaryStatistics();
   }
 
-  SortedMap<TaskId, NodeId> getOwners() {
-    var owners = new TreeMap<TaskId, NodeId>();
-    binsByNode.forEach((node, bin) -> bin.getTasks().forEach(task -> owners.put(task.id(), node)));
-    return owners;
+  /**
+   * Returns how much more the workers have than they should, in workers. What one task needs beyond
+   * {@code loadLimit} does not count, since no other worker could take that part.
+   */
+  double sumExcess(double loadLimit) {
+    double excess = 0;
+    for (Bin bin : bins) {
+      double excessLoad = predictLoad(bin) - loadLimit;
+      if (excessLoad > 0 && !bin.isEmpty()) {
+        DoubleSummaryStatistics taskLoads =
+            bin.getTasks().stream().mapToDouble(model::getProcessingLoad).summaryStatistics();
+        double movableLoad = (taskLoads.getSum() - taskLoads.getMax()) / bin.getCapacity().speed();
+        excessLoad = Math.min(excessLoad, movableLoad - ISOLATION_TOLERANCE);
+      }
+      excess += Math.max(bin.isEmpty() ? 0 : excessLoad / loadLimit, bin.getExcessState());
+    }
+    return excess;
   }
 }

@@ -2,7 +2,8 @@ package dev.ebb.planner;
 
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
-import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,165 +11,184 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Decides which workers stay, and which task runs on which of them. */
+/** Decides which task runs on which of the workers that stay. */
 final class PlacementPlanner {
   /** Below this processing load per worker, measured costs are too uncertain to place by. */
-  private static final double IDLE_LOAD = 0.04;
+  private static final double IDLE_LOAD = 0.02;
 
-  private static final double PEAK_LOAD_TOLERANCE = 0.02;
-  private static final double REPACK_INTERVAL_SECONDS = 10;
+  /** A worker gives up tasks until it is this close to the mean load. */
+  private static final double BALANCE_TOLERANCE = 0.02;
 
-  /** Repacking moves many tasks, so it must reduce the peak load to this fraction. */
-  private static final double REPACK_PEAK_FRACTION = 0.9;
+  /** An overloaded worker starts to do so at this multiple of the mean load. */
+  private static final double MIN_IMBALANCE = 1.08;
 
-  private final ClusterStatistics statistics;
+  // Every worker does if another is this far below the mean.
+  private static final double MAX_RELATIVE_DEVIATION = 0.3;
+  private static final double MIN_DEVIATION = 0.1;
+
+  private static final double REPACK_ATTEMPT_SECONDS = 5;
+  private static final double REPACK_INTERVAL_SECONDS = 30;
+
+  /** Repacking moves many tasks, so it must lower the highest load by this much. */
+  private static final double MIN_REPACK_GAIN = 0.05;
+
+  /** If links take this much of an overloaded worker, repacking does not wait for a warm-up. */
+  private static final double URGENT_LINK_LOAD = 0.3;
+
+  /** Links cost the same at any rate, so a worker with too many stalls the whole pipeline. */
+  private static final double MAX_LINK_LOAD = 0.6;
+
+  /**
+   * The inputs of one placement decision.
+   *
+   * @param canRebalance whether there is enough data to move tasks that could stay
+   * @param isSettled whether no worker is starting, warming up or migrating
+   * @param canShrink whether the policy allows fewer workers
+   */
+  record Request(
+      double nowSeconds,
+      Situation situation,
+      int workerCount,
+      LoadModel model,
+      boolean canRebalance,
+      boolean isSettled,
+      boolean canShrink) {}
 
   /** Planned owners that the snapshot does not show yet. Planning continues from them. */
   private final Map<TaskId, NodeId> pendingMoves = new HashMap<>();
 
   private double nextRepackSeconds;
+  private boolean isMigrating;
 
-  PlacementPlanner(ClusterStatistics statistics) {
-    this.statistics = statistics;
+  /** Returns the owners once the pending moves to active workers are done. */
+  Map<TaskId, NodeId> getIntendedOwners(ClusterSnapshot snapshot) {
+    Set<NodeId> nodes =
+        snapshot.listActiveWorkers().stream().map(WorkerSlot::node).collect(Collectors.toSet());
+    snapshot.placement().forEach(pendingMoves::remove);
+    pendingMoves.values().retainAll(nodes);
+    var owners = new HashMap<>(snapshot.placement());
+    owners.putAll(pendingMoves);
+    return owners;
   }
 
-  /** Returns the workers beyond {@code workerCount} that have the fewest bytes to migrate. */
-  List<NodeId> selectWorkersToRelease(
-      ClusterSnapshot snapshot, List<TaskProfile> tasks, int workerCount) {
-    List<WorkerSlot> workers = snapshot.listActiveWorkers();
-    Map<TaskId, NodeId> owners = getIntendedOwners(snapshot, workers);
-    var migrationBytes = new HashMap<NodeId, Long>();
-    for (TaskProfile task : tasks) {
-      NodeId owner = owners.get(task.id());
-      if (owner != null) {
-        migrationBytes.merge(owner, task.getMigrationBytes(), Long::sum);
-      }
-    }
-    return workers.stream()
-        .filter(WorkerSlot::isReleasable)
-        .map(WorkerSlot::node)
-        .sorted(
-            Comparator.<NodeId>comparingLong(node -> migrationBytes.getOrDefault(node, 0L))
-                .thenComparing(Comparator.reverseOrder()))
-        .limit(Math.max(0, workers.size() - workerCount))
-        .toList();
+  /** Returns whether the latest placement takes a task from a live owner. */
+  boolean isMigrating() {
+    return isMigrating;
   }
 
-  /** Returns {@code workers} without any tasks. */
-  Placement createPlacement(LoadModel model, List<WorkerSlot> workers) {
-    var capacities = new HashMap<NodeId, Bin.Capacity>();
-    for (WorkerSlot slot : workers) {
-      WorkerStatistics worker = statistics.getWorker(slot.node());
-      capacities.put(
-          slot.node(),
-          new Bin.Capacity(
-              worker.getSpeed(),
-              worker.getResidualLoad(),
-              worker.isSaturated() || (worker.isWarm() && worker.isSettled()),
-              slot.memoryBytes(),
-              slot.diskBytes()));
-    }
-    return new Placement(model, capacities);
-  }
-
-  /**
-   * The inputs of one placement decision.
-   *
-   * @param workers the workers that may get tasks
-   * @param canRebalance whether there is enough data to move tasks that could stay
-   */
-  record Request(
-      double nowSeconds,
-      ClusterSnapshot snapshot,
-      List<WorkerSlot> workers,
-      List<TaskProfile> tasks,
-      LoadModel model,
-      double targetLoad,
-      boolean canRebalance) {}
-
-  Placement planPlacement(Request request) {
-    Placement placement = createPlacement(request.model(), request.workers());
-    if (request.workers().isEmpty()) {
+  Placement planPlacement(Request request, ClusterSnapshot snapshot) {
+    Situation situation = request.situation();
+    var placement =
+        new Placement(
+            request.model(), situation.pool().listPresentCapacities(request.workerCount()));
+    if (placement.getBins().isEmpty()) {
       return placement;
     }
-    List<TaskProfile> unplaced =
-        placement.addOwnedTasks(
-            request.tasks(), getIntendedOwners(request.snapshot(), request.workers()));
-    if (isIdle(request)) {
-      boolean hasEmptyWorker = placement.getBins().stream().anyMatch(Bin::isEmpty);
-      EvenSpreader.placeTasks(placement, unplaced);
-      if (request.canRebalance() && hasEmptyWorker) {
-        EvenSpreader.equalizeCounts(placement);
-      }
-      new Balancer(placement).enforceDiskLimits();
+    List<TaskProfile> unplaced = placement.addOwnedTasks(situation.tasks(), situation.owners());
+    if (request.model().getProcessingLoad() < IDLE_LOAD * placement.getBins().size()) {
+      spreadEvenly(placement, unplaced, request);
     } else {
       new Balancer(placement).placeTasks(unplaced);
       if (request.canRebalance()) {
-        placement = repackIfOverloaded(rebalanceTasks(placement, request), request);
+        placement = repackIfBetter(rebalanceTasks(placement, situation), request);
       }
     }
     pendingMoves.clear();
     pendingMoves.putAll(placement.getOwners());
-    request.snapshot().placement().forEach(pendingMoves::remove);
+    snapshot.placement().forEach(pendingMoves::remove);
+    isMigrating = pendingMoves.keySet().stream().anyMatch(snapshot.placement()::containsKey);
     return placement;
   }
 
-  private boolean isIdle(Request request) {
-    return request.model().getProcessingLoad() < IDLE_LOAD * request.workers().size()
-        && request.workers().stream()
-            .map(slot -> statistics.getWorker(slot.node()))
-            .noneMatch(worker -> worker.isWarm() && worker.isSaturated());
-  }
-
-  /** Single moves cannot undo a spread that costs too many peers, but a fresh packing can. */
-  private Placement repackIfOverloaded(Placement placement, Request request) {
-    double peakLoad = placement.predictPeakLoad();
-    if (peakLoad <= request.targetLoad()
-        || request.nowSeconds() < nextRepackSeconds
-        || request.workers().stream()
-            .anyMatch(slot -> !statistics.getWorker(slot.node()).isSettled())) {
-      return placement;
+  private static void spreadEvenly(
+      Placement placement, List<TaskProfile> unplaced, Request request) {
+    boolean hasEmptyWorker = placement.getBins().stream().anyMatch(Bin::isEmpty);
+    EvenSpreader.placeTasks(placement, unplaced);
+    // An idle worker that may be released is about to be.
+    if (request.canRebalance() && hasEmptyWorker && !request.canShrink()) {
+      EvenSpreader.equalizeCounts(placement);
     }
-    nextRepackSeconds = request.nowSeconds() + REPACK_INTERVAL_SECONDS;
-
-    Optional<List<Bin>> packing =
-        new Packer(request.model(), request.tasks(), request.workers())
-            .findBalancedPacking(request.workers().size());
-    if (packing.isEmpty()) {
-      return placement;
-    }
-    Placement repacked = placement.createCopy();
-    PackingMapper.applyPacking(packing.get(), repacked);
-    repacked = rebalanceTasks(repacked, request);
-    boolean isBetter =
-        repacked.predictPeakLoad() < REPACK_PEAK_FRACTION * peakLoad
-            && repacked.getBins().stream().allMatch(bin -> bin.getFreeDiskBytes() >= 0);
-    return isBetter ? repacked : placement;
+    new Balancer(placement).enforceStateLimits();
   }
 
   /**
-   * Local search overlooks the peers that a move adds for third workers, so its result is checked.
+   * Local search overlooks the links that a move adds for third workers, so its result is checked.
    */
-  private static Placement rebalanceTasks(Placement placement, Request request) {
-    new Balancer(placement).enforceDiskLimits();
+  private static Placement rebalanceTasks(Placement placement, Situation situation) {
+    LoadLimits limits = situation.limits();
+    new Balancer(placement).enforceStateLimits();
     Placement balanced = placement.createCopy();
-    new Balancer(balanced).balanceLoads(request.targetLoad());
+    DoubleSummaryStatistics loads = balanced.summarizeLoads();
+    double meanLoad = loads.getAverage();
+    double maxDeviation = Math.max(MIN_DEVIATION, MAX_RELATIVE_DEVIATION * meanLoad);
+    boolean hasUnderusedWorker =
+        loads.getMin() < meanLoad - maxDeviation
+            || balanced.getBins().stream().anyMatch(Bin::isEmpty);
+    double startLoad = Math.max(limits.getRebalanceLoad(), MIN_IMBALANCE * meanLoad);
+    var sources = new ArrayList<Bin>();
+    balanced
+        .getBinsByNode()
+        .forEach(
+            (node, bin) -> {
+              WorkerStatistics worker = situation.statistics().getWorker(node);
+              // An unsettled worker speeds up by itself, so it keeps its tasks while it keeps up.
+              boolean isOverloaded =
+                  balanced.predictLoad(bin)
+                      > (worker.isSettled() || worker.isLagging()
+                          ? startLoad
+                          : Math.max(1, startLoad));
+              if (isOverloaded || hasUnderusedWorker) {
+                sources.add(bin);
+              }
+            });
+    double goalLoad = meanLoad + BALANCE_TOLERANCE * Math.min(1, meanLoad);
+    new Balancer(balanced)
+        .unloadBins(sources, goalLoad, Math.max(goalLoad, limits.getRebalanceLoad()));
     boolean isAcceptable =
-        balanced.predictPeakLoad()
-            <= Math.max(request.targetLoad(), placement.predictPeakLoad() + PEAK_LOAD_TOLERANCE);
+        balanced.summarizeLoads().getMax()
+                <= Math.max(limits.targetLoad(), loads.getMax() + BALANCE_TOLERANCE)
+            && balanced.summarizeLinkLoads().getMax()
+                <= Math.max(MAX_LINK_LOAD, placement.summarizeLinkLoads().getMax());
     return isAcceptable ? balanced : placement;
   }
 
-  private Map<TaskId, NodeId> getIntendedOwners(
-      ClusterSnapshot snapshot, List<WorkerSlot> workers) {
-    Set<NodeId> nodes = workers.stream().map(WorkerSlot::node).collect(Collectors.toSet());
-    var owners = new HashMap<>(snapshot.placement());
-    pendingMoves.forEach(
-        (task, target) -> {
-          if (nodes.contains(target)) {
-            owners.put(task, target);
-          }
-        });
-    return owners;
+  /**
+   * Single moves cannot undo a spread that costs too many links, but a fresh packing can. It is
+   * adopted if it relieves an overload, or frees a worker's worth of load.
+   */
+  private Placement repackIfBetter(Placement placement, Request request) {
+    Situation situation = request.situation();
+    LoadLimits limits = situation.limits();
+    DoubleSummaryStatistics loads = placement.summarizeLoads();
+    boolean isOverloaded = placement.sumExcess(limits.getRebalanceLoad()) > 0;
+    boolean isUrgent =
+        isOverloaded && placement.summarizeLinkLoads().getAverage() > URGENT_LINK_LOAD;
+    if (request.nowSeconds() < nextRepackSeconds
+        || !(isUrgent || (request.isSettled() && (isOverloaded || request.canShrink())))) {
+      return placement;
+    }
+    nextRepackSeconds = request.nowSeconds() + REPACK_ATTEMPT_SECONDS;
+    Optional<List<Bin>> packing =
+        new Packer(request.model(), situation.tasks(), situation.pool().getSpareCapacity())
+            .findBalancedPacking(placement.getBins().size());
+    if (packing.isEmpty()) {
+      return placement;
+    }
+    Placement mapped = placement.createCopy();
+    PackingMapper.applyPacking(packing.get(), mapped);
+    Placement repacked = rebalanceTasks(mapped, situation);
+    DoubleSummaryStatistics repackedLoads = repacked.summarizeLoads();
+    boolean isBetter =
+        isOverloaded
+            ? repackedLoads.getMax()
+                < loads.getMax() - (request.isSettled() ? MIN_REPACK_GAIN : URGENT_LINK_LOAD / 2)
+            : repackedLoads.getMax() < limits.getRebalanceLoad()
+                && repackedLoads.getAverage() < loads.getAverage() - MIN_REPACK_GAIN
+                && repackedLoads.getSum() < loads.getSum() - limits.targetLoad();
+    if (!isBetter || repacked.getBins().stream().anyMatch(bin -> bin.getExcessState() > 0)) {
+      return placement;
+    }
+    nextRepackSeconds = request.nowSeconds() + REPACK_INTERVAL_SECONDS;
+    return repacked;
   }
 }

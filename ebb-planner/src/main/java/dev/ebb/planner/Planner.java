@@ -2,6 +2,7 @@ package dev.ebb.planner;
 
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.control.WorkerReport;
+import java.util.Optional;
 
 /**
  * Chooses the worker count and the placement of tasks from the workers' reports. The leader of the
@@ -17,4 +18,10 @@ public interface Planner {
 
   /** Returns the plan for {@code snapshot}. It is called once a second, or more often. */
   Plan plan(long nowNanos, ClusterSnapshot snapshot, ScalingPolicy policy);
+
+  /** Returns what the ingress rate {@code rate} would need, or nothing if costs are unknown. */
+  default Optional<CapacityEstimate> estimateCapacity(
+      double rate, ClusterSnapshot snapshot, ScalingPolicy policy) {
+    return Optional.empty();
+  }
 }

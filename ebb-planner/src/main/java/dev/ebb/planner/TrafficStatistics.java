@@ -4,10 +4,12 @@ import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.control.WorkerReport;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** Cluster-wide ratios from the last few seconds of reports, such as each edge's selectivity. */
 final class TrafficStatistics {
-  private static final double HALF_LIFE_SECONDS = 3;
+  private static final double HALF_LIFE_SECONDS = 2;
 
   /** A cold worker's execution times matter only for a chain that no warm worker runs. */
   private static final double COLD_WORKER_WEIGHT = 0.002;
@@ -15,103 +17,126 @@ final class TrafficStatistics {
   /** A record that reaches the wrong shard of its chain is forwarded at most once. */
   private static final double MAX_FORWARDED_FRACTION = 0.5;
 
-  private final int chainCount;
+  /** A worker sends each input to two other replicas of its log. */
+  private static final double REMOTE_REPLICA_COUNT = 2;
 
-  // Exponentially decaying sums. The arrays are indexed by chain number.
-  private final double[] ingressRecords;
-  private final double[] processedRecords;
-  private final double[][] sentRecords;
-  private final double[] timedRecords;
-  private final double[] executionNanos;
-  private double remoteRecords;
-  private double byteCount;
+  /** A link carries one frame per flush, and a receipt for every few frames. */
+  private static final double MESSAGES_PER_FLUSH = 1.25;
+
+  /** One chain's exponentially decaying sums. */
+  private static final class ChainSums {
+    private final double[] sentRecords;
+    private double ingressRecords;
+    private double processedRecords;
+    private double inputBytes;
+    private double timedRecords;
+    private double executionNanos;
+
+    ChainSums(int chainCount) {
+      sentRecords = new double[chainCount];
+    }
+
+    void add(TaskReport task, double timingWeight, double timeScale) {
+      for (int target = 0; target < task.sentRecords().size(); target++) {
+        sentRecords[target] += task.sentRecords().get(target);
+      }
+      ingressRecords += task.ingressRecords();
+      processedRecords += task.processedRecords();
+      inputBytes += task.inputBytes();
+      timedRecords += timingWeight * task.processedRecords();
+      executionNanos += timingWeight * timeScale * task.executionNanos();
+    }
+
+    void decay(double factor) {
+      Arrays.setAll(sentRecords, target -> sentRecords[target] * factor);
+      ingressRecords *= factor;
+      processedRecords *= factor;
+      inputBytes *= factor;
+      timedRecords *= factor;
+      executionNanos *= factor;
+    }
+
+    double getSelectivity(int target) {
+      return Rates.divideOrZero(sentRecords[target], processedRecords);
+    }
+  }
+
+  private final List<ChainSums> chains;
   private double messageCount;
   private double linkSeconds;
   private double workerSeconds;
 
   TrafficStatistics(int chainCount) {
-    this.chainCount = chainCount;
-    ingressRecords = new double[chainCount];
-    processedRecords = new double[chainCount];
-    sentRecords = new double[chainCount][chainCount];
-    timedRecords = new double[chainCount];
-    executionNanos = new double[chainCount];
+    chains = IntStream.range(0, chainCount).mapToObj(_ -> new ChainSums(chainCount)).toList();
   }
 
   /** Adds {@code report}, which is the latest report of {@code worker}. */
   void recordReport(WorkerReport report, WorkerStatistics worker) {
     double weight = worker.isWarm() && worker.isRepresentative() ? 1 : COLD_WORKER_WEIGHT;
-    double slowdown = worker.getAssumedSlowdown();
-    for (TaskReport task : report.tasks()) {
-      int chain = task.task().chain();
-      ingressRecords[chain] += task.ingressRecords();
-      processedRecords[chain] += task.processedRecords();
-      for (int target = 0; target < task.sentRecords().size(); target++) {
-        sentRecords[chain][target] += task.sentRecords().get(target);
-      }
-      timedRecords[chain] += weight * task.processedRecords();
-      executionNanos[chain] += weight * task.executionNanos() / slowdown;
+    double timeScale = worker.getCpuFraction() / worker.getAssumedSlowdown();
+    report.tasks().forEach(task -> chains.get(task.task().chain()).add(task, weight, timeScale));
+    if (!report.tasks().isEmpty()) {
+      double seconds = Rates.toSeconds(report.intervalNanos());
+      messageCount += report.messageCount();
+      linkSeconds += 2 * report.peerCount() * seconds;
+      workerSeconds += seconds;
     }
-    double seconds = Rates.toSeconds(report.intervalNanos());
-    remoteRecords += report.remoteRecords();
-    byteCount += report.byteCount();
-    messageCount += report.messageCount();
-    linkSeconds += 2 * report.peerCount() * seconds;
-    workerSeconds += seconds;
   }
 
   void advanceTime(double elapsedSeconds) {
-    double decay = Rates.computeDecay(elapsedSeconds, HALF_LIFE_SECONDS);
-    for (int chain = 0; chain < chainCount; chain++) {
-      ingressRecords[chain] *= decay;
-      processedRecords[chain] *= decay;
-      timedRecords[chain] *= decay;
-      executionNanos[chain] *= decay;
-      for (int target = 0; target < chainCount; target++) {
-        sentRecords[chain][target] *= decay;
-      }
-    }
-    remoteRecords *= decay;
-    byteCount *= decay;
-    messageCount *= decay;
-    linkSeconds *= decay;
-    workerSeconds *= decay;
+    double factor = Rates.computeDecay(elapsedSeconds, HALF_LIFE_SECONDS);
+    chains.forEach(chain -> chain.decay(factor));
+    messageCount *= factor;
+    linkSeconds *= factor;
+    workerSeconds *= factor;
   }
 
-  /** Returns the mean time per record that a warm worker measures for {@code chain}. */
+  /** Returns the mean CPU time per record of {@code chain} on a warm worker. */
   double getExecutionNanos(int chain) {
-    return Rates.divideOrZero(executionNanos[chain], timedRecords[chain]);
+    return Rates.divideOrZero(chains.get(chain).executionNanos, chains.get(chain).timedRecords);
   }
 
-  /** Propagates {@code ingressRate} through the graph, as if no chain were a bottleneck. */
-  Traffic projectTraffic(double ingressRate, Duration flushInterval) {
-    double ingressScale = Rates.divideOrZero(ingressRate, Arrays.stream(ingressRecords).sum());
+  /**
+   * Propagates {@code ingressRate} through the graph, as if no chain were a bottleneck, for logs
+   * that {@code workerCount} workers replicate.
+   */
+  Traffic projectTraffic(double ingressRate, Duration flushInterval, int workerCount) {
+    int chainCount = chains.size();
+    double ingressScale =
+        Rates.divideOrZero(
+            ingressRate, chains.stream().mapToDouble(sums -> sums.ingressRecords).sum());
     double[] chainRates =
-        Arrays.stream(ingressRecords).map(records -> records * ingressScale).toArray();
+        chains.stream().mapToDouble(sums -> sums.ingressRecords * ingressScale).toArray();
     double[][] handoffRates = new double[chainCount][chainCount];
+    double[] recordBytes = new double[chainCount];
+    double[] chainByteRates = new double[chainCount];
+    double replicatedBytes = 0;
     for (int chain = 0; chain < chainCount; chain++) {
-      chainRates[chain] /= 1 - Math.min(getSelectivity(chain, chain), MAX_FORWARDED_FRACTION);
+      ChainSums sums = chains.get(chain);
+      chainRates[chain] /= 1 - Math.min(sums.getSelectivity(chain), MAX_FORWARDED_FRACTION);
       for (int target = chain; target < chainCount; target++) {
-        handoffRates[chain][target] = chainRates[chain] * getSelectivity(chain, target);
+        handoffRates[chain][target] = chainRates[chain] * sums.getSelectivity(target);
         if (target != chain) {
           chainRates[target] += handoffRates[chain][target];
         }
       }
+      recordBytes[chain] = Rates.divideOrZero(sums.inputBytes, sums.processedRecords);
+      double logBytes = REMOTE_REPLICA_COUNT * chainRates[chain] * recordBytes[chain];
+      chainByteRates[chain] = logBytes + sums.ingressRecords * ingressScale * recordBytes[chain];
+      replicatedBytes += logBytes;
     }
-    // A link carries at most one frame and one acknowledgement per flush.
-    double messagesPerLink = 2 / Rates.toSeconds(flushInterval);
+    // Sparse links carry fewer messages, and cannot have carried more than were counted.
+    double messagesPerLink = MESSAGES_PER_FLUSH / Rates.toSeconds(flushInterval);
     if (messagesPerLink * linkSeconds > messageCount) {
       messagesPerLink = messageCount / linkSeconds;
     }
     return new Traffic(
         chainRates,
         handoffRates,
-        Rates.divideOrZero(byteCount, Arrays.stream(processedRecords).sum() + remoteRecords),
+        recordBytes,
+        chainByteRates,
+        replicatedBytes / Math.max(1, workerCount),
         messagesPerLink,
         Rates.divideOrZero(messageCount - messagesPerLink * linkSeconds, workerSeconds));
-  }
-
-  private double getSelectivity(int chain, int target) {
-    return Rates.divideOrZero(sentRecords[chain][target], processedRecords[chain]);
   }
 }

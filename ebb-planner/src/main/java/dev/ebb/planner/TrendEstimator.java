@@ -22,6 +22,9 @@ final class TrendEstimator {
   /** The median absolute second difference of Gaussian noise, in standard deviations. */
   private static final double SECOND_DIFFERENCE_DEVIATIONS = 1.65;
 
+  /** Slower growth leaves time to react, and is easily mistaken. */
+  private static final double MIN_BLOCK_GROWTH = 0.01;
+
   private record Point(double seconds, double rate) {}
 
   /** The latest samples, newest first. */
@@ -39,11 +42,6 @@ final class TrendEstimator {
     }
   }
 
-  /** Discards the samples. The last slope remains until enough new ones have arrived. */
-  void discardSamples() {
-    points.clear();
-  }
-
   /** Returns the growth of the rate per second, which is never negative. */
   double getSlope() {
     return slope;
@@ -53,7 +51,9 @@ final class TrendEstimator {
     if (points.size() < BLOCK_COUNT * blockSize) {
       return 0;
     }
-    double minIncrease = estimateNoise() / Math.sqrt(blockSize);
+    double minIncrease =
+        Math.max(
+            estimateNoise() / Math.sqrt(blockSize), MIN_BLOCK_GROWTH * points.getFirst().rate());
     double[] slopes = new double[BLOCK_COUNT - 1];
     for (int block = 0; block < slopes.length; block++) {
       Point later = computeMean(block, blockSize);

@@ -2,16 +2,21 @@ package dev.ebb.planner;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.IntSummaryStatistics;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the required worker count into a stable one: quickly upward, with hysteresis downward. */
 final class WorkerCountController {
-  private static final double SCALE_IN_DELAY_SECONDS = 12;
-  private static final double MAX_SCALE_IN_DELAY_SECONDS = 192;
-  private static final double REVERSAL_WINDOW_SECONDS = 30;
-  private static final double SIMILAR_RATE_TOLERANCE = 0.2;
+  // A scale-out waits this long for confirmation, unless the count is short by this fraction.
+  private static final double SCALE_OUT_DELAY_SECONDS = 3;
+  private static final double URGENT_SHORTAGE = 0.15;
 
-  private record Entry(double seconds, Requirement requirement) {}
+  private static final double SCALE_IN_DELAY_SECONDS = 6;
+  private static final double MAX_SCALE_IN_DELAY_SECONDS = 768;
+  private static final double REVERSAL_BACKOFF = 4;
+  private static final double SIMILAR_RATE_TOLERANCE = 0.08;
+
+  private record Entry(double seconds, double rate, int count) {}
 
   /** The recent requirements, newest first. */
   private final Deque<Entry> history = new ArrayDeque<>();
@@ -30,52 +35,42 @@ final class WorkerCountController {
     count = Math.clamp(count, minCount, maxCount);
   }
 
-  void updateCount(double nowSeconds, Requirement requirement, boolean canScaleIn) {
-    int confirmedCount =
-        history.isEmpty()
-            ? 0
-            : Math.min(requirement.count(), history.getFirst().requirement().count());
-    history.addFirst(new Entry(nowSeconds, requirement));
-    history.removeIf(entry -> nowSeconds - entry.seconds() > 2 * MAX_SCALE_IN_DELAY_SECONDS);
+  /** Records that {@code requiredCount} workers are needed at the ingress rate {@code rate}. */
+  void updateCount(double nowSeconds, double rate, int requiredCount, boolean canScaleIn) {
+    history.addFirst(new Entry(nowSeconds, rate, requiredCount));
+    while (nowSeconds - history.getLast().seconds() > 2 * MAX_SCALE_IN_DELAY_SECONDS) {
+      history.removeLast();
+    }
     if (lastScaleIn != null
-        && !isSimilarRate(requirement.rate(), lastScaleIn.requirement().rate())) {
+        && Math.abs(rate - lastScaleIn.rate()) > SIMILAR_RATE_TOLERANCE * lastScaleIn.rate()) {
       lastScaleIn = null;
       scaleInDelaySeconds = SCALE_IN_DELAY_SECONDS;
     }
-    if (confirmedCount > count) {
-      count = confirmedCount;
-      backOffAfterReversal(nowSeconds);
-    } else if (canScaleIn) {
-      int sufficientCount = findSufficientCount(nowSeconds - scaleInDelaySeconds);
-      if (sufficientCount < count) {
-        count = sufficientCount;
-        lastScaleIn = history.getFirst();
+    boolean isUrgent = requiredCount > (1 + URGENT_SHORTAGE) * count;
+    double confirmationSeconds = isUrgent ? Double.MIN_NORMAL : SCALE_OUT_DELAY_SECONDS;
+    if (summarizeCounts(nowSeconds, confirmationSeconds).getMin() > count) {
+      count = requiredCount;
+      // A scale-in that is undone at a similar rate was a model error, so it is retried less often.
+      if (lastScaleIn != null) {
+        scaleInDelaySeconds =
+            Math.min(REVERSAL_BACKOFF * scaleInDelaySeconds, MAX_SCALE_IN_DELAY_SECONDS);
       }
+    } else if (canScaleIn && summarizeCounts(nowSeconds, scaleInDelaySeconds).getMax() < count) {
+      count = summarizeCounts(nowSeconds, scaleInDelaySeconds).getMax();
+      lastScaleIn = history.getFirst();
     }
   }
 
-  private static boolean isSimilarRate(double rate, double referenceRate) {
-    return Math.abs(rate - referenceRate) <= SIMILAR_RATE_TOLERANCE * referenceRate;
-  }
-
-  /** A scale-in that is undone at a similar rate was a model error, so it is retried less often. */
-  private void backOffAfterReversal(double nowSeconds) {
-    if (lastScaleIn != null && nowSeconds - lastScaleIn.seconds() < REVERSAL_WINDOW_SECONDS) {
-      scaleInDelaySeconds = Math.min(2 * scaleInDelaySeconds, MAX_SCALE_IN_DELAY_SECONDS);
-    }
-  }
-
-  /**
-   * Returns the count that sufficed since {@code startSeconds}, if the history reaches that far.
-   */
-  private int findSufficientCount(double startSeconds) {
-    int sufficientCount = 0;
+  /** Summarizes the last {@code seconds}, with the present count if the history is shorter. */
+  private IntSummaryStatistics summarizeCounts(double nowSeconds, double seconds) {
+    var counts = new IntSummaryStatistics();
     for (Entry entry : history) {
-      sufficientCount = Math.max(sufficientCount, entry.requirement().countWithMargin());
-      if (entry.seconds() <= startSeconds) {
-        return sufficientCount;
+      counts.accept(entry.count());
+      if (nowSeconds - entry.seconds() >= seconds) {
+        return counts;
       }
     }
-    return count;
+    counts.accept(count);
+    return counts;
   }
 }

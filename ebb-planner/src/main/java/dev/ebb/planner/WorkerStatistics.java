@@ -1,96 +1,137 @@
 package dev.ebb.planner;
 
+import dev.ebb.cluster.control.CpuTime;
 import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.control.WorkerReport;
 import org.jspecify.annotations.Nullable;
 
 /** One worker's latest report, its speed, and the progress of its JIT warm-up. */
 final class WorkerStatistics {
-  static final double WARM_UP_SECONDS = 20;
+  // A worker is warm once it has run tasks for the minimum and compiles little, or for the maximum.
+  private static final double MIN_WARM_UP_SECONDS = 8;
+  private static final double MAX_WARM_UP_SECONDS = 60;
+  private static final double WARM_COMPILER_LOAD = 0.1;
 
-  /** How long a worker that got a task stays slower, as it copies and reads the task's files. */
-  private static final double SETTLING_SECONDS = 20;
-
-  private static final double INITIAL_SLOWDOWN = 8;
-
-  /**
-   * Below this execution load, too little code runs for the warm-up to advance at its full rate.
-   */
+  /** Below this execution load, too little runs for the warm-up to advance at its full rate. */
   private static final double WARM_UP_EXECUTION_LOAD = 0.01;
 
-  private static final double MAX_SPEED_GROWTH_PER_SECOND = 1.4;
+  /** How much slower than its final speed code is assumed to run while the compiler is busiest. */
+  private static final double COLD_SLOWDOWN = 1.5;
+
+  private static final double COLD_COMPILER_LOAD = 0.4;
+
+  /** How long a worker that got a task stays slower, as it compiles and copies files. */
+  private static final double SETTLING_SECONDS = 8;
 
   /** The execution load at which a measured speed weighs as much as the assumed one. */
-  private static final double ASSUMED_SPEED_WEIGHT = 0.03;
+  private static final double ASSUMED_SPEED_WEIGHT = 0.05;
 
-  private static final double HALF_LIFE_SECONDS = 10;
-  private static final double COLD_HALF_LIFE_SECONDS = 1;
-  private static final double SATURATION_THRESHOLD = 0.5;
+  /** A worker's load varies by about a tenth from one second to the next. */
+  private static final double HALF_LIFE_SECONDS = 8;
+
+  private static final double COLD_HALF_LIFE_SECONDS = 2;
+  private static final double SATURATED_FRACTION = 0.8;
+  private static final double LAGGING_BACKLOG_SECONDS = 0.25;
+  private static final double CATCH_UP_SECONDS = 5;
+  private static final double MAX_CATCH_UP_LOAD = 0.3;
   private static final double REPORT_TIMEOUT_SECONDS = 3;
 
   private @Nullable WorkerReport report;
   private long reportNanos;
-  private double ageSeconds;
+  private int coreCount = 1;
+  private boolean isWarm;
   private double warmUpSeconds;
   private double secondsSinceAdoption = SETTLING_SECONDS;
-  private double speed = 1 / INITIAL_SLOWDOWN;
-  private double residualLoad;
+  private double coreSpeed = 1 / COLD_SLOWDOWN;
+  private double compilerLoad = COLD_COMPILER_LOAD;
   private double load;
-  private double executionLoad;
+  private double averageLoad;
+  private double residualLoad;
+  private double cpuFraction = 1;
+  private Usage usage = new Usage(0, 0, 0, 0, 0);
   private int saturatedReportCount;
+  private double latestBacklogSeconds;
+  private double backlogSeconds;
 
   void recordReport(long nowNanos, WorkerReport report) {
+    double intervalSeconds = Rates.toSeconds(report.intervalNanos());
+    double seconds = Math.min(intervalSeconds, REPORT_TIMEOUT_SECONDS);
+    coreCount = Math.max(1, report.coreCount());
+    double coreNanos = (double) report.intervalNanos() * coreCount;
+    CpuTime cpu = report.cpuTime();
+    long loopNanos = Math.max(report.busyNanos(), report.saturatedNanos()) - cpu.compilerNanos();
+    load = Math.min(1, Math.max(cpu.servingNanos(), loopNanos) / coreNanos);
+    averageLoad =
+        this.report == null
+            ? load
+            : Rates.updateAverage(averageLoad, load, seconds, HALF_LIFE_SECONDS / 2);
     this.report = report;
     reportNanos = nowNanos;
-    double intervalNanos = report.intervalNanos();
-    long occupiedNanos =
-        Math.max(report.saturatedNanos(), Math.max(report.busyNanos(), report.cpuNanos()));
-    load = Math.min(1, occupiedNanos / intervalNanos);
-    executionLoad =
-        report.tasks().stream().mapToLong(TaskReport::executionNanos).sum() / intervalNanos;
-    boolean wasSaturated = report.saturatedNanos() / intervalNanos > SATURATION_THRESHOLD;
-    saturatedReportCount = wasSaturated ? saturatedReportCount + 1 : 0;
-    double seconds = Math.min(Rates.toSeconds(report.intervalNanos()), REPORT_TIMEOUT_SECONDS);
-    ageSeconds += seconds;
+
+    cpuFraction =
+        report.busyNanos() <= cpu.loopNanos() ? 1 : (double) cpu.loopNanos() / report.busyNanos();
+    long executionNanos = report.tasks().stream().mapToLong(TaskReport::executionNanos).sum();
+    usage =
+        new Usage(
+            executionNanos * cpuFraction / intervalSeconds,
+            report.localRecords() / intervalSeconds,
+            report.remoteRecords() / intervalSeconds,
+            report.byteCount() / intervalSeconds,
+            report.messageCount() / intervalSeconds);
+    saturatedReportCount =
+        report.saturatedNanos() / coreNanos > SATURATED_FRACTION ? saturatedReportCount + 1 : 0;
+
     secondsSinceAdoption += seconds;
-    warmUpSeconds += seconds * Math.min(1, executionLoad / WARM_UP_EXECUTION_LOAD);
+    double workSeconds = seconds * Math.min(1, getExecutionLoad() / WARM_UP_EXECUTION_LOAD);
+    warmUpSeconds += workSeconds;
+    compilerLoad =
+        Rates.updateAverage(
+            compilerLoad,
+            cpu.compilerNanos() / coreNanos,
+            isWarm ? seconds : workSeconds,
+            COLD_HALF_LIFE_SECONDS);
+    isWarm |=
+        warmUpSeconds
+            >= (compilerLoad < WARM_COMPILER_LOAD ? MIN_WARM_UP_SECONDS : MAX_WARM_UP_SECONDS);
   }
 
   /**
-   * Compares the latest execution load with {@code nominalLoad}, which speed 1 would have given.
+   * Compares the latest report with the cluster's average.
+   *
+   * @param nominalNanos the execution time per second that its records take at speed 1
    */
-  void updateSpeed(double nominalLoad, double elapsedSeconds) {
-    // The assumed speed follows age, so that even a worker without tasks eventually accepts any.
-    double assumedSpeed = 1 / computeSlowdown(ageSeconds);
+  void updateSpeed(double nominalNanos, double elapsedSeconds) {
     double sample =
-        (nominalLoad + ASSUMED_SPEED_WEIGHT * assumedSpeed)
-            / (executionLoad + ASSUMED_SPEED_WEIGHT);
-    double halfLifeSeconds = isWarm() ? HALF_LIFE_SECONDS : COLD_HALF_LIFE_SECONDS;
-    speed =
-        Math.min(
-            Rates.updateAverage(speed, sample, elapsedSeconds, halfLifeSeconds),
-            speed * StrictMath.pow(MAX_SPEED_GROWTH_PER_SECOND, elapsedSeconds));
+        (nominalNanos / Rates.NANOS_PER_SECOND / coreCount
+                + ASSUMED_SPEED_WEIGHT / getAssumedSlowdown())
+            / (getExecutionLoad() + ASSUMED_SPEED_WEIGHT);
+    coreSpeed = Rates.updateAverage(coreSpeed, sample, elapsedSeconds, getHalfLifeSeconds());
   }
 
-  /**
-   * Tracks load that the worker's tasks do not explain, such as an uneven share of log replicas.
-   */
+  /** Records the time that the queued records take at speed 1. One report may be a burst. */
+  void updateBacklog(double nominalSeconds) {
+    double seconds = nominalSeconds / getSpeed();
+    backlogSeconds = Math.min(seconds, latestBacklogSeconds);
+    latestBacklogSeconds = seconds;
+  }
+
+  /** Tracks load that the tasks do not explain, such as a coordinator's or a busy log replica's. */
   void updateResidualLoad(double sample, double elapsedSeconds) {
-    residualLoad = Rates.updateAverage(residualLoad, sample, elapsedSeconds, HALF_LIFE_SECONDS);
+    residualLoad = Rates.updateAverage(residualLoad, sample, elapsedSeconds, getHalfLifeSeconds());
   }
 
   void markWarm() {
-    ageSeconds = WARM_UP_SECONDS;
-    warmUpSeconds = WARM_UP_SECONDS;
-    speed = 1;
-  }
-
-  boolean isWarm() {
-    return warmUpSeconds >= WARM_UP_SECONDS;
+    isWarm = true;
+    coreSpeed = 1;
+    compilerLoad = 0;
   }
 
   void recordAdoption() {
     secondsSinceAdoption = 0;
+  }
+
+  boolean isWarm() {
+    return isWarm;
   }
 
   /** Returns false while the worker's load is expected to fall by itself. */
@@ -99,29 +140,28 @@ final class WorkerStatistics {
   }
 
   boolean isWarmingUp() {
-    return !isWarm() && executionLoad >= WARM_UP_EXECUTION_LOAD;
+    return !isWarm && getExecutionLoad() >= WARM_UP_EXECUTION_LOAD;
   }
 
-  /** Returns the factor by which unfinished compilation is assumed to inflate execution times. */
-  double getAssumedSlowdown() {
-    return computeSlowdown(warmUpSeconds);
-  }
-
-  /** Returns whether work was waiting in consecutive reports, which a single stall cannot cause. */
+  /** Returns whether work was waiting throughout two reports, which a stall cannot cause. */
   boolean isSaturated() {
     return saturatedReportCount >= 2;
   }
 
-  /** Returns whether the latest report is free of stalls, recoveries and migrations. */
+  /** Returns whether work was waiting throughout the latest report. */
+  boolean wasSaturatedLately() {
+    return saturatedReportCount > 0;
+  }
+
+  boolean isLagging() {
+    return backlogSeconds > LAGGING_BACKLOG_SECONDS;
+  }
+
+  /** Returns whether the latest report is free of stalls and recoveries. */
   boolean isRepresentative() {
     return report != null
-        && saturatedReportCount != 1
         && Rates.toSeconds(report.intervalNanos()) < REPORT_TIMEOUT_SECONDS
-        && report.tasks().stream()
-            .map(TaskReport::phase)
-            .noneMatch(
-                phase ->
-                    phase == TaskReport.Phase.RECOVERING || phase == TaskReport.Phase.MIGRATING);
+        && report.tasks().stream().noneMatch(task -> task.phase() == TaskReport.Phase.RECOVERING);
   }
 
   /** Returns the latest report, or null if there is none or it has timed out. */
@@ -129,23 +169,62 @@ final class WorkerStatistics {
     return Rates.toSeconds(nowNanos - reportNanos) < REPORT_TIMEOUT_SECONDS ? report : null;
   }
 
+  /** Returns the factor by which unfinished compilation is assumed to inflate execution times. */
+  double getAssumedSlowdown() {
+    return isWarm ? 1 : 1 + (COLD_SLOWDOWN - 1) * Math.min(1, compilerLoad / COLD_COMPILER_LOAD);
+  }
+
+  /** Returns the part of the loop's busy time during which it had a core. */
+  double getCpuFraction() {
+    return cpuFraction;
+  }
+
+  Usage getUsage() {
+    return usage;
+  }
+
+  int getCoreCount() {
+    return coreCount;
+  }
+
+  /** Returns the load in the latest report, without compilation. */
   double getLoad() {
     return load;
   }
 
-  double getExecutionLoad() {
-    return executionLoad;
+  double getAverageLoad() {
+    return averageLoad;
   }
 
+  /** Returns the present speed, in cores of the cluster's average speed. */
   double getSpeed() {
-    return speed;
+    return coreSpeed * coreCount;
+  }
+
+  /** Returns the speed that the worker is expected to have once it is warm. */
+  double getSettledSpeed() {
+    return isWarm ? getSpeed() : coreCount;
   }
 
   double getResidualLoad() {
     return residualLoad;
   }
 
-  private static double computeSlowdown(double seconds) {
-    return StrictMath.pow(INITIAL_SLOWDOWN, Math.max(0, 1 - seconds / WARM_UP_SECONDS));
+  /** Returns the load that works off the backlog within a few seconds. */
+  double getCatchUpLoad() {
+    return isLagging() ? Math.min(backlogSeconds / CATCH_UP_SECONDS, MAX_CATCH_UP_LOAD) : 0;
+  }
+
+  /** Returns the part of the core that compilation takes, or will take once there is work. */
+  double getCompilerLoad() {
+    return Math.min(compilerLoad, COLD_COMPILER_LOAD);
+  }
+
+  private double getExecutionLoad() {
+    return usage.executionNanos() / Rates.NANOS_PER_SECOND / coreCount;
+  }
+
+  private double getHalfLifeSeconds() {
+    return isWarm ? HALF_LIFE_SECONDS : COLD_HALF_LIFE_SECONDS;
   }
 }

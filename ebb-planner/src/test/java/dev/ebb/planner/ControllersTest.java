@@ -3,7 +3,9 @@ package dev.ebb.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.ebb.cluster.control.WorkerReport.LatencyCount;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,18 +35,21 @@ class ControllersTest {
 
   @Test
   void targetFollowsLatencyOnlyNearTheTarget() {
-    var controller = new UtilizationController();
-    double initialTarget = controller.getTarget();
+    double initialTarget = createController(0.2, 50, 50).getLimits().targetLoad();
 
-    controller.updateTarget(createSample(0.2, 500), LATENCY_LIMIT, 1);
-    controller.updateTarget(createSample(0.2, 50), LATENCY_LIMIT, 1);
-    assertThat(controller.getTarget()).isEqualTo(initialTarget);
+    assertThat(createController(0.2, 50, 500).getLimits().targetLoad()).isEqualTo(initialTarget);
+    assertThat(createController(initialTarget, 50, 50).getLimits().targetLoad())
+        .isGreaterThan(initialTarget);
+    assertThat(createController(initialTarget, 50, 500).getLimits().targetLoad())
+        .isLessThan(initialTarget);
+  }
 
-    controller.updateTarget(createSample(initialTarget, 50), LATENCY_LIMIT, 1);
-    assertThat(controller.getTarget()).isGreaterThan(initialTarget);
-
-    controller.updateTarget(createSample(initialTarget, 500), LATENCY_LIMIT, 1);
-    assertThat(controller.getTarget()).isLessThan(initialTarget);
+  @Test
+  void flushIntervalFollowsTheLatencyOfCalmSeconds() {
+    assertThat(createController(0.2, 80, 500).getFlushInterval(LATENCY_LIMIT))
+        .isGreaterThan(Duration.ofMillis(50));
+    assertThat(createController(0.2, 250, 250).getFlushInterval(LATENCY_LIMIT))
+        .isLessThan(Duration.ofMillis(30));
   }
 
   @Test
@@ -55,15 +60,32 @@ class ControllersTest {
     for (int second = 0; second < 600; second++) {
       int previousCount = controller.getCount();
       int requiredCount = previousCount == 3 ? 2 : 3;
-      controller.updateCount(
-          second, new Requirement(1_000, 1_000, requiredCount, requiredCount), true);
+      controller.updateCount(second, 1_000, requiredCount, true);
       scaleInCount += controller.getCount() < previousCount ? 1 : 0;
     }
 
     assertThat(scaleInCount).isBetween(2, 6);
   }
 
-  private static ClusterSample createSample(double peakLoad, int latencyP99Ms) {
-    return new ClusterSample(1_000, 0, 0, false, false, false, peakLoad, latencyP99Ms);
+  private static LatencyController createController(double peakLoad, int calmMs, int tailMs) {
+    var controller = new LatencyController(Workload.createLight(1).createDeployment());
+    for (int second = 0; second < 20; second++) {
+      controller.addSample(createSample(peakLoad, calmMs, tailMs), LATENCY_LIMIT, 1);
+    }
+    return controller;
+  }
+
+  private static ClusterSample createSample(double peakLoad, int calmMs, int tailMs) {
+    return new ClusterSample(
+        1_000,
+        1_000,
+        0,
+        false,
+        false,
+        false,
+        false,
+        true,
+        peakLoad,
+        List.of(new LatencyCount(calmMs, 95), new LatencyCount(tailMs, 5)));
   }
 }

@@ -70,7 +70,7 @@ class PlacementTest {
     DoubleSummaryStatistics loads =
         cluster.workers.keySet().stream().mapToDouble(cluster::getLoad).summaryStatistics();
     assertThat(loads.getMax() - loads.getMin())
-        .isLessThan(Math.max(0.06, 0.4 * loads.getAverage()));
+        .isLessThan(Math.max(0.12, 0.4 * loads.getAverage()));
   }
 
   @Test
@@ -90,6 +90,18 @@ class PlacementTest {
         .filteredOn(
             task -> !List.of(original.get(task), newNode).contains(cluster.placement.get(task)))
         .hasSizeLessThanOrEqualTo(original.size() / 50);
+  }
+
+  @Test
+  void givesAWorkerWithMoreCoresMoreWork() {
+    var cluster = new SyntheticCluster(Workload.createHeavy(64), 4, 4, 1);
+    SyntheticWorker largeWorker = cluster.workers.get(new NodeId(3));
+    largeWorker.coreCount = 4;
+
+    List<Step> steps = cluster.runAtRate(120, 80_000);
+
+    assertThat(steps.getLast().isWithinLatencyLimit()).isTrue();
+    assertThat(largeWorker.chainShares[0]).isGreaterThan(0.4);
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.control.CpuTime;
 import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.control.WorkerReport;
 import java.time.Duration;
@@ -53,7 +54,7 @@ class PlannerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"20, 10", "200, 15", "300, 32", "5000, 40"})
+  @CsvSource({"20, 5", "200, 23", "300, 35", "1000, 121", "5000, 200"})
   void derivesTheFlushIntervalFromTheLatencyLimit(int limitMs, int expectedFlushMs) {
     var limitedPolicy = new ScalingPolicy(1, 1, Duration.ofMillis(limitMs), Duration.ZERO);
 
@@ -66,8 +67,36 @@ class PlannerTest {
   void rejectsAReportOfAnUnknownTask() {
     var task =
         new TaskReport(
-            new TaskId(9, 0), TaskReport.Phase.RUNNING, "", 0, 0, 0, List.of(), 0, 0, 0, false, 0);
-    var report = new WorkerReport(1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, List.of(), List.of(task));
+            new TaskId(9, 0),
+            TaskReport.Phase.RUNNING,
+            "",
+            0,
+            0,
+            0,
+            0,
+            List.of(),
+            0,
+            0,
+            0,
+            false,
+            0);
+    var report =
+        new WorkerReport(
+            1,
+            1,
+            0,
+            0,
+            CpuTime.ofLoop(0),
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            List.of(),
+            List.of(),
+            List.of(task));
 
     assertThatThrownBy(() -> planner.observe(new NodeId(1), 0, report))
         .isInstanceOf(IllegalArgumentException.class)

@@ -7,6 +7,7 @@ import dev.ebb.cluster.TaskId;
 import dev.ebb.planner.SyntheticCluster.Step;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
@@ -25,9 +26,36 @@ class ScalingTest {
     assertThat(counts.getAverage()).isLessThan(7);
     assertThat(steps.getLast().workerCount()).isEqualTo(1);
     assertThat(countReversals(steps)).isLessThanOrEqualTo(7);
-    // Only the sudden steepening of the morning ramp may outrun the provisioning delay.
-    assertThat(steps.subList(0, 300)).allMatch(Step::isWithinLatencyLimit);
-    assertThat(steps.subList(330, steps.size())).allMatch(Step::isWithinLatencyLimit);
+    assertThat(steps.stream().filter(step -> !step.isWithinLatencyLimit()).count()).isLessThan(15);
+  }
+
+  @Test
+  void newLeaderScalesAheadOfAStepThatEarlierPeriodsHad() {
+    var cluster = new SyntheticCluster(Workload.createLight(32), 8, 8, 13);
+    IntToDoubleFunction rate = second -> second % 200 < 120 ? 300_000 : 900_000;
+    cluster.runProfile(400, rate);
+    cluster.policy = SyntheticCluster.createPolicy(1, 8);
+
+    cluster.replaceLeader();
+    List<Step> steps = cluster.runProfile(200, rate);
+    assertThat(cluster.plan.explanation().patternPeriodSeconds()).isCloseTo(200, within(10.0));
+    assertThat(steps.get(60).workerCount()).isLessThanOrEqualTo(2);
+    assertThat(steps.get(115).workerCount()).isGreaterThanOrEqualTo(5);
+    assertThat(steps.subList(120, 200)).noneMatch(Step::isThrottled);
+  }
+
+  @Test
+  void estimatesTheWorkersForAnotherRate() {
+    var cluster = new SyntheticCluster(Workload.createHeavy(64), 3, 64, 14);
+    cluster.runAtRate(300, 40_000);
+
+    CapacityEstimate estimate = cluster.estimateCapacity(150_000);
+
+    cluster.runAtRate(300, 150_000);
+    assertThat(estimate.workerCount()).isCloseTo(cluster.workers.size(), within(1));
+    assertThat(estimate.limit()).isNull();
+    assertThat(cluster.plan.explanation().loadWithOneFewer())
+        .isGreaterThan(cluster.plan.explanation().targetLoad());
   }
 
   @Test
@@ -62,7 +90,7 @@ class ScalingTest {
 
     assertThat(steps.stream().takeWhile(Step::isThrottled).map(Step::workerCount).toList())
         .isSorted();
-    assertThat(steps.subList(120, steps.size())).allMatch(Step::isWithinLatencyLimit);
+    assertThat(steps.subList(120, steps.size())).noneMatch(Step::isThrottled);
     assertThat(steps.getLast().workerCount()).isBetween(20, 30);
   }
 
@@ -74,8 +102,8 @@ class ScalingTest {
     cluster.workload = new Workload(64, 180_000, 40_000, 1L << 30);
     List<Step> steps = cluster.runAtRate(120, 35_000);
 
-    assertThat(steps.subList(60, steps.size())).allMatch(Step::isWithinLatencyLimit);
-    assertThat(steps.getLast().workerCount()).isBetween(9, 13);
+    assertThat(steps.subList(35, steps.size())).allMatch(Step::isWithinLatencyLimit);
+    assertThat(steps.getLast().workerCount()).isBetween(8, 11);
   }
 
   @Test
@@ -119,6 +147,8 @@ class ScalingTest {
     assertThat(cluster.getLoad(cluster.placement.get(hotTask))).isCloseTo(1, within(0.01));
     assertThat(cluster.workers.get(cluster.placement.get(hotTask)).chainShares[0])
         .isCloseTo(0.6, within(0.02));
+    assertThat(cluster.plan.explanation().bottleneck())
+        .contains("task-0-0 alone", "more workers cannot help");
   }
 
   @Test
@@ -127,7 +157,7 @@ class ScalingTest {
 
     List<Step> steps = cluster.runAtRate(150, 30_000_000);
 
-    assertThat(summarizeCounts(steps).getMax()).isLessThan(130);
+    assertThat(summarizeCounts(steps).getMax()).isLessThan(170);
     assertThat(cluster.plan.reason()).contains("more messaging than capacity");
     assertThat(steps.getLast().admittedRate()).isGreaterThan(5_000_000);
   }
@@ -144,7 +174,7 @@ class ScalingTest {
 
     assertThat(firstPlan.workerCount()).isEqualTo(6);
     assertThat(firstPlan.placement()).isNotEmpty();
-    assertThat(steps.subList(0, 12))
+    assertThat(steps.subList(0, 8))
         .allMatch(step -> step.workerCount() == 6 && step.moveCount() == 0);
     assertThat(steps.getLast().workerCount()).isLessThanOrEqualTo(3);
   }

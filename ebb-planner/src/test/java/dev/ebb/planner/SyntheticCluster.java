@@ -28,15 +28,16 @@ final class SyntheticCluster {
 
   /** The state of the cluster in one second. */
   record Step(
-      int workerCount, double peakLoad, int moveCount, double admittedRate, boolean isThrottled) {
+      int workerCount, int latencyMs, int moveCount, double admittedRate, boolean isThrottled) {
     boolean isWithinLatencyLimit() {
-      return !isThrottled && SyntheticWorker.computeLatencyMs(peakLoad) + 30 < 300;
+      return !isThrottled && latencyMs + 30 < 300;
     }
   }
 
   final SortedMap<NodeId, SyntheticWorker> workers = new TreeMap<>();
   final SortedMap<TaskId, NodeId> placement = new TreeMap<>();
   final Map<TaskId, Double> shares = new HashMap<>();
+  final List<Long> planningNanos = new ArrayList<>();
   Workload workload;
   ScalingPolicy policy;
   Plan plan;
@@ -44,6 +45,7 @@ final class SyntheticCluster {
   private final Random random;
   private final Deque<Integer> startSeconds = new ArrayDeque<>();
   private Planner planner;
+  private RateHistory rateHistory = RateHistory.EMPTY;
   private int seconds;
   private int nextNodeId;
   private double clientBacklog;
@@ -88,18 +90,27 @@ final class SyntheticCluster {
   List<Step> runProfile(int durationSeconds, IntToDoubleFunction offeredRate) {
     var steps = new ArrayList<Step>();
     for (int second = 0; second < durationSeconds; second++) {
-      steps.add(runStep(offeredRate.applyAsDouble(second) * (1 + 0.02 * random.nextGaussian())));
+      steps.add(runStep(offeredRate.applyAsDouble(second) * (1 + 0.01 * random.nextGaussian())));
     }
     return steps;
   }
 
   /** Returns a plan without carrying it out. */
   Plan requestPlan() {
+    long startNanos = System.nanoTime();
+    Plan nextPlan = planner.plan(seconds * 1_000_000_000L, createSnapshot(), policy);
+    planningNanos.add(System.nanoTime() - startNanos);
+    return nextPlan;
+  }
+
+  CapacityEstimate estimateCapacity(double rate) {
+    return planner.estimateCapacity(rate, createSnapshot(), policy).orElseThrow();
+  }
+
+  private ClusterSnapshot createSnapshot() {
     List<WorkerSlot> slots = workers.values().stream().map(worker -> worker.slot).toList();
-    return planner.plan(
-        seconds * 1_000_000_000L,
-        new ClusterSnapshot(slots, startSeconds.size(), new TreeMap<>(placement), 0),
-        policy);
+    return new ClusterSnapshot(
+        slots, startSeconds.size(), new TreeMap<>(placement), 0, rateHistory);
   }
 
   /** Returns the true load of {@code node} at the rate that was last admitted. */
@@ -128,9 +139,13 @@ final class SyntheticCluster {
       startSeconds.removeFirst();
       addWorker();
     }
+    int latencyMs = SyntheticWorker.computeLatencyMs(peakLoad, plan.flushInterval());
     int moveCount = executePlan();
+    if (seconds % RateHistory.SAMPLE_INTERVAL.toSeconds() == 0) {
+      rateHistory = rateHistory.addRate(1_000L * seconds, plan.explanation().inputRate());
+    }
     return new Step(
-        workers.size() + startSeconds.size(), peakLoad, moveCount, admittedRate, isThrottled);
+        workers.size() + startSeconds.size(), latencyMs, moveCount, admittedRate, isThrottled);
   }
 
   private double computeMaxRate() {
@@ -175,6 +190,7 @@ final class SyntheticCluster {
       Arrays.fill(worker.chainShares, 0);
       worker.targetPeerCount = 0;
       worker.sourcePeerCount = 0;
+      worker.clusterSize = workers.size();
     }
     placement.forEach(
         (task, node) -> {

@@ -1,6 +1,7 @@
 package dev.ebb.planner;
 
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.control.CpuTime;
 import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.control.WorkerReport;
 import java.time.Duration;
@@ -12,8 +13,8 @@ import java.util.Random;
 
 /** The true load of one worker for one second, and the noisy report that it gives. */
 final class SyntheticWorker {
-  private static final double INGRESS_BYTES = 180;
-  private static final double HANDOFF_BYTES = 45;
+  private static final double INGRESS_BYTES = 40;
+  private static final double HANDOFF_BYTES = 15;
   private static final double NOISE = 0.04;
 
   /** The fraction of messaging that preempts the loop even when the machine is otherwise idle. */
@@ -23,9 +24,11 @@ final class SyntheticWorker {
   final List<TaskId> tasks = new ArrayList<>();
   final double[] chainShares = new double[Workload.CHAIN_COUNT];
   double speed = 1;
+  int coreCount = 1;
   int activeSeconds;
   int targetPeerCount;
   int sourcePeerCount;
+  int clusterSize = 1;
 
   private record Work(
       double executionNanos,
@@ -46,7 +49,10 @@ final class SyntheticWorker {
             + work.remoteRecords() * Workload.REMOTE_RECORD_NANOS
             + work.byteCount() * Workload.BYTE_NANOS;
     return Workload.BASE_LOAD
-        + (nanos * getSlowdown() + work.messageCount() * workload.messageNanos() / speed) / 1e9;
+        + (ingressRate == 0 ? 0 : getCompilerLoad())
+        + (nanos * getSlowdown() + work.messageCount() * workload.messageNanos() / speed)
+            / 1e9
+            / coreCount;
   }
 
   WorkerReport createReport(
@@ -59,9 +65,14 @@ final class SyntheticWorker {
     Work work = computeWork(workload, ingressRate, flushInterval);
     double load = Math.min(1, computeLoad(workload, ingressRate, flushInterval));
     boolean isSaturated = load > 0.97;
-    double messagingLoad = work.messageCount() * workload.messageNanos() / speed / 1e9;
+    double messagingLoad = work.messageCount() * workload.messageNanos() / speed / 1e9 / coreCount;
     double hiddenLoad = isSaturated ? 0 : (1 - VISIBLE_MESSAGING) * (1 - load) * messagingLoad;
     double noise = 1 + NOISE * random.nextGaussian();
+    double coreNanos = 1e9 * coreCount;
+    long busyNanos =
+        (long) (coreNanos * (isSaturated ? 1 : Math.min(1, (load - hiddenLoad) * noise)));
+    double compilerLoad = getCompilerLoad();
+    int latencyMs = computeLatencyMs(load, flushInterval);
     var taskReports = new ArrayList<TaskReport>();
     for (TaskId task : tasks) {
       double records =
@@ -76,11 +87,12 @@ final class SyntheticWorker {
               "",
               task.chain() == 0 ? (long) records : 0,
               (long) records,
+              (long) (records * (task.chain() == 0 ? INGRESS_BYTES : HANDOFF_BYTES)),
               (long) (records * workload.getExecutionNanos(task.chain()) * getSlowdown() * noise),
               Arrays.stream(Workload.SELECTIVITIES[task.chain()])
                   .mapToObj(selectivity -> Math.round(selectivity * records))
                   .toList(),
-              (long) (records * (isSaturated ? 0.5 : 0.01)),
+              (long) (records * (isSaturated ? 1 : 0.01)),
               task.chain() == 0 ? workload.stateBytes() / workload.shardCount() : 1 << 10,
               slot.memoryBytes() / tasks.size(),
               false,
@@ -88,36 +100,55 @@ final class SyntheticWorker {
     }
     return new WorkerReport(
         1_000_000_000,
-        (long) (1e9 * (isSaturated ? 1 : Math.min(1, (load - hiddenLoad) * noise))),
-        isSaturated ? 1_000_000_000 : 0,
-        (long) (1e9 * Math.max(0, load - messagingLoad)),
+        coreCount,
+        busyNanos,
+        isSaturated ? (long) coreNanos : 0,
+        new CpuTime(
+            (long) (coreNanos * Math.max(0, load - messagingLoad - compilerLoad)),
+            busyNanos,
+            (long) (coreNanos * compilerLoad),
+            0),
         (long) work.localRecords(),
         (long) work.remoteRecords(),
         (long) work.byteCount(),
         (long) work.messageCount(),
         targetPeerCount,
         isThrottled && isSaturated ? 10 : 0,
-        computeLatencyMs(load),
+        latencyMs,
+        tasks.isEmpty()
+            ? List.of()
+            : List.of(
+                new WorkerReport.LatencyCount(computeLatencyMs(0, flushInterval), 91),
+                new WorkerReport.LatencyCount(latencyMs, 9)),
         List.of(),
         taskReports);
   }
 
-  /** Returns the p99 of a queue at {@code load}, which passes 270 ms at a load of about 0.92. */
-  static int computeLatencyMs(double load) {
-    return (int) (130 + 11 / Math.max(0.01, 1 - load));
+  /** Returns the p99 of a queue at {@code load}, behind four flush intervals. */
+  static int computeLatencyMs(double load, Duration flushInterval) {
+    return (int) (4 * flushInterval.toMillis() + 8 / Math.max(0.01, 1 - load));
   }
 
-  /** Compilation makes code 6 times slower at first, and ends after 15 s of work. */
+  private double getCompilerLoad() {
+    return tasks.isEmpty() ? 0 : 0.4 * Math.max(0, 1 - activeSeconds / 15.0) / coreCount;
+  }
+
+  /** Code is twice as slow at first, and compilation ends after 15 s of work. */
   private double getSlowdown() {
-    return (1 + 5 * Math.pow(Math.max(0, 1 - activeSeconds / 15.0), 2)) / speed;
+    return (1 + Math.pow(Math.max(0, 1 - activeSeconds / 15.0), 2)) / speed;
   }
 
   private Work computeWork(Workload workload, double ingressRate, Duration flushInterval) {
     double executionNanos = 0;
+    double loggedBytes = 0;
+    double totalLoggedBytes = 0;
     double localRecords = 0;
     double remoteRecords = 0;
     for (int chain = 0; chain < Workload.CHAIN_COUNT; chain++) {
       double chainRate = ingressRate * Workload.getRelativeRate(chain);
+      double chainBytes = chainRate * (chain == 0 ? INGRESS_BYTES : HANDOFF_BYTES);
+      loggedBytes += chainBytes * chainShares[chain];
+      totalLoggedBytes += chainBytes;
       executionNanos += chainRate * chainShares[chain] * workload.getExecutionNanos(chain);
       for (int target = 0; target < Workload.CHAIN_COUNT; target++) {
         double edgeRate = chainRate * Workload.SELECTIVITIES[chain][target];
@@ -133,7 +164,10 @@ final class SyntheticWorker {
         executionNanos,
         localRecords,
         remoteRecords,
-        ingressRate * chainShares[0] * INGRESS_BYTES + remoteRecords * HANDOFF_BYTES,
+        ingressRate * chainShares[0] * INGRESS_BYTES
+            + remoteRecords * HANDOFF_BYTES
+            + 2 * loggedBytes
+            + 2 * totalLoggedBytes / clusterSize,
         linkCount * 2_000.0 / flushInterval.toMillis());
   }
 }

@@ -57,7 +57,7 @@ public final class Worker implements AutoCloseable {
     this.control = control;
     loop = environment.loop();
     Network network = environment.network();
-    var metrics = new WorkerMetrics(loop, network, environment.cpuNanos());
+    var metrics = new WorkerMetrics(loop, network, environment.cpuTime());
     sender = new HandoffSender(loop, network, control, metrics);
     groupCommit =
         new GroupCommit(loop, network, control, control.getSelf().getIncarnation(), sender::flush);
@@ -148,7 +148,7 @@ public final class Worker implements AutoCloseable {
     services
         .stateEngine()
         .setWorkerLoad(
-            (double) Math.max(report.cpuNanos(), report.busyNanos())
+            (double) Math.max(report.cpuTime().servingNanos(), report.busyNanos())
                 / Math.max(report.intervalNanos(), 1));
   }
 

@@ -1,17 +1,18 @@
 package dev.ebb.worker;
 
+import dev.ebb.cluster.control.CpuTime;
 import dev.ebb.cluster.io.Disk;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.worker.topic.BatchDecoder;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * What a worker gets from its node.
  *
  * @param cacheBytes the off-heap memory for the state of all tasks
- * @param cpuNanos the CPU time that serving the load has taken so far, on all threads
+ * @param cpuTime the CPU time so far; called only on the loop
  */
 public record WorkerEnvironment(
     EventLoop loop,
@@ -20,4 +21,4 @@ public record WorkerEnvironment(
     ObjectStore objectStore,
     BatchDecoder batchDecoder,
     long cacheBytes,
-    LongSupplier cpuNanos) {}
+    Supplier<CpuTime> cpuTime) {}

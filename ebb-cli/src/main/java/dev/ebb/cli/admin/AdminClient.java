@@ -5,6 +5,7 @@ import dev.ebb.cli.http.Json;
 import dev.ebb.cli.options.ConfigurationException;
 import dev.ebb.cluster.metadata.Waiver;
 import dev.ebb.coordinator.ClusterStatus;
+import dev.ebb.planner.CapacityEstimate;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
@@ -50,6 +51,11 @@ public final class AdminClient implements AutoCloseable {
   ClusterStatus getStatus() throws IOException, InterruptedException {
     JsonNode body = send(HttpRequest.newBuilder(url.resolve("/status")));
     return Json.MAPPER.treeToValue(body, ClusterStatus.class);
+  }
+
+  CapacityEstimate estimateCapacity(long rate) throws IOException, InterruptedException {
+    JsonNode body = send(HttpRequest.newBuilder(url.resolve("/capacity/" + rate)));
+    return Json.MAPPER.treeToValue(body, CapacityEstimate.class);
   }
 
   /** Fixes the worker count, or leaves it to the planner if {@code workerCount} is null. */

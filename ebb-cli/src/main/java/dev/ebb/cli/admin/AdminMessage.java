@@ -16,6 +16,8 @@ sealed interface AdminMessage {
 
   record GetOverview() implements AdminMessage {}
 
+  record EstimateCapacity(double rate) implements AdminMessage {}
+
   record Submit(OperatorRequest request) implements AdminMessage {}
 
   /** What a coordinator that does not lead is waiting for. It then closes the connection. */

@@ -28,6 +28,11 @@ final class AdminRoutes {
   List<Route> createRoutes() {
     return List.of(
         new Route("GET", "/status", Right.MONITOR, _ -> relay(new AdminMessage.GetStatus())),
+        new Route(
+            "GET",
+            "/capacity/*",
+            Right.MONITOR,
+            request -> relay(new AdminMessage.EstimateCapacity(parseRate(request.pathSuffix())))),
         createOperatorRoute("/scale", RequestParser::parseScale),
         new Route("GET", "/overview", Right.MONITOR, _ -> relay(new AdminMessage.GetOverview())),
         createOperatorRoute("/drain", RequestParser::parseDrain),
@@ -46,6 +51,15 @@ final class AdminRoutes {
   private Response relay(AdminMessage message) {
     Reply reply = leader.apply(message);
     return Response.create(reply.statusCode(), Json.CONTENT_TYPE, reply.json() + "\n");
+  }
+
+  private static long parseRate(String text) {
+    if (!text.matches("\\d{1,12}")) {
+      throw new HttpException(
+          HttpURLConnection.HTTP_BAD_REQUEST,
+          "the rate must be a number of records per second, of 1 to 12 digits");
+    }
+    return Long.parseLong(text);
   }
 
   private static OperatorRequest parseRequest(

@@ -29,6 +29,7 @@ public final class AdminService {
     switch (request) {
       case AdminMessage.GetStatus _ -> sendStatus(connection);
       case AdminMessage.GetOverview _ -> sendOverview(connection);
+      case AdminMessage.EstimateCapacity query -> sendEstimate(connection, query.rate());
       case AdminMessage.Submit submit -> submitRequest(connection, submit.request());
       case Reply _, AdminMessage.Waiting _ -> connection.close();
     }
@@ -53,6 +54,24 @@ public final class AdminService {
           overview.ifPresent(value -> connection.send(Reply.createSuccess(value)));
           connection.close();
         });
+  }
+
+  private void sendEstimate(Connection<AdminMessage> connection, double rate) {
+    loop.whenComplete(
+        coordinator.estimateCapacity(rate),
+        estimate -> {
+          connection.send(
+              estimate
+                  .map(Reply::createSuccess)
+                  .orElseGet(
+                      () ->
+                          Reply.createError(
+                              HttpURLConnection.HTTP_CONFLICT,
+                              "the planner has no costs to estimate from: it needs a few seconds of"
+                                  + " input")));
+          connection.close();
+        },
+        _ -> connection.close());
   }
 
   private void submitRequest(Connection<AdminMessage> connection, OperatorRequest request) {

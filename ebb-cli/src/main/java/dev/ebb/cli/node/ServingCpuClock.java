@@ -1,7 +1,9 @@
 package dev.ebb.cli.node;
 
+import dev.ebb.cluster.control.CpuTime;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,8 +13,8 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * The CPU time that this process spends on its load. It leaves out JIT compilation, which ends, and
- * niced threads, which give way. Only one thread may read it.
+ * The CPU time that this process spends on its load, apart from JIT compilation, which ends, and
+ * from niced threads, which give way. Only the worker's loop may read it.
  *
  * <p>On a machine with one CPU, everything else that runs there counts too. Most of the cost of a
  * message falls on the kernel and on the tunnel of an overlay network, outside the process.
@@ -39,19 +41,23 @@ final class ServingCpuClock {
   private Map<Path, ThreadSample> previousSamples = Map.of();
   private long servingTicks;
   private long compilerTicks;
+  private long normalCompilerTicks;
+  private long backgroundTicks;
 
-  long getNanos() {
+  CpuTime getCpuTime() {
     sampleThreads();
-    return (isOnlyCpu ? readMachineTicks() - compilerTicks : servingTicks) * NANOS_PER_TICK;
+    return new CpuTime(
+        (isOnlyCpu ? readMachineTicks() - normalCompilerTicks : servingTicks) * NANOS_PER_TICK,
+        ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime(),
+        compilerTicks * NANOS_PER_TICK,
+        backgroundTicks * NANOS_PER_TICK);
   }
 
   private void sampleThreads() {
     var samples = new HashMap<Path, ThreadSample>();
     try (var threads = Files.newDirectoryStream(THREADS_DIRECTORY)) {
       for (Path thread : threads) {
-        readSample(thread)
-            .filter(sample -> sample.nice() <= normalNice)
-            .ifPresent(sample -> samples.put(thread, sample));
+        readSample(thread).ifPresent(sample -> samples.put(thread, sample));
       }
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
@@ -63,6 +69,9 @@ final class ServingCpuClock {
           long ticks = Math.max(0, sample.ticks() - (previous == null ? 0 : previous.ticks()));
           if (sample.isCompiler()) {
             compilerTicks += ticks;
+            normalCompilerTicks += sample.nice() > normalNice ? 0 : ticks;
+          } else if (sample.nice() > normalNice) {
+            backgroundTicks += ticks;
           } else {
             servingTicks += ticks;
           }

@@ -46,7 +46,7 @@ final class WorkerRole {
             store,
             gateway.getBatchDecoder(),
             cacheBytes,
-            new ServingCpuClock()::getNanos);
+            new ServingCpuClock()::getCpuTime);
   }
 
   WorkerEnvironment getEnvironment() {

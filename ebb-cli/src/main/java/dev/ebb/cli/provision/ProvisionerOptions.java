@@ -71,7 +71,7 @@ public final class ProvisionerOptions {
     WorkerLauncher launcher = createLauncher(loop, network);
     Duration startTime = isSupervised() ? PROCESS_START_TIME : workerStartTime;
     return launcher == null
-        ? new StandbyPoolProvisioner(loop, provisionDelay)
+        ? new StandbyPoolProvisioner(loop, provisionDelay, coordinators.size())
         : new LaunchingProvisioner(loop, launcher, coordinators, provisionDelay, startTime);
   }
 

@@ -9,6 +9,7 @@ import java.util.List;
  * @param detail why the task is not running, or an empty string
  * @param ingressRecords records admitted from producers
  * @param processedRecords inputs processed, from producers and from other tasks
+ * @param inputBytes the size of the inputs admitted, as the log stores them
  * @param executionNanos the time spent on those inputs, from decoding to encoding
  * @param sentRecords the handoffs to each chain, by chain number
  * @param backlogRecords inputs that are durable and still unprocessed
@@ -24,6 +25,7 @@ public record TaskReport(
     String detail,
     long ingressRecords,
     long processedRecords,
+    long inputBytes,
     long executionNanos,
     List<Long> sentRecords,
     long backlogRecords,

@@ -5,10 +5,10 @@ import java.util.List;
 /**
  * A worker's measurements since its previous report, about a second ago.
  *
+ * @param coreCount the cores on which the worker runs tasks; the times below are sums over them
  * @param busyNanos the time during which the worker's loop was not waiting for work
  * @param saturatedNanos the time during which runnable inputs had waited for over a flush interval;
  *     a task that is blocked by backpressure or a remote read is not runnable
- * @param cpuNanos the CPU time that serving the load took, on all threads, without compilation
  * @param localRecords handoffs to tasks on this worker
  * @param remoteRecords handoffs sent to or received from other workers
  * @param byteCount bytes sent and received, for clients, handoffs and log replication
@@ -16,13 +16,15 @@ import java.util.List;
  * @param peerCount the workers that this one sent handoffs to
  * @param throttledBatches the producer batches that were delayed or refused for lack of capacity
  * @param latencyP99Ms from ingress to the end of processing, in the tasks of this worker
+ * @param outputLatencies from ingress until consumers could fetch a record, in ascending order
  * @param migrationPausesMs the pause of each migration from this worker that ended
  */
 public record WorkerReport(
     long intervalNanos,
+    int coreCount,
     long busyNanos,
     long saturatedNanos,
-    long cpuNanos,
+    CpuTime cpuTime,
     long localRecords,
     long remoteRecords,
     long byteCount,
@@ -30,5 +32,9 @@ public record WorkerReport(
     int peerCount,
     long throttledBatches,
     int latencyP99Ms,
+    List<LatencyCount> outputLatencies,
     List<Integer> migrationPausesMs,
-    List<TaskReport> tasks) {}
+    List<TaskReport> tasks) {
+  /** One bucket of a histogram. */
+  public record LatencyCount(int latencyMs, long recordCount) {}
+}

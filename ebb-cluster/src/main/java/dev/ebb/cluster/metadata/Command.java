@@ -94,6 +94,9 @@ public sealed interface Command {
   /** Stores the leader's totals, so that they survive an election. */
   record RecordUsage(long workerMillis, int maxMigrationPauseMs) implements Command {}
 
+  /** Adds the ingress rate at {@code timeMs} to the history that the planner finds a pattern in. */
+  record RecordRate(long timeMs, double recordsPerSecond) implements Command {}
+
   /**
    * Fences {@code owner}, which met a JVM error while it ran {@code task}, and counts the crash.
    */

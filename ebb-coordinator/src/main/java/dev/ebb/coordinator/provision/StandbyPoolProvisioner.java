@@ -17,14 +17,30 @@ public final class StandbyPoolProvisioner implements Provisioner {
   private final EventLoop loop;
   private final Duration activationDelay;
 
-  /** Creates a pool that waits for {@code activationDelay}, to model the start of a machine. */
+  private final int coordinatorCount;
+
+  /** Creates a pool that does not wait for coordinators to join. */
   public StandbyPoolProvisioner(EventLoop loop, Duration activationDelay) {
+    this(loop, activationDelay, 0);
+  }
+
+  /**
+   * Creates a pool that waits for {@code activationDelay}, to model the start of a machine. It
+   * offers no node until {@code coordinatorCount} coordinators have joined: at a cluster's first
+   * start they join after the standbys, and may be workers too.
+   */
+  public StandbyPoolProvisioner(EventLoop loop, Duration activationDelay, int coordinatorCount) {
+    this.coordinatorCount = coordinatorCount;
     this.loop = loop;
     this.activationDelay = activationDelay;
   }
 
   @Override
   public Optional<NodeId> selectNode(Set<NodeId> excludedNodes, Collection<Member> members) {
+    if (members.stream().filter(member -> member.descriptor().isCoordinator()).count()
+        < coordinatorCount) {
+      return Optional.empty();
+    }
     return members.stream()
         .filter(member -> member.status() == Member.Status.STANDBY)
         .filter(member -> member.descriptor().isWorker())

@@ -17,6 +17,7 @@ import dev.ebb.cluster.metadata.LogMetadata;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.cluster.metadata.Outcome;
 import dev.ebb.log.LogDirectory;
+import dev.ebb.planner.RateHistory;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** The cluster's metadata. The same commands in the same order give the same state. */
 public final class ClusterState {
   private static final VersionedCodec<Snapshot> SNAPSHOT_CODEC =
-      new VersionedCodec<>("coordinator snapshot", 4, Codecs.ofRecord(Snapshot.class));
+      new VersionedCodec<>("coordinator snapshot", 5, Codecs.ofRecord(Snapshot.class));
 
   private final Membership membership;
   private final LogDirectory logs;
@@ -36,6 +37,7 @@ public final class ClusterState {
   private @Nullable Deployment deployment;
   private @Nullable Integer fixedWorkerCount;
   private RecordUsage usage;
+  private RateHistory rateHistory;
 
   /** The latest value of each member and route that has changed. */
   public record Changes(List<Member> members, List<Route> routes) {
@@ -54,7 +56,8 @@ public final class ClusterState {
       OwnershipTable.Snapshot ownerships,
       Catalog.Snapshot catalog,
       @Nullable Integer fixedWorkerCount,
-      RecordUsage usage) {}
+      RecordUsage usage,
+      RateHistory rateHistory) {}
 
   /** Creates the state of a new cluster. */
   public ClusterState() {
@@ -69,7 +72,8 @@ public final class ClusterState {
             OwnershipTable.Snapshot.EMPTY,
             Catalog.Snapshot.EMPTY,
             null,
-            new RecordUsage(0, 0)));
+            new RecordUsage(0, 0),
+            RateHistory.EMPTY));
   }
 
   private ClusterState(Snapshot snapshot) {
@@ -83,6 +87,7 @@ public final class ClusterState {
     catalog = new Catalog(snapshot.catalog());
     fixedWorkerCount = snapshot.fixedWorkerCount();
     usage = snapshot.usage();
+    rateHistory = snapshot.rateHistory();
   }
 
   /** Restores the result of {@link #createSnapshot}. */
@@ -102,7 +107,8 @@ public final class ClusterState {
             ownerships.createSnapshot(),
             catalog.createSnapshot(),
             fixedWorkerCount,
-            usage));
+            usage,
+            rateHistory));
   }
 
   public Outcome apply(Command command) {
@@ -136,6 +142,7 @@ public final class ClusterState {
       case Command.ResumeTask resume -> ownerships.resume(resume);
       case Command.AcceptLoss accept -> ownerships.acceptLoss(accept.writer());
       case RecordUsage totals -> recordUsage(totals);
+      case Command.RecordRate sample -> recordRate(sample);
     };
   }
 
@@ -185,6 +192,10 @@ public final class ClusterState {
   /** Returns the operator's worker count, or null if the planner chooses it. */
   public @Nullable Integer getFixedWorkerCount() {
     return fixedWorkerCount;
+  }
+
+  public RateHistory getRateHistory() {
+    return rateHistory;
   }
 
   public RecordUsage getUsage() {
@@ -269,6 +280,11 @@ public final class ClusterState {
       return reject("workerCount must be positive, but is " + workerCount);
     }
     fixedWorkerCount = workerCount;
+    return ACCEPTED;
+  }
+
+  private Outcome recordRate(Command.RecordRate sample) {
+    rateHistory = rateHistory.addRate(sample.timeMs(), sample.recordsPerSecond());
     return ACCEPTED;
   }
 

@@ -66,6 +66,7 @@ public final class Task {
   private boolean isWaitingForStore;
   private long processedRecords;
   private long nanosPerRecord;
+  private long admittedBytes;
   private long executionNanos;
   private long reportedExecutionNanos;
 
@@ -272,6 +273,7 @@ public final class Task {
             stop == null ? "" : stop.reason(),
             ingress.takeAdmittedRecords(),
             processedRecords,
+            admittedBytes,
             executionNanos - reportedExecutionNanos,
             outbox.takeRecordCounts(),
             inbox.countUnprocessedRecords(),
@@ -281,6 +283,7 @@ public final class Task {
             outputs.countDeadLetters());
     nanosPerRecord = report.executionNanos() / Math.max(processedRecords, 1);
     processedRecords = 0;
+    admittedBytes = 0;
     reportedExecutionNanos = executionNanos;
     return report;
   }
@@ -293,6 +296,7 @@ public final class Task {
 
   void admit(Input input) {
     positions.advance(input);
+    admittedBytes += input.payload().length();
     inbox.add(input, services.loop().getWallTimeMs());
     services.groupCommit().onAdmitted(this, Block.getSizeBytes(input));
   }

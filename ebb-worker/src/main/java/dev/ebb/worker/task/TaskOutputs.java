@@ -67,7 +67,10 @@ final class TaskOutputs implements ChainOutput {
     releases.add(outbox.finishBlock(block.getOriginTimeMs()));
     for (OutputPartition partition : partitions.values()) {
       if (partition.hasOpenRecords()) {
+        long startOffset = partition.takeSnapshot().endOffset();
         releases.add(partition.finishBlock(block.timeMs()));
+        long recordCount = partition.takeSnapshot().endOffset() - startOffset;
+        releases.add(() -> services.metrics().addOutputs(block, recordCount));
         releases.add(() -> notifyWatchers(partition));
       }
     }

@@ -1,6 +1,7 @@
 package dev.ebb.worker.task;
 
 import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.control.CpuTime;
 import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.control.WorkerReport;
 import dev.ebb.cluster.io.EventLoop;
@@ -10,7 +11,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.HdrHistogram.Histogram;
 
@@ -18,10 +18,15 @@ import org.HdrHistogram.Histogram;
 public final class WorkerMetrics {
   private static final long MAX_LATENCY_MS = Duration.ofMinutes(10).toMillis();
 
-  private record Totals(long nanoTime, long busyNanos, long cpuNanos, Network.Traffic traffic) {}
+  /** All tasks run on one loop. */
+  private static final int CORE_COUNT = 1;
 
+  private record Totals(long nanoTime, long busyNanos, CpuTime cpuTime, Network.Traffic traffic) {}
+
+  private final EventLoop loop;
   private final Supplier<Totals> totals;
   private final Histogram latenciesMs = new Histogram(MAX_LATENCY_MS, 2);
+  private final Histogram outputLatenciesMs = new Histogram(MAX_LATENCY_MS, 1);
   private final Set<NodeId> peers = new HashSet<>();
   private final List<Integer> migrationPausesMs = new ArrayList<>();
   private Totals previous;
@@ -31,14 +36,12 @@ public final class WorkerMetrics {
   private long clientBytes;
   private long throttledBatches;
 
-  public WorkerMetrics(EventLoop loop, Network network, LongSupplier cpuNanos) {
+  public WorkerMetrics(EventLoop loop, Network network, Supplier<CpuTime> cpuTime) {
+    this.loop = loop;
     totals =
         () ->
             new Totals(
-                loop.getNanoTime(),
-                loop.getBusyNanos(),
-                cpuNanos.getAsLong(),
-                network.getTraffic());
+                loop.getNanoTime(), loop.getBusyNanos(), cpuTime.get(), network.getTraffic());
     previous = totals.get();
   }
 
@@ -64,9 +67,10 @@ public final class WorkerMetrics {
     var report =
         new WorkerReport(
             current.nanoTime - previous.nanoTime,
+            CORE_COUNT,
             current.busyNanos - previous.busyNanos,
             saturatedNanos,
-            current.cpuNanos - previous.cpuNanos,
+            current.cpuTime.subtract(previous.cpuTime),
             localRecords,
             remoteRecords,
             current.traffic.byteCount() - previous.traffic.byteCount() + clientBytes,
@@ -74,6 +78,7 @@ public final class WorkerMetrics {
             peers.size(),
             throttledBatches,
             (int) latenciesMs.getValueAtPercentile(99),
+            listOutputLatencies(),
             List.copyOf(migrationPausesMs),
             tasks);
     previous = current;
@@ -84,6 +89,7 @@ public final class WorkerMetrics {
     throttledBatches = 0;
     peers.clear();
     latenciesMs.reset();
+    outputLatenciesMs.reset();
     migrationPausesMs.clear();
     return report;
   }
@@ -102,5 +108,32 @@ public final class WorkerMetrics {
 
   void addLatency(long latencyMs, long recordCount) {
     latenciesMs.recordValueWithCount(Math.clamp(latencyMs, 0, MAX_LATENCY_MS), recordCount);
+  }
+
+  /** Divides the outputs of {@code block} among its inputs, since their causes are not tracked. */
+  void addOutputs(Block block, long outputCount) {
+    long nowMs = loop.getWallTimeMs();
+    long remainingInputs = block.countRecords();
+    long remainingOutputs = outputCount;
+    for (Input input : block.inputs()) {
+      long count =
+          Math.round(
+              (double) remainingOutputs * input.recordCount() / Math.max(1, remainingInputs));
+      outputLatenciesMs.recordValueWithCount(
+          Math.clamp(nowMs - input.originTimeMs(), 0, MAX_LATENCY_MS), count);
+      remainingInputs -= input.recordCount();
+      remainingOutputs -= count;
+    }
+  }
+
+  private List<WorkerReport.LatencyCount> listOutputLatencies() {
+    var counts = new ArrayList<WorkerReport.LatencyCount>();
+    for (var bucket : outputLatenciesMs.recordedValues()) {
+      counts.add(
+          new WorkerReport.LatencyCount(
+              (int) outputLatenciesMs.medianEquivalentValue(bucket.getValueIteratedTo()),
+              bucket.getCountAtValueIteratedTo()));
+    }
+    return counts;
   }
 }

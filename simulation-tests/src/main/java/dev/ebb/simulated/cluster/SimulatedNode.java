@@ -9,6 +9,7 @@ import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.control.CoordinatorClient;
+import dev.ebb.cluster.control.CpuTime;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.metadata.Member;
@@ -193,7 +194,7 @@ public final class SimulatedNode {
         cluster.getSimulation().getObjectStore(),
         payload -> BATCH_CODEC.decode(new Decoder(payload)),
         cluster.getConfig().cacheBytes(),
-        loop::getBusyNanos);
+        () -> CpuTime.ofLoop(loop.getBusyNanos()));
   }
 
   private NodeDescriptor createDescriptor(Incarnation incarnation) {

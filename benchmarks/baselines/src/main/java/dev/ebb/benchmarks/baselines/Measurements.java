@@ -71,7 +71,8 @@ final class Measurements {
     }
     workers.merge(
         worker,
-        new WorkerAverages(report.cpuNanos() / 1e9 / seconds, executionLoad, standardLoad),
+        new WorkerAverages(
+            report.cpuTime().servingNanos() / 1e9 / seconds, executionLoad, standardLoad),
         (old, latest) ->
             new WorkerAverages(
                 blend(old.load(), latest.load()),

@@ -1,0 +1,18 @@
+package dev.ebb.planner;
+
+/**
+ * The band in which the most loaded worker is kept. Its width keeps noise from moving tasks.
+ *
+ * @param targetLoad the load that a new worker count is chosen for
+ */
+record LoadLimits(double targetLoad) {
+  /** Returns the load above which a worker gives up tasks. */
+  double getRebalanceLoad() {
+    return targetLoad + 0.25 * (1 - targetLoad);
+  }
+
+  /** Returns the load above which workers are added, if moving tasks does not suffice. */
+  double getScaleOutLoad() {
+    return targetLoad + 0.3 * (1 - targetLoad);
+  }
+}

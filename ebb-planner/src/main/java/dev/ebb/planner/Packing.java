@@ -1,0 +1,46 @@
+package dev.ebb.planner;
+
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The fewest hypothetical workers for a rate, regardless of the present placement.
+ *
+ * @param rate the requested rate, or a lower one if {@code isLimitedByMessaging}
+ */
+record Packing(double rate, List<Bin> bins, boolean isLimitedByMessaging) {
+  private static final int BISECTION_STEPS = 6;
+
+  /** Packs to the target load. The result has no bins if no rate fits at all. */
+  static Packing compute(double rate, Situation situation) {
+    Optional<List<Bin>> bins = packTasks(rate, situation);
+    if (bins.isPresent()) {
+      return new Packing(rate, bins.get(), false);
+    }
+    var best = new Packing(0, List.of(), true);
+    double highRate = rate;
+    for (int step = 0; step < BISECTION_STEPS; step++) {
+      double middleRate = (best.rate() + highRate) / 2;
+      bins = packTasks(middleRate, situation);
+      if (bins.isPresent()) {
+        best = new Packing(middleRate, bins.get(), true);
+      } else {
+        highRate = middleRate;
+      }
+    }
+    return best;
+  }
+
+  private static Optional<List<Bin>> packTasks(double rate, Situation situation) {
+    Bin.Capacity capacity = situation.pool().getSpareCapacity();
+    double targetLoad = situation.limits().targetLoad();
+    // The workers share the logs' replicas, so the model needs their count in advance.
+    LoadModel single = situation.createModel(rate, 1);
+    double workerCount =
+        (single.getProcessingLoad() + single.getFixedLoad()) / capacity.speed() / targetLoad;
+    LoadModel model =
+        situation.createModel(
+            rate, (int) Math.min(situation.tasks().size(), Math.ceil(workerCount)));
+    return new Packer(model, situation.tasks(), capacity).packWithin(targetLoad);
+  }
+}

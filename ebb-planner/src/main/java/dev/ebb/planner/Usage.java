@@ -1,0 +1,21 @@
+package dev.ebb.planner;
+
+/** The work of one worker in one second, measured or predicted. */
+record Usage(
+    double executionNanos,
+    double localRecords,
+    double remoteRecords,
+    double byteCount,
+    double messageCount) {
+  /** Returns the quantity that {@code term} puts a cost on. */
+  double getAmount(CostTerm term) {
+    return switch (term) {
+      case EXECUTION -> executionNanos;
+      case LOCAL_HANDOFFS -> localRecords;
+      case REMOTE_HANDOFFS -> remoteRecords;
+      case BYTES -> byteCount;
+      case MESSAGES -> messageCount;
+      case BASE -> 1;
+    };
+  }
+}
