@@ -59,7 +59,7 @@ function createEdge(source, target, rate, maxRate) {
   const label =
     sourceY === targetY
       ? { x: middleX, y: sourceY - 10, "text-anchor": "middle" }
-      : { x: middleX + 10, y: (sourceY + targetY) / 2 + 4 };
+      : { x: middleX - 10, y: (sourceY + targetY) / 2 + 4, "text-anchor": "end" };
   return [
     createSvg("path", { class: "edge", d: path, "stroke-width": 1.5 + (6 * rate) / maxRate }),
     createSvg("text", label, `${formatCompact(rate)}/s`),
