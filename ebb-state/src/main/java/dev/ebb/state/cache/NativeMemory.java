@@ -19,9 +19,6 @@ final class NativeMemory {
   private static final boolean IS_LITTLE_ENDIAN =
       ByteOrder.nativeOrder().equals(ByteOrder.LITTLE_ENDIAN);
 
-  /** A bulk copy ends in a masked store, which stalls the loads that follow it at once. */
-  private static final int MAX_WORD_COPY_BYTES = 128;
-
   private static final Cleaner CLEANER = Cleaner.create();
 
   private final Long2LongOpenHashMap sizesByAddress;
@@ -74,16 +71,7 @@ final class NativeMemory {
 
   static void read(long address, byte[] target, int offset, int length) {
     Objects.checkFromIndexSize(offset, length, target.length);
-    if (length < Long.BYTES || length > MAX_WORD_COPY_BYTES) {
-      UnsafeApi.copyMemory(null, address, target, ARRAY_BASE + offset, length);
-      return;
-    }
-    int lastIndex = length - Long.BYTES;
-    for (int index = 0; index < lastIndex; index += Long.BYTES) {
-      UnsafeApi.putLong(target, ARRAY_BASE + offset + index, UnsafeApi.getLong(address + index));
-    }
-    UnsafeApi.putLong(
-        target, ARRAY_BASE + offset + lastIndex, UnsafeApi.getLong(address + lastIndex));
+    UnsafeApi.copyMemory(null, address, target, ARRAY_BASE + offset, length);
   }
 
   static void write(long address, byte[] source, int offset, int length) {

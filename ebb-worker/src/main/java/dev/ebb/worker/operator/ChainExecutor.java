@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,7 @@ public final class ChainExecutor {
   private final Map<Integer, Operator> operatorsByStage = new HashMap<>();
   private final @Nullable Operator[] targetsByEdge;
   private final Edge[] edges;
+  private final @Nullable ParsePrefix prefix;
   private final Decoder decoder = new Decoder(Bytes.EMPTY);
 
   public ChainExecutor(
@@ -77,6 +79,7 @@ public final class ChainExecutor {
             new Router(chain, edge, targetsByEdge[edge.id()], upstream.checksum));
       }
     }
+    prefix = ParsePrefix.find(operators, topology.graph().getEdges());
     for (CombineBuffer buffer : combineBuffers) {
       ((CombineOperator) Objects.requireNonNull(operatorsByStage.get(buffer.stageIndex())))
           .restore(buffer);
@@ -94,6 +97,24 @@ public final class ChainExecutor {
   /** Offers a record of the input topic of a source chain. */
   public void offerMessage(Message message) {
     operators[0].emit(message);
+    operators[0].routeAtNextDrain();
+  }
+
+  /** Records the current block in the form that {@link #offerParsed} takes, if the chain parses. */
+  public void startRecordingParsed() {
+    if (prefix != null) {
+      prefix.startRecording();
+    }
+  }
+
+  /** Returns the block's batches, or null if they were not recorded or cannot stand for it. */
+  public @Nullable List<Bytes> finishRecordingParsed() {
+    return prefix == null ? null : prefix.finishRecording();
+  }
+
+  /** Offers one recorded batch, to be drained by itself, and returns its number of records. */
+  public int offerParsed(Bytes batch) {
+    return Objects.requireNonNull(prefix).restoreBatch(batch);
   }
 
   /** Offers a record that another task's {@link ChainOutput#appendHandoff} received. */
@@ -102,21 +123,25 @@ public final class ChainExecutor {
     Edge edge = edges[(int) decoder.readVarLong()];
     Operator target = Objects.requireNonNull(targetsByEdge[edge.id()]);
     KeyType<Object> keyType = edge.target().keyType();
+    Function<Object, Object> keySelector = edge.input().keySelector();
     try {
-      Object key = keyType == null ? null : keyType.codec().decode(decoder);
+      // Selecting a key again costs less than sending and logging it.
+      Object key = keyType == null || keySelector != null ? null : keyType.codec().decode(decoder);
       Object record = Objects.requireNonNull(edge.input().codec().decode(decoder));
+      if (keySelector != null) {
+        key = Objects.requireNonNull(keySelector.apply(record));
+      }
       target
           .getInputs()
           .add(record, key == null ? BatchKeys.NO_KEY : chain.getKeys().add(key), edge);
     } catch (Exception | AssertionError e) {
-      chain.sendDeadLetter(edge.target(), new Message(null, encoded), e, target.checksum);
+      target.rejectInput(encoded, e);
     }
   }
 
   /** Keeps a producer's batch that cannot be decoded, as one dead letter. */
   public void rejectBatch(Bytes payload, DecodingException cause) {
-    chain.sendDeadLetter(
-        operators[0].stage, new Message(null, payload), cause, operators[0].checksum);
+    operators[0].rejectInput(payload, cause);
   }
 
   /**
@@ -126,9 +151,7 @@ public final class ChainExecutor {
    * @throws dev.ebb.state.StateUnavailableException if it must wait for a remote read
    */
   public boolean drain(BooleanSupplier shouldYield) {
-    if (operators[0].stage.operation() instanceof Stage.Source) {
-      operators[0].routeOutputs();
-    }
+
     while (true) {
       for (Operator operator : operators) {
         if (!operator.drainInputs(shouldYield)) {

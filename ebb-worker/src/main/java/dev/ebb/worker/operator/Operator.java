@@ -1,13 +1,17 @@
 package dev.ebb.worker.operator;
 
 import dev.ebb.api.Context;
+import dev.ebb.api.Message;
 import dev.ebb.api.OutputTag;
 import dev.ebb.api.Stage;
+import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.state.StateUnavailableException;
 import dev.ebb.worker.deploy.Edge;
 import dev.ebb.worker.keyed.BatchKeys;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -36,6 +40,9 @@ abstract class Operator implements Context<Object> {
   private int nextInputIndex;
   private int keyIndex = BatchKeys.NO_KEY;
   private long callNumber;
+  private long failureCount;
+  private boolean mustRoute;
+  private @Nullable Runnable outputObserver;
   private @Nullable RandomGenerator random;
 
   Operator(ChainContext chain, Stage stage) {
@@ -100,6 +107,9 @@ abstract class Operator implements Context<Object> {
   final boolean drainInputs(BooleanSupplier shouldYield) {
     RecordBatch batch = inputs;
     if (batch == null) {
+      if (mustRoute) {
+        routeOutputs();
+      }
       return true;
     }
     if (nextInputIndex == 0) {
@@ -136,7 +146,43 @@ abstract class Operator implements Context<Object> {
     dropRandom();
   }
 
+  /** Has outputs that came from outside a call routed when it is this stage's turn. */
+  final void routeAtNextDrain() {
+    mustRoute = true;
+  }
+
+  /** Runs {@code observer} before each batch of outputs is routed. */
+  final void observeOutputs(@Nullable Runnable observer) {
+    outputObserver = observer;
+  }
+
+  final List<OutputPort> listOutputs() {
+    var ports = new ArrayList<>(List.of(mainOutput));
+    ports.addAll(sideOutputs.values());
+    return ports;
+  }
+
+  /** Returns how many of the stage's inputs have become dead letters. */
+  final long getFailureCount() {
+    return failureCount;
+  }
+
+  final void rejectInput(
+      @Nullable Object key, Object record, Codec<Object> codec, Throwable cause) {
+    failureCount++;
+    chain.sendDeadLetter(stage, key, record, codec, cause, checksum);
+  }
+
+  final void rejectInput(Bytes undecodable, Throwable cause) {
+    failureCount++;
+    chain.sendDeadLetter(stage, new Message(null, undecodable), cause, checksum);
+  }
+
   final void routeOutputs() {
+    mustRoute = false;
+    if (outputObserver != null) {
+      outputObserver.run();
+    }
     mainOutput.routeBatch();
     sideOutputs.values().forEach(OutputPort::routeBatch);
   }
@@ -189,8 +235,7 @@ abstract class Operator implements Context<Object> {
     } catch (Exception | AssertionError e) {
       abortCall();
       Codec<Object> codec = chain.getEdge(batch.getEdgeId(index)).input().codec();
-      chain.sendDeadLetter(
-          stage, chain.findKey(keyIndex), batch.getRecord(index), codec, e, checksum);
+      rejectInput(chain.findKey(keyIndex), batch.getRecord(index), codec, e);
     }
   }
 

@@ -1,5 +1,9 @@
 package dev.ebb.worker.operator;
 
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.Encoder;
+import dev.ebb.worker.keyed.BatchKeys;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +38,28 @@ final class OutputPort {
     if (batch != null && callNumber == lastCallNumber) {
       batch.truncate(sizeBeforeLastCall);
     }
+  }
+
+  /** Appends the batch so far, unless no stage reads it. */
+  void encodeBatch(Encoder encoder) {
+    if (batch == null || routers.isEmpty()) {
+      encoder.writeVarLong(0);
+      return;
+    }
+    Codec<Object> codec = routers.getFirst().getCodec();
+    encoder.writeVarLong(batch.size());
+    for (int index = 0; index < batch.size(); index++) {
+      codec.encode(batch.getRecord(index), encoder);
+    }
+  }
+
+  /** Adds what {@link #encodeBatch} wrote, without keys, and returns the number of records. */
+  int decodeBatch(Decoder decoder) {
+    int recordCount = Math.toIntExact(decoder.readVarLong());
+    for (int index = 0; index < recordCount; index++) {
+      add(routers.getFirst().getCodec().decode(decoder), BatchKeys.NO_KEY, 0);
+    }
+    return recordCount;
   }
 
   void routeBatch() {

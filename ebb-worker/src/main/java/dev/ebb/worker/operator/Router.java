@@ -34,6 +34,10 @@ final class Router {
     shardCount = chain.topology.getShardCount(targetChain);
   }
 
+  Codec<Object> getCodec() {
+    return codec;
+  }
+
   void route(RecordBatch batch, boolean isLastReader) {
     if (localTarget != null && keySelector == null) {
       localTarget.addInputs(batch, edge, isLastReader);
@@ -61,7 +65,9 @@ final class Router {
       localTarget.getInputs().add(record, chain.getKeys().add(key), edge);
     } else {
       Encoder handoff = beginHandoff();
-      keyType.codec().encode(key, handoff);
+      if (keySelector == null) {
+        keyType.codec().encode(key, handoff);
+      }
       sendHandoff(handoff, record, shard);
     }
   }

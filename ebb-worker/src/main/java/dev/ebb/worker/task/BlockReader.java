@@ -40,7 +40,11 @@ final class BlockReader {
         executor.offerHandoff(handoffs.readBytes());
         count++;
       } else if (nextInputIndex < block.inputs().size()) {
-        openInput(block.inputs().get(nextInputIndex++), executor);
+        Input input = block.inputs().get(nextInputIndex++);
+        if (input instanceof Input.Parsed) {
+          return Math.max(1, executor.offerParsed(input.payload()));
+        }
+        openInput(input, executor);
       } else {
         break;
       }

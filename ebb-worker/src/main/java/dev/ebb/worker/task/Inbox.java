@@ -70,6 +70,15 @@ final class Inbox {
     return taken;
   }
 
+  boolean isUnlogged(Block block) {
+    return !unloggedBlocks.isEmpty() && unloggedBlocks.getFirst().number() <= block.number();
+  }
+
+  /** Has {@code equivalent} logged in place of the block with its number, unless it is too late. */
+  void replaceUnlogged(Block equivalent) {
+    unloggedBlocks.replaceAll(block -> block.number() == equivalent.number() ? equivalent : block);
+  }
+
   /** Returns the next block to process, or null if there is none. */
   @Nullable Block peekUnprocessed() {
     return unprocessedBlocks.peekFirst();

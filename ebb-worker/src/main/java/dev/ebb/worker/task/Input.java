@@ -40,4 +40,20 @@ public sealed interface Input {
       long originTimeMs,
       Bytes payload)
       implements Input {}
+
+  /**
+   * One batch of what the chain's first stages made of a block. It is never admitted: see {@link
+   * BlockCompactor}. The block's other inputs count its records and give their origin.
+   */
+  record Parsed(Bytes payload) implements Input {
+    @Override
+    public int recordCount() {
+      return 0;
+    }
+
+    @Override
+    public long originTimeMs() {
+      return Long.MAX_VALUE;
+    }
+  }
 }

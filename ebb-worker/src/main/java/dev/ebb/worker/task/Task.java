@@ -55,6 +55,7 @@ public final class Task {
   private final TaskOutputs outputs;
   private final Ingress ingress;
   private final ChainExecutor executor;
+  private final BlockCompactor compactor;
   private final Lookahead lookahead;
   private final ArrayDeque<Runnable> betweenBlocksActions = new ArrayDeque<>();
   private Phase phase = Phase.REPLAYING;
@@ -82,6 +83,7 @@ public final class Task {
     ingress = new Ingress(this, services, positions, inbox, outbox);
     executor =
         new ChainExecutor(id, services.topology(), state, outputs, snapshot.combineBuffers());
+    compactor = new BlockCompactor(executor, inbox);
     lookahead = new Lookahead(id, services, state);
   }
 
@@ -380,6 +382,7 @@ public final class Task {
       Block block = Objects.requireNonNull(inbox.peekUnprocessed());
       currentBlock = new BlockReader(block, services.batchDecoder());
       executor.beginBlock(block.number(), block.timeMs());
+      compactor.beginBlock(block);
     }
     BlockReader reader = currentBlock;
     if (!executor.drain(shouldYield)) {
@@ -388,6 +391,7 @@ public final class Task {
     int recordCount = reader.offerBatch(executor);
     processedRecords += recordCount;
     if (recordCount == 0) {
+      compactor.finishBlock(reader.getBlock());
       verifyBlock(reader.getBlock());
     }
   }

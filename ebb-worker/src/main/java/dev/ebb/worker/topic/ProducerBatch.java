@@ -41,6 +41,19 @@ public record ProducerBatch(
         RecordFingerprint.NONE);
   }
 
+  /** Returns a batch that takes up the same sequence numbers, and delivers no records. */
+  public ProducerBatch removePayload() {
+    return new ProducerBatch(
+        producerId,
+        producerEpoch,
+        baseSequence,
+        recordCount,
+        fingerprint,
+        Bytes.EMPTY,
+        sessionId,
+        lastRecord);
+  }
+
   public ProducerBatch removeProducerId() {
     return new ProducerBatch(NO_PRODUCER_ID, 0, 0, recordCount, fingerprint, payload);
   }

@@ -6,6 +6,7 @@ import dev.ebb.api.KeyType;
 import dev.ebb.api.KeyedContext;
 import dev.ebb.api.KeyedProcessFunction;
 import dev.ebb.api.Message;
+import dev.ebb.api.OutputTag;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.Stream;
 import dev.ebb.api.codec.Bytes;
@@ -122,6 +123,54 @@ class ChainExecutorTest {
     runBlock(second, 1050);
 
     assertThat(listOutputs()).containsExactly("a1a2", "b1b2");
+  }
+
+  @Test
+  void replaysRecordedBlockWithoutItsParsingStages() {
+    var tooLong = new OutputTag<>("too-long", Codecs.STRING);
+    var parsedWords = new ArrayList<String>();
+    Stream<String> checked =
+        words.flatMap(
+            "check",
+            (word, context) -> {
+              parsedWords.add(word);
+              if (word.length() > 3) {
+                context.emit(tooLong, word);
+              } else {
+                context.emit(word);
+              }
+            },
+            Codecs.STRING);
+    checked.getSideOutput(tooLong).sinkTo("rejects", _ -> new Message(null, Bytes.encodeUtf8("?")));
+    sinkWords(checked.keyBy(Integer::valueOf, KeyType.INT));
+    ChainExecutor original = createExecutor(List.of());
+    original.startRecordingParsed();
+    runBlock(original, 0, "1", "three", "two", "2");
+    List<Bytes> batches = original.finishRecordingParsed();
+    List<Message> expectedOutputs = List.copyOf(outputs);
+    outputs.clear();
+    parsedWords.clear();
+
+    ChainExecutor replay = createExecutor(List.of());
+    replay.beginBlock(0, 0);
+    assertThat(replay.offerParsed(batches.getFirst())).isEqualTo(4);
+    replay.drain(() -> false);
+
+    assertThat(parsedWords).isEmpty();
+    assertThat(outputs).hasSize(3).isEqualTo(expectedOutputs);
+    assertThat(deadLetters).hasSize(2).allMatch(deadLetters.getFirst()::equals);
+    assertThat(replay.getChecksums()).isEqualTo(original.getChecksums());
+  }
+
+  @Test
+  void recordsNoBlockInWhichAParsingStageFailed() {
+    sinkWords(words.map("shorten", word -> word.substring(2), Codecs.STRING));
+    ChainExecutor executor = createExecutor(List.of());
+    executor.startRecordingParsed();
+
+    runBlock(executor, 0, "long", "x");
+
+    assertThat(executor.finishRecordingParsed()).isNull();
   }
 
   private static void sinkWords(Stream<String> stream) {

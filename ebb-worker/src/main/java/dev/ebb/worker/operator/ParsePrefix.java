@@ -1,0 +1,98 @@
+package dev.ebb.worker.operator;
+
+import dev.ebb.api.Stage;
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.Encoder;
+import dev.ebb.worker.deploy.Edge;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stateless stages that begin a source chain, if they form a line. They usually parse, so their
+ * outputs are a smaller account of a block than its inputs, and the log can hold those instead. A
+ * replay then skips these stages, and gives the outputs back to the last of them to route.
+ */
+final class ParsePrefix {
+  private final List<Operator> operators;
+  private final Operator last;
+  private @Nullable List<Bytes> recordedBatches;
+  private long failureCountAtStart;
+  private int previousBatchBytes;
+
+  private ParsePrefix(List<Operator> operators) {
+    this.operators = operators;
+    last = operators.getLast();
+  }
+
+  /** Returns the prefix of a chain with {@code operators}, or null if it has none. */
+  static @Nullable ParsePrefix find(Operator[] operators, List<Edge> edges) {
+    if (!(operators[0].stage.operation() instanceof Stage.Source)) {
+      return null;
+    }
+    int length = 1;
+    while (length < operators.length
+        && isOnlyReader(operators[length].stage, operators[length - 1].stage, edges)) {
+      length++;
+    }
+    return length > 1 ? new ParsePrefix(List.of(operators).subList(0, length)) : null;
+  }
+
+  /** Starts to record the outputs of each batch. */
+  void startRecording() {
+    recordedBatches = new ArrayList<>();
+    failureCountAtStart = countFailures();
+    last.observeOutputs(this::recordBatch);
+  }
+
+  /** Returns the encoded outputs of each batch, or null if they do not tell all that happened. */
+  @Nullable List<Bytes> finishRecording() {
+    last.observeOutputs(null);
+    List<Bytes> batches = recordedBatches;
+    recordedBatches = null;
+    return countFailures() == failureCountAtStart ? batches : null;
+  }
+
+  /** Gives one recorded batch to the last stage, and returns its number of records. */
+  int restoreBatch(Bytes batch) {
+    var decoder = new Decoder(batch);
+    int recordCount = 0;
+    for (OutputPort port : last.listOutputs()) {
+      recordCount += port.decodeBatch(decoder);
+    }
+    last.routeAtNextDrain();
+    return recordCount;
+  }
+
+  private void recordBatch() {
+    List<Bytes> batches = recordedBatches;
+    if (batches == null) {
+      return;
+    }
+    var encoder = new Encoder(previousBatchBytes + 64);
+    try {
+      last.listOutputs().forEach(port -> port.encodeBatch(encoder));
+    } catch (Exception | AssertionError _) {
+      recordedBatches = null; // Only a handoff may fail for a codec.
+      return;
+    }
+    previousBatchBytes = encoder.getSize();
+    batches.add(encoder.asBytes());
+  }
+
+  private long countFailures() {
+    return operators.stream().mapToLong(Operator::getFailureCount).sum();
+  }
+
+  private static boolean isOnlyReader(Stage stage, Stage upstream, List<Edge> edges) {
+    return stage.operation() instanceof Stage.FlatMap
+        && stage.keyType() == null
+        && stage.inputs().size() == 1
+        && edges.stream()
+            .filter(edge -> edge.upstream().index() == upstream.index())
+            .map(edge -> edge.target().index())
+            .toList()
+            .equals(List.of(stage.index()));
+  }
+}
