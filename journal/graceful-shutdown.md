@@ -32,13 +32,15 @@ A drain took 6 to 8 s in the calmer runs. Probably 5 s of that is the delay befo
 | 10,000, 5,000 | 29 | lowest id | 999 ms | 322 ms | 849 ms | correct |
 | 10,000, 5,000 | 17 | earliest join | 890 ms | 169 ms | 387 ms | correct |
 | 50,000, 40,000 | 81 | earliest join | over 8 s | | | none: the load ended before the last restart |
+| 50,000, 40,000 | 51 | earliest join | 841 ms | 252 ms | 422 ms | correct |
 
 The first version gave the leadership to the lowest id, which in a rolling restart is a JVM that joined seconds before.
 The 1,265 ms window began with that handover. The gain of choosing the earliest join is not isolated, since the machine was also calmer.
 The second run had `nice -10`, which did not shield it: the kernel schedules sessions as groups.
 
 Every node is cold at the end of such a restart, and compilation dominates: the cluster used 1.7 to 2 cores at
-10,000 positions/s. The 50,000 rows say more about the machine than about the protocol, and need repeating on idle CPUs.
+10,000 positions/s. The slow runs coincide with the machine's highest loads, and no run had idle CPUs. The last row is also of a later
+commit, with a changed planner.
 
 ## Not tried
 
