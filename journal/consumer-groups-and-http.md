@@ -31,3 +31,12 @@ from an evicted one, which needs [ids that rise with time](producer-epochs.md).
 Logging each deletion would make it a part of the replay, for nothing: user code cannot see output chunks, and their
 numbers do not change. Age counts from the block's time. By record timestamps, as in Kafka, a backfill of old events
 would be deleted as it is written.
+
+## Connectors
+
+A source that commits its offsets to Kafka repeats records after a crash, so the receiving task stores the offset. It
+is the fingerprint of the source's last batch in the producer table, where sources are never evicted. An append first
+reads the position, and then writes under its sequence number, which makes it a compare-and-set. That costs a second
+round trip per batch, and saves a second table.
+
+A sink cannot use `sendOffsetsToTransaction`: those offsets must name partitions of the Kafka cluster, and they expire.

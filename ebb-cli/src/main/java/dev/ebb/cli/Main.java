@@ -6,6 +6,7 @@ import dev.ebb.cli.admin.PlanCommand;
 import dev.ebb.cli.admin.ResumeCommand;
 import dev.ebb.cli.admin.ScaleCommand;
 import dev.ebb.cli.admin.StatusCommand;
+import dev.ebb.cli.client.ConnectCommand;
 import dev.ebb.cli.client.ConsumeCommand;
 import dev.ebb.cli.client.ProduceCommand;
 import dev.ebb.cli.client.StateCommand;
@@ -40,6 +41,7 @@ import picocli.CommandLine.ScopeType;
       StatusCommand.class,
       ProduceCommand.class,
       ConsumeCommand.class,
+      ConnectCommand.class,
       TopicsCommand.class,
       StateCommand.class,
       PlanCommand.class,

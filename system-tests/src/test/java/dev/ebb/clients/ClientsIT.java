@@ -6,7 +6,6 @@ import static org.awaitility.Awaitility.await;
 import dev.ebb.benchmarks.cluster.CpuSet;
 import dev.ebb.benchmarks.cluster.LocalCluster;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -263,14 +262,11 @@ class ClientsIT {
             cluster.getAdminUri().toString(),
             "GROUP",
             group);
-    try {
-      programs.add(
-          new Program(
-              command.stream().map(argument -> values.getOrDefault(argument, argument)).toList(),
-              directory));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    programs.add(
+        new Program(
+            command.stream().map(argument -> values.getOrDefault(argument, argument)).toList(),
+            directory));
+
     return programs.getLast();
   }
 

@@ -21,15 +21,19 @@ final class Program implements AutoCloseable {
   private final Process process;
   private final PrintWriter input;
 
-  Program(List<String> command, Path directory) throws IOException {
+  Program(List<String> command, Path directory) {
     this.command = command;
-    outputFile = Files.createTempFile(directory, "output", ".txt");
-    errorFile = Files.createTempFile(directory, "error", ".txt");
-    process =
-        new ProcessBuilder(command)
-            .redirectOutput(outputFile.toFile())
-            .redirectError(errorFile.toFile())
-            .start();
+    try {
+      outputFile = Files.createTempFile(directory, "output", ".txt");
+      errorFile = Files.createTempFile(directory, "error", ".txt");
+      process =
+          new ProcessBuilder(command)
+              .redirectOutput(outputFile.toFile())
+              .redirectError(errorFile.toFile())
+              .start();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     input = new PrintWriter(process.getOutputStream(), true, StandardCharsets.UTF_8);
   }
 

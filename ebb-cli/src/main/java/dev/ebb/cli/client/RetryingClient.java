@@ -17,7 +17,7 @@ final class RetryingClient implements AutoCloseable {
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
   private final AdminClient client;
-  private boolean hasConnected;
+  private volatile boolean hasConnected;
 
   RetryingClient(AdminClient client) {
     this.client = client;

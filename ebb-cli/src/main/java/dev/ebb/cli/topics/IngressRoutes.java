@@ -62,11 +62,7 @@ public final class IngressRoutes {
 
   private int writeBody(Request request, byte[] body) {
     var query = new QueryParameters(request, Set.of("producer", "sequence", "key", "first_line"));
-    RelayMessage.Topic topic = client.getTopic(request.pathSuffix());
-    if (!topic.isInput()) {
-      throw TopicRoutes.createInvalid(
-          "topic '" + topic.getName() + "' is an output of the pipeline, and is read-only");
-    }
+    RelayMessage.Topic topic = TopicRoutes.getInputTopic(client, request.pathSuffix());
     long firstLineNumber =
         query.find("first_line") == null ? 1 : query.getNumber("first_line", Long.MAX_VALUE / 2);
     var writer = new TopicWriter(client, topic, identifyRequest(query, topic.settings(), body));

@@ -56,10 +56,11 @@ public final class TopicRoutes {
     return List.of(
         createRoute("POST", "/producers", Right.PRODUCE, _ -> ingress.createProducer()),
         createRoute("POST", "/topics/*", Right.PRODUCE, ingress::writeLines),
+        createRoute("POST", "/sources/*", Right.PRODUCE, new SourceRoute(client)::appendRecords),
         createRoute("POST", "/reads/*", Right.CONSUME, reads::readRecords),
-        createRoute("GET", "/topics", Right.ADMINISTER, _ -> topics.listTopics()),
+        createRoute("GET", "/topics", Right.MONITOR, _ -> topics.listTopics()),
         createRoute("POST", "/topic-settings/*", Right.ADMINISTER, topics::configureTopic),
-        createRoute("GET", "/state", Right.ADMINISTER, topics::readState));
+        createRoute("GET", "/state", Right.CONSUME, topics::readState));
   }
 
   static <T> T parseBody(Request request, Class<T> type) throws IOException {
@@ -77,6 +78,14 @@ public final class TopicRoutes {
     } catch (JacksonException e) {
       throw createInvalid("the body is invalid: " + e.getOriginalMessage());
     }
+  }
+
+  static RelayMessage.Topic getInputTopic(TopicClient client, String name) {
+    RelayMessage.Topic topic = client.getTopic(name);
+    if (!topic.isInput()) {
+      throw createInvalid("topic '" + name + "' is an output of the pipeline, and is read-only");
+    }
+    return topic;
   }
 
   static RelayException createInvalid(String message) {

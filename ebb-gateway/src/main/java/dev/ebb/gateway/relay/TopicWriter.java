@@ -93,22 +93,28 @@ public final class TopicWriter {
     }
   }
 
+  static ProduceResult readResult(Body answer) {
+    return switch (answer) {
+      case RelayMessage.Invalid(String reason) -> throw new RelayException(Kind.INVALID, reason);
+      case RelayMessage.Produced(ProduceResult result) -> result;
+      default -> new ProduceResult.NotLeader();
+    };
+  }
+
+  static RelayException createRetriableError(ProduceResult result) {
+    return result instanceof ProduceResult.Refused
+        ? new RelayException(
+            Kind.OVERLOADED, "backpressure: a partition has no capacity, so repeat the request")
+        : new RelayException(
+            Kind.UNAVAILABLE, "a partition is moving, recovering or stalled: repeat the request");
+  }
+
   private @Nullable RelayException findError(Body answer) {
-    if (answer instanceof RelayMessage.Invalid(String reason)) {
-      return new RelayException(Kind.INVALID, reason);
-    }
-    ProduceResult result =
-        answer instanceof RelayMessage.Produced produced
-            ? produced.result()
-            : new ProduceResult.NotLeader();
+    ProduceResult result = readResult(answer);
     return switch (result) {
       case ProduceResult.Acknowledged _ -> null;
-      case ProduceResult.NotLeader() ->
-          new RelayException(
-              Kind.UNAVAILABLE, "a partition is moving, recovering or stalled: repeat the request");
-      case ProduceResult.Refused() ->
-          new RelayException(
-              Kind.OVERLOADED, "backpressure: a partition has no capacity, so repeat the request");
+      case ProduceResult.NotLeader _, ProduceResult.Refused _ -> createRetriableError(result);
+      case ProduceResult.Position _ -> throw new IllegalStateException("a batch has no records");
       case ProduceResult.StaleEpoch() ->
           new RelayException(
               Kind.CONFLICT,

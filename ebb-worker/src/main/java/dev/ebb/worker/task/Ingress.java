@@ -107,6 +107,7 @@ final class Ingress {
         switch (verdict) {
           case NEXT -> new ProduceResult.Acknowledged(producers.getNextOffset());
           case DUPLICATE -> new ProduceResult.Acknowledged(producers.findOffset(batch));
+          case QUERY -> producers.describePosition(batch);
           case AFTER_GAP -> new ProduceResult.Refused();
           case STALE_EPOCH -> new ProduceResult.StaleEpoch();
           case REUSED_SEQUENCE -> new ProduceResult.ReusedSequence();

@@ -1,6 +1,7 @@
 package dev.ebb.worker.task;
 
 import dev.ebb.worker.topic.BatchDecoder;
+import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;
 import dev.ebb.worker.topic.RecordFingerprint;
 import java.util.LinkedHashMap;
@@ -14,6 +15,7 @@ import java.util.List;
  */
 public final class ProducerTable {
   static final int MAX_PRODUCER_COUNT = 10_000;
+  static final int MAX_SOURCE_COUNT = MAX_PRODUCER_COUNT / 2;
 
   /**
    * The table in a {@link TaskSnapshot}.
@@ -32,6 +34,8 @@ public final class ProducerTable {
   enum Verdict {
     NEXT,
     DUPLICATE,
+    /** Has no records, and asks for the producer's position. */
+    QUERY,
     AFTER_GAP,
     STALE_EPOCH,
     /** Has the sequence numbers of an admitted batch, and other records. */
@@ -61,12 +65,22 @@ public final class ProducerTable {
       return Verdict.NEXT;
     }
     ProducerPosition position = positions.get(batch.producerId());
+    if (position == null
+        && isSource(batch.producerId())
+        && positions.keySet().stream().filter(ProducerTable::isSource).count()
+            >= MAX_SOURCE_COUNT) {
+      return Verdict.POSSIBLE_DUPLICATE;
+    }
+    if (batch.recordCount() == 0) {
+      return Verdict.QUERY;
+    }
     if (position != null && batch.producerEpoch() <= position.epoch()) {
       return batch.producerEpoch() < position.epoch()
           ? Verdict.STALE_EPOCH
           : classifySequence(batch, position);
     }
-    boolean mayBeEvicted = position == null && batch.producerId() <= maxEvictedId;
+    boolean mayBeEvicted =
+        position == null && !isSource(batch.producerId()) && batch.producerId() <= maxEvictedId;
     boolean mayBeRenumbered =
         batch.producerEpoch() > 0 && !batch.lastRecord().equals(RecordFingerprint.NONE);
     // Only clients that renumber are known to keep their timestamps in a retry.
@@ -93,7 +107,12 @@ public final class ProducerTable {
     }
     nextOffset += batch.recordCount();
     if (positions.size() > MAX_PRODUCER_COUNT) {
-      ProducerPosition evicted = positions.pollFirstEntry().getValue();
+      ProducerPosition evicted =
+          positions.values().stream()
+              .filter(each -> !isSource(each.producerId()))
+              .findFirst()
+              .orElseThrow();
+      positions.remove(evicted.producerId());
       maxEvictedId = Math.max(maxEvictedId, evicted.producerId());
       evictedTimestampMs = Math.max(evictedTimestampMs, evicted.getMaxTimestampMs());
     }
@@ -108,6 +127,14 @@ public final class ProducerTable {
         .orElse(-1);
   }
 
+  ProduceResult.Position describePosition(ProducerBatch query) {
+    ProducerPosition position = positions.get(query.producerId());
+    return position == null
+        ? new ProduceResult.Position(0, 0)
+        : new ProduceResult.Position(
+            position.nextSequence(), position.unconfirmed().getLast().fingerprint());
+  }
+
   /** Starts a {@link Discontinuity}. */
   void skipAhead() {
     nextOffset = Discontinuity.skipAhead(nextOffset);
@@ -119,6 +146,10 @@ public final class ProducerTable {
 
   Snapshot takeSnapshot() {
     return new Snapshot(List.copyOf(positions.values()), maxEvictedId, evictedTimestampMs);
+  }
+
+  private static boolean isSource(long producerId) {
+    return producerId < ProducerBatch.NO_PRODUCER_ID;
   }
 
   private static Verdict classifySequence(ProducerBatch batch, ProducerPosition position) {

@@ -5,6 +5,11 @@ public sealed interface ProduceResult {
   /** The batch is durable, from this attempt or an earlier one. The offset is -1 if unknown. */
   record Acknowledged(long baseOffset) implements ProduceResult {}
 
+  /**
+   * Answers a batch without records, once the producer's earlier ones are durable. Both start at 0.
+   */
+  record Position(int nextSequence, long lastFingerprint) implements ProduceResult {}
+
   /** This worker does not serve the partition now. A retry at the leader is safe. */
   record NotLeader() implements ProduceResult {}
 

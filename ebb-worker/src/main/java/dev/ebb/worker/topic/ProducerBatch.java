@@ -5,7 +5,8 @@ import dev.ebb.api.codec.Bytes;
 /**
  * One batch of a producer, logged as it arrived.
  *
- * @param producerId {@link #NO_PRODUCER_ID} if retries cannot be recognized
+ * @param producerId {@link #NO_PRODUCER_ID} if retries cannot be recognized; a lower one belongs to
+ *     a source connector, and is never evicted
  * @param baseSequence the first record's number, which wraps to 0 after {@link Integer#MAX_VALUE}
  * @param fingerprint a hash of the records, which is the same in every retry
  * @param payload the records, in the form that the {@link BatchDecoder} reads

@@ -9,6 +9,7 @@ import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.worker.task.ProducerTable.Verdict;
 import dev.ebb.worker.topic.BatchDecoder;
+import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;
 import dev.ebb.worker.topic.RecordFingerprint;
 import java.util.List;
@@ -143,6 +144,21 @@ class ProducerTableTest {
     assertThat(classify(0, 0, "a")).isEqualTo(Verdict.POSSIBLE_DUPLICATE);
     assertThat(classify(0, 1, "b")).isEqualTo(Verdict.POSSIBLE_DUPLICATE);
     admit(1, 0, "c");
+  }
+
+  @Test
+  void neverEvictsASource() {
+    producerId = Long.MIN_VALUE;
+    admit(0, 0, "ab");
+    for (producerId = 1; producerId <= ProducerTable.MAX_PRODUCER_COUNT; producerId++) {
+      admit(0, 0, "a");
+    }
+
+    producerId = Long.MIN_VALUE;
+    assertThat(table.describePosition(createBatch(0, 0, "a")))
+        .isEqualTo(new ProduceResult.Position(2, "ab".hashCode()));
+    producerId++;
+    admit(0, 0, "a");
   }
 
   @Test

@@ -1,0 +1,90 @@
+package dev.ebb.gateway.relay;
+
+import dev.ebb.api.Message;
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.gateway.kafka.BatchEncoder;
+import dev.ebb.gateway.relay.RelayException.Kind;
+import dev.ebb.gateway.relay.RelayMessage.Body;
+import dev.ebb.worker.topic.ProduceResult;
+import dev.ebb.worker.topic.ProducerBatch;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * Copies an outside log, such as a Kafka partition, into one input partition. The task stores the
+ * log's offset with each batch, so a writer that restarts, or runs twice, repeats no record.
+ */
+public final class SourceWriter {
+  public static final int MAX_BATCH_BYTES = 4 << 20;
+
+  private final TopicClient client;
+  private final RelayMessage.Topic topic;
+  private final int partition;
+  private final long producerId;
+
+  /** Creates a writer of the log {@code sourceName}, which must always get the same partition. */
+  public SourceWriter(
+      TopicClient client, RelayMessage.Topic topic, int partition, String sourceName) {
+    this.client = client;
+    this.topic = topic;
+    this.partition = partition;
+    UUID hash = UUID.nameUUIDFromBytes(sourceName.getBytes(StandardCharsets.UTF_8));
+    producerId = Long.MIN_VALUE + (hash.getLeastSignificantBits() & (Long.MAX_VALUE >> 1));
+  }
+
+  /**
+   * Appends {@code messages} if the source is at {@code startOffset}, and returns its offset then:
+   * {@code endOffset} after a success, and 0 for a source that has written nothing.
+   *
+   * @throws RelayException if it is unknown whether they were appended, in which case a retry is
+   *     safe
+   */
+  public long appendRecords(long startOffset, long endOffset, List<Message> messages) {
+    int sizeBytes = messages.stream().mapToInt(BatchEncoder::estimateSize).sum();
+    if (sizeBytes > MAX_BATCH_BYTES) {
+      throw new RelayException(
+          Kind.INVALID,
+          "the records from offset " + startOffset + " exceed " + MAX_BATCH_BYTES + " bytes");
+    }
+    ProduceResult.Position position = readPosition();
+    if (messages.isEmpty() || position.lastFingerprint() != startOffset) {
+      return position.lastFingerprint();
+    }
+    // The sequence makes it a compare-and-set, and the fingerprint stores the offset.
+    var batch =
+        new ProducerBatch(
+            producerId,
+            0,
+            position.nextSequence(),
+            messages.size(),
+            endOffset,
+            BatchEncoder.encodePayload(messages, sizeBytes));
+    return sendBatch(batch) instanceof ProduceResult.Acknowledged(long baseOffset)
+            && baseOffset >= 0
+        ? endOffset
+        : readPosition().lastFingerprint();
+  }
+
+  private ProduceResult.Position readPosition() {
+    if (sendBatch(new ProducerBatch(producerId, 0, 0, 0, 0, Bytes.EMPTY))
+        instanceof ProduceResult.Position position) {
+      return position;
+    }
+    throw new RelayException(
+        Kind.CONFLICT, "partition " + partition + " has too many sources for another one");
+  }
+
+  private ProduceResult sendBatch(ProducerBatch batch) {
+    Body answer =
+        client
+            .send(topic, partition, new RelayMessage.Produce(topic.getName(), partition, batch))
+            .join();
+    ProduceResult result = TopicWriter.readResult(answer);
+    if (result instanceof ProduceResult.NotLeader || result instanceof ProduceResult.Refused) {
+      client.prepareRetry();
+      throw TopicWriter.createRetriableError(result);
+    }
+    return result;
+  }
+}

@@ -1,0 +1,187 @@
+package dev.ebb.clients;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.ebb.benchmarks.cluster.CpuSet;
+import dev.ebb.benchmarks.cluster.FreePorts;
+import dev.ebb.benchmarks.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Copies records from a real broker through Ebb and back, while the connectors are killed. */
+@EnabledIfEnvironmentVariable(named = "EBB_CLIENTS", matches = ".+")
+class KafkaConnectorsIT {
+  private static final int PARTITION_COUNT = 3;
+
+  private final List<Program> programs = new ArrayList<>();
+  private final Map<String, List<String>> sentByKey = new HashMap<>();
+  private final Map<String, List<String>> receivedByKey = new HashMap<>();
+  @TempDir private Path directory;
+  private String broker;
+
+  @AfterEach
+  void stopPrograms() {
+    programs.forEach(Program::close);
+  }
+
+  @Test
+  void copiesEachCommittedRecordOnceAndInOrder() throws Exception {
+    var config =
+        new LocalCluster.Config(
+            Client.HOME.resolve("bin/ebb"),
+            CpuSet.readAllowed(),
+            List.of("--workers=1"),
+            directory,
+            false);
+    startBroker();
+    try (var cluster = new LocalCluster(config);
+        var admin = Admin.create(Map.of("bootstrap.servers", broker));
+        var producer =
+            new KafkaProducer<>(
+                Map.of("bootstrap.servers", broker, "transactional.id", "test"),
+                new StringSerializer(),
+                new StringSerializer());
+        var consumer =
+            new KafkaConsumer<>(
+                Map.of(
+                    "bootstrap.servers",
+                    broker,
+                    "isolation.level",
+                    "read_committed",
+                    "auto.offset.reset",
+                    "earliest"),
+                new StringDeserializer(),
+                new StringDeserializer())) {
+      Files.writeString(
+          cluster.getFencesFile(), "{\"type\":\"FeatureCollection\",\"features\":[]}");
+      cluster.start();
+      admin
+          .createTopics(
+              List.of(
+                  new NewTopic("in", PARTITION_COUNT, (short) 1),
+                  new NewTopic("out", PARTITION_COUNT, (short) 1)))
+          .all()
+          .get();
+      consumer.assign(
+          IntStream.range(0, PARTITION_COUNT)
+              .mapToObj(index -> new TopicPartition("out", index))
+              .toList());
+      producer.initTransactions();
+
+      String source = "source telemetry --kafka-topic in --url " + cluster.getAdminUri();
+      String sink = "sink rejects --kafka-topic out --bootstrap " + cluster.getBootstrapAddress();
+      // Two sources compete throughout, and each round but the last ends by killing all connectors.
+      for (int round = 0; round < 3; round++) {
+        programs.stream().skip(2).forEach(Program::close);
+        List.of(source, source, sink).forEach(this::startConnector);
+        int expectedCount = countRecords(sentByKey) + 2000;
+        pollUntil(
+            consumer,
+            () -> {
+              sendTransaction(producer);
+              return countRecords(receivedByKey) >= expectedCount;
+            });
+      }
+      pollUntil(consumer, () -> countRecords(receivedByKey) >= countRecords(sentByKey));
+    }
+
+    assertThat(receivedByKey).isEqualTo(sentByKey);
+  }
+
+  private void sendTransaction(KafkaProducer<String, String> producer) {
+    int firstNumber = countRecords(sentByKey);
+    producer.beginTransaction();
+    producer.send(new ProducerRecord<>("in", "aborted", "aborted"));
+    producer.flush();
+    producer.abortTransaction();
+    producer.beginTransaction();
+    for (int number = firstNumber; number < firstNumber + 100; number++) {
+      var record = new ProducerRecord<>("in", "key-" + number % 17, "value-" + number);
+      sentByKey.computeIfAbsent(record.key(), _ -> new ArrayList<>()).add(record.value());
+      producer.send(record);
+    }
+    producer.commitTransaction();
+  }
+
+  private void pollUntil(KafkaConsumer<String, String> consumer, BooleanSupplier condition) {
+    await()
+        .atMost(Program.TIMEOUT)
+        .pollInSameThread()
+        .pollInterval(Duration.ofMillis(20))
+        .untilAsserted(
+            () -> {
+              consumer
+                  .poll(Duration.ofMillis(10))
+                  .forEach(
+                      record ->
+                          receivedByKey
+                              .computeIfAbsent(record.key(), _ -> new ArrayList<>())
+                              .add(record.value()));
+              assertThat(condition.getAsBoolean()).as(programs::toString).isTrue();
+            });
+  }
+
+  private void startBroker() throws IOException, InterruptedException {
+    int port = FreePorts.findRange(2);
+    broker = "127.0.0.1:" + port;
+    Path configFile = directory.resolve("broker.properties");
+    Files.writeString(
+        configFile,
+        """
+        process.roles=broker,controller
+        node.id=1
+        listeners=PLAINTEXT://%1$s,CONTROLLER://127.0.0.1:%2$d
+        controller.listener.names=CONTROLLER
+        controller.quorum.voters=1@127.0.0.1:%2$d
+        log.dirs=%3$s
+        transaction.state.log.replication.factor=1
+        transaction.state.log.min.isr=1
+        transaction.state.log.num.partitions=1
+        """
+            .formatted(broker, port + 1, directory.resolve("broker")));
+    startProgram(
+            Client.append(
+                Client.createKafkaCommand("kafka.tools.StorageTool"),
+                "format --cluster-id=" + Uuid.randomUuid() + " --config " + configFile))
+        .awaitExit(0);
+    startProgram(Client.append(Client.createKafkaCommand("kafka.Kafka"), configFile.toString()));
+  }
+
+  private void startConnector(String arguments) {
+    startProgram(
+        Client.append(
+            List.of(Client.HOME.resolve("bin/ebb").toString()),
+            "connect " + arguments + " --kafka " + broker));
+  }
+
+  private Program startProgram(List<String> command) {
+    programs.add(new Program(command, directory));
+    return programs.getLast();
+  }
+
+  private static int countRecords(Map<String, List<String>> valuesByKey) {
+    return valuesByKey.values().stream().mapToInt(List::size).sum();
+  }
+}
