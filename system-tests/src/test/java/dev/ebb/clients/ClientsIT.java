@@ -6,9 +6,11 @@ import static org.awaitility.Awaitility.await;
 import dev.ebb.benchmarks.cluster.CpuSet;
 import dev.ebb.benchmarks.cluster.LocalCluster;
 import java.io.IOException;
+import java.net.Socket;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -52,6 +54,7 @@ class ClientsIT {
   private static Admin admin;
 
   private final List<Program> programs = new ArrayList<>();
+  private final List<Socket> uploads = new ArrayList<>();
   private final HttpClient http = HttpClient.newHttpClient();
   private final Map<String, List<String>> sentByKey = new TreeMap<>();
 
@@ -77,7 +80,10 @@ class ClientsIT {
   }
 
   @AfterEach
-  void stopPrograms() {
+  void stopClients() throws IOException {
+    for (Socket upload : uploads) {
+      upload.close();
+    }
     programs.forEach(Program::close);
     http.close();
   }
@@ -215,6 +221,37 @@ class ClientsIT {
 
     runEbb("topics rejects --delete-unread", 0);
     waitUntil("the deletion", () -> getOffset(partition, OffsetSpec.earliest()) > committedOffset);
+  }
+
+  @Test
+  @Order(4)
+  void httpAnswers429WhileTooManyBytesAreInFlight() throws Exception {
+    var request =
+        HttpRequest.newBuilder(cluster.getAdminUri().resolve("/topics/telemetry"))
+            .POST(HttpRequest.BodyPublishers.ofString("1"))
+            .build();
+    waitUntil(
+        "status 429",
+        () -> {
+          // Each upload has no declared length, and so reserves the largest body.
+          for (int index = 0; index < 4; index++) {
+            startUpload();
+          }
+          HttpResponse<String> response = http.send(request, HttpResponse.BodyHandlers.ofString());
+          return response.statusCode() == 429
+              && response.headers().firstValue("Retry-After").isPresent();
+        });
+  }
+
+  private void startUpload() throws IOException {
+    var socket = new Socket(cluster.getAdminUri().getHost(), cluster.getAdminUri().getPort());
+    uploads.add(socket);
+    String head =
+        "POST /topics/telemetry HTTP/1.1\r\n"
+            + "Host: localhost\r\n"
+            + "Content-Type: application/x-ndjson\r\n"
+            + "Transfer-Encoding: chunked\r\n\r\n";
+    socket.getOutputStream().write(head.getBytes(StandardCharsets.US_ASCII));
   }
 
   private static long getOffset(TopicPartition partition, OffsetSpec position) throws Exception {

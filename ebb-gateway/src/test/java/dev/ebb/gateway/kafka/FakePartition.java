@@ -3,15 +3,19 @@ package dev.ebb.gateway.kafka;
 import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.worker.task.Input;
+import dev.ebb.worker.task.ProducerTable;
+import dev.ebb.worker.task.TaskSnapshot;
 import dev.ebb.worker.topic.BatchDecoder;
 import dev.ebb.worker.topic.FetchResult;
 import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 
@@ -20,6 +24,7 @@ final class FakePartition {
   final List<Message> messages = new ArrayList<>();
   final List<Runnable> watchers = new ArrayList<>();
   final List<Runnable> withheldAcknowledgements = new ArrayList<>();
+  final Queue<ProduceResult> replacementResults = new ArrayDeque<>();
   int leaderNode;
   int leaderEpoch;
   int startOffset;
@@ -30,7 +35,7 @@ final class FakePartition {
 
   private final EventLoop loop;
   private final IntFunction<BatchDecoder> decoders;
-  private final Map<Long, Producer> producers = new HashMap<>();
+  private final ProducerTable producers = new ProducerTable(TaskSnapshot.EMPTY);
   private boolean isPaused;
 
   FakePartition(EventLoop loop, IntFunction<BatchDecoder> decoders) {
@@ -65,7 +70,8 @@ final class FakePartition {
     if (!(result instanceof ProduceResult.Acknowledged)) {
       callback.accept(result);
     } else if (withholdsAcknowledgements) {
-      withheldAcknowledgements.add(() -> callback.accept(result));
+      withheldAcknowledgements.add(
+          () -> callback.accept(Objects.requireNonNullElse(replacementResults.poll(), result)));
     } else { // A batch that is logged just before a migration must be deduplicated after it.
       loop.schedule(
           Duration.ofMillis(2),
@@ -99,26 +105,17 @@ final class FakePartition {
   }
 
   private ProduceResult admitBatch(ProducerBatch batch) {
-    Producer producer = producers.getOrDefault(batch.producerId(), new Producer(0, 0));
-    if (batch.producerEpoch() < producer.epoch()) {
-      return new ProduceResult.StaleEpoch();
+    BatchDecoder decoder = decoders.apply(leaderNode);
+    ProducerTable.Verdict verdict = producers.classify(batch, decoder);
+    ProduceResult result = producers.createResult(batch, verdict);
+    if (verdict == ProducerTable.Verdict.NEXT) {
+      if (remainingRefusalCount-- > 0) {
+        return new ProduceResult.Refused();
+      }
+      producers.advance(new Input.Produced(batch, 0));
+      append(decoder.decodeBatch(batch.payload()));
     }
-    boolean isContinued =
-        batch.producerId() != ProducerBatch.NO_PRODUCER_ID
-            && batch.producerEpoch() == producer.epoch();
-    int expectedSequence = isContinued ? producer.nextSequence() : 0;
-    if (batch.baseSequence() < expectedSequence) {
-      return new ProduceResult.Acknowledged(-1);
-    }
-    if (batch.baseSequence() > expectedSequence || remainingRefusalCount-- > 0) {
-      return new ProduceResult.Refused();
-    }
-    producers.put(
-        batch.producerId(),
-        new Producer(batch.producerEpoch(), expectedSequence + batch.recordCount()));
-    long baseOffset = messages.size();
-    append(decoders.apply(leaderNode).decodeBatch(batch.payload()));
-    return new ProduceResult.Acknowledged(baseOffset);
+    return result;
   }
 
   private boolean isServedBy(int node) {
@@ -130,6 +127,4 @@ final class FakePartition {
     watchers.clear();
     notified.forEach(Runnable::run);
   }
-
-  private record Producer(int epoch, int nextSequence) {}
 }

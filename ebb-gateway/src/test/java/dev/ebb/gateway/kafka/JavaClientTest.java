@@ -8,12 +8,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.ebb.cluster.catalog.CatalogChange;
+import dev.ebb.worker.topic.ProduceResult;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -22,6 +24,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RecordBatchTooLargeException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
@@ -183,6 +186,34 @@ class JavaClientTest {
       producer.send(new ProducerRecord<>(INPUT, 0, null, "value")).get();
     }
     assertThat(cluster.getValues(0)).containsExactly("value", "value");
+  }
+
+  @Test
+  void neitherRepeatsNorAcknowledgesIdenticalBatchesThatTheProducerRenumbers() throws Exception {
+    cluster.updatePartition(0, partition -> partition.withholdsAcknowledgements = true);
+    try (var producer = cluster.createProducer(Map.of("linger.ms", 0))) {
+      var results = new ArrayList<Future<RecordMetadata>>();
+      while (results.size() < 3) {
+        results.add(producer.send(new ProducerRecord<>(INPUT, 0, 1L, null, "same")));
+        await().until(() -> cluster.getValues(0).size() == results.size());
+      }
+      // A permanent error for the first batch takes the client's path for a delivery timeout.
+      cluster.updatePartition(
+          0,
+          partition -> {
+            partition.replacementResults.addAll(
+                List.of(
+                    new ProduceResult.StaleEpoch(),
+                    new ProduceResult.Refused(),
+                    new ProduceResult.Refused()));
+            partition.releaseAcknowledgements();
+          });
+
+      assertThatThrownBy(results.get(1)::get).hasMessageContaining("outcome unknown");
+      assertThatThrownBy(results.get(2)::get).hasMessageContaining("outcome unknown");
+      producer.send(new ProducerRecord<>(INPUT, 0, 1L, null, "new")).get();
+    }
+    assertThat(cluster.getValues(0)).containsExactly("same", "same", "same", "new");
   }
 
   @Test

@@ -103,16 +103,7 @@ final class Ingress {
   private void admit(Request request) {
     ProducerBatch batch = request.input.batch();
     ProducerTable.Verdict verdict = producers.classify(batch, services.batchDecoder());
-    ProduceResult result =
-        switch (verdict) {
-          case NEXT -> new ProduceResult.Acknowledged(producers.getNextOffset());
-          case DUPLICATE -> new ProduceResult.Acknowledged(producers.findOffset(batch));
-          case QUERY -> producers.describePosition(batch);
-          case AFTER_GAP -> new ProduceResult.Refused();
-          case STALE_EPOCH -> new ProduceResult.StaleEpoch();
-          case REUSED_SEQUENCE -> new ProduceResult.ReusedSequence();
-          case POSSIBLE_DUPLICATE -> new ProduceResult.OutcomeUnknown();
-        };
+    ProduceResult result = producers.createResult(batch, verdict);
     if (verdict == ProducerTable.Verdict.AFTER_GAP) {
       request.callback.accept(result);
       return;

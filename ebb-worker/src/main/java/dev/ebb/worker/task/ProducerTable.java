@@ -31,7 +31,7 @@ public final class ProducerTable {
   }
 
   /** How a batch relates to those admitted before. */
-  enum Verdict {
+  public enum Verdict {
     NEXT,
     DUPLICATE,
     /** Has no records, and asks for the producer's position. */
@@ -49,7 +49,7 @@ public final class ProducerTable {
   private long evictedTimestampMs;
   private long nextOffset;
 
-  ProducerTable(TaskSnapshot snapshot) {
+  public ProducerTable(TaskSnapshot snapshot) {
     nextOffset = snapshot.nextIngressOffset();
     maxEvictedId = snapshot.producers().maxEvictedId();
     evictedTimestampMs = snapshot.producers().evictedTimestampMs();
@@ -60,7 +60,7 @@ public final class ProducerTable {
   }
 
   /** Classifies {@code batch}, and decodes it only if it starts a new epoch. */
-  Verdict classify(ProducerBatch batch, BatchDecoder decoder) {
+  public Verdict classify(ProducerBatch batch, BatchDecoder decoder) {
     if (batch.producerId() == ProducerBatch.NO_PRODUCER_ID) {
       return Verdict.NEXT;
     }
@@ -99,8 +99,21 @@ public final class ProducerTable {
         : Verdict.NEXT;
   }
 
+  /** Returns the answer to {@code batch}. Call it before {@link #advance}. */
+  public ProduceResult createResult(ProducerBatch batch, Verdict verdict) {
+    return switch (verdict) {
+      case NEXT -> new ProduceResult.Acknowledged(getNextOffset());
+      case DUPLICATE -> new ProduceResult.Acknowledged(findOffset(batch));
+      case QUERY -> describePosition(batch);
+      case AFTER_GAP -> new ProduceResult.Refused();
+      case STALE_EPOCH -> new ProduceResult.StaleEpoch();
+      case REUSED_SEQUENCE -> new ProduceResult.ReusedSequence();
+      case POSSIBLE_DUPLICATE -> new ProduceResult.OutcomeUnknown();
+    };
+  }
+
   /** Counts {@code input} as admitted. */
-  void advance(Input.Produced input) {
+  public void advance(Input.Produced input) {
     ProducerBatch batch = input.batch();
     if (batch.producerId() != ProducerBatch.NO_PRODUCER_ID) {
       positions.putLast(batch.producerId(), getPosition(batch).advance(batch, nextOffset));
