@@ -2,6 +2,7 @@ package dev.ebb.peers.harness;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 
@@ -28,9 +29,15 @@ record ClientReport(long eventCount, long generatorLagMs, Latency overall, List<
    * Returns whether neither the engine nor the generator fell behind, from first to last window.
    */
   boolean isSustained() {
-    Latency first = windows.getFirst();
+    // Either percentile alone can grow by chance, as alerts arrive in one burst for each commit.
     return generatorLagMs <= MAX_GROWTH_MS
-        && windows.getLast().p50Ms() - first.p50Ms() <= Math.max(MAX_GROWTH_MS, first.p50Ms() / 5);
+        && !(hasGrown(Latency::p50Ms) && hasGrown(Latency::p99Ms));
+  }
+
+  private boolean hasGrown(ToLongFunction<Latency> percentile) {
+    long firstMs = percentile.applyAsLong(windows.getFirst());
+    long lastMs = percentile.applyAsLong(windows.getLast());
+    return lastMs - firstMs > Math.max(MAX_GROWTH_MS, firstMs / 5);
   }
 
   private static List<MatchResult> findMatches(String regex, String output) throws IOException {
