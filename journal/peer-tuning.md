@@ -42,6 +42,19 @@ so each position stored a new object in an old row. The garbage collector's thre
 Page allocation for the page cache had 3 to 37% of a broker's samples. A VM pays more for a page that it has never
 touched, so a broker that has run for days is cheaper. The retention row estimates that at 7% of the total or less.
 
+## Against the throwaway job
+
+The Flink job that preceded the design ran 40,000 trucks with 8 legs on another machine, with 4 cores for Flink and 3
+for the brokers. On that workload:
+
+| Setup | Throwaway job | This one |
+| --- | --- | --- |
+| Exactly once, RocksDB, 1 s checkpoints, 450,000 positions/s | 91,000, p99 1,603 ms | 98,061, p99 1,520 ms (70,526 at 400,000/s on our slowest VM) |
+| Heap, no exactly-once | up to 149,000, saturated at 958,000/s | 137,224, sustained at 600,000/s |
+| A p99 under 300 ms | 4,000 at 15,000/s | 5,688 at 20,000/s, with 400,000 trucks |
+
+Two cores for the clients limited us to about 600,000 positions/s, so we did not find the peers' highest rates.
+
 ## Holding 300 ms
 
 | Setup | Positions/s | Alert p99 | Per CPU-second |
@@ -52,6 +65,7 @@ touched, so a broker that has run for days is cheaper. The retention row estimat
 | The same | 20,000 | 231 ms | 5,688 |
 | The same, 100 ms, one slot, all data on tmpfs, one leg | 50,000 | 311 ms | 21,773 |
 | The same on disk, 80 ms, 2 legs | 30,000 | 833 ms | 13,261 |
+| The same, 100 ms | 20,000 | 869 ms | 10,605 |
 | Kafka Streams, 30 ms commits, 2 threads | 50,000 | 344 ms | 16,380 |
 | The same, one thread and one partition | 50,000 | 294 ms | 29,138 |
 | The same | 100,000 | 2,243 ms | 54,503 |
