@@ -4,9 +4,11 @@ import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.coordinator.state.Membership;
+import dev.ebb.log.ReplicaProbe;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,14 +27,16 @@ final class FailureDetector implements AutoCloseable {
   private static final long DISCONNECTION_TIMEOUT_MS = 300;
   private static final long SILENCE_TIMEOUT_MS = 3000;
 
-  /** The previous leader has already been silent for an election timeout. */
-  private static final long PREVIOUS_LEADER_TIMEOUT_MS = 1500;
+  /** Applies until its probe is answered: it has already been silent for an election timeout. */
+  private static final long PREVIOUS_LEADER_TIMEOUT_MS = 700;
 
   /** A new JVM on one core can stall its loop while it loads and compiles classes. */
   private static final long WARM_UP_TIMEOUT_MS = 6000;
 
   private static final long WARM_UP_DURATION_MS = 20_000;
 
+  private final EventLoop loop;
+  private final Network network;
   private final Membership membership;
   private final Proposer proposer;
   private final PartitionResolver partitions;
@@ -44,6 +48,7 @@ final class FailureDetector implements AutoCloseable {
     final long warmUpEndMs;
     long deadlineMs;
     boolean isDisconnected;
+    Cancellable probe = () -> {};
 
     Liveness(long warmUpEndMs, long deadlineMs) {
       this.warmUpEndMs = warmUpEndMs;
@@ -52,7 +57,13 @@ final class FailureDetector implements AutoCloseable {
   }
 
   FailureDetector(
-      EventLoop loop, Membership membership, Proposer proposer, @Nullable NodeId previousLeader) {
+      EventLoop loop,
+      Network network,
+      Membership membership,
+      Proposer proposer,
+      @Nullable NodeId previousLeader) {
+    this.loop = loop;
+    this.network = network;
     this.membership = membership;
     this.proposer = proposer;
     this.partitions = new PartitionResolver(loop, membership, proposer);
@@ -61,6 +72,9 @@ final class FailureDetector implements AutoCloseable {
       nodes.put(
           member.getIncarnation(),
           new Liveness(0, wasLeader ? PREVIOUS_LEADER_TIMEOUT_MS : SILENCE_TIMEOUT_MS));
+      if (wasLeader) {
+        probeNode(member.getIncarnation());
+      }
     }
     this.timer = loop.schedulePeriodically(Duration.ofMillis(TICK_MS), this::fenceExpiredNodes);
   }
@@ -68,6 +82,7 @@ final class FailureDetector implements AutoCloseable {
   void recordMessage(Incarnation incarnation) {
     Liveness node = getLiveness(incarnation);
     node.isDisconnected = false;
+    node.probe.cancel();
     node.deadlineMs =
         clockMs + (clockMs < node.warmUpEndMs ? WARM_UP_TIMEOUT_MS : SILENCE_TIMEOUT_MS);
   }
@@ -76,6 +91,7 @@ final class FailureDetector implements AutoCloseable {
     Liveness node = getLiveness(incarnation);
     node.isDisconnected = true;
     node.deadlineMs = Math.min(node.deadlineMs, clockMs + DISCONNECTION_TIMEOUT_MS);
+    probeNode(incarnation);
   }
 
   void recordUnreachable(Incarnation source, Incarnation target) {
@@ -94,6 +110,29 @@ final class FailureDetector implements AutoCloseable {
   @Override
   public void close() {
     timer.cancel();
+    nodes.values().forEach(node -> node.probe.cancel());
+  }
+
+  /** A process that has ended needs no timeout, since its machine refuses the connection. */
+  private void probeNode(Incarnation incarnation) {
+    Member member = membership.getMember(incarnation.node());
+    if (member == null || membership.isFenced(incarnation)) {
+      return;
+    }
+    Liveness node = getLiveness(incarnation);
+    node.probe.cancel();
+    node.probe =
+        ReplicaProbe.start(
+            loop,
+            network,
+            member,
+            isAlive -> {
+              if (!isAlive) {
+                fenceNode(incarnation, "its process has ended");
+              } else if (!node.isDisconnected) {
+                node.deadlineMs = Math.max(node.deadlineMs, clockMs + SILENCE_TIMEOUT_MS);
+              }
+            });
   }
 
   private Liveness getLiveness(Incarnation incarnation) {
@@ -105,20 +144,22 @@ final class FailureDetector implements AutoCloseable {
   private void fenceExpiredNodes() {
     clockMs += TICK_MS;
     partitions.resolvePartition();
-    for (var iterator = nodes.entrySet().iterator(); iterator.hasNext(); ) {
-      var entry = iterator.next();
-      Incarnation incarnation = entry.getKey();
+    for (var entry : List.copyOf(nodes.entrySet())) {
       Liveness node = entry.getValue();
       if (clockMs > node.deadlineMs) {
-        iterator.remove();
-        if (!membership.isFenced(incarnation)) {
-          LOG.warn(
-              "Fencing {}: {}",
-              incarnation,
-              node.isDisconnected ? "its connection closed" : "its heartbeats timed out");
-          proposer.propose(new Command.SetStatus(incarnation, Member.Status.FENCED));
-        }
+        fenceNode(
+            entry.getKey(),
+            node.isDisconnected ? "its connection closed" : "its heartbeats timed out");
       }
+    }
+  }
+
+  private void fenceNode(Incarnation incarnation, String reason) {
+    getLiveness(incarnation).probe.cancel();
+    nodes.remove(incarnation);
+    if (!membership.isFenced(incarnation)) {
+      LOG.warn("Fencing {}: {}", incarnation, reason);
+      proposer.propose(new Command.SetStatus(incarnation, Member.Status.FENCED));
     }
   }
 }

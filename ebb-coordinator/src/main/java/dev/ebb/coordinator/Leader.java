@@ -75,7 +75,7 @@ final class Leader implements AutoCloseable {
     this.config = config;
     Membership membership = state.getMembership();
     planner = createPlanner();
-    detector = new FailureDetector(loop, membership, proposer, previousLeader);
+    detector = new FailureDetector(loop, network, membership, proposer, previousLeader);
     sessions =
         new Sessions(loop, state, proposer, detector, this::recordReport, this::getFlushInterval);
     logMaintenance = new LogMaintenance(loop, network, proposer, state::listLogs);
@@ -186,7 +186,7 @@ final class Leader implements AutoCloseable {
     List<Ownership> tasks = recovery.listAssignableTasks(createPolicy().minWorkers());
     if (!tasks.isEmpty() && !state.getMembership().listRunningWorkers().isEmpty()) {
       replacePlan();
-      tasks.forEach(task -> recovery.assignTask(task, plan));
+      recovery.assignTasks(tasks, plan);
     }
   }
 

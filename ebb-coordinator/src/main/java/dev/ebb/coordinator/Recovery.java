@@ -71,13 +71,32 @@ final class Recovery {
         : owner;
   }
 
-  /** Assigns a task to its owner's successor, or else as {@code plan} says. */
-  void assignTask(Ownership record, Plan plan) {
+  /** Assigns each task to its owner's successor, or else as near to {@code plan} as is quick. */
+  void assignTasks(List<Ownership> records, Plan plan) {
+    var spread =
+        new FailoverSpread(
+            records.stream()
+                .filter(record -> findOwnerOrSuccessor(record) == null)
+                .map(Ownership::task)
+                .toList(),
+            membership.listRunningWorkers().stream()
+                .filter(
+                    worker ->
+                        worker.status() == Member.Status.ACTIVE
+                            && isConnected.test(worker.getIncarnation()))
+                .map(Member::getNodeId)
+                .toList());
+    records.forEach(record -> assignTask(record, plan, spread));
+  }
+
+  private void assignTask(Ownership record, Plan plan, FailoverSpread spread) {
     TaskId task = record.task();
     NodeId plannedNode = plan.placement().get(task);
     Incarnation owner = findOwnerOrSuccessor(record);
     if (owner == null && plannedNode != null) {
-      owner = membership.getActiveWorker(plannedNode);
+      owner =
+          membership.getActiveWorker(
+              record.owner() == null ? plannedNode : spread.chooseWorker(task, plannedNode));
     }
     if (owner != null) {
       tasksBeingAssigned.add(task);

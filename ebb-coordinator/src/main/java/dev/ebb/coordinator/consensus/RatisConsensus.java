@@ -47,6 +47,7 @@ public final class RatisConsensus implements Consensus {
   private Leadership leadership = Leadership.UNKNOWN;
   private @Nullable PeerSurvey survey;
   private @Nullable Cancellable surveyListener;
+  private @Nullable EarlyElection earlyElection;
   private long nextCallId;
 
   private record Server(
@@ -139,6 +140,7 @@ public final class RatisConsensus implements Consensus {
     loop.execute(this::stopSurvey);
     Server running = server;
     if (running != null) {
+      loop.execute(() -> watchLeader(running, null));
       running.stateMachine().detach();
       try {
         running.raft().close();
@@ -237,6 +239,16 @@ public final class RatisConsensus implements Consensus {
     }
   }
 
+  private void watchLeader(Server running, @Nullable NodeId leader) {
+    if (earlyElection != null) {
+      earlyElection.close();
+    }
+    earlyElection =
+        leader == null || leader.equals(config.self())
+            ? null
+            : new EarlyElection(loop, network, config, running.raft(), leader);
+  }
+
   private void pollRole() {
     if (!isClosed) {
       loop.execute(this::publishRole);
@@ -265,6 +277,7 @@ public final class RatisConsensus implements Consensus {
             info.isLeaderReady());
     if (!current.equals(leadership)) {
       leadership = current;
+      watchLeader(running, current.leader());
       running.replica().onLeadershipChanged(current);
     }
   }

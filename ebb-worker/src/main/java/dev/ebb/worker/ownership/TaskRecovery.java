@@ -24,7 +24,8 @@ import org.slf4j.LoggerFactory;
  */
 final class TaskRecovery implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TaskRecovery.class);
-  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final int POLLS_PER_OWNERSHIP_READ = 10;
 
   /** Learns of a recovery's progress. */
   interface Listener {
@@ -49,6 +50,7 @@ final class TaskRecovery implements AutoCloseable {
   private boolean isClosed;
   private final long startNanos;
   private long loadMs;
+  private long pollCount;
 
   TaskRecovery(Route route, WorkerServices worker, Listener listener) {
     this.route = route;
@@ -93,8 +95,15 @@ final class TaskRecovery implements AutoCloseable {
   private void poll() {
     boolean isWaitingForLog = reader != null && !reader.describeWait().isEmpty();
     if (loadedTask != null && loadedTask.isServing()) {
+      LOG.info(
+          "{} recovered in {} ms, with {} ms for its checkpoint and {} ms of execution",
+          route.task(),
+          getElapsedMs(),
+          loadMs,
+          loadedTask.getTotalExecutionNanos() / 1_000_000);
       listener.onRecovered(route.task());
-    } else if (!isReadingOwnership
+    } else if (++pollCount % POLLS_PER_OWNERSHIP_READ == 0
+        && !isReadingOwnership
         && (isStoppedByCrashes()
             || isWaitingForLog
             || (loadedTask != null && loadedTask.isStopped()))) {
@@ -159,13 +168,7 @@ final class TaskRecovery implements AutoCloseable {
     if (range == null) {
       task.finishReplay();
       isLogRead = true;
-      LOG.info(
-          "{} loaded its checkpoint after {} ms, and read its log after {} ms, with {} ms of"
-              + " execution",
-          route.task(),
-          loadMs,
-          getElapsedMs(),
-          task.getTotalExecutionNanos() / 1_000_000);
+
       return;
     }
     reader =
