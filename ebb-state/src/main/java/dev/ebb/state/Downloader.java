@@ -23,6 +23,7 @@ final class Downloader {
   private static final Logger LOG = LoggerFactory.getLogger(Downloader.class);
   private static final int CHUNK_BYTES = 1 << 20;
   private static final int MAX_CHUNK_COUNT = 4;
+  private static final int MAX_URGENT_BYTES_PER_TASK = 8 << 20;
   private static final Duration DISK_RETRY_DELAY = Duration.ofSeconds(10);
 
   private final StateServices services;
@@ -41,7 +42,24 @@ final class Downloader {
 
   void addTask(RunSet runSet, Runnable onRunLocal) {
     tasks.put(runSet, onRunLocal);
+    if (runSet.peer == null) {
+      downloadNewestRuns(runSet);
+    }
     startDownloads();
+  }
+
+  /**
+   * A recovered task has nothing cached, and its replay is about to read most of its newest runs. To
+   * copy them whole costs less than to fetch their blocks one by one, so it is not paced.
+   */
+  private void downloadNewestRuns(RunSet runSet) {
+    long byteCount = 0;
+    for (Run run : runSet.getRuns().reversed()) {
+      byteCount += run.index.getDataBytes();
+      if (byteCount <= MAX_URGENT_BYTES_PER_TASK && !run.isLocal()) {
+        readChunk(new Chunk(runSet, run, run.localBlockCount, run.index.getBlockCount(), true));
+      }
+    }
   }
 
   void removeTask(RunSet runSet) {
@@ -62,7 +80,8 @@ final class Downloader {
         isWaiting = true;
         services.background().schedule(Duration.ofNanos(nextStartNanos - now), this::resume);
       } else {
-        readChunk(next.get(), now);
+        nextStartNanos = now + services.pacer().chargeTransfer(next.get().getByteCount()).toNanos();
+        readChunk(next.get());
       }
     }
   }
@@ -77,20 +96,19 @@ final class Downloader {
       if (!run.isLocal() && !busyRuns.contains(run)) {
         int firstBlock = run.localBlockCount;
         return Optional.of(
-            new Chunk(runSet, run, firstBlock, run.index.findEndBlock(firstBlock, CHUNK_BYTES)));
+            new Chunk(runSet, run, firstBlock, run.index.findEndBlock(firstBlock, CHUNK_BYTES), false));
       }
     }
     return Optional.empty();
   }
 
-  private void readChunk(Chunk chunk, long now) {
+  private void readChunk(Chunk chunk) {
     Run run = chunk.run();
     busyRuns.add(run);
     run.localFile.retain();
     RemoteReader.Request request =
         run.createRequest(
-            chunk.firstBlock(), chunk.endBlock(), RemoteReader.Priority.BULK, chunk.runSet().peer);
-    nextStartNanos = now + services.pacer().chargeTransfer(request.range().length()).toNanos();
+            chunk.firstBlock(), chunk.endBlock(), chunk.isUrgent() ? RemoteReader.Priority.URGENT : RemoteReader.Priority.BULK, chunk.runSet().peer);
     services
         .remoteReader()
         .read(
@@ -103,7 +121,7 @@ final class Downloader {
     services
         .background()
         .runAtPriority(
-            /* isUrgent= */ false,
+            chunk.isUrgent(),
             () -> {
               services.files().requireSpace(DiskReserves.DOWNLOAD_BYTES);
               chunk.write(blocks);
@@ -136,7 +154,11 @@ final class Downloader {
     startDownloads();
   }
 
-  private record Chunk(RunSet runSet, Run run, int firstBlock, int endBlock) {
+  private record Chunk(RunSet runSet, Run run, int firstBlock, int endBlock, boolean isUrgent) {
+    int getByteCount() {
+      return run.index.getPosition(endBlock) - run.index.getPosition(firstBlock);
+    }
+
     int getRemainingBytes() {
       return run.index.getDataBytes() - run.index.getPosition(firstBlock);
     }
@@ -149,7 +171,9 @@ final class Downloader {
         file.write(run.index.encode().toByteBuffer(), run.index.getDataBytes());
       }
       // The kernel would otherwise write hundreds of megabytes at once, and delay the log.
-      file.sync();
+      if (!isUrgent) {
+        file.sync();
+      }
     }
   }
 }
