@@ -1,7 +1,5 @@
 package dev.ebb.coordinator;
 
-import java.util.Comparator;
-
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.control.ControlMessage;
 import dev.ebb.cluster.io.EventLoop;
@@ -18,6 +16,7 @@ import dev.ebb.coordinator.provision.Provisioner;
 import dev.ebb.coordinator.state.ClusterState;
 import dev.ebb.planner.CapacityEstimate;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;

@@ -33,6 +33,17 @@ class FailoverTest {
   }
 
   @Test
+  void endedProcessIsReplacedWithoutATimeoutAndAResetIsTolerated() {
+    cluster.getMachine(4).resetConnections();
+    cluster.runForMillis(1000);
+    assertThat(cluster.getNode(4).isFenced).isFalse();
+
+    cluster.getMachine(5).kill();
+    cluster.runForMillis(100);
+    assertThat(countTasks(3) + countTasks(4)).isEqualTo(TestCluster.TASK_COUNT);
+  }
+
+  @Test
   void rejoinGivesTheTasksBackToTheSameNode() {
     List<TaskId> tasks = listTasks(5);
     cluster.restartNode(5);

@@ -49,8 +49,8 @@ final class Downloader {
   }
 
   /**
-   * A recovered task has nothing cached, and its replay is about to read most of its newest runs. To
-   * copy them whole costs less than to fetch their blocks one by one, so it is not paced.
+   * A recovered task has nothing cached, and its replay is about to read most of its newest runs.
+   * To copy them whole costs less than to fetch their blocks one by one, so it is not paced.
    */
   private void downloadNewestRuns(RunSet runSet) {
     long byteCount = 0;
@@ -96,7 +96,8 @@ final class Downloader {
       if (!run.isLocal() && !busyRuns.contains(run)) {
         int firstBlock = run.localBlockCount;
         return Optional.of(
-            new Chunk(runSet, run, firstBlock, run.index.findEndBlock(firstBlock, CHUNK_BYTES), false));
+            new Chunk(
+                runSet, run, firstBlock, run.index.findEndBlock(firstBlock, CHUNK_BYTES), false));
       }
     }
     return Optional.empty();
@@ -108,7 +109,10 @@ final class Downloader {
     run.localFile.retain();
     RemoteReader.Request request =
         run.createRequest(
-            chunk.firstBlock(), chunk.endBlock(), chunk.isUrgent() ? RemoteReader.Priority.URGENT : RemoteReader.Priority.BULK, chunk.runSet().peer);
+            chunk.firstBlock(),
+            chunk.endBlock(),
+            chunk.isUrgent() ? RemoteReader.Priority.URGENT : RemoteReader.Priority.BULK,
+            chunk.runSet().peer);
     services
         .remoteReader()
         .read(
