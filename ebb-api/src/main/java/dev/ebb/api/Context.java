@@ -8,7 +8,7 @@ public interface Context<O> {
 
   <S> void emit(OutputTag<S> tag, S record);
 
-  /** Returns the wall-clock time at which the task logged the input. It never goes back. */
+  /** Returns the wall-clock time at which the input's block began. It never goes back. */
   long getTimeMs();
 
   /** Returns a generator that yields the same numbers in a replay. */

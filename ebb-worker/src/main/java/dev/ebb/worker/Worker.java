@@ -137,7 +137,7 @@ public final class Worker implements AutoCloseable {
     nextTick = loop.schedule(control.getFlushInterval(), this::tick);
     table.tick();
     groupCommit.startRound();
-    if (scheduler.isIdle()) {
+    if (!scheduler.hasSealedBlocks()) {
       groupCommit.finishRound();
     }
     sender.tick();

@@ -32,7 +32,7 @@ final class BlockCompactor {
         block.number() >= nextAttemptBlockNumber
             && inbox.isUnlogged(block)
             && !block.inputs().isEmpty()
-            && block.inputs().stream().allMatch(Input.Produced.class::isInstance);
+            && hasNoSlice(block);
     if (isRecording) {
       executor.startRecordingParsed();
     }
@@ -40,15 +40,16 @@ final class BlockCompactor {
 
   void finishBlock(Block block) {
     List<Bytes> batches = isRecording ? executor.finishRecordingParsed() : null;
-    if (batches == null) {
+    if (batches == null || !hasNoSlice(block)) {
       return;
     }
     var inputs = new ArrayList<Input>(block.inputs().size() + batches.size());
     long rawBytes = 0;
     for (Input input : block.inputs()) {
-      ProducerBatch batch = ((Input.Produced) input).batch();
-      rawBytes += batch.payload().length();
-      inputs.add(new Input.Produced(batch.removePayload(), input.originTimeMs()));
+      if (input instanceof Input.Produced(ProducerBatch batch, long originTimeMs)) {
+        rawBytes += batch.payload().length();
+        inputs.add(new Input.Produced(batch.removePayload(), originTimeMs));
+      }
     }
     long parsedBytes = 0;
     for (Bytes batch : batches) {
@@ -60,5 +61,10 @@ final class BlockCompactor {
     } else {
       nextAttemptBlockNumber = block.number() + SKIPPED_BLOCK_COUNT;
     }
+  }
+
+  /** A slice's records join the batches after the parsing stages, so those have not seen them. */
+  private static boolean hasNoSlice(Block block) {
+    return block.inputs().stream().noneMatch(Input.Slice.class::isInstance);
   }
 }

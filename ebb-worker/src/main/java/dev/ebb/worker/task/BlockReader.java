@@ -19,6 +19,7 @@ final class BlockReader {
   private final Decoder handoffs = new Decoder(Bytes.EMPTY);
   private Iterator<Message> messages = Collections.emptyIterator();
   private int nextInputIndex;
+  private boolean isAtEnd;
 
   BlockReader(Block block, BatchDecoder batchDecoder) {
     this.block = block;
@@ -29,9 +30,19 @@ final class BlockReader {
     return block;
   }
 
-  /** Offers the next batch, and returns its size, which is 0 at the end of the block. */
+  int getOpenedInputCount() {
+    return nextInputIndex;
+  }
+
+  /** Returns whether the last call of {@link #offerBatch} found no further input. */
+  boolean isAtEnd() {
+    return isAtEnd;
+  }
+
+  /** Offers the next batch, which may be empty, and returns its size. */
   int offerBatch(ChainExecutor executor) {
     int count = 0;
+    isAtEnd = false;
     while (count < ChainExecutor.BATCH_SIZE) {
       if (messages.hasNext()) {
         executor.offerMessage(messages.next());
@@ -42,10 +53,14 @@ final class BlockReader {
       } else if (nextInputIndex < block.inputs().size()) {
         Input input = block.inputs().get(nextInputIndex++);
         if (input instanceof Input.Parsed) {
-          return Math.max(1, executor.offerParsed(input.payload()));
+          return executor.offerParsed(input.payload());
+        }
+        if (input instanceof Input.BatchEnd) {
+          break;
         }
         openInput(input, executor);
       } else {
+        isAtEnd = true;
         break;
       }
     }

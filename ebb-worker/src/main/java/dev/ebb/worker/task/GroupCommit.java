@@ -130,8 +130,7 @@ public final class GroupCommit implements AutoCloseable {
     nextRoundCallbacks.clear();
     roundBytes += nextRoundBytes;
     nextRoundBytes = 0;
-    long nowMs = loop.getWallTimeMs();
-    tasks.forEach(task -> task.sealBlock(nowMs));
+    tasks.forEach(Task::sealBlock);
   }
 
   private void commit() {

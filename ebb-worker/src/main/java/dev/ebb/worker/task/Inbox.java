@@ -1,25 +1,35 @@
 package dev.ebb.worker.task;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A task's admitted inputs. They gather in an open block. Once that is sealed, it is processed and
- * logged, in either order, and then its outputs are released.
+ * A task's admitted inputs. They gather in an open block, which may be processed up to its last
+ * {@link Input.BatchEnd}. A sealed block is finished and logged, in either order, and then its
+ * outputs are released.
  */
 final class Inbox {
   /** Checkpoints and migrations wait for the end of a block, so a block must be short. */
   private static final int MAX_BLOCK_BYTES = 256 << 10;
 
+  /** A batch's fixed cost is negligible from either of these on. */
+  private static final int MIN_BATCH_RECORDS = 160;
+
+  private static final long MIN_BATCH_NANOS = Duration.ofMillis(1).toNanos();
+
+  private final TaskClock clock = new TaskClock();
   private final ArrayDeque<Block> unprocessedBlocks = new ArrayDeque<>();
   private List<Block> unloggedBlocks = new ArrayList<>();
-  private List<Input> openInputs = new ArrayList<>();
+  private @Nullable Block openBlock;
   private int openBytes;
+  private int readyInputCount;
+  private long unbatchedRecords;
+  private long minBatchRecords = MIN_BATCH_RECORDS;
   private long nextBlockNumber;
   private long releasedEndNumber;
-  private final TaskClock clock = new TaskClock();
   private long blockTimeMs;
   private long sizeBytes;
 
@@ -32,11 +42,21 @@ final class Inbox {
 
   void add(Input input, long nowMs) {
     if (openBytes >= MAX_BLOCK_BYTES) {
-      seal(nowMs);
+      sealIfOpen();
     }
-    openInputs.add(input);
-    openBytes += Block.getSizeBytes(input);
-    sizeBytes += Block.getSizeBytes(input);
+    Block block = open(nowMs);
+    append(block, input);
+    unbatchedRecords += input.recordCount();
+    if (unbatchedRecords >= minBatchRecords) {
+      append(block, new Input.BatchEnd());
+      readyInputCount = block.inputs().size();
+      unbatchedRecords = 0;
+    }
+  }
+
+  /** Lets costly records be processed in smaller batches, and so sooner. */
+  void setNanosPerRecord(long nanos) {
+    minBatchRecords = Math.clamp(MIN_BATCH_NANOS / Math.max(nanos, 1), 1, MIN_BATCH_RECORDS);
   }
 
   /** Appends a block that was read from a log or a snapshot. */
@@ -47,19 +67,23 @@ final class Inbox {
     blockTimeMs = block.timeMs();
   }
 
-  /** Seals the open block even if it is empty: such a block advances the task's time. */
-  void seal(long nowMs) {
-    blockTimeMs = readTimeMs(nowMs);
-    var block = new Block(nextBlockNumber++, blockTimeMs, openInputs);
-    unprocessedBlocks.add(block);
-    unloggedBlocks.add(block);
-    openInputs = new ArrayList<>();
-    openBytes = 0;
+  /** Returns the open block, and creates it if needed. An empty block advances the task's time. */
+  Block open(long nowMs) {
+    if (openBlock == null) {
+      blockTimeMs = readTimeMs(nowMs);
+      openBlock = new Block(nextBlockNumber++, blockTimeMs, new ArrayList<>());
+      unprocessedBlocks.add(openBlock);
+    }
+    return openBlock;
   }
 
-  void sealIfOpen(long nowMs) {
-    if (!openInputs.isEmpty()) {
-      seal(nowMs);
+  void sealIfOpen() {
+    if (openBlock != null) {
+      unloggedBlocks.add(openBlock);
+      openBlock = null;
+      openBytes = 0;
+      readyInputCount = 0;
+      unbatchedRecords = 0;
     }
   }
 
@@ -71,7 +95,7 @@ final class Inbox {
   }
 
   boolean isUnlogged(Block block) {
-    return !unloggedBlocks.isEmpty() && unloggedBlocks.getFirst().number() <= block.number();
+    return block.number() >= nextBlockNumber - unloggedBlocks.size() - countOpenBlocks();
   }
 
   /** Has {@code equivalent} logged in place of the block with its number, unless it is too late. */
@@ -79,9 +103,18 @@ final class Inbox {
     unloggedBlocks.replaceAll(block -> block.number() == equivalent.number() ? equivalent : block);
   }
 
-  /** Returns the next block to process, or null if there is none. */
+  /** Returns the next block to process, sealed or not, or null if there is none. */
   @Nullable Block peekUnprocessed() {
     return unprocessedBlocks.peekFirst();
+  }
+
+  boolean hasSealedBlock() {
+    return unprocessedBlocks.size() > countOpenBlocks();
+  }
+
+  /** Returns how many inputs of the open block form whole batches. */
+  int getReadyInputCount() {
+    return readyInputCount;
   }
 
   void removeProcessed() {
@@ -92,14 +125,9 @@ final class Inbox {
     releasedEndNumber = Math.max(releasedEndNumber, endNumber);
   }
 
-  /** Returns the number after the last sealed block. */
+  /** Returns the number after the last block, sealed or not. */
   long getNextBlockNumber() {
     return nextBlockNumber;
-  }
-
-  /** Returns the number after the last block that holds an admitted input. */
-  long getAdmittedEndNumber() {
-    return openInputs.isEmpty() ? nextBlockNumber : nextBlockNumber + 1;
   }
 
   /** Returns the number after the last block that is both processed and durable. */
@@ -107,11 +135,7 @@ final class Inbox {
     return releasedEndNumber;
   }
 
-  boolean isEmpty() {
-    return unprocessedBlocks.isEmpty() && openInputs.isEmpty();
-  }
-
-  /** Returns the time that a block would get if it were sealed at {@code wallTimeMs}. */
+  /** Returns the time that a block would get if it were opened at {@code wallTimeMs}. */
   long readTimeMs(long wallTimeMs) {
     return clock.readTimeMs(wallTimeMs, blockTimeMs);
   }
@@ -128,7 +152,21 @@ final class Inbox {
     return List.copyOf(unprocessedBlocks);
   }
 
-  long countUnprocessedRecords() {
-    return unprocessedBlocks.stream().mapToLong(Block::countRecords).sum();
+  /** Returns the records of the sealed blocks that are not finished. */
+  long countBacklogRecords() {
+    return unprocessedBlocks.stream()
+        .limit(unprocessedBlocks.size() - countOpenBlocks())
+        .mapToLong(Block::countRecords)
+        .sum();
+  }
+
+  private int countOpenBlocks() {
+    return openBlock == null ? 0 : 1;
+  }
+
+  private void append(Block block, Input input) {
+    block.inputs().add(input);
+    openBytes += Block.getSizeBytes(input);
+    sizeBytes += Block.getSizeBytes(input);
   }
 }

@@ -113,7 +113,7 @@ final class Ingress {
       admittedRecords += batch.recordCount();
     }
     // The other answers rest on earlier inputs, which may not be durable yet, so they wait too.
-    unprocessed.add(new Unprocessed(request, result, inbox.getAdmittedEndNumber()));
+    unprocessed.add(new Unprocessed(request, result, inbox.getNextBlockNumber()));
   }
 
   private void answer(Request request, ProduceResult result) {

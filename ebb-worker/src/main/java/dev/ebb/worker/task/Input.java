@@ -41,19 +41,27 @@ public sealed interface Input {
       Bytes payload)
       implements Input {}
 
-  /**
-   * One batch of what the chain's first stages made of a block. It is never admitted: see {@link
-   * BlockCompactor}. The block's other inputs count its records and give their origin.
-   */
-  record Parsed(Bytes payload) implements Input {
+  /** What the task itself adds to a block. The admitted inputs count the records. */
+  sealed interface Derived extends Input {
     @Override
-    public int recordCount() {
+    default int recordCount() {
       return 0;
     }
 
     @Override
-    public long originTimeMs() {
+    default long originTimeMs() {
       return Long.MAX_VALUE;
     }
   }
+
+  /** Ends a batch, so that it can be processed before the rest of its block has arrived. */
+  record BatchEnd() implements Derived {
+    @Override
+    public Bytes payload() {
+      return Bytes.EMPTY;
+    }
+  }
+
+  /** One batch of what the chain's first stages made of a block. See {@link BlockCompactor}. */
+  record Parsed(Bytes payload) implements Derived {}
 }

@@ -47,7 +47,7 @@ final class InputPositions {
     switch (input) {
       case Input.Slice slice -> nextSequences.put(slice.source(), slice.sequence() + 1);
       case Input.Produced produced -> producers.advance(produced);
-      case Input.Parsed _ -> {}
+      case Input.Derived _ -> {}
     }
   }
 

@@ -96,7 +96,7 @@ final class Lookahead {
     if (executor.drain(shouldYield)) {
       BlockReader reader = blocks.getFirst();
       executor.beginBlock(reader.getBlock().number(), reader.getBlock().timeMs());
-      if (reader.offerBatch(executor) == 0) {
+      if (reader.offerBatch(executor) == 0 && reader.isAtEnd()) {
         blocks.removeFirst();
       }
     }

@@ -3,16 +3,13 @@ package dev.ebb.worker.task;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.metadata.Waiver;
-import dev.ebb.state.StateUnavailableException;
 import dev.ebb.state.TaskStore;
 import dev.ebb.worker.keyed.TaskState;
 import dev.ebb.worker.operator.ChainExecutor;
 import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;
-import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -55,17 +52,14 @@ public final class Task {
   private final TaskOutputs outputs;
   private final Ingress ingress;
   private final ChainExecutor executor;
-  private final BlockCompactor compactor;
-  private final Lookahead lookahead;
-  private final ArrayDeque<Runnable> betweenBlocksActions = new ArrayDeque<>();
+  private final BlockRunner runner;
   private Phase phase = Phase.REPLAYING;
   private Waiver waiver = Waiver.NONE;
   private @Nullable Stop stop;
-  private @Nullable BlockReader currentBlock;
+
   private @Nullable Block sampleBlock;
   private @Nullable Runnable onReplayStarved;
-  private boolean isWaitingForStore;
-  private long processedRecords;
+
   private long nanosPerRecord;
   private long admittedBytes;
   private long executionNanos;
@@ -83,8 +77,8 @@ public final class Task {
     ingress = new Ingress(this, services, positions, inbox, outbox);
     executor =
         new ChainExecutor(id, services.topology(), state, outputs, snapshot.combineBuffers());
-    compactor = new BlockCompactor(executor, inbox);
-    lookahead = new Lookahead(id, services, state);
+    runner =
+        new BlockRunner(id, services, state, inbox, executor, this::advance, this::verifyBlock);
   }
 
   public TaskId getId() {
@@ -93,10 +87,6 @@ public final class Task {
 
   public TaskStore getStore() {
     return state.getStore();
-  }
-
-  public long getNextBlockNumber() {
-    return inbox.getNextBlockNumber();
   }
 
   public long getTotalExecutionNanos() {
@@ -163,8 +153,10 @@ public final class Task {
   public void tick(long nowMs) {
     ingress.advance();
     long taskTimeMs = inbox.readTimeMs(nowMs);
-    if (hasCapacity() && inbox.isEmpty() && executor.getWakeupTimeMs() <= taskTimeMs) {
-      inbox.seal(nowMs);
+    if (hasCapacity()
+        && inbox.peekUnprocessed() == null
+        && executor.getWakeupTimeMs() <= taskTimeMs) {
+      inbox.open(nowMs);
       services.groupCommit().onAdmitted(this, 0);
     }
   }
@@ -199,16 +191,17 @@ public final class Task {
 
   /** Runs {@code action} as soon as no block is half processed, which may be at once. */
   public void runBetweenBlocks(Runnable action) {
-    if (currentBlock == null) {
+    if (runner.isBetweenBlocks()) {
       action.run();
     } else {
-      betweenBlocksActions.add(action);
+      runner.runAfterBlock(action);
+      sealBlock();
     }
   }
 
   /** Captures the task with all inputs admitted so far, logged or not. Call it between blocks. */
   public TaskSnapshot takeSnapshot() {
-    inbox.sealIfOpen(services.loop().getWallTimeMs());
+    inbox.sealIfOpen();
     return new TaskSnapshot(
         inbox.getNextBlockNumber(),
         inbox.getBlockTimeMs(),
@@ -268,6 +261,7 @@ public final class Task {
           case FROZEN -> TaskReport.Phase.MIGRATING;
           case STOPPED, CLOSED -> TaskReport.Phase.STOPPED;
         };
+    long processedRecords = runner.takeRecordCount();
     var report =
         new TaskReport(
             id,
@@ -278,13 +272,13 @@ public final class Task {
             admittedBytes,
             executionNanos - reportedExecutionNanos,
             outbox.takeRecordCounts(),
-            inbox.countUnprocessedRecords(),
+            inbox.countBacklogRecords(),
             getStore().getStateBytes(),
             getStore().getCachedBytes(),
             outbox.blocksProcessing(),
             outputs.countDeadLetters());
     nanosPerRecord = report.executionNanos() / Math.max(processedRecords, 1);
-    processedRecords = 0;
+    inbox.setNanosPerRecord(processedRecords == 0 ? 0 : nanosPerRecord);
     admittedBytes = 0;
     reportedExecutionNanos = executionNanos;
     return report;
@@ -301,10 +295,11 @@ public final class Task {
     admittedBytes += input.payload().length();
     inbox.add(input, services.loop().getWallTimeMs());
     services.groupCommit().onAdmitted(this, Block.getSizeBytes(input));
+    scheduleIfRunnable();
   }
 
-  void sealBlock(long nowMs) {
-    inbox.sealIfOpen(nowMs);
+  void sealBlock() {
+    inbox.sealIfOpen();
     scheduleIfRunnable();
   }
 
@@ -323,34 +318,22 @@ public final class Task {
     executionNanos += nanos;
   }
 
-  /** Processes sealed blocks until there are none, the task is blocked, or it should yield. */
+  /** Returns whether the task has a block that the next commit waits for. */
+  boolean hasSealedBlock() {
+    return inbox.hasSealedBlock();
+  }
+
+  /** Processes blocks until there are none, the task is blocked, or it should yield. */
   void run(BooleanSupplier shouldYield) {
+    boolean hadSealedBlock = hasSealedBlock();
     while (canProcess()) {
-      if (!getStore().isWritable()) {
-        waitForStore(getStore()::whenWritable);
-      } else if (lookahead.hasWork()) {
-        lookahead.runBatchOnCredit(shouldYield);
-        waitForReadsAfterLookahead();
-      } else {
-        try {
-          processBatch(shouldYield);
-        } catch (StateUnavailableException e) {
-          lookahead.addBlocks(inbox.listUnprocessedBlocks());
-          waitForReadsAfterLookahead();
-        }
-      }
-      if (shouldYield.getAsBoolean()) {
-        services.scheduler().schedule(this);
-        return;
+      runner.runStep(shouldYield);
+      if (shouldYield.getAsBoolean() || hadSealedBlock != hasSealedBlock()) {
+        scheduleIfRunnable();
+        break;
       }
     }
     advanceRecovery();
-  }
-
-  private void waitForReadsAfterLookahead() {
-    if (!lookahead.hasWork()) {
-      waitForStore(lookahead::whenReadsComplete);
-    }
   }
 
   private void advance() {
@@ -366,7 +349,9 @@ public final class Task {
 
   private boolean canProcess() {
     Block block = inbox.peekUnprocessed();
-    if (block == null || isWaitingForStore || (currentBlock == null && outbox.blocksProcessing())) {
+    if (block == null
+        || !runner.hasWork()
+        || (runner.isBetweenBlocks() && outbox.blocksProcessing())) {
       return false;
     }
     return switch (phase) {
@@ -374,26 +359,6 @@ public final class Task {
       case CATCHING_UP, RUNNING -> true;
       case AWAITING_CHECKPOINT, FROZEN, STOPPED, CLOSED -> false;
     };
-  }
-
-  /** Finishes the batch in progress, and offers the next. It may stop early, to yield. */
-  private void processBatch(BooleanSupplier shouldYield) {
-    if (currentBlock == null) {
-      Block block = Objects.requireNonNull(inbox.peekUnprocessed());
-      currentBlock = new BlockReader(block, services.batchDecoder());
-      executor.beginBlock(block.number(), block.timeMs());
-      compactor.beginBlock(block);
-    }
-    BlockReader reader = currentBlock;
-    if (!executor.drain(shouldYield)) {
-      return;
-    }
-    int recordCount = reader.offerBatch(executor);
-    processedRecords += recordCount;
-    if (recordCount == 0) {
-      compactor.finishBlock(reader.getBlock());
-      verifyBlock(reader.getBlock());
-    }
   }
 
   private void verifyBlock(Block block) {
@@ -427,11 +392,8 @@ public final class Task {
       releaseOutputs(block.number() + 1);
     }
     sampleBlock = block.inputs().isEmpty() ? sampleBlock : block;
-    currentBlock = null;
     ingress.advance();
-    while (!betweenBlocksActions.isEmpty()) {
-      betweenBlocksActions.removeFirst().run();
-    }
+    runner.finishBlock();
   }
 
   private void advanceRecovery() {
@@ -461,14 +423,5 @@ public final class Task {
     LOGGER.error("{} stopped: {}", id, reason);
     stop = new Stop(reason, requiredWaiver, phase, continuation);
     phase = Phase.STOPPED;
-  }
-
-  private void waitForStore(Consumer<Runnable> registration) {
-    isWaitingForStore = true;
-    registration.accept(
-        () -> {
-          isWaitingForStore = false;
-          advance();
-        });
   }
 }

@@ -8,16 +8,20 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
-/** Runs a worker's runnable tasks in turn, and returns to the loop often enough for its I/O. */
+/**
+ * Runs a worker's runnable tasks in turn, and returns to the loop often enough for its I/O. Tasks
+ * with a sealed block come first, as the round's commit waits for them.
+ */
 public final class TaskScheduler {
   private static final long TIME_SLICE_NANOS = Duration.ofMillis(2).toNanos();
 
   private final EventLoop loop;
   private final WorkerMetrics metrics;
   private final Supplier<Duration> flushInterval;
-  private final Runnable onIdle;
+  private final Runnable onBlocksFinished;
   private final BiConsumer<TaskId, Error> onError;
-  private final LinkedHashSet<Task> runnableTasks = new LinkedHashSet<>();
+  private final LinkedHashSet<Task> urgentTasks = new LinkedHashSet<>();
+  private final LinkedHashSet<Task> otherTasks = new LinkedHashSet<>();
   private boolean isScheduled;
   private long busyStartNanos;
   private long lastSliceEndNanos;
@@ -25,28 +29,33 @@ public final class TaskScheduler {
   /**
    * Creates an idle scheduler.
    *
-   * @param onIdle runs each time that the last runnable task has finished
+   * @param onBlocksFinished runs whenever no runnable task is left that has a sealed block
    * @param onError receives a JVM error that a task met; no task runs after that
    */
   public TaskScheduler(
       EventLoop loop,
       WorkerMetrics metrics,
       Supplier<Duration> flushInterval,
-      Runnable onIdle,
+      Runnable onBlocksFinished,
       BiConsumer<TaskId, Error> onError) {
     this.loop = loop;
     this.metrics = metrics;
     this.flushInterval = flushInterval;
-    this.onIdle = onIdle;
+    this.onBlocksFinished = onBlocksFinished;
     this.onError = onError;
   }
 
-  public boolean isIdle() {
-    return !isScheduled;
+  public boolean hasSealedBlocks() {
+    return !urgentTasks.isEmpty();
   }
 
   void schedule(Task task) {
-    runnableTasks.add(task);
+    if (task.hasSealedBlock()) {
+      otherTasks.remove(task);
+      urgentTasks.add(task);
+    } else {
+      otherTasks.add(task);
+    }
     if (!isScheduled) {
       isScheduled = true;
       busyStartNanos = loop.getNanoTime();
@@ -59,8 +68,9 @@ public final class TaskScheduler {
     long nowNanos = loop.getNanoTime();
     long deadlineNanos = nowNanos + TIME_SLICE_NANOS;
     BooleanSupplier shouldYield = () -> loop.getNanoTime() - deadlineNanos >= 0;
-    while (!runnableTasks.isEmpty() && nowNanos - deadlineNanos < 0) {
-      Task task = runnableTasks.removeFirst();
+    while (hasRunnableTasks() && nowNanos - deadlineNanos < 0) {
+      boolean isUrgent = hasSealedBlocks();
+      Task task = (isUrgent ? urgentTasks : otherTasks).removeFirst();
       try {
         task.run(shouldYield);
       } catch (Error error) {
@@ -70,16 +80,22 @@ public final class TaskScheduler {
       long startNanos = nowNanos;
       nowNanos = loop.getNanoTime();
       task.addExecutionNanos(nowNanos - startNanos);
+      if (isUrgent && !hasSealedBlocks()) {
+        onBlocksFinished.run();
+        break; // The commit's messages leave only when the loop gets its turn.
+      }
     }
     if (nowNanos - busyStartNanos > flushInterval.get().toNanos()) {
       metrics.addSaturatedNanos(nowNanos - lastSliceEndNanos);
     }
     lastSliceEndNanos = nowNanos;
-    if (runnableTasks.isEmpty()) {
-      isScheduled = false;
-      onIdle.run();
-    } else {
+    isScheduled = hasRunnableTasks();
+    if (isScheduled) {
       loop.schedule(Duration.ZERO, this::runTimeSlice);
     }
+  }
+
+  private boolean hasRunnableTasks() {
+    return !urgentTasks.isEmpty() || !otherTasks.isEmpty();
   }
 }

@@ -1,0 +1,142 @@
+package dev.ebb.worker.task;
+
+import dev.ebb.cluster.TaskId;
+import dev.ebb.state.StateUnavailableException;
+import dev.ebb.state.TaskStore;
+import dev.ebb.worker.keyed.TaskState;
+import dev.ebb.worker.operator.ChainExecutor;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a task's blocks through its chain, one batch at a time, and waits when the store must. It
+ * starts on a block that is still open, so that little is left to do between a round's start and
+ * its commit.
+ */
+final class BlockRunner {
+  private final TaskServices services;
+  private final TaskStore store;
+  private final Inbox inbox;
+  private final ChainExecutor executor;
+  private final BlockCompactor compactor;
+  private final Lookahead lookahead;
+  private final Runnable onUnblocked;
+  private final Consumer<Block> onProcessed;
+  private final ArrayDeque<Runnable> betweenBlocksActions = new ArrayDeque<>();
+  private @Nullable BlockReader reader;
+  private boolean isDrained;
+  private boolean isWaitingForStore;
+  private long recordCount;
+
+  /** {@code onProcessed} must lead to {@link #finishBlock} before the next step. */
+  BlockRunner(
+      TaskId task,
+      TaskServices services,
+      TaskState state,
+      Inbox inbox,
+      ChainExecutor executor,
+      Runnable onUnblocked,
+      Consumer<Block> onProcessed) {
+    this.services = services;
+    this.inbox = inbox;
+    this.executor = executor;
+    this.onUnblocked = onUnblocked;
+    this.onProcessed = onProcessed;
+    store = state.getStore();
+    compactor = new BlockCompactor(executor, inbox);
+    lookahead = new Lookahead(task, services, state);
+  }
+
+  boolean isBetweenBlocks() {
+    return reader == null;
+  }
+
+  boolean hasWork() {
+    if (isWaitingForStore) {
+      return false;
+    }
+    return inbox.hasSealedBlock()
+        || (reader == null
+            ? inbox.getReadyInputCount() > 0
+            : !isDrained || reader.getOpenedInputCount() < inbox.getReadyInputCount());
+  }
+
+  /** Runs {@code action} when the block in progress has finished. */
+  void runAfterBlock(Runnable action) {
+    betweenBlocksActions.add(action);
+  }
+
+  void runStep(BooleanSupplier shouldYield) {
+    if (!store.isWritable()) {
+      waitForStore(store::whenWritable);
+    } else if (lookahead.hasWork()) {
+      lookahead.runBatchOnCredit(shouldYield);
+      waitForReadsAfterLookahead();
+    } else {
+      try {
+        processBatch(shouldYield);
+      } catch (StateUnavailableException e) {
+        lookahead.addBlocks(inbox.listUnprocessedBlocks());
+        waitForReadsAfterLookahead();
+      }
+    }
+  }
+
+  void finishBlock() {
+    reader = null;
+    while (!betweenBlocksActions.isEmpty()) {
+      betweenBlocksActions.removeFirst().run();
+    }
+  }
+
+  /** Returns the records processed since the last call. */
+  long takeRecordCount() {
+    long count = recordCount;
+    recordCount = 0;
+    return count;
+  }
+
+  /** Finishes the batch in progress, or offers the next. It may stop early, to yield. */
+  private void processBatch(BooleanSupplier shouldYield) {
+    BlockReader current = reader != null ? reader : beginBlock();
+    if (!isDrained) {
+      isDrained = executor.drain(shouldYield);
+      return;
+    }
+    int batchSize = current.offerBatch(executor);
+    recordCount += batchSize;
+    isDrained = false;
+    if (batchSize == 0 && current.isAtEnd() && inbox.hasSealedBlock()) {
+      compactor.finishBlock(current.getBlock());
+      onProcessed.accept(current.getBlock());
+    }
+  }
+
+  private BlockReader beginBlock() {
+    Block block = Objects.requireNonNull(inbox.peekUnprocessed());
+    var created = new BlockReader(block, services.batchDecoder());
+    reader = created;
+    isDrained = false;
+    executor.beginBlock(block.number(), block.timeMs());
+    compactor.beginBlock(block);
+    return created;
+  }
+
+  private void waitForReadsAfterLookahead() {
+    if (!lookahead.hasWork()) {
+      waitForStore(lookahead::whenReadsComplete);
+    }
+  }
+
+  private void waitForStore(Consumer<Runnable> registration) {
+    isWaitingForStore = true;
+    registration.accept(
+        () -> {
+          isWaitingForStore = false;
+          onUnblocked.run();
+        });
+  }
+}
