@@ -40,6 +40,8 @@ final class MigrationScheduler {
    */
   private static final double BUSY_LOAD = 0.6;
 
+  private static final double SATURATED_LOAD = 0.9;
+
   private static final Logger LOG = LoggerFactory.getLogger(MigrationScheduler.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
@@ -109,7 +111,7 @@ final class MigrationScheduler {
     for (Move move : plannedMoves) {
       Route source = move.source();
       if (!migrations.containsKey(source.task())
-          && counts.getOrDefault(source.owner(), 0) < MAX_MIGRATIONS_PER_WORKER
+          && counts.getOrDefault(source.owner(), 0) < getSourceLimit(source.owner())
           && counts.getOrDefault(move.target(), 0) < MAX_MIGRATIONS_PER_WORKER
           && (!targets.contains(move.target()) || getLoad(move.target()) < BUSY_LOAD)
           && isMovable(source)
@@ -125,6 +127,13 @@ final class MigrationScheduler {
   private static void countMove(Move move, Map<Incarnation, Integer> counts) {
     counts.merge(move.source().owner(), 1, Integer::sum);
     counts.merge(move.target(), 1, Integer::sum);
+  }
+
+  /** A saturated source is slow at every step of a migration, and has no latency left to lose. */
+  private int getSourceLimit(Incarnation source) {
+    return getLoad(source) > SATURATED_LOAD
+        ? 2 * MAX_MIGRATIONS_PER_WORKER
+        : MAX_MIGRATIONS_PER_WORKER;
   }
 
   private double getLoad(Incarnation worker) {

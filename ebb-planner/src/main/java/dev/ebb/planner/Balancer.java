@@ -29,6 +29,9 @@ final class Balancer {
   /** A move whose new links add this much load to other workers is worth half as much. */
   private static final double HALVING_PEER_LOAD = 0.005;
 
+  /** A further chain must be compiled, and adds links as the cluster grows. */
+  private static final double NEW_CHAIN_LOAD = 0.03;
+
   private static final double MIN_RELATIVE_GAP = 0.2;
   private static final double MAX_LOAD_WITH_COMPILER = 0.85;
   private static final double DOMINANT_LOAD = 0.5;
@@ -62,7 +65,7 @@ final class Balancer {
       ToDoubleFunction<Bin> cost =
           bin ->
               placement.predictLoadWith(bin, task)
-                  + 2 * placement.predictPeerLoadWith(bin, task)
+                  + 2 * computeSpreadCost(bin, task)
                   + bin.getCapacity().compilerLoad() / 2
                   + ADOPTION_LOAD * adoptedCounts[bin.getIndex()];
       Bin target =
@@ -197,7 +200,7 @@ final class Balancer {
         double score =
             (sourceLoad - Math.max(remainingLoad, targetLoad))
                 / task.getMigrationBytes()
-                / (1 + placement.predictPeerLoadWith(target, task) / HALVING_PEER_LOAD);
+                / (1 + computeSpreadCost(target, task) / HALVING_PEER_LOAD);
         if (score > bestScore) {
           best = new Move(task, source, target);
           bestScore = score;
@@ -207,8 +210,16 @@ final class Balancer {
     return best;
   }
 
+  /** Returns what it costs beyond the worker's own load if {@code task} brings it a new chain. */
+  private double computeSpreadCost(Bin bin, TaskProfile task) {
+    boolean isNewChain = !bin.isEmpty() && !bin.hostsChain(task.getChain());
+    return placement.predictPeerLoadWith(bin, task) + (isNewChain ? NEW_CHAIN_LOAD : 0);
+  }
+
   private static boolean hasRoomToCompile(Bin bin, double load, double ceiling) {
-    return load + bin.getCapacity().compilerLoad() <= Math.max(ceiling, MAX_LOAD_WITH_COMPILER);
+    // Without a first task, a worker would never warm up.
+    return bin.isEmpty()
+        || load + bin.getCapacity().compilerLoad() <= Math.max(ceiling, MAX_LOAD_WITH_COMPILER);
   }
 
   /** A task that takes most of a worker stays, and the others leave it. */

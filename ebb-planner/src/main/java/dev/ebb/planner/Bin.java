@@ -40,6 +40,7 @@ final class Bin {
   private final List<TaskProfile> tasks = new ArrayList<>();
   private final double[] shares;
   private final int[] taskCounts;
+  private int taskCount;
   private long stateBytes;
   private long cachedBytes;
 
@@ -116,6 +117,10 @@ final class Bin {
     return shares[chain];
   }
 
+  int getTaskCount() {
+    return taskCount;
+  }
+
   int getTaskCount(int chain) {
     return taskCounts[chain];
   }
@@ -127,6 +132,7 @@ final class Bin {
   private void adjustTotals(TaskProfile task, int sign) {
     shares[task.getChain()] += sign * task.share();
     taskCounts[task.getChain()] += sign;
+    taskCount += sign;
     stateBytes += sign * task.stateBytes();
     cachedBytes += sign * task.cachedBytes();
   }

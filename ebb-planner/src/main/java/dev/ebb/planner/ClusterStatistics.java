@@ -50,7 +50,7 @@ final class ClusterStatistics {
     worker.updateBacklog(computeBacklogNanos(report) / Rates.NANOS_PER_SECOND);
     if (worker.isRepresentative()) {
       worker.updateSpeed(computeExecutionNanos(report) / seconds, seconds);
-      if (worker.isWarm() || worker.isWarmingUp()) {
+      if (worker.isWarm() || worker.isWarmingUp() || report.tasks().isEmpty()) {
         costEstimator.addSample(worker, seconds);
       }
     }
@@ -97,6 +97,18 @@ final class ClusterStatistics {
   /** Returns the model for {@code ingressRate} on about {@code workerCount} workers. */
   LoadModel createModel(double ingressRate, Duration flushInterval, int workerCount) {
     return new LoadModel(costs, traffic.projectTraffic(ingressRate, flushInterval, workerCount));
+  }
+
+  /** Returns the median part of a worker's load that messages cause. */
+  double computeMessageLoad() {
+    return Rates.computeMedian(
+        workers.values().stream()
+            .mapToDouble(
+                worker ->
+                    worker.getUsage().messageCount()
+                        * costs.messageNanos()
+                        / Rates.NANOS_PER_SECOND
+                        / worker.getSpeed()));
   }
 
   /** Returns the residual load to expect of a worker that is not warm yet. */
@@ -178,7 +190,10 @@ final class ClusterStatistics {
               WorkerReport report = worker.getCurrentReport(nowNanos);
               if (report != null && worker.isRepresentative() && !bin.isEmpty()) {
                 Usage usage =
-                    model.predictUsage(computeShares(report, model), actual.countLinks(bin));
+                    model.predictUsage(
+                        computeShares(report, model),
+                        report.tasks().size(),
+                        actual.countLinks(bin));
                 double predictedLoad = costs.computeLoad(usage) / worker.getSpeed();
                 worker.updateResidualLoad(worker.getLoad() - predictedLoad, elapsedSeconds);
               }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /** Ebb's planner. The same sequence of calls gives the same plans. */
@@ -31,6 +32,7 @@ public final class CostBasedPlanner implements Planner {
   private final Deployment deployment;
   private final ClusterStatistics statistics;
   private final PlacementPlanner placementPlanner = new PlacementPlanner();
+  private final MoveSequencer sequencer = new MoveSequencer();
   private final DemandForecaster demand = new DemandForecaster();
   private final LatencyController latency;
   private final WorkerCountController workerCount = new WorkerCountController();
@@ -95,16 +97,17 @@ public final class CostBasedPlanner implements Planner {
                 situation.createModel(demand.forecastRate(HANDOVER_SECONDS), presentCount),
                 requirement != null,
                 isSettled && count == snapshot.workers().size(),
-                count > minCount),
-            snapshot);
+                count > minCount));
+    SortedMap<TaskId, NodeId> owners =
+        sequencer.planStep(placement, situation.tasks(), snapshot.placement());
     if (isOverloaded) {
       latency.respondToOverload();
-    } else if (placementPlanner.isMigrating() || snapshot.startingWorkerCount() > 0) {
+    } else if (sequencer.isMigrating() || snapshot.startingWorkerCount() > 0) {
       latency.expectDisturbance();
     }
     return new Plan(
         count,
-        placement.getOwners(),
+        owners,
         situation.pool().listWorkersBeyond(count),
         latency.getFlushInterval(policy.latencyLimit()),
         Explainer.describeCount(count, requirement, situation.limits(), policy),
@@ -135,7 +138,7 @@ public final class CostBasedPlanner implements Planner {
 
   private Situation createSituation(ClusterSnapshot snapshot, ScalingPolicy policy) {
     List<TaskProfile> tasks = statistics.listTasks();
-    Map<TaskId, NodeId> owners = placementPlanner.getIntendedOwners(snapshot);
+    Map<TaskId, NodeId> owners = sequencer.getIntendedOwners(snapshot);
     return new Situation(
         statistics,
         new WorkerPool(snapshot.listActiveWorkers(), statistics, tasks, owners),
@@ -185,12 +188,16 @@ public final class CostBasedPlanner implements Planner {
       return;
     }
 
-    boolean isMoving = snapshot.migrationsInProgress() > 0 || snapshot.startingWorkerCount() > 0;
+    boolean isMoving =
+        sequencer.isMigrating()
+            || snapshot.migrationsInProgress() > 0
+            || snapshot.startingWorkerCount() > 0;
     isSettled = sample.isSettled() && !isMoving;
     double meanLoad = actual.summarizeLoads().getAverage();
     if (isSettled && meanLoad < situation.limits().getScaleOutLoad()) {
       latency.addSample(sample, policy.latencyLimit(), elapsedSeconds);
     }
+    latency.recordMessageLoad(statistics.computeMessageLoad(), elapsedSeconds);
     isOverloaded = sample.isOverloaded() || (isOverloaded && demand.isThrottled());
     if (meanLoad <= 1 || sample.isColdStart()) {
       lastSustainedSeconds = nowSeconds;

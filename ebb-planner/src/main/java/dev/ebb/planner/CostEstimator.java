@@ -18,7 +18,7 @@ final class CostEstimator {
   /** Busy time misses work outside the process, whereas a saturated worker's load is exactly 1. */
   private static final double SATURATED_WEIGHT = 5;
 
-  /** A cold worker's reports matter only while there are no others. */
+  /** A compiling worker's reports matter only while there are no others. */
   private static final double COLD_WEIGHT = 0.01;
 
   private final List<CostTerm> terms;
@@ -40,7 +40,8 @@ final class CostEstimator {
       double speed = term == CostTerm.EXECUTION ? worker.getCoreCount() : worker.getSpeed();
       features[index] = worker.getUsage().getAmount(term) / Rates.NANOS_PER_SECOND / speed;
     }
-    double weight = !worker.isWarm() ? COLD_WEIGHT : worker.isSaturated() ? SATURATED_WEIGHT : 1;
+    double weight =
+        worker.isWarmingUp() ? COLD_WEIGHT : worker.isSaturated() ? SATURATED_WEIGHT : 1;
     fit.addSample(features, worker.getLoad(), weight * seconds);
   }
 
@@ -60,6 +61,7 @@ final class CostEstimator {
         cost.applyAsDouble(CostTerm.REMOTE_HANDOFFS),
         cost.applyAsDouble(CostTerm.BYTES),
         cost.applyAsDouble(CostTerm.MESSAGES),
+        cost.applyAsDouble(CostTerm.TASKS),
         cost.applyAsDouble(CostTerm.BASE) / Rates.NANOS_PER_SECOND);
   }
 
@@ -71,7 +73,8 @@ final class CostEstimator {
       case REMOTE_HANDOFFS -> new Prior(50, 300);
       case BYTES -> new Prior(4, 15);
       case MESSAGES -> new Prior(50_000, 300_000);
-      case BASE -> new Prior(0.03 * Rates.NANOS_PER_SECOND, 0.1 * Rates.NANOS_PER_SECOND);
+      case TASKS -> new Prior(200_000, 2_000_000);
+      case BASE -> new Prior(0.03 * Rates.NANOS_PER_SECOND, 0.03 * Rates.NANOS_PER_SECOND);
     };
   }
 }

@@ -13,6 +13,7 @@ import java.util.Map;
  * @param remoteRecordNanos per handoff between workers, at each end
  * @param byteNanos per byte sent or received
  * @param messageNanos per message sent or received
+ * @param taskNanos per task and second
  * @param baseLoad the load of a core that has no work
  */
 public record CostModel(
@@ -22,6 +23,7 @@ public record CostModel(
     double remoteRecordNanos,
     double byteNanos,
     double messageNanos,
+    double taskNanos,
     double baseLoad) {
   /** Returns the load of {@code usage} on one core of speed 1. */
   double computeLoad(Usage usage) {
@@ -30,7 +32,8 @@ public record CostModel(
             + usage.localRecords() * localRecordNanos
             + usage.remoteRecords() * remoteRecordNanos
             + usage.byteCount() * byteNanos
-            + usage.messageCount() * messageNanos;
+            + usage.messageCount() * messageNanos
+            + usage.taskCount() * taskNanos;
     return nanos / Rates.NANOS_PER_SECOND + baseLoad;
   }
 
@@ -50,6 +53,7 @@ public record CostModel(
       case REMOTE_HANDOFFS -> remoteRecordNanos;
       case BYTES -> byteNanos;
       case MESSAGES -> messageNanos;
+      case TASKS -> taskNanos;
       case BASE -> baseLoad * Rates.NANOS_PER_SECOND;
     };
   }

@@ -12,6 +12,8 @@ public enum CostTerm {
   BYTES,
   /** Messages sent and received, whose number grows with the worker's peers. */
   MESSAGES,
+  /** What a task costs whatever its rate: its blocks, checkpoints and produce requests. */
+  TASKS,
   /** The load of a worker that has no work. */
   BASE
 }

@@ -32,7 +32,7 @@ final class DemandForecaster {
   /** The latest samples, newest first. */
   private final List<Point> points = new ArrayList<>();
 
-  private final TrendEstimator trend = new TrendEstimator();
+  private TrendEstimator trend = new TrendEstimator();
   private @Nullable RatePattern pattern;
   private double nextPatternSeconds;
   private @Nullable ThrottlingEpisode episode;
@@ -56,6 +56,9 @@ final class DemandForecaster {
       offeredRate = episode.getAssumedRate();
       catchUpSeconds = nowSeconds;
     } else {
+      if (episode != null && episode.getSeconds() > SLOPE_HOLD_SECONDS) {
+        trend = new TrendEstimator(); // A step behind the gap in its samples would pass for a ramp.
+      }
       episode = null;
       updateSlope(nowSeconds, sample);
       offeredRate =

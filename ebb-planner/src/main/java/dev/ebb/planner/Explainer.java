@@ -115,7 +115,8 @@ final class Explainer {
 
   private static Map<CostTerm, Double> predictTerms(Placement placement, Bin bin) {
     LoadModel model = placement.getModel();
-    Usage usage = model.predictUsage(bin.getShares(), placement.countLinks(bin));
+    Usage usage =
+        model.predictUsage(bin.getShares(), bin.getTaskCount(), placement.countLinks(bin));
     return model.getCosts().splitLoad(usage, bin.getCapacity().speed());
   }
 }

@@ -22,9 +22,9 @@ final class LatencyController {
   private static final int WINDOW_SAMPLE_COUNT = 10;
   private static final int MIN_SAMPLE_COUNT = 4;
 
-  private static final double INITIAL_TARGET = 0.75;
-  private static final double MIN_TARGET = 0.5;
-  private static final double MAX_TARGET = 0.88;
+  private static final double INITIAL_TARGET = 0.73;
+  private static final double MIN_TARGET = 0.6;
+  private static final double MAX_TARGET = 0.86;
   private static final double DECREASE_PER_SECOND = 0.003;
   private static final double MAX_INCREASE_PER_SECOND = 0.004;
 
@@ -34,16 +34,16 @@ final class LatencyController {
   /** Latency at a load further below the target than this says nothing about the target. */
   private static final double RELEVANT_LOAD_RANGE = 0.12;
 
-  // The fraction of the limit that batching gets, at the lowest and at the highest target.
-  private static final double MIN_BATCHING_FRACTION = 0.45;
-  private static final double MAX_BATCHING_FRACTION = 0.7;
+  // The fraction of the limit that batching gets.
+  private static final double MIN_BATCHING_FRACTION = 0.48;
+  private static final double MAX_BATCHING_FRACTION = 0.8;
 
   /** A record waits for up to one flush interval per chain, and then for the rest of its batch. */
-  private static final double FLUSHES_PER_CHAIN = 1.25;
+  private static final double FLUSHES_PER_CHAIN = 1.2;
 
+  private static final double INITIAL_MESSAGE_LOAD = 0.1;
   private static final double FLUSH_HALF_LIFE_SECONDS = 10;
-  private static final double MIN_FLUSH_FACTOR = 0.7;
-  private static final double DISTURBED_FLUSH_FACTOR = 0.85;
+  private static final double MIN_FLUSH_FACTOR = 0.85;
   private static final double MAX_FLUSH_FACTOR = 1.5;
   private static final double MIN_FLUSH_MS = 5;
 
@@ -56,6 +56,7 @@ final class LatencyController {
   private final List<List<WorkerReport.LatencyCount>> window = new ArrayList<>();
 
   private double targetLoad = INITIAL_TARGET;
+  private double messageLoad = INITIAL_MESSAGE_LOAD;
 
   /** The flush interval, relative to what the longest path could afford. */
   private double flushFactor = 1;
@@ -81,6 +82,10 @@ final class LatencyController {
   /** Batches as much as it may, since only throughput ends an overload. */
   void respondToOverload() {
     flushFactor = MAX_FLUSH_FACTOR;
+  }
+
+  void recordMessageLoad(double load, double elapsedSeconds) {
+    messageLoad = Rates.updateAverage(messageLoad, load, elapsedSeconds, FLUSH_HALF_LIFE_SECONDS);
   }
 
   /** Adjusts both by a {@code sample} from a cluster that is neither changing nor compiling. */
@@ -129,14 +134,13 @@ final class LatencyController {
 
   /** Leaves more of the limit to the migrations that are about to happen, or are happening. */
   void expectDisturbance() {
-    flushFactor = Math.min(flushFactor, DISTURBED_FLUSH_FACTOR);
+    flushFactor = MIN_FLUSH_FACTOR;
   }
 
-  /** A low target shows that queueing is what costs workers, so batching then gets less. */
+  /** Batching saves messages, so it gets more of the limit the more load they cause. */
   private double computeBatchingMs(Duration latencyLimit) {
-    double position = (targetLoad - MIN_TARGET) / (MAX_TARGET - MIN_TARGET);
     return computeWorkerLimitMs(latencyLimit)
-        * (MIN_BATCHING_FRACTION + position * (MAX_BATCHING_FRACTION - MIN_BATCHING_FRACTION));
+        * Math.min(MIN_BATCHING_FRACTION + messageLoad, MAX_BATCHING_FRACTION);
   }
 
   private static double computeWorkerLimitMs(Duration latencyLimit) {

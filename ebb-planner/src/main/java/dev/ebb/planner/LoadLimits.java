@@ -8,11 +8,11 @@ package dev.ebb.planner;
 record LoadLimits(double targetLoad) {
   /** Returns the load above which a worker gives up tasks. */
   double getRebalanceLoad() {
-    return targetLoad + 0.25 * (1 - targetLoad);
+    return targetLoad + 0.38 * (1 - targetLoad);
   }
 
   /** Returns the load above which workers are added, if moving tasks does not suffice. */
   double getScaleOutLoad() {
-    return targetLoad + 0.3 * (1 - targetLoad);
+    return targetLoad + 0.4 * (1 - targetLoad);
   }
 }

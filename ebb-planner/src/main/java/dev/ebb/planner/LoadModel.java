@@ -23,7 +23,7 @@ final class LoadModel {
     processingLoads = new double[chainCount];
     for (int chain = 0; chain < chainCount; chain++) {
       executionNanos[chain] = traffic.chainRates()[chain] * costs.executionNanos().get(chain);
-      var usage = new Usage(executionNanos[chain], 0, 0, traffic.chainByteRates()[chain], 0);
+      var usage = new Usage(executionNanos[chain], 0, 0, traffic.chainByteRates()[chain], 0, 0);
       processingLoads[chain] = costs.computeLoad(usage) - costs.baseLoad();
       for (int target = 0; target < chainCount; target++) {
         if (traffic.handoffRates()[chain][target] > 0) {
@@ -51,7 +51,7 @@ final class LoadModel {
 
   /** Returns the load that every worker of speed 1 has, whatever its tasks. */
   double getFixedLoad() {
-    return costs.computeLoad(predictUsage(new double[getChainCount()], 0));
+    return costs.computeLoad(predictUsage(new double[getChainCount()], 0, 0));
   }
 
   /** Returns the load of processing and logging all records, without handoffs and messages. */
@@ -70,12 +70,13 @@ final class LoadModel {
 
   /** Returns the load of {@code bin}, if it has {@code linkCount} links to and from its peers. */
   double predictLoad(Bin bin, int linkCount) {
-    return costs.computeLoad(predictUsage(bin.getShares(), linkCount)) / bin.getCapacity().speed()
+    return costs.computeLoad(predictUsage(bin.getShares(), bin.getTaskCount(), linkCount))
+            / bin.getCapacity().speed()
         + bin.getCapacity().extraLoad();
   }
 
   /** Returns the usage of a worker that has {@code shares} of the chains' records. */
-  Usage predictUsage(double[] shares, int linkCount) {
+  Usage predictUsage(double[] shares, int taskCount, int linkCount) {
     double nanos = 0;
     double byteCount = traffic.bytesPerWorker();
     for (int chain = 0; chain < shares.length; chain++) {
@@ -94,6 +95,6 @@ final class LoadModel {
       byteCount += remoteRate * traffic.recordBytes()[edge.target()];
     }
     double messageCount = traffic.messagesPerWorker() + linkCount * traffic.messagesPerLink();
-    return new Usage(nanos, localRecords, remoteRecords, byteCount, messageCount);
+    return new Usage(nanos, localRecords, remoteRecords, byteCount, messageCount, taskCount);
   }
 }

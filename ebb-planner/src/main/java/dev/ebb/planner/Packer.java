@@ -3,12 +3,15 @@ package dev.ebb.planner;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.DoubleFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** Packs all tasks onto identical, hypothetical workers, regardless of the present placement. */
+/** Packs all tasks onto empty workers, one after another, regardless of the present placement. */
 final class Packer {
   private static final int MAX_FAN_IN_ITERATIONS = 6;
   private static final int MAX_DISSOLVED_COUNT = 3;
@@ -19,46 +22,85 @@ final class Packer {
   private static final double MIN_TASK_LOAD = 0.25;
 
   /**
-   * If peers take more of a bin's room than this, more workers add more messaging than capacity.
+   * If links take more of a bin's room than this, more workers add more messaging than capacity.
    */
-  private static final double MAX_PEER_FRACTION = 0.7;
+  private static final double MAX_LINK_FRACTION = 0.7;
 
   private final LoadModel model;
-  private final Bin.Capacity capacity;
-  private final double fixedLoad;
+  private final List<Bin.Capacity> capacities;
   private final List<List<TaskProfile>> tasksByChain;
-  private final List<List<Integer>> chainOrders;
 
-  Packer(LoadModel model, List<TaskProfile> tasks, Bin.Capacity capacity) {
+  private Packer(LoadModel model, List<TaskProfile> tasks, List<Bin.Capacity> capacities) {
     this.model = model;
-    this.capacity = capacity;
-    fixedLoad = model.getFixedLoad() / capacity.speed() + capacity.extraLoad();
-    List<Integer> chains = IntStream.range(0, model.getChainCount()).boxed().toList();
+    this.capacities = capacities;
     tasksByChain =
-        chains.stream()
-            .map(
+        IntStream.range(0, model.getChainCount())
+            .mapToObj(
                 chain ->
                     tasks.stream()
                         .filter(task -> task.getChain() == chain)
                         .sorted(TaskProfile.DESCENDING_SHARE)
                         .toList())
             .toList();
-    // Sinks first minimizes peers. Largest first wins when a worker fits only a few of the largest
-    // tasks, since the small ones then fill the gaps.
-    Comparator<Integer> byTaskLoad =
-        Comparator.comparingDouble(
-            chain -> model.getProcessingLoad(tasksByChain.get(chain).getFirst()));
-    chainOrders =
-        List.of(chains.reversed(), chains.stream().sorted(byTaskLoad.reversed()).toList());
   }
 
   /**
-   * Returns the fewest bins within {@code loadLimit}, or nothing if messaging rules out every
-   * count. A task that exceeds the limit by itself gets a bin of its own.
+   * Returns the fewest bins of {@code capacity} within {@code loadLimit}, or nothing if messaging
+   * rules out every count. A task that exceeds the limit by itself gets a bin of its own.
    */
-  Optional<List<Bin>> packWithin(double loadLimit) {
-    return packInBestOrder(Math.max(loadLimit, fixedLoad + MIN_TASK_LOAD), Integer.MAX_VALUE)
-        .map(bins -> dissolveBins(bins, loadLimit));
+  static Optional<List<Bin>> findSmallestPacking(
+      LoadModel model, List<TaskProfile> tasks, Bin.Capacity capacity, double loadLimit) {
+    var packer = new Packer(model, tasks, Collections.nCopies(tasks.size(), capacity));
+    double limit = Math.max(loadLimit, packer.getFixedLoad(capacity) + MIN_TASK_LOAD);
+    // Sinks first minimizes links. Largest first wins when a worker fits only a few of the largest
+    // tasks, since the small ones then fill the gaps.
+    Comparator<Integer> byTaskLoad =
+        Comparator.comparingDouble(
+            chain -> model.getProcessingLoad(packer.tasksByChain.get(chain).getFirst()));
+    List<Integer> largestFirst =
+        packer.listSinksFirst().stream().sorted(byTaskLoad.reversed()).toList();
+    return Stream.of(
+            packer.packUntilStable(packer.listSinksFirst(), limit, /* fillsGaps= */ false),
+            packer.packUntilStable(largestFirst, limit, /* fillsGaps= */ true))
+        .flatMap(Optional::stream)
+        .min(Comparator.comparingInt(List::size))
+        .map(bins -> packer.dissolveBins(bins, limit));
+  }
+
+  /** Fills {@code capacities} in their order, sinks first, to about the lowest limit that fits. */
+  static Optional<List<Bin>> findBalancedPacking(
+      LoadModel model, List<TaskProfile> tasks, List<Bin.Capacity> capacities) {
+    var packer = new Packer(model, tasks, capacities);
+    DoubleFunction<Optional<List<Bin>>> pack =
+        limit -> packer.packUntilStable(packer.listSinksFirst(), limit, /* fillsGaps= */ false);
+    double totalSpeed = capacities.stream().mapToDouble(Bin.Capacity::speed).sum();
+    double highLimit = model.getProcessingLoad() / totalSpeed;
+    double lowLimit = highLimit;
+    Optional<List<Bin>> packing = Optional.empty();
+    for (int step = 0; packing.isEmpty() && step < MAX_DOUBLINGS; step++) {
+      lowLimit = highLimit;
+      highLimit *= 2;
+      packing = pack.apply(highLimit);
+    }
+    for (int step = 0; packing.isPresent() && step < BISECTION_STEPS; step++) {
+      double limit = (lowLimit + highLimit) / 2;
+      Optional<List<Bin>> candidate = pack.apply(limit);
+      if (candidate.isPresent()) {
+        highLimit = limit;
+        packing = candidate;
+      } else {
+        lowLimit = limit;
+      }
+    }
+    return packing;
+  }
+
+  private List<Integer> listSinksFirst() {
+    return IntStream.range(0, model.getChainCount()).boxed().toList().reversed();
+  }
+
+  private double getFixedLoad(Bin.Capacity capacity) {
+    return model.getFixedLoad() / capacity.speed() + capacity.extraLoad();
   }
 
   /** Local search counts links exactly and exchanges tasks, so it often empties another bin. */
@@ -78,45 +120,15 @@ final class Packer {
     return bins;
   }
 
-  /** Returns at most {@code maxBinCount} bins, packed to about the lowest load limit that fits. */
-  Optional<List<Bin>> findBalancedPacking(int maxBinCount) {
-    double highLimit =
-        Math.max(0, fixedLoad) + model.getProcessingLoad() / capacity.speed() / maxBinCount;
-    double lowLimit = highLimit;
-    Optional<List<Bin>> packing = Optional.empty();
-    for (int step = 0; packing.isEmpty() && step < MAX_DOUBLINGS; step++) {
-      lowLimit = highLimit;
-      highLimit *= 2;
-      packing = packInBestOrder(highLimit, maxBinCount);
-    }
-    for (int step = 0; packing.isPresent() && step < BISECTION_STEPS; step++) {
-      double limit = (lowLimit + highLimit) / 2;
-      Optional<List<Bin>> candidate = packInBestOrder(limit, maxBinCount);
-      if (candidate.isPresent()) {
-        highLimit = limit;
-        packing = candidate;
-      } else {
-        lowLimit = limit;
-      }
-    }
-    return packing;
-  }
-
-  private Optional<List<Bin>> packInBestOrder(double loadLimit, int maxBinCount) {
-    return chainOrders.stream()
-        .flatMap(order -> packUntilStable(order, loadLimit, maxBinCount).stream())
-        .min(Comparator.comparingInt(List::size));
-  }
-
-  /** A bin's peers depend on chains that are packed later, so each pass assumes the last one's. */
+  /** A bin's links depend on chains that are packed later, so each pass assumes the last one's. */
   private Optional<List<Bin>> packUntilStable(
-      List<Integer> order, double loadLimit, int maxBinCount) {
+      List<Integer> order, double loadLimit, boolean fillsGaps) {
     var pass = new Pass(loadLimit);
     for (int iteration = 1; ; iteration++) {
       int[] assumedHostCounts = pass.hostCounts.clone();
       pass.bins.clear();
       for (int chain : order) {
-        if (!pass.packChain(chain) || pass.bins.size() > maxBinCount) {
+        if (!pass.packChain(chain, fillsGaps ? 0 : Math.max(0, pass.bins.size() - 1))) {
           return Optional.empty();
         }
       }
@@ -137,20 +149,13 @@ final class Packer {
       this.loadLimit = loadLimit;
     }
 
-    /** Fills the open bins and then new ones. Returns false if messaging leaves too little room. */
-    boolean packChain(int chain) {
+    /** Fills the bins from {@code firstIndex}, and then new ones. Returns false if none is left. */
+    boolean packChain(int chain, int firstIndex) {
       var remaining = new ArrayDeque<>(tasksByChain.get(chain));
       int hostCount = 0;
-      for (int index = 0; !remaining.isEmpty(); index++) {
-        if (index == bins.size()) {
-          var newBin = new Bin(index, capacity, hostCounts.length);
-          newBin.addTask(remaining.removeFirst());
-          bins.add(newBin);
-          workerCount = Math.max(workerCount, bins.size());
-          if (estimateLinkCount(newBin) * model.getLinkLoad() / capacity.speed()
-              > MAX_PEER_FRACTION * (loadLimit - fixedLoad)) {
-            return false;
-          }
+      for (int index = firstIndex; !remaining.isEmpty(); index++) {
+        if (index == bins.size() && !openBin(remaining.removeFirst())) {
+          return false;
         }
         Bin bin = bins.get(index);
         while (!remaining.isEmpty() && canAdd(bin, remaining.getFirst())) {
@@ -163,6 +168,20 @@ final class Packer {
       }
       hostCounts[chain] = Math.max(hostCounts[chain], hostCount);
       return true;
+    }
+
+    /** Returns false if there is no further worker, or its links would leave too little room. */
+    private boolean openBin(TaskProfile firstTask) {
+      if (bins.size() == capacities.size()) {
+        return false;
+      }
+      Bin.Capacity capacity = capacities.get(bins.size());
+      var bin = new Bin(bins.size(), capacity, hostCounts.length);
+      bin.addTask(firstTask);
+      bins.add(bin);
+      workerCount = Math.max(workerCount, bins.size());
+      return estimateLinkCount(bin) * model.getLinkLoad() / capacity.speed()
+          <= MAX_LINK_FRACTION * Math.max(MIN_TASK_LOAD, loadLimit - getFixedLoad(capacity));
     }
 
     private boolean canAdd(Bin bin, TaskProfile task) {

@@ -41,6 +41,6 @@ record Packing(double rate, List<Bin> bins, boolean isLimitedByMessaging) {
     LoadModel model =
         situation.createModel(
             rate, (int) Math.min(situation.tasks().size(), Math.ceil(workerCount)));
-    return new Packer(model, situation.tasks(), capacity).packWithin(targetLoad);
+    return Packer.findSmallestPacking(model, situation.tasks(), capacity, targetLoad);
   }
 }

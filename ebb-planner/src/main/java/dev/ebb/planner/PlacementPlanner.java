@@ -1,15 +1,9 @@
 package dev.ebb.planner;
 
-import dev.ebb.cluster.NodeId;
-import dev.ebb.cluster.TaskId;
 import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
 
 /** Decides which task runs on which of the workers that stay. */
 final class PlacementPlanner {
@@ -20,7 +14,7 @@ final class PlacementPlanner {
   private static final double BALANCE_TOLERANCE = 0.02;
 
   /** An overloaded worker starts to do so at this multiple of the mean load. */
-  private static final double MIN_IMBALANCE = 1.08;
+  private static final double MIN_IMBALANCE = 1.1;
 
   // Every worker does if another is this far below the mean.
   private static final double MAX_RELATIVE_DEVIATION = 0.3;
@@ -29,7 +23,7 @@ final class PlacementPlanner {
   private static final double REPACK_ATTEMPT_SECONDS = 5;
   private static final double REPACK_INTERVAL_SECONDS = 30;
 
-  /** Repacking moves many tasks, so it must lower the highest load by this much. */
+  /** Repacking moves many tasks, so it must lower the mean load by this much. */
   private static final double MIN_REPACK_GAIN = 0.05;
 
   /** If links take this much of an overloaded worker, repacking does not wait for a warm-up. */
@@ -54,29 +48,9 @@ final class PlacementPlanner {
       boolean isSettled,
       boolean canShrink) {}
 
-  /** Planned owners that the snapshot does not show yet. Planning continues from them. */
-  private final Map<TaskId, NodeId> pendingMoves = new HashMap<>();
-
   private double nextRepackSeconds;
-  private boolean isMigrating;
 
-  /** Returns the owners once the pending moves to active workers are done. */
-  Map<TaskId, NodeId> getIntendedOwners(ClusterSnapshot snapshot) {
-    Set<NodeId> nodes =
-        snapshot.listActiveWorkers().stream().map(WorkerSlot::node).collect(Collectors.toSet());
-    snapshot.placement().forEach(pendingMoves::remove);
-    pendingMoves.values().retainAll(nodes);
-    var owners = new HashMap<>(snapshot.placement());
-    owners.putAll(pendingMoves);
-    return owners;
-  }
-
-  /** Returns whether the latest placement takes a task from a live owner. */
-  boolean isMigrating() {
-    return isMigrating;
-  }
-
-  Placement planPlacement(Request request, ClusterSnapshot snapshot) {
+  Placement planPlacement(Request request) {
     Situation situation = request.situation();
     var placement =
         new Placement(
@@ -93,10 +67,6 @@ final class PlacementPlanner {
         placement = repackIfBetter(rebalanceTasks(placement, situation), request);
       }
     }
-    pendingMoves.clear();
-    pendingMoves.putAll(placement.getOwners());
-    snapshot.placement().forEach(pendingMoves::remove);
-    isMigrating = pendingMoves.keySet().stream().anyMatch(snapshot.placement()::containsKey);
     return placement;
   }
 
@@ -142,20 +112,21 @@ final class PlacementPlanner {
               }
             });
     double goalLoad = meanLoad + BALANCE_TOLERANCE * Math.min(1, meanLoad);
-    new Balancer(balanced)
-        .unloadBins(sources, goalLoad, Math.max(goalLoad, limits.getRebalanceLoad()));
+    double overload = Math.max(goalLoad, limits.getRebalanceLoad());
+    // The second pass sees the links that the first has added.
+    for (int pass = 0; pass < 2 && !sources.isEmpty(); pass++) {
+      new Balancer(balanced).unloadBins(sources, goalLoad, overload);
+    }
     boolean isAcceptable =
-        balanced.summarizeLoads().getMax()
-                <= Math.max(limits.targetLoad(), loads.getMax() + BALANCE_TOLERANCE)
+        (balanced.sumExcess(limits.getRebalanceLoad())
+                    <= placement.sumExcess(limits.getRebalanceLoad()) + BALANCE_TOLERANCE
+                || balanced.summarizeLoads().getMax() < loads.getMax())
             && balanced.summarizeLinkLoads().getMax()
                 <= Math.max(MAX_LINK_LOAD, placement.summarizeLinkLoads().getMax());
     return isAcceptable ? balanced : placement;
   }
 
-  /**
-   * Single moves cannot undo a spread that costs too many links, but a fresh packing can. It is
-   * adopted if it relieves an overload, or frees a worker's worth of load.
-   */
+  /** Adopts a fresh packing if it relieves an overload, or frees a worker. */
   private Placement repackIfBetter(Placement placement, Request request) {
     Situation situation = request.situation();
     LoadLimits limits = situation.limits();
@@ -168,23 +139,18 @@ final class PlacementPlanner {
       return placement;
     }
     nextRepackSeconds = request.nowSeconds() + REPACK_ATTEMPT_SECONDS;
-    Optional<List<Bin>> packing =
-        new Packer(request.model(), situation.tasks(), situation.pool().getSpareCapacity())
-            .findBalancedPacking(placement.getBins().size());
+    Optional<Placement> packing = Repacker.repackTasks(placement, situation.tasks());
     if (packing.isEmpty()) {
       return placement;
     }
-    Placement mapped = placement.createCopy();
-    PackingMapper.applyPacking(packing.get(), mapped);
-    Placement repacked = rebalanceTasks(mapped, situation);
+    Placement repacked = rebalanceTasks(packing.get(), situation);
     DoubleSummaryStatistics repackedLoads = repacked.summarizeLoads();
+    double minGain = request.isSettled() ? MIN_REPACK_GAIN : URGENT_LINK_LOAD / 2;
     boolean isBetter =
-        isOverloaded
-            ? repackedLoads.getMax()
-                < loads.getMax() - (request.isSettled() ? MIN_REPACK_GAIN : URGENT_LINK_LOAD / 2)
-            : repackedLoads.getMax() < limits.getRebalanceLoad()
-                && repackedLoads.getAverage() < loads.getAverage() - MIN_REPACK_GAIN
-                && repackedLoads.getSum() < loads.getSum() - limits.targetLoad();
+        repackedLoads.getMax() < Math.max(limits.getRebalanceLoad(), loads.getMax())
+            && repackedLoads.getAverage() < loads.getAverage() - minGain
+            && (loads.getAverage() > limits.getRebalanceLoad()
+                || repackedLoads.getSum() < loads.getSum() - limits.targetLoad());
     if (!isBetter || repacked.getBins().stream().anyMatch(bin -> bin.getExcessState() > 0)) {
       return placement;
     }

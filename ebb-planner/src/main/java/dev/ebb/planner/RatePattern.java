@@ -17,6 +17,8 @@ final class RatePattern {
   /** The mean difference from one period ago, relative to that deviation. */
   private static final double MAX_RELATIVE_ERROR = 0.4;
 
+  private static final double MULTIPLE_PENALTY = 0.1;
+
   /** Limits the difference of two logarithms, so that an outage does not outweigh a day. */
   private static final double MAX_DIFFERENCE = 1;
 
@@ -44,7 +46,9 @@ final class RatePattern {
         double error =
             Math.min(
                 computeError(logRates, lag, shortWindow), computeError(logRates, lag, longWindow));
-        if (error < bestError) {
+        // A multiple of the period fits as well as the period, but for noise.
+        boolean isMultiple = best != null && lag > 1.5 * best.periodBuckets;
+        if (error < (isMultiple ? bestError - MULTIPLE_PENALTY : bestError)) {
           best = new RatePattern(history, lag);
           bestError = error;
         }

@@ -40,7 +40,9 @@ final class ThrottlingEpisode {
     if (seconds >= MIN_MEAN_SECONDS) {
       knownRate = Math.max(knownRate, admittedRecords / seconds);
     }
+    boolean isCatchingUp = producerBacklog > 0 && sample.processedRate() > getAssumedRate();
     if (sample.isOverloaded()
+        && !isCatchingUp
         && seconds >= nextGuessSeconds
         && getAssumedRate() < EXPLAINED_RATIO * sample.processedRate()) {
       guessedRate = ASSUMED_GROWTH * sample.processedRate();
@@ -59,6 +61,10 @@ final class ThrottlingEpisode {
   /** Returns the offered rate that there is evidence for. */
   double getKnownRate() {
     return knownRate;
+  }
+
+  double getSeconds() {
+    return seconds;
   }
 
   double getAssumedRate() {

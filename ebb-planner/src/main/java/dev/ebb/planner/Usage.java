@@ -6,7 +6,8 @@ record Usage(
     double localRecords,
     double remoteRecords,
     double byteCount,
-    double messageCount) {
+    double messageCount,
+    int taskCount) {
   /** Returns the quantity that {@code term} puts a cost on. */
   double getAmount(CostTerm term) {
     return switch (term) {
@@ -15,6 +16,7 @@ record Usage(
       case REMOTE_HANDOFFS -> remoteRecords;
       case BYTES -> byteCount;
       case MESSAGES -> messageCount;
+      case TASKS -> taskCount;
       case BASE -> 1;
     };
   }

@@ -13,8 +13,9 @@ final class WorkerCountController {
 
   private static final double SCALE_IN_DELAY_SECONDS = 6;
   private static final double MAX_SCALE_IN_DELAY_SECONDS = 768;
-  private static final double REVERSAL_BACKOFF = 4;
-  private static final double SIMILAR_RATE_TOLERANCE = 0.08;
+  private static final double BACKOFF_FACTOR = 4;
+  private static final double LARGE_SURPLUS = 0.2;
+  private static final double SIMILAR_RATE_TOLERANCE = 0.06;
 
   private record Entry(double seconds, double rate, int count) {}
 
@@ -50,15 +51,28 @@ final class WorkerCountController {
     double confirmationSeconds = isUrgent ? Double.MIN_NORMAL : SCALE_OUT_DELAY_SECONDS;
     if (summarizeCounts(nowSeconds, confirmationSeconds).getMin() > count) {
       count = requiredCount;
-      // A scale-in that is undone at a similar rate was a model error, so it is retried less often.
       if (lastScaleIn != null) {
-        scaleInDelaySeconds =
-            Math.min(REVERSAL_BACKOFF * scaleInDelaySeconds, MAX_SCALE_IN_DELAY_SECONDS);
+        backOff();
       }
-    } else if (canScaleIn && summarizeCounts(nowSeconds, scaleInDelaySeconds).getMax() < count) {
-      count = summarizeCounts(nowSeconds, scaleInDelaySeconds).getMax();
-      lastScaleIn = history.getFirst();
+    } else if (canScaleIn) {
+      int recentCount = summarizeCounts(nowSeconds, SCALE_IN_DELAY_SECONDS).getMax();
+      int lastingCount = summarizeCounts(nowSeconds, scaleInDelaySeconds).getMax();
+      if (count - recentCount >= Math.max(2, LARGE_SURPLUS * count)) {
+        count = recentCount;
+      } else if (lastingCount < count) {
+        count = lastingCount;
+        lastScaleIn = history.getFirst();
+        backOff();
+      }
     }
+  }
+
+  /**
+   * Every change disturbs the latency, so at a similar rate each one waits longer than the last.
+   */
+  private void backOff() {
+    scaleInDelaySeconds =
+        Math.min(BACKOFF_FACTOR * scaleInDelaySeconds, MAX_SCALE_IN_DELAY_SECONDS);
   }
 
   /** Summarizes the last {@code seconds}, with the present count if the history is shorter. */

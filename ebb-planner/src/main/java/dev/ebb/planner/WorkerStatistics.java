@@ -18,12 +18,15 @@ final class WorkerStatistics {
   /** How much slower than its final speed code is assumed to run while the compiler is busiest. */
   private static final double COLD_SLOWDOWN = 1.5;
 
+  /** The speed over all terms, of which only execution is slowed down. */
+  private static final double COLD_SPEED = 0.85;
+
   private static final double COLD_COMPILER_LOAD = 0.4;
 
   /** How long a worker that got a task stays slower, as it compiles and copies files. */
-  private static final double SETTLING_SECONDS = 8;
+  private static final double SETTLING_SECONDS = 10;
 
-  /** The execution load at which a measured speed weighs as much as the assumed one. */
+  /** The execution load at which a measured speed weighs as much as the average one. */
   private static final double ASSUMED_SPEED_WEIGHT = 0.05;
 
   /** A worker's load varies by about a tenth from one second to the next. */
@@ -42,13 +45,13 @@ final class WorkerStatistics {
   private boolean isWarm;
   private double warmUpSeconds;
   private double secondsSinceAdoption = SETTLING_SECONDS;
-  private double coreSpeed = 1 / COLD_SLOWDOWN;
+  private double coreSpeed = COLD_SPEED;
   private double compilerLoad = COLD_COMPILER_LOAD;
   private double load;
   private double averageLoad;
   private double residualLoad;
   private double cpuFraction = 1;
-  private Usage usage = new Usage(0, 0, 0, 0, 0);
+  private Usage usage = new Usage(0, 0, 0, 0, 0, 0);
   private int saturatedReportCount;
   private double latestBacklogSeconds;
   private double backlogSeconds;
@@ -77,7 +80,8 @@ final class WorkerStatistics {
             report.localRecords() / intervalSeconds,
             report.remoteRecords() / intervalSeconds,
             report.byteCount() / intervalSeconds,
-            report.messageCount() / intervalSeconds);
+            report.messageCount() / intervalSeconds,
+            report.tasks().size());
     saturatedReportCount =
         report.saturatedNanos() / coreNanos > SATURATED_FRACTION ? saturatedReportCount + 1 : 0;
 
@@ -103,7 +107,7 @@ final class WorkerStatistics {
   void updateSpeed(double nominalNanos, double elapsedSeconds) {
     double sample =
         (nominalNanos / Rates.NANOS_PER_SECOND / coreCount
-                + ASSUMED_SPEED_WEIGHT / getAssumedSlowdown())
+                + ASSUMED_SPEED_WEIGHT * (isWarm ? 1 : COLD_SPEED))
             / (getExecutionLoad() + ASSUMED_SPEED_WEIGHT);
     coreSpeed = Rates.updateAverage(coreSpeed, sample, elapsedSeconds, getHalfLifeSeconds());
   }

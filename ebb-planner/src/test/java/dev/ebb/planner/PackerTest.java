@@ -30,7 +30,7 @@ class PackerTest {
       List<TaskProfile> tasks = createTasks(chainCount, random);
       OptionalInt optimum = ExactSolver.countWorkers(model, tasks, WORKER, LOAD_LIMIT);
       if (optimum.isPresent()) {
-        List<Bin> bins = new Packer(model, tasks, WORKER).packWithin(LOAD_LIMIT).orElseThrow();
+        List<Bin> bins = Packer.findSmallestPacking(model, tasks, WORKER, LOAD_LIMIT).orElseThrow();
 
         assertThat(Placement.of(model, bins).summarizeLoads().getMax())
             .as("seed %d", seed)
@@ -55,7 +55,7 @@ class PackerTest {
     List<Double> executionNanos = random.doubles(chainCount, 3_000, 13_000).boxed().toList();
     return new LoadModel(
         new CostModel(
-            executionNanos, 1, 50, random.nextDouble(500), 0, random.nextDouble(300_000), 0.05),
+            executionNanos, 1, 50, random.nextDouble(500), 0, random.nextDouble(300_000), 0, 0.05),
         new Traffic(
             chainRates, handoffRates, new double[chainCount], new double[chainCount], 0, 40, 200));
   }

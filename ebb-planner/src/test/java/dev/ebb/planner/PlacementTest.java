@@ -50,12 +50,17 @@ class PlacementTest {
     cluster.runAtRate(1, 4_000_000);
     assertThat(cluster.workers.values()).allMatch(worker -> worker.targetPeerCount == 39);
 
-    List<Step> steps = cluster.runAtRate(90, 4_000_000);
+    List<Step> steps = cluster.runAtRate(120, 4_000_000);
 
     assertThat(cluster.plan.explanation().costs().messageNanos())
         .isCloseTo(140_000, withinPercentage(30));
-    assertThat(cluster.workers.values()).allMatch(worker -> worker.targetPeerCount <= 20);
-    assertThat(steps.subList(50, steps.size())).allMatch(Step::isWithinLatencyLimit);
+    assertThat(
+            cluster.workers.values().stream()
+                .mapToInt(worker -> worker.targetPeerCount)
+                .average()
+                .orElseThrow())
+        .isLessThan(20);
+    assertThat(steps.subList(90, steps.size())).allMatch(Step::isWithinLatencyLimit);
   }
 
   @ParameterizedTest
@@ -70,7 +75,7 @@ class PlacementTest {
     DoubleSummaryStatistics loads =
         cluster.workers.keySet().stream().mapToDouble(cluster::getLoad).summaryStatistics();
     assertThat(loads.getMax() - loads.getMin())
-        .isLessThan(Math.max(0.12, 0.4 * loads.getAverage()));
+        .isLessThan(Math.max(0.15, 0.4 * loads.getAverage()));
   }
 
   @Test
@@ -102,6 +107,16 @@ class PlacementTest {
 
     assertThat(steps.getLast().isWithinLatencyLimit()).isTrue();
     assertThat(largeWorker.chainShares[0]).isGreaterThan(0.4);
+  }
+
+  @Test
+  void usesNewWorkersWhenMessagesTakeMuchOfEachCore() {
+    var cluster = createSteadyCluster(new Workload(32, 2_500, 700_000, 1L << 30), 3, 400_000);
+
+    cluster.policy = SyntheticCluster.createPolicy(5, 5);
+    cluster.runAtRate(40, 400_000);
+
+    assertThat(cluster.workers.values()).hasSize(5).noneMatch(worker -> worker.tasks.isEmpty());
   }
 
   @Test

@@ -54,7 +54,7 @@ class PlannerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"20, 5", "200, 23", "300, 35", "1000, 121", "5000, 200"})
+  @CsvSource({"20, 5", "200, 22", "300, 34", "1000, 119", "5000, 200"})
   void derivesTheFlushIntervalFromTheLatencyLimit(int limitMs, int expectedFlushMs) {
     var limitedPolicy = new ScalingPolicy(1, 1, Duration.ofMillis(limitMs), Duration.ZERO);
 

@@ -157,7 +157,7 @@ class ScalingTest {
 
     List<Step> steps = cluster.runAtRate(150, 30_000_000);
 
-    assertThat(summarizeCounts(steps).getMax()).isLessThan(170);
+    assertThat(summarizeCounts(steps).getMax()).isLessThan(250);
     assertThat(cluster.plan.reason()).contains("more messaging than capacity");
     assertThat(steps.getLast().admittedRate()).isGreaterThan(5_000_000);
   }

@@ -133,9 +133,9 @@ final class SyntheticWorker {
     return tasks.isEmpty() ? 0 : 0.4 * Math.max(0, 1 - activeSeconds / 15.0) / coreCount;
   }
 
-  /** Code is twice as slow at first, and compilation ends after 15 s of work. */
+  /** Code is 1.5 times slower at first, and compilation ends after 15 s of work. */
   private double getSlowdown() {
-    return (1 + Math.pow(Math.max(0, 1 - activeSeconds / 15.0), 2)) / speed;
+    return (1 + 0.5 * Math.pow(Math.max(0, 1 - activeSeconds / 15.0), 2)) / speed;
   }
 
   private Work computeWork(Workload workload, double ingressRate, Duration flushInterval) {

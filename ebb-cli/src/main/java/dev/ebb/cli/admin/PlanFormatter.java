@@ -69,6 +69,7 @@ final class PlanFormatter {
     text.format("  remote     %,10.0f ns per handoff, at each end%n", costs.remoteRecordNanos());
     text.format("  bytes      %,10.1f ns each%n", costs.byteNanos());
     text.format("  messages   %,10.0f ns each%n", costs.messageNanos());
+    text.format("  tasks      %,10.2f %% of a core each%n", costs.taskNanos() / 1e7);
     text.format("  base       %,10.1f %% of a core%n%n", 100 * costs.baseLoad());
   }
 
