@@ -122,3 +122,18 @@ and a destroyed coordinator, replaced by an empty one.
 An independent review found the checker's list of timeout errors too wide: it accepted the three retriable errors
 as refusals, from any producer. They now count only as the short-timeout producer's delivery timeout, and the
 first history above passes that check too. The checker does not verify that the timeout had elapsed.
+
+## Gaps that were closed later
+
+- **A coordinator's heap grew under continuous migration.** Class histograms every two minutes showed 11,466 more
+  Ratis log entries after 12 minutes, at about 350 bytes each, and nothing else. It was no leak: with 2 MB segments the
+  live heap rose from 29.2 to 39.6 MB in 24 minutes, and then fell to 31.7 MB. Segments now have 256 KB.
+- **A swallowed `OutOfMemoryError`.** The first attempt watched a soft reference, since the JVM clears those before it
+  throws. Its own test failed: G1 cleared the reference in a 32 MB heap without any error, so a healthy node could have
+  halted. `-XX:OnOutOfMemoryError` is exact. Process 1 of a container ignores its SIGKILL, so a SIGILL follows.
+- **A worker that is cut off from its peers.** Fencing alone would loop, because the node rejoins at once and gets its
+  tasks back. It now probes the running workers before it joins. Probing all pairs all the time would cost too many messages.
+- **A clock that jumps forward and back.** Ignoring jumps fails for a real correction, and for a task that migrates
+  from a fast machine. A task that is ahead now runs at 90% speed. The simulation jumps by up to a day in both directions.
+- **Timeouts in the history.** A delivery timeout counts from the creation of the batch, not from each send, so the
+  producer records each failed batch's first send.
