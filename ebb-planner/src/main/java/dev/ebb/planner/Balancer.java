@@ -3,9 +3,7 @@ package dev.ebb.planner;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +43,10 @@ final class Balancer {
 
   private final Comparator<Bin> byLoad;
   private final TreeSet<Bin> ranking;
+
+  /** The bins that are still to be unloaded. */
+  private final TreeSet<Bin> pending;
+
   private int moveCount;
   private int exchangeCount;
 
@@ -52,6 +54,7 @@ final class Balancer {
     this.placement = placement;
     loads = placement.getBins().stream().mapToDouble(placement::predictLoad).toArray();
     byLoad = Comparator.comparingDouble(this::getLoad).thenComparingInt(Bin::getIndex);
+    pending = new TreeSet<>(byLoad);
     ranking = new TreeSet<>(byLoad);
     ranking.addAll(placement.getBins());
   }
@@ -99,11 +102,11 @@ final class Balancer {
    * exchangeLoad}, a worker that no single move helps may make room on another.
    */
   void unloadBins(List<Bin> sources, double goalLoad, double exchangeLoad) {
-    Set<Bin> pending = new HashSet<>(sources);
+    pending.addAll(sources);
     while (!pending.isEmpty() && moveCount < MAX_MOVE_COUNT) {
-      Bin source = ranking.reversed().stream().filter(pending::contains).findFirst().orElseThrow();
+      Bin source = pending.last();
       if (getLoad(source) <= goalLoad) {
-        return;
+        break;
       }
       double ceiling = getLoad(source) - computeMinGain(source);
       // A worker that copes gives tasks only to one with clearly less.
@@ -119,6 +122,7 @@ final class Balancer {
         pending.remove(source);
       }
     }
+    pending.clear();
   }
 
   /** Moves a task that fits nowhere, and then smaller ones off its target, or changes nothing. */
@@ -261,9 +265,13 @@ final class Balancer {
   }
 
   private void updateRank(Bin bin) {
+    boolean isPending = pending.remove(bin);
     ranking.remove(bin);
     loads[bin.getIndex()] = placement.predictLoad(bin);
     ranking.add(bin);
+    if (isPending) {
+      pending.add(bin);
+    }
   }
 
   private double getLoad(Bin bin) {

@@ -23,12 +23,17 @@ final class Placement {
   /** For each chain, the indices of the bins that have one of its tasks. */
   private final BitSet[] hosts;
 
+  /** By bin index. Those in {@link #countedBins} are valid until a chain's hosts change. */
+  private final int[] linkCounts;
+
+  private final BitSet countedBins = new BitSet();
   private final BitSet targets = new BitSet();
   private final BitSet sources = new BitSet();
 
   /** Creates a placement without tasks. */
   Placement(LoadModel model, List<Bin.Capacity> capacities) {
     this.model = model;
+    linkCounts = new int[capacities.size()];
     hosts = new BitSet[model.getChainCount()];
     Arrays.setAll(hosts, _ -> new BitSet());
     capacities.forEach(capacity -> bins.add(new Bin(bins.size(), capacity, hosts.length)));
@@ -65,12 +70,19 @@ final class Placement {
 
   void addTask(Bin bin, TaskProfile task) {
     bin.addTask(task);
-    hosts[task.getChain()].set(bin.getIndex());
+    updateHosts(bin, task.getChain());
   }
 
   void removeTask(Bin bin, TaskProfile task) {
     bin.removeTask(task);
-    hosts[task.getChain()].set(bin.getIndex(), bin.hostsChain(task.getChain()));
+    updateHosts(bin, task.getChain());
+  }
+
+  private void updateHosts(Bin bin, int chain) {
+    if (hosts[chain].get(bin.getIndex()) != bin.hostsChain(chain)) {
+      hosts[chain].flip(bin.getIndex());
+      countedBins.clear();
+    }
   }
 
   LoadModel getModel() {
@@ -102,6 +114,14 @@ final class Placement {
 
   /** Counts the workers that {@code bin} sends handoffs to, plus those that it receives from. */
   int countLinks(Bin bin) {
+    if (!countedBins.get(bin.getIndex())) {
+      countedBins.set(bin.getIndex());
+      linkCounts[bin.getIndex()] = recountLinks(bin);
+    }
+    return linkCounts[bin.getIndex()];
+  }
+
+  private int recountLinks(Bin bin) {
     targets.clear();
     sources.clear();
     for (LoadModel.Edge edge : model.getEdges()) {
@@ -121,7 +141,7 @@ final class Placement {
   double predictPeerLoadWith(Bin bin, TaskProfile task) {
     return bin.hostsChain(task.getChain())
         ? 0
-        : (bin.evaluateChange(task, 1, this::countLinks) - countLinks(bin)) * model.getLinkLoad();
+        : (bin.evaluateChange(task, 1, this::recountLinks) - countLinks(bin)) * model.getLinkLoad();
   }
 
   double predictLoad(Bin bin) {
@@ -129,11 +149,17 @@ final class Placement {
   }
 
   double predictLoadWith(Bin bin, TaskProfile task) {
-    return bin.evaluateChange(task, 1, this::predictLoad);
+    return predictLoadAfter(bin, task, 1, !bin.hostsChain(task.getChain()));
   }
 
   double predictLoadWithout(Bin bin, TaskProfile task) {
-    return bin.evaluateChange(task, -1, this::predictLoad);
+    return predictLoadAfter(bin, task, -1, bin.getTaskCount(task.getChain()) == 1);
+  }
+
+  private double predictLoadAfter(Bin bin, TaskProfile task, int sign, boolean changesChains) {
+    int linkCount =
+        changesChains ? (int) bin.evaluateChange(task, sign, this::recountLinks) : countLinks(bin);
+    return bin.evaluateChange(task, sign, changed -> model.predictLoad(changed, linkCount));
   }
 
   DoubleSummaryStatistics summarizeLinkLoads() {

@@ -1,6 +1,7 @@
 package dev.ebb.planner;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the worker count for one rate by rehearsing the moves that would follow from the present
@@ -10,7 +11,10 @@ final class Sizer {
   /** The excess, in workers, that counts as none. */
   private static final double EXCESS_TOLERANCE = 0.005;
 
-  private static final int MAX_GROWTH_STEPS = 3;
+  private static final int MAX_ATTEMPT_COUNT = 4;
+
+  /** Bounds the time of one plan. A large cluster finds its count over several. */
+  private static final int MAX_REHEARSED_TASK_COUNT = 20_000;
 
   /** Beyond this multiple of a fresh packing's count, repacking is better than growing. */
   private static final double MAX_PACKING_RATIO = 1.15;
@@ -18,11 +22,14 @@ final class Sizer {
   private final double rate;
   private final Situation situation;
   private final LoadLimits limits;
+  private final int attemptCount;
 
   Sizer(double rate, Situation situation) {
     this.rate = rate;
     this.situation = situation;
     limits = situation.limits();
+    attemptCount =
+        Math.clamp(MAX_REHEARSED_TASK_COUNT / situation.tasks().size(), 1, MAX_ATTEMPT_COUNT);
   }
 
   /** Returns {@code presentCount} unless it is too low, or a lower one meets the target. */
@@ -45,18 +52,14 @@ final class Sizer {
     Placement fewer = present;
     Placement placement = present;
     for (int step = 0;
-        step < MAX_GROWTH_STEPS && count < maxCount && excess > EXCESS_TOLERANCE;
+        step < attemptCount && count < maxCount && excess > EXCESS_TOLERANCE;
         step++) {
       count = Math.min(maxCount, count + (int) Math.max(1, Math.round(excess)));
       fewer = placement;
       placement = arrangeTasks(count, limits.targetLoad());
       excess = placement.sumExcess(limits.getRebalanceLoad());
     }
-    return new Requirement(
-        rate,
-        count,
-        fewer.getBins().size() == count - 1 ? fewer.summarizeLoads().getMax() : null,
-        packing.isLimitedByMessaging());
+    return createRequirement(count, fewer, packing.isLimitedByMessaging());
   }
 
   private Requirement removeWorkers(Placement present) {
@@ -64,26 +67,33 @@ final class Sizer {
     double spareFixedLoad =
         present.getModel().getFixedLoad() / situation.pool().getSpareCapacity().speed();
     double spareLoad = presentCount * limits.targetLoad() - present.summarizeLoads().getSum();
-    int removedCount =
-        (int) Math.max(1, spareLoad / Math.max(0.5, limits.targetLoad() - spareFixedLoad / 2));
+    double surplus = spareLoad / Math.max(0.5, limits.targetLoad() - spareFixedLoad / 2);
     Placement fewer = null;
-    for (removedCount = Math.min(removedCount, presentCount - 1);
-        removedCount > 0;
-        removedCount = Math.min(removedCount - 1, removedCount * 4 / 5)) {
-      Placement placement = arrangeTasks(presentCount - removedCount, limits.targetLoad());
-      if (placement.sumExcess(limits.targetLoad()) <= EXCESS_TOLERANCE) {
+    // The attempts go from the whole surplus, which needs a perfect balance, down to one worker.
+    int count = 0;
+    for (int attempt = attemptCount - 1; attempt >= 0; attempt--) {
+      double fraction = attemptCount == 1 ? 0.75 : Math.sqrt(attempt / (attemptCount - 1.0));
+      count = Math.max(count + 1, presentCount - (int) Math.max(1, fraction * surplus));
+      if (count >= presentCount) {
         break;
+      }
+      Placement placement = arrangeTasks(count, limits.targetLoad());
+      if (placement.sumExcess(limits.targetLoad()) <= EXCESS_TOLERANCE) {
+        return createRequirement(count, fewer, false);
       }
       fewer = placement;
     }
-    int count = presentCount - removedCount;
-    return new Requirement(
-        rate,
-        count,
+    return createRequirement(presentCount, fewer, false);
+  }
+
+  /** Creates the result, given the last placement that was insufficient. */
+  private Requirement createRequirement(
+      int count, @Nullable Placement fewer, boolean isLimitedByMessaging) {
+    Double loadWithOneFewer =
         fewer != null && fewer.getBins().size() == count - 1
             ? fewer.summarizeLoads().getMax()
-            : null,
-        false);
+            : null;
+    return new Requirement(rate, count, loadWithOneFewer, isLimitedByMessaging);
   }
 
   /** Returns the placement after the fewest moves that bring each worker within {@code limit}. */
