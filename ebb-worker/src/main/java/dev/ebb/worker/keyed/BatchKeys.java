@@ -1,6 +1,5 @@
 package dev.ebb.worker.keyed;
 
-import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.state.KeyBatch;
@@ -58,10 +57,6 @@ public final class BatchKeys {
 
   public Object getCurrent() {
     return keys[currentIndex];
-  }
-
-  public Bytes encodeCurrent() {
-    return Bytes.wrap(keyCodec.toByteArray(getCurrent()));
   }
 
   /** Drops the array too: a store into a new one skips most of the collector's write barrier. */

@@ -30,7 +30,13 @@ public final class StageState implements StatePrefetcher {
         ? handle
         : addHandle(
             descriptor,
-            new StoredValue<>(state, keys, stageName + "/" + descriptor.name(), descriptor));
+            new StoredValue<>(
+                state,
+                keys,
+                "",
+                stageName + "/" + descriptor.name(),
+                descriptor.codec(),
+                descriptor.defaultValue()));
   }
 
   public <M, V> MapState<M, V> getHandle(MapState.Descriptor<M, V> descriptor) {

@@ -17,13 +17,15 @@ final class StoredValue<V> implements ValueState<V> {
   private final TaskState.Table column;
   private final TaskState.Table table;
 
-  StoredValue(TaskState state, BatchKeys keys, String name, ValueState.Descriptor<V> descriptor) {
+  /** {@code prefix} is empty for a user's value, and separates the engine's values from those. */
+  StoredValue(
+      TaskState state, BatchKeys keys, String prefix, String name, Codec<V> codec, V defaultValue) {
     this.state = state;
     this.keys = keys;
-    codec = descriptor.codec();
-    defaultValue = descriptor.defaultValue();
-    column = state.getTable("column/" + name);
-    table = state.getTable("value/" + name);
+    this.codec = codec;
+    this.defaultValue = defaultValue;
+    column = state.getTable(prefix + "column/" + name);
+    table = state.getTable(prefix + "value/" + name);
   }
 
   @Override

@@ -6,7 +6,6 @@ import dev.ebb.api.Message;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
-import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
@@ -15,28 +14,30 @@ import dev.ebb.state.StateUnavailableException;
 import dev.ebb.state.TaskStore;
 import dev.ebb.worker.keyed.BatchKeys;
 import dev.ebb.worker.keyed.StageState;
-import dev.ebb.worker.keyed.TimerQueue;
+import dev.ebb.worker.keyed.StageTimers;
+import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 
 /** Runs a {@link KeyedProcessFunction} on records and timers. */
 final class KeyedOperator extends Operator implements KeyedContext<Object, Object> {
   private final KeyedProcessFunction<Object, Object, Object> function;
-  private final Codec<Object> keyCodec;
   private final TaskStore store;
   private final BatchKeys keys;
   private final StageState state;
-  private final TimerQueue timers;
-  private int timerCountInBatch;
+  private final StageTimers timers;
+  private List<StageTimers.Wakeup> wakeups = List.of();
+  private int nextWakeupIndex;
 
   KeyedOperator(ChainContext chain, Stage stage, Stage.KeyedProcess process) {
     super(chain, stage);
     function = process.function();
-    keyCodec = Objects.requireNonNull(stage.keyType()).codec();
+    Codec<Object> keyCodec = Objects.requireNonNull(stage.keyType()).codec();
     store = chain.state.getStore();
     keys = chain.getKeys();
     state = new StageState(chain.state, stage.name(), keys);
-    timers = new TimerQueue(chain.state, stage.name());
+    timers = new StageTimers(chain.state, stage.name(), keys, keyCodec);
   }
 
   @Override
@@ -74,23 +75,23 @@ final class KeyedOperator extends Operator implements KeyedContext<Object, Objec
 
   @Override
   boolean fireTimers(BooleanSupplier shouldYield) {
-    while (timerCountInBatch < ChainExecutor.BATCH_SIZE) {
-      TimerQueue.Timer timer = timers.findDue(chain.timeMs);
-      if (timer == null) {
-        break;
+    try {
+      if (wakeups.isEmpty() && !takeDueWakeups()) {
+        return false;
       }
-      fireTimer(timer);
-      timerCountInBatch++;
-      if (shouldYield.getAsBoolean()) {
-        return true;
+      while (nextWakeupIndex < wakeups.size()) {
+        fireNextTimer();
+        if (shouldYield.getAsBoolean()) {
+          return true;
+        }
       }
+    } catch (StateUnavailableException e) {
+      abortCall();
+      throw e;
     }
-    boolean hasFired = timerCountInBatch > 0;
-    if (hasFired) {
-      timerCountInBatch = 0;
-      routeOutputs();
-    }
-    return hasFired;
+    wakeups = List.of();
+    routeOutputs();
+    return true;
   }
 
   @Override
@@ -120,41 +121,50 @@ final class KeyedOperator extends Operator implements KeyedContext<Object, Objec
 
   @Override
   public void setTimer(long timeMs) {
-    timers.add(new TimerQueue.Timer(keys.encodeCurrent(), timeMs), chain.timeMs);
+    timers.add(timeMs, chain.timeMs);
   }
 
   @Override
   public void deleteTimer(long timeMs) {
-    timers.remove(new TimerQueue.Timer(keys.encodeCurrent(), timeMs));
+    timers.remove(timeMs);
   }
 
-  private void fireTimer(TimerQueue.Timer timer) {
-    if (timerCountInBatch == 0) {
-      keys.clear(); // Timers fire only when no record is left in the chain.
+  private boolean takeDueWakeups() {
+    List<StageTimers.Wakeup> due = timers.takeDueWakeups(chain.timeMs);
+    if (due.isEmpty()) {
+      return false;
     }
-    int keyIndex = keys.add(keyCodec.decode(new Decoder(timer.key())));
-    keys.select(keyIndex);
-    beginCall(keyIndex);
-    try {
-      runTimer(timer);
-    } catch (StateUnavailableException e) {
-      abortCall();
-      throw e;
+    store.commit();
+    wakeups = due;
+    nextWakeupIndex = 0;
+    keys.clear(); // Timers fire only when no record is left in the chain.
+    due.forEach(wakeup -> keys.add(wakeup.key()));
+    return true;
+  }
+
+  private void fireNextTimer() {
+    keys.select(nextWakeupIndex);
+    beginCall(nextWakeupIndex);
+    OptionalLong timeMs = timers.takeTimer(wakeups.get(nextWakeupIndex));
+    if (timeMs.isPresent()) {
+      runTimer(timeMs.getAsLong());
+    } else {
+      nextWakeupIndex++;
     }
     store.commit();
     finishCall();
   }
 
-  private void runTimer(TimerQueue.Timer timer) {
-    timers.remove(timer);
+  private void runTimer(long timeMs) {
     try {
-      function.onTimer(timer.timeMs(), this);
+      function.onTimer(timeMs, this);
     } catch (Exception | AssertionError e) {
       abortCall();
-      timers.remove(timer);
+      keys.select(nextWakeupIndex);
+      timers.remove(timeMs);
       var failed =
           new Message(Bytes.encodeUtf8(getKey().toString()), null)
-              .withHeader("timer", Long.toString(timer.timeMs()));
+              .withHeader("timer", Long.toString(timeMs));
       chain.sendDeadLetter(stage, failed, e, checksum);
     }
   }

@@ -5,6 +5,7 @@ import dev.ebb.api.KeyedProcessFunction;
 import dev.ebb.api.OutputTag;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.state.MapState;
+import dev.ebb.api.state.StatePrefetcher;
 import dev.ebb.api.state.ValueState;
 import dev.ebb.examples.fleet.event.Alert;
 import dev.ebb.examples.fleet.event.Candidate;
@@ -36,8 +37,7 @@ final class AlertingStage implements KeyedProcessFunction<Integer, Candidate, Al
   public void process(Candidate candidate, KeyedContext<Integer, Alert> context) {
     work.runRounds();
     Incident incident = candidate.incident();
-    if (candidate.type() == Candidate.Type.SPEEDING
-        || candidate.type() == Candidate.Type.HARSH_BRAKE) {
+    if (isSuppressible(candidate)) {
       MapState<SuppressionKey, Long> lastTimestamps = context.getState(LAST_TIMESTAMPS);
       var key = new SuppressionKey(incident.truck(), candidate.type());
       if (isSuppressed(incident.timestampMs(), lastTimestamps.get(key))) {
@@ -53,6 +53,19 @@ final class AlertingStage implements KeyedProcessFunction<Integer, Candidate, Al
     if (candidate.type() != Candidate.Type.LOW_SCORE) {
       context.emit(CONTRIBUTIONS, Rollup.ofAlert(incident));
     }
+  }
+
+  @Override
+  public void prefetchState(Candidate candidate, StatePrefetcher prefetcher) {
+    if (isSuppressible(candidate)) {
+      prefetcher.prefetch(
+          LAST_TIMESTAMPS, new SuppressionKey(candidate.incident().truck(), candidate.type()));
+    }
+  }
+
+  private static boolean isSuppressible(Candidate candidate) {
+    return candidate.type() == Candidate.Type.SPEEDING
+        || candidate.type() == Candidate.Type.HARSH_BRAKE;
   }
 
   private static boolean isSuppressed(long timestampMs, @Nullable Long lastTimestampMs) {
