@@ -14,7 +14,7 @@ public record Step(String name, int ratePercent, double initialFactor) {
   static final String CALIBRATE = "calibrate";
   static final String OFFLINE = "offline";
   private static final String NAMES =
-      "calibrate|offline|ebb|ebb-without-(?:local-handoffs|remote-handoffs|bytes|messages|base)|cpu-threshold|ds2|clasp";
+      "calibrate|offline|ebb|ebb-without-(?:local-handoffs|remote-handoffs|bytes|messages|tasks|base)|cpu-threshold|ds2|clasp";
   private static final Pattern SYNTAX =
       Pattern.compile("(" + NAMES + ")(?:@(100|[1-9]\\d?))?(?::(\\d+(?:\\.\\d+)?))?");
 
