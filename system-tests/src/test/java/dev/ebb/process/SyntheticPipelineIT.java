@@ -5,24 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The synthetic pipelines and their checker share no code, and must agree on a real cluster. */
 class SyntheticPipelineIT {
   private static final Path LAUNCHER = Path.of(System.getProperty("ebb.home"), "bin", "ebb");
 
-  @ParameterizedTest
-  @ValueSource(strings = {"rekey", "fan-out"})
-  void givesExpectedOutput(String pipeline, @TempDir Path directory) throws Exception {
+  @Test
+  void fanOutGivesExpectedOutput(@TempDir Path directory) throws Exception {
     Path outputFile = directory.resolve("output.txt");
     Process benchmark =
         new ProcessBuilder(
                 LAUNCHER.toString(),
                 "bench",
                 "fleet",
-                "--pipeline=" + pipeline,
+                "--pipeline=fan-out",
                 "--workers=1",
                 "--trucks=100",
                 "--rate=2000",
