@@ -1,6 +1,6 @@
 # Consumer groups, HTTP ingress and retention
 
-None of these choices was compared by measurement.
+The designs were chosen by argument. Only the HTTP port's speed was measured.
 
 ## Where a group lives
 
@@ -25,6 +25,11 @@ within it. The same body then gives the same batches anywhere, and the tasks nee
 
 Producer names chosen by the client would be easier with curl. But a bounded producer table must tell a new producer
 from an evicted one, which needs [ids that rise with time](producer-epochs.md).
+
+`ebb produce` of 1.5 million lines (122 MB, keyed) took the HTTP process 3.1 to 3.3 s of CPU once warm. I expected the
+parser per line to dominate, but JFR put half of the samples in Kafka's `MemoryRecordsBuilder`. With `BatchEncoder`
+writing the records itself, three runs took 2.0 to 2.4 s, and 5 s of wall time each. The runs were not alternated, and
+the shared machine's load average fell from about 55 to 30 between them, so a part of the gain may be noise.
 
 ## Retention
 

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RetentionEnforcer implements AutoCloseable {
   private static final Duration INTERVAL = Duration.ofSeconds(2);
-  private static final Duration REMOTE_READ_RETRY_DELAY = Duration.ofMillis(20);
+  private static final Duration REMOTE_READ_RETRY_DELAY = Duration.ofMillis(100);
 
   private final EventLoop loop;
   private final CatalogClient catalog;

@@ -14,7 +14,7 @@ record Client(String name, List<String> producerCommand, List<String> consumerCo
   /** Set by .ci/run, to the directory of system-tests/clients/install. */
   static final String INSTALL_DIRECTORY = System.getenv("EBB_CLIENTS");
 
-  static List<Client> listInstalled() {
+  static List<Client> listAll() {
     var clients = new ArrayList<Client>();
     List<String> java =
         createJavaCommand(System.getProperty("java.class.path"), JavaClient.class.getName());
@@ -29,9 +29,6 @@ record Client(String name, List<String> producerCommand, List<String> consumerCo
             "ebb",
             append(ebb, "produce telemetry --key key --url URL"),
             append(ebb, "consume rejects --from-beginning --url URL")));
-    if (INSTALL_DIRECTORY == null) {
-      return clients;
-    }
     clients.add(
         new Client(
             "console",

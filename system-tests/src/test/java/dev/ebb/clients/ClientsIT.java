@@ -38,6 +38,7 @@ import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -45,6 +46,7 @@ import tools.jackson.databind.json.JsonMapper;
 /**
  * Runs real clients against real processes. The fleet pipeline copies their records to "rejects".
  */
+@EnabledIfEnvironmentVariable(named = "EBB_CLIENTS", matches = ".+")
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ClientsIT {
   private static final int KEY_COUNT = 8;
@@ -91,7 +93,7 @@ class ClientsIT {
   @Test
   @Order(2)
   void everyClientProducesAndConsumesThroughAFailoverAndMigrations() throws Exception {
-    List<Client> clients = Client.listInstalled();
+    List<Client> clients = Client.listAll();
     var groups = new HashMap<Client, String>();
     var producers = new HashMap<Client, Program>();
     var consumers = new HashMap<Client, Program>();

@@ -4,13 +4,12 @@ import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
 import java.nio.ByteBuffer;
 import java.util.List;
-import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.header.Header;
-import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes records as an uncompressed version 2 batch. */
@@ -41,24 +40,33 @@ public final class BatchEncoder {
     if (messages.isEmpty()) {
       return MemoryRecords.EMPTY;
     }
-    MemoryRecordsBuilder builder =
-        MemoryRecords.builder(
-            ByteBuffer.allocate(estimatedSize),
-            Compression.NONE,
-            TimestampType.CREATE_TIME,
-            baseOffset);
+    ByteBuffer batch = ByteBuffer.allocate(estimatedSize).position(BatchHeader.SIZE_BYTES);
+    long baseTimestampMs = getTimestampMs(messages.getFirst());
+    long maxTimestampMs = baseTimestampMs;
+    int offsetDelta = 0;
     for (Message message : messages) {
-      var headers = new Header[message.headers().size()];
-      for (int i = 0; i < headers.length; i++) {
-        Message.Header header = message.headers().get(i);
-        Bytes value = header.value();
-        headers[i] = new RecordHeader(header.name(), value == null ? null : value.toByteArray());
-      }
-      // Clients reject every other negative timestamp.
-      long timestampMs = Math.max(message.timestampMs(), RecordBatch.NO_TIMESTAMP);
-      builder.append(timestampMs, toBuffer(message.key()), toBuffer(message.value()), headers);
+      maxTimestampMs = Math.max(maxTimestampMs, getTimestampMs(message));
+      writeRecord(message, getTimestampMs(message) - baseTimestampMs, offsetDelta++, batch);
     }
-    return builder.build();
+    DefaultRecordBatch.writeHeader(
+        batch.flip().duplicate(),
+        baseOffset,
+        messages.size() - 1,
+        batch.remaining(),
+        RecordBatch.MAGIC_VALUE_V2,
+        CompressionType.NONE,
+        TimestampType.CREATE_TIME,
+        baseTimestampMs,
+        maxTimestampMs,
+        RecordBatch.NO_PRODUCER_ID,
+        RecordBatch.NO_PRODUCER_EPOCH,
+        RecordBatch.NO_SEQUENCE,
+        /* isTransactional= */ false,
+        /* isControlBatch= */ false,
+        /* isDeleteHorizonSet= */ false,
+        RecordBatch.NO_PARTITION_LEADER_EPOCH,
+        messages.size());
+    return MemoryRecords.readableRecords(batch);
   }
 
   /** Returns a payload for the log. {@code estimatedSize} is the sum of {@link #estimateSize}. */
@@ -71,7 +79,45 @@ public final class BatchEncoder {
     return bytes == null ? 0 : bytes.length();
   }
 
-  private static @Nullable ByteBuffer toBuffer(@Nullable Bytes bytes) {
-    return bytes == null ? null : bytes.toByteBuffer();
+  /** Kafka's builder writes each byte through a stream, which took half of the HTTP port's time. */
+  private static void writeRecord(
+      Message message, long timestampDelta, int offsetDelta, ByteBuffer batch) {
+    int bodySize =
+        1
+            + ByteUtils.sizeOfVarlong(timestampDelta)
+            + ByteUtils.sizeOfVarint(offsetDelta)
+            + getEncodedSize(message.key())
+            + getEncodedSize(message.value())
+            + ByteUtils.sizeOfVarint(message.headers().size());
+    for (Message.Header header : message.headers()) {
+      bodySize += getEncodedSize(Bytes.encodeUtf8(header.name())) + getEncodedSize(header.value());
+    }
+    ByteUtils.writeVarint(bodySize, batch);
+    batch.put((byte) 0); // No attributes.
+    ByteUtils.writeVarlong(timestampDelta, batch);
+    ByteUtils.writeVarint(offsetDelta, batch);
+    writeBytes(message.key(), batch);
+    writeBytes(message.value(), batch);
+    ByteUtils.writeVarint(message.headers().size(), batch);
+    for (Message.Header header : message.headers()) {
+      writeBytes(Bytes.encodeUtf8(header.name()), batch);
+      writeBytes(header.value(), batch);
+    }
+  }
+
+  private static void writeBytes(@Nullable Bytes bytes, ByteBuffer batch) {
+    ByteUtils.writeVarint(bytes == null ? -1 : bytes.length(), batch);
+    if (bytes != null) {
+      batch.put(bytes.array(), bytes.offset(), bytes.length());
+    }
+  }
+
+  private static int getEncodedSize(@Nullable Bytes bytes) {
+    return ByteUtils.sizeOfVarint(getLength(bytes)) + getLength(bytes);
+  }
+
+  /** Clients reject every other negative timestamp. */
+  private static long getTimestampMs(Message message) {
+    return Math.max(message.timestampMs(), RecordBatch.NO_TIMESTAMP);
   }
 }
