@@ -5,6 +5,7 @@ import dev.ebb.api.codec.Encoder;
 import dev.ebb.state.cache.CacheEntry;
 import dev.ebb.state.cache.TaskCache;
 import dev.ebb.state.format.EntryCursor;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class CachedTaskStore implements TaskStore {
   /** Each round uploads what the task has spilled during the previous one. */
   private static final int MAX_EXPORT_UPLOAD_ROUNDS = 3;
+
+  /** While a peer serves a task's blocks, its new worker has more urgent uses for its core. */
+  private static final Duration DOWNLOAD_DELAY = Duration.ofSeconds(20);
 
   private enum Phase {
     INACTIVE,
@@ -190,7 +194,11 @@ final class CachedTaskStore implements TaskStore {
   @Override
   public void activate() {
     changePhase(Phase.INACTIVE, Phase.ACTIVE);
-    downloader.addTask(runSet, merger::mergeIfNeeded);
+    Runnable startDownloads = () -> downloader.addTask(runSet, merger::mergeIfNeeded);
+    services
+        .background()
+        .schedule(
+            runSet.peer == null ? Duration.ZERO : DOWNLOAD_DELAY, () -> runLater(startDownloads));
     resumeBackgroundWork();
   }
 
@@ -256,8 +264,8 @@ final class CachedTaskStore implements TaskStore {
     }
   }
 
-  boolean areMergesBehind() {
-    return merger.isBehind();
+  long getMergeBacklog() {
+    return merger.getBacklog();
   }
 
   void wakeWriters() {

@@ -12,6 +12,9 @@ final class MemoryManager {
   /** The heap that fetched blocks take, over all stores. */
   private static final long MAX_FETCHED_BYTES = 16 << 20;
 
+  /** The number of small runs in one store at which paced merges have their largest share. */
+  private static final int MAX_MERGE_BACKLOG = 44;
+
   private final SharedCache cache;
   private final long storeSpillBytes;
   private final long totalSpillBytes;
@@ -50,8 +53,13 @@ final class MemoryManager {
     return isOverLimit;
   }
 
+  /** Returns whether runs accumulate faster than paced merges remove them. */
   boolean areMergesBehind() {
-    return stores.stream().anyMatch(CachedTaskStore::areMergesBehind);
+    return getMergeBacklog() > MAX_MERGE_BACKLOG;
+  }
+
+  long getMergeBacklog() {
+    return stores.stream().mapToLong(CachedTaskStore::getMergeBacklog).max().orElse(0);
   }
 
   void enforceBudgetIfGrown() {

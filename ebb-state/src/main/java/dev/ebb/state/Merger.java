@@ -14,7 +14,6 @@ import org.slf4j.LoggerFactory;
 final class Merger {
   private static final Logger LOG = LoggerFactory.getLogger(Merger.class);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
-  private static final int MAX_SMALL_RUN_COUNT = 24;
 
   /** Output of at least this fraction of the largest run, 8 MiB, gets a {@link PacedUpload}. */
   private static final int LARGE_RUN_DIVISOR = 32;
@@ -50,10 +49,10 @@ final class Merger {
     generation++;
   }
 
-  /** Returns whether runs accumulate faster than merges at low priority remove them. */
-  boolean isBehind() {
+  /** Returns about how many small runs wait for a merge. */
+  long getBacklog() {
     long largeRunCount = runSet.getSizeBytes() / (services.maxRunBytes() / 4);
-    return isBusy && runSet.getRuns().size() > MAX_SMALL_RUN_COUNT + largeRunCount;
+    return isBusy ? runSet.getRuns().size() - largeRunCount : 0;
   }
 
   void mergeIfNeeded() {

@@ -144,6 +144,7 @@ public final class StateEngine implements AutoCloseable {
     cache.setNanoTime(services.loop().getNanoTime());
     memory.listStores().forEach(CachedTaskStore::releaseIdleBuffers);
     memory.enforceBudget();
+    services.pacer().setMergeBacklog(memory.getMergeBacklog());
     downloader.startDownloads();
     services.files().deleteUnusedFiles(FILE_RETENTION_TICK_COUNT);
     reclaimer.tick();

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.state.format.KeyHash;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -90,6 +91,45 @@ final class MergeTest {
 
     assertThat(client.checkpoint()).hasSize(4);
     assertThat(checkpointAfterMerges()).singleElement().matches(run -> run.name().contains("/7-"));
+  }
+
+  @Test
+  void checkpointNeedNotUploadALargeMerge() throws IOException {
+    uploadLargeMerge();
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    cluster.setObjectStoreAvailable(false);
+
+    List<RunFile> runs = client.checkpoint();
+
+    cluster.setObjectStoreAvailable(true);
+    assertThat(runs).hasSize(1);
+    reopenStore(runs).assertRange(0, 40, 2048);
+  }
+
+  @Test
+  void cancelledMergeDeletesItsUpload() throws IOException {
+    uploadLargeMerge();
+
+    client.store.close();
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(countObjects()).isEqualTo(4);
+  }
+
+  /** Runs until the merge of four checkpointed runs has just been uploaded. */
+  private void uploadLargeMerge() throws IOException {
+    for (int start = 0; start < 40; start += 10) {
+      client.putRange(start, start + 10, 2048);
+      client.checkpoint();
+    }
+    for (int step = 0; countObjects() < 5; step++) {
+      assertThat(step).isLessThan(100_000);
+      cluster.simulation.runFor(Duration.ofNanos(1000));
+    }
+  }
+
+  private int countObjects() throws IOException {
+    return cluster.simulation.getObjectStore().listObjects("tasks/").size();
   }
 
   /** The second word cancels the hash of the first. */

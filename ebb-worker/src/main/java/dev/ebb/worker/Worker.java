@@ -145,11 +145,11 @@ public final class Worker implements AutoCloseable {
 
   private void publishReport(WorkerReport report) {
     control.sendReport(report);
-    services
-        .stateEngine()
-        .setWorkerLoad(
-            (double) Math.max(report.cpuTime().servingNanos(), report.busyNanos())
-                / Math.max(report.intervalNanos(), 1));
+    double load =
+        (double) Math.max(report.cpuTime().servingNanos(), report.busyNanos())
+            / Math.max(report.intervalNanos(), 1);
+    services.stateEngine().setWorkerLoad(load);
+    migrations.setWorkerLoad(load, report.tasks());
   }
 
   /** The error may have interrupted any update, so nothing but the report follows it. */

@@ -25,6 +25,7 @@ public final class Pacer {
 
   private final EventLoop loop;
   private double share = MIN_SHARE;
+  private double minShare = MIN_SHARE;
   private long paidUntilNanos;
   private long chargedNanos;
 
@@ -41,6 +42,11 @@ public final class Pacer {
     share = Math.clamp(Math.min(desiredShare, TARGET_LOAD - load), MIN_SHARE, MAX_SHARE);
   }
 
+  /** Raises the least share in proportion as a task's small runs accumulate beyond eight. */
+  public synchronized void setMergeBacklog(long runCount) {
+    minShare = Math.clamp(MIN_SHARE * (runCount - 4) / 4, MIN_SHARE, MAX_SHARE);
+  }
+
   /** Accounts for an upload or a download, and returns how long the caller must then wait. */
   public Duration chargeTransfer(long byteCount) {
     return charge(byteCount * TRANSFER_NANOS_PER_BYTE);
@@ -53,7 +59,8 @@ public final class Pacer {
 
   private synchronized Duration charge(long costNanos) {
     long nowNanos = loop.getNanoTime();
-    long delayNanos = Math.max(paidUntilNanos - nowNanos, 0) + (long) (costNanos / share);
+    long delayNanos =
+        Math.max(paidUntilNanos - nowNanos, 0) + (long) (costNanos / Math.max(share, minShare));
     paidUntilNanos = nowNanos + delayNanos;
     chargedNanos += costNanos;
     return Duration.ofNanos(delayNanos);

@@ -78,15 +78,14 @@ final class InboundMigration {
     }
   }
 
-  void runSample(WarmUp warmUp, WarmUp.Sample sample) {
-    if (store != null) {
-      warmUp.warmChain(
-          offer.task(),
-          store,
-          sample,
-          () -> isEnded,
-          () -> connection.send(new MigrationMessage.Ready()));
+  void runSample(WarmUp.Sample sample, WarmUp warmUp) {
+    if (store != null && table.isEmpty()) {
+      warmUp.addSample(offer.task(), store, sample, () -> isEnded || !table.isEmpty());
     }
+  }
+
+  void requestAdmission(LoadShares load, ArrivalGate gate) {
+    gate.whenAdmitted(load, () -> connection.send(new MigrationMessage.Ready()));
   }
 
   /** From here on only the command's outcome decides, so {@link #cancel} must not follow. */
@@ -96,6 +95,7 @@ final class InboundMigration {
       cancel();
       return;
     }
+    isEnded = true;
     var command =
         new Command.TransferTask(
             offer.task(),

@@ -4,6 +4,7 @@ import dev.ebb.api.codec.DecodingException;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.Route;
+import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.Receiver;
@@ -29,13 +30,17 @@ public final class Migrations implements AutoCloseable {
   private final Map<Connection<MigrationMessage>, InboundMigration> inbound = new LinkedHashMap<>();
   private final WarmUp warmUp;
   private final CopyPacer pacer;
+  private final ArrivalGate gate;
   private final Cancellable listener;
+  private double load;
+  private List<TaskReport> taskReports = List.of();
 
   public Migrations(WorkerServices worker, TaskTable table) {
     this.worker = worker;
     this.table = table;
     warmUp = new WarmUp(worker.taskServices());
     pacer = new CopyPacer(worker.loop());
+    gate = new ArrivalGate(worker.loop());
     listener =
         worker.network().listen(MigrationMessage.PROTOCOL, worker.loop(), new InboundReceiver());
   }
@@ -52,9 +57,24 @@ public final class Migrations implements AutoCloseable {
       return;
     }
     var migration =
-        new OutboundMigration(worker, table, owned, member, pacer, () -> outbound.remove(owned));
+        new OutboundMigration(
+            worker,
+            table,
+            owned,
+            member,
+            pacer,
+            () -> LoadShares.of(load, taskReports, task),
+            () -> outbound.remove(owned));
     outbound.put(owned, migration);
     migration.start();
+  }
+
+  /** Takes the busy fraction of the worker's core, and its tasks' reports for the same interval. */
+  public void setWorkerLoad(double newLoad, List<TaskReport> newTaskReports) {
+    load = newLoad;
+    taskReports = newTaskReports;
+    pacer.setWorkerLoad(load);
+    gate.setWorkerLoad(load);
   }
 
   /** Cancels the copies that can no longer commit, such as one whose source has gone silent. */
@@ -86,7 +106,9 @@ public final class Migrations implements AutoCloseable {
         case MigrationMessage.Chunk chunk when migration != null ->
             importChunk(connection, migration, chunk);
         case MigrationMessage.Sample sample when migration != null ->
-            migration.runSample(warmUp, sample.sample());
+            migration.runSample(sample.sample(), warmUp);
+        case MigrationMessage.AdmissionRequest request when migration != null ->
+            migration.requestAdmission(request.load(), gate);
         case MigrationMessage.Handover handover when migration != null -> {
           inbound.remove(connection);
           migration.commit(handover);

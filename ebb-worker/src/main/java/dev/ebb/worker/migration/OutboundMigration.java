@@ -19,6 +19,7 @@ import dev.ebb.worker.task.WarmUp;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +36,7 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
 
   private static final Duration SPILL_POLL_INTERVAL = Duration.ofMillis(1);
   private static final Duration COPY_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration ADMISSION_TIMEOUT = ArrivalGate.MAX_WAIT.plusSeconds(5);
   private static final Duration PAUSE_TIMEOUT = Duration.ofMillis(800);
 
   /** The handover is one message, and one block's outputs can exceed the outbox's limit. */
@@ -53,6 +55,7 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
   private final Task task;
   private final Member target;
   private final CopyPacer pacer;
+  private final Supplier<LoadShares> load;
   private final Runnable onEnd;
   private Step step = Step.COPYING;
   private boolean holdsLock;
@@ -63,6 +66,7 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
   private long startNanos;
   private long offerNanos;
   private boolean hasSentSample;
+  private boolean hasRequestedAdmission;
   private long nextChunkNanos;
   private long freezeNanos;
   private long handoverNanos;
@@ -73,13 +77,14 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
       OwnedTask owned,
       Member target,
       CopyPacer pacer,
+      Supplier<LoadShares> load,
       Runnable onEnd) {
-    this.pacer = pacer;
-    nextChunkNanos = worker.loop().getNanoTime();
     this.worker = worker;
     this.table = table;
     this.owned = owned;
     this.target = target;
+    this.pacer = pacer;
+    this.load = load;
     this.onEnd = onEnd;
     task = owned.getTask();
   }
@@ -139,6 +144,7 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
     }
     copy = new StateCopy(export);
     offerNanos = worker.loop().getNanoTime();
+    nextChunkNanos = offerNanos;
     connection =
         worker
             .network()
@@ -158,12 +164,16 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
       return;
     }
     WarmUp.Sample sample = hasSentSample ? null : task.getSample();
-    if (sample != null && (copy.hasConverged() || !copy.hasBudget()) && !copy.isThrottling()) {
-      // The sample comes last, so that its calls find their state. The task writes on meanwhile.
-      hasSentSample = true;
-      copy.renewBudget();
-      setTimeout(COPY_TIMEOUT);
+    hasSentSample = true;
+    if (sample != null) {
       send(new MigrationMessage.Sample(sample));
+    }
+    if (!hasRequestedAdmission && (copy.hasConverged() || !copy.hasBudget())) {
+      // The task writes on while the request waits.
+      hasRequestedAdmission = true;
+      copy.renewBudget();
+      setTimeout(ADMISSION_TIMEOUT);
+      send(new MigrationMessage.AdmissionRequest(load.get()));
     } else if (copy.hasConverged()) {
       copy.endThrottling();
       setTimeout(COPY_TIMEOUT);

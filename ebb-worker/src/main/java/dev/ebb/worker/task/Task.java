@@ -56,11 +56,8 @@ public final class Task {
   private Phase phase = Phase.REPLAYING;
   private Waiver waiver = Waiver.NONE;
   private @Nullable Stop stop;
-
   private @Nullable Block sampleBlock;
   private @Nullable Runnable onReplayStarved;
-
-  private long nanosPerRecord;
   private long admittedBytes;
   private long executionNanos;
   private long reportedExecutionNanos;
@@ -217,9 +214,7 @@ public final class Task {
 
   /** Returns the latest inputs that the task has processed, or null if there were none. */
   public WarmUp.@Nullable Sample getSample() {
-    return sampleBlock == null
-        ? null
-        : new WarmUp.Sample(sampleBlock, state.getTableNames(), nanosPerRecord);
+    return sampleBlock == null ? null : new WarmUp.Sample(sampleBlock, state.getTableNames());
   }
 
   /** Stops admitting and processing until {@link #resume}. Call it between blocks. */
@@ -277,8 +272,7 @@ public final class Task {
             getStore().getCachedBytes(),
             outbox.blocksProcessing(),
             outputs.countDeadLetters());
-    nanosPerRecord = report.executionNanos() / Math.max(processedRecords, 1);
-    inbox.setNanosPerRecord(processedRecords == 0 ? 0 : nanosPerRecord);
+    inbox.setNanosPerRecord(processedRecords == 0 ? 0 : report.executionNanos() / processedRecords);
     admittedBytes = 0;
     reportedExecutionNanos = executionNanos;
     return report;
