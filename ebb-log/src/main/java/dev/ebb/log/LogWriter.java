@@ -5,8 +5,10 @@ import dev.ebb.cluster.control.MetadataClient;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
+import dev.ebb.cluster.metadata.Member;
 import dev.ebb.cluster.metadata.Segment;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongConsumer;
@@ -31,6 +33,7 @@ public final class LogWriter implements AutoCloseable {
   private final LongConsumer onDurable;
   private final Peers peers;
   private final Spares spares;
+  private final NewMembers newMembers;
   private final LagDetector lagDetector = new LagDetector();
   private final ArrayDeque<Entry> unsentEntries = new ArrayDeque<>();
   private final Cancellable ticker;
@@ -57,6 +60,7 @@ public final class LogWriter implements AutoCloseable {
     this.metadata = metadata;
     this.self = self;
     this.onDurable = onDurable;
+    newMembers = new NewMembers(self);
     peers = new Peers(loop, network, metadata, new PeerListener());
     spares = new Spares(loop, metadata, self, peers, this::advance);
     ticker = loop.schedulePeriodically(LagDetector.TICK, this::onTick);
@@ -141,8 +145,10 @@ public final class LogWriter implements AutoCloseable {
           case STANDBY -> nextIndex > 0;
           case FENCED -> false;
         };
+    Collection<Member> members = metadata.getMembers();
+    newMembers.update(members, loop.getNanoTime());
     spares.setPlan(
-        needsSpares ? SparePlan.planReplicaSets(metadata.getMembers(), self, peers) : List.of());
+        needsSpares ? SparePlan.planReplicaSets(members, self, peers, newMembers) : List.of());
     advance();
     Set<Incarnation> replicasInUse = spares.collectReplicas();
     if (segment != null) {

@@ -20,9 +20,15 @@ final class Placement {
   static final int MIN_REPLICA_COUNT = 2;
 
   private final List<Member> ring;
+  private final Predicate<Member> isAvoided;
+
+  Placement(Collection<Member> members, NodeId origin) {
+    this(members, origin, _ -> false);
+  }
 
   /** Includes fenced {@code members} in the ring, so that a failure does not move other nodes. */
-  Placement(Collection<Member> members, NodeId origin) {
+  Placement(Collection<Member> members, NodeId origin, Predicate<Member> isAvoided) {
+    this.isAvoided = isAvoided;
     record Slot(int rankInHost, int hostRankInZone, Member member) {}
     var nodeCounts = new HashMap<String, Integer>();
     var hostCounts = new HashMap<String, Integer>();
@@ -50,7 +56,8 @@ final class Placement {
       Member best = null;
       int bestPenalty = Integer.MAX_VALUE;
       for (Member member : ring) {
-        int penalty = computePenalty(member.descriptor(), chosen);
+        int penalty =
+            2 * computePenalty(member.descriptor(), chosen) + (isAvoided.test(member) ? 1 : 0);
         if (penalty < bestPenalty && !chosen.contains(member) && isEligible.test(member)) {
           best = member;
           bestPenalty = penalty;

@@ -20,8 +20,8 @@ final class SparePlan {
    * restarted, even though the spare was never used.
    */
   static List<List<Incarnation>> planReplicaSets(
-      Collection<Member> members, Incarnation writer, Peers peers) {
-    var placement = new Placement(members, writer.node());
+      Collection<Member> members, Incarnation writer, Peers peers, NewMembers newMembers) {
+    var placement = new Placement(members, writer.node(), newMembers::shouldAvoid);
     Predicate<Member> isHealthy =
         member ->
             member.status() == Member.Status.ACTIVE

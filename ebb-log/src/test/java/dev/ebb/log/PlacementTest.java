@@ -7,6 +7,7 @@ import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.cluster.metadata.NodeDescriptor;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -42,6 +43,23 @@ class PlacementTest {
 
     assertThat(chooseReplicas(members, members.getFirst()))
         .containsExactly(members.get(0), members.get(4), members.get(2));
+  }
+
+  @Test
+  void establishedWriterPassesOverNewMembersForAMinute() {
+    List<Member> members =
+        IntStream.range(0, 5).mapToObj(id -> createMember(id, "host-" + id, "", true)).toList();
+    Member writer = members.get(2);
+    var newMembers = new NewMembers(writer.getIncarnation());
+    var placement = new Placement(members, writer.getNodeId(), newMembers::shouldAvoid);
+    newMembers.update(members.subList(0, 3), 0);
+
+    newMembers.update(members, Duration.ofMinutes(5).toNanos());
+    assertThat(placement.chooseMembers(List.of(), 3, _ -> true))
+        .containsExactlyInAnyOrderElementsOf(members.subList(0, 3));
+
+    newMembers.update(members, Duration.ofMinutes(6).toNanos());
+    assertThat(placement.chooseMembers(List.of(), 3, _ -> true)).isEqualTo(members.subList(2, 5));
   }
 
   private static List<Member> chooseReplicas(List<Member> members, Member origin) {

@@ -16,7 +16,7 @@ final class ArrivalGate {
   /** Code that is interpreted, or that counts branches for the compiler, is this much slower. */
   private static final int COLD_COST_FACTOR = 5;
 
-  /** How long after its first arrival a JVM counts as new. */
+  /** How long after its first task a JVM counts as new. */
   private static final long WARM_UP_NANOS = Duration.ofSeconds(45).toNanos();
 
   static final Duration MAX_WAIT = Duration.ofSeconds(18);
@@ -25,7 +25,7 @@ final class ArrivalGate {
 
   private final EventLoop loop;
   private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
-  private @Nullable Long firstArrivalNanos;
+  private @Nullable Long firstTaskNanos;
   private double load;
 
   // An admitted task has yet to arrive, so the next measurement covers it only in part.
@@ -42,6 +42,11 @@ final class ArrivalGate {
     admitArrivals();
   }
 
+  /** Takes note that the worker runs tasks, however it got them. */
+  void markInUse() {
+    firstTaskNanos = firstTaskNanos == null ? loop.getNanoTime() : firstTaskNanos;
+  }
+
   void setWorkerLoad(double measuredLoad) {
     load = measuredLoad;
     olderUnmeasuredLoad = unmeasuredLoad;
@@ -53,15 +58,15 @@ final class ArrivalGate {
     long nowNanos = loop.getNanoTime();
     while (!arrivals.isEmpty() && isAdmissible(arrivals.getFirst(), nowNanos)) {
       Arrival arrival = arrivals.removeFirst();
-      firstArrivalNanos = firstArrivalNanos == null ? nowNanos : firstArrivalNanos;
+      markInUse();
       unmeasuredLoad += COLD_COST_FACTOR * arrival.source.taskLoad();
       arrival.action.run();
     }
   }
 
   private boolean isAdmissible(Arrival arrival, long nowNanos) {
-    return firstArrivalNanos == null
-        || nowNanos - firstArrivalNanos > WARM_UP_NANOS
+    return firstTaskNanos == null
+        || nowNanos - firstTaskNanos > WARM_UP_NANOS
         || nowNanos - arrival.deadlineNanos >= 0
         || load + olderUnmeasuredLoad + unmeasuredLoad + arrival.source.taskLoad()
             <= Math.max(MAX_LOAD, arrival.source.workerLoad() - arrival.source.taskLoad());

@@ -74,6 +74,9 @@ public final class Migrations implements AutoCloseable {
     load = newLoad;
     taskReports = newTaskReports;
     pacer.setWorkerLoad(load);
+    if (!table.isEmpty()) {
+      gate.markInUse();
+    }
     gate.setWorkerLoad(load);
   }
 
