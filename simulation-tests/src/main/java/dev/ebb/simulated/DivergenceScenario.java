@@ -43,6 +43,7 @@ final class DivergenceScenario {
     }
     workload.startDiverging();
     simulation.runFor(chooser.drawDuration(50, 200));
+    simulation.runUntil(workload::hasDivergentOutput, Duration.ofMinutes(1));
     client.setActiveKeyCount(0);
     if (simulation.getRandom().nextBoolean()) {
       cluster.waitUntil("all outputs arrive", client::isComplete);

@@ -16,10 +16,16 @@ public final class NondeterministicWorkload implements Workload {
   private final SequenceChecker results = new SequenceChecker(_ -> true);
   private final Set<Event> deterministicEvents = new HashSet<>();
   private boolean isDiverging;
+  private boolean hasDivergentOutput;
   private long hiddenCounter;
 
   public void startDiverging() {
     isDiverging = true;
+  }
+
+  /** Returns whether a consumer has fetched an output that no replay can repeat. */
+  public boolean hasDivergentOutput() {
+    return hasDivergentOutput;
   }
 
   @Override
@@ -32,7 +38,9 @@ public final class NondeterministicWorkload implements Workload {
 
   @Override
   public void verifyOutput(String topic, Message message) {
-    results.verifyNext(Event.fromMessage(message));
+    Event event = Event.fromMessage(message);
+    results.verifyNext(event);
+    hasDivergentOutput |= !deterministicEvents.contains(event);
   }
 
   @Override
