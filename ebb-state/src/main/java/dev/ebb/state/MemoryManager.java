@@ -12,7 +12,7 @@ final class MemoryManager {
   /** The heap that fetched blocks take, over all stores. */
   private static final long MAX_FETCHED_BYTES = 16 << 20;
 
-  /** The number of small runs in one store at which paced merges have their largest share. */
+  /** The number of small runs in one store beyond which merges are no longer paced. */
   private static final int MAX_MERGE_BACKLOG = 44;
 
   private final SharedCache cache;

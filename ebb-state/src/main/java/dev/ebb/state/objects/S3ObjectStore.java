@@ -11,7 +11,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.file.NoSuchFileException;
-import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
@@ -22,7 +21,6 @@ import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
@@ -36,8 +34,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
  * 5 GB. The SDK retries failed requests with backoff.
  */
 public final class S3ObjectStore implements ObjectStore, AutoCloseable {
-  static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
-  static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(30);
+
   private static final long MIN_UPLOAD_BYTES_PER_SECOND = 256 * 1024;
   private static final int RANGE_NOT_SATISFIABLE = 416;
   private static final String CONTENT_TYPE = "application/octet-stream";
@@ -182,10 +179,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
             // Many S3-compatible servers reject the optional trailing checksums.
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-            .httpClientBuilder(
-                UrlConnectionHttpClient.builder()
-                    .connectionTimeout(CONNECT_TIMEOUT)
-                    .socketTimeout(SOCKET_TIMEOUT));
+            .httpClient(new S3HttpClient());
     if (endpoint != null) {
       builder.endpointOverride(endpoint).forcePathStyle(true);
     }
@@ -211,7 +205,8 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     // The socket timeout covers only reads, so a stalled write needs a timeout of its own.
     var timeout =
         AwsRequestOverrideConfiguration.builder()
-            .apiCallAttemptTimeout(SOCKET_TIMEOUT.plusSeconds(size / MIN_UPLOAD_BYTES_PER_SECOND))
+            .apiCallAttemptTimeout(
+                S3HttpClient.SOCKET_TIMEOUT.plusSeconds(size / MIN_UPLOAD_BYTES_PER_SECOND))
             .build();
     try {
       client.putObject(

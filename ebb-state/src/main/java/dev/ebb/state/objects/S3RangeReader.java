@@ -47,12 +47,7 @@ final class S3RangeReader {
   boolean tryRead(String key, String range, ByteBuffer target) {
     try {
       SignedRequest request = getSignedRequest(key);
-      var connection = (HttpURLConnection) request.url.openConnection();
-      connection.setConnectTimeout((int) S3ObjectStore.CONNECT_TIMEOUT.toMillis());
-      connection.setReadTimeout((int) S3ObjectStore.SOCKET_TIMEOUT.toMillis());
-      connection.setInstanceFollowRedirects(false);
-      request.headers.forEach(
-          (name, values) -> connection.setRequestProperty(name, values.getFirst()));
+      HttpURLConnection connection = S3HttpClient.openConnection(request.url, request.headers);
       connection.setRequestProperty("Range", range);
       int length = target.remaining();
       if (connection.getResponseCode() != HttpURLConnection.HTTP_PARTIAL

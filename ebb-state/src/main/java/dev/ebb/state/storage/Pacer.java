@@ -42,9 +42,9 @@ public final class Pacer {
     share = Math.clamp(Math.min(desiredShare, TARGET_LOAD - load), MIN_SHARE, MAX_SHARE);
   }
 
-  /** Raises the least share in proportion as a task's small runs accumulate beyond eight. */
+  /** Raises the least share in proportion as a task's small runs accumulate beyond 20. */
   public synchronized void setMergeBacklog(long runCount) {
-    minShare = Math.clamp(MIN_SHARE * (runCount - 4) / 4, MIN_SHARE, MAX_SHARE);
+    minShare = Math.clamp(MIN_SHARE * (runCount - 16) / 4, MIN_SHARE, MAX_SHARE);
   }
 
   /** Accounts for an upload or a download, and returns how long the caller must then wait. */

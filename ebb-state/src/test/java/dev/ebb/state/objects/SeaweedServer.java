@@ -88,6 +88,7 @@ record SeaweedServer(Process process, URI endpoint) implements AutoCloseable {
   private void createBucketOnceStarted() {
     try (S3Client client =
         S3Client.builder()
+            .httpClient(new S3HttpClient())
             .endpointOverride(endpoint)
             .forcePathStyle(true)
             .region(Region.of(REGION))

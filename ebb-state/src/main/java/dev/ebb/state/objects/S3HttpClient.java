@@ -1,0 +1,120 @@
+package dev.ebb.state.objects;
+
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
+import java.net.URL;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import software.amazon.awssdk.http.AbortableInputStream;
+import software.amazon.awssdk.http.ContentStreamProvider;
+import software.amazon.awssdk.http.ExecutableHttpRequest;
+import software.amazon.awssdk.http.HttpExecuteRequest;
+import software.amazon.awssdk.http.HttpExecuteResponse;
+import software.amazon.awssdk.http.SdkHttpClient;
+import software.amazon.awssdk.http.SdkHttpRequest;
+import software.amazon.awssdk.http.SdkHttpResponse;
+
+/**
+ * The SDK's transport, over {@link HttpURLConnection}. Its own blocking clients write a body 8 KiB
+ * at a time, and on an overlay network each such packet costs more than its bytes.
+ */
+final class S3HttpClient implements SdkHttpClient {
+  static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+  private static final int WRITE_BYTES = 256 << 10;
+
+  /** Returns a connection that has yet to send its request. */
+  static HttpURLConnection openConnection(URL url, Map<String, List<String>> headers)
+      throws IOException {
+    var connection = (HttpURLConnection) url.openConnection();
+    connection.setConnectTimeout((int) CONNECT_TIMEOUT.toMillis());
+    connection.setReadTimeout((int) SOCKET_TIMEOUT.toMillis());
+    connection.setInstanceFollowRedirects(false);
+    headers.forEach(
+        (name, values) -> {
+          // The signature omits this header, which would add a round trip to each upload.
+          if (!"Expect".equalsIgnoreCase(name)) {
+            connection.setRequestProperty(name, String.join(",", values));
+          }
+        });
+    return connection;
+  }
+
+  @Override
+  public ExecutableHttpRequest prepareRequest(HttpExecuteRequest request) {
+    SdkHttpRequest head = request.httpRequest();
+    try {
+      HttpURLConnection connection = openConnection(head.getUri().toURL(), head.headers());
+      connection.setRequestMethod(head.method().name());
+      return new Exchange(connection, request);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void close() {}
+
+  private record Exchange(HttpURLConnection connection, HttpExecuteRequest request)
+      implements ExecutableHttpRequest {
+    @Override
+    public HttpExecuteResponse call() throws IOException {
+      try {
+        Optional<ContentStreamProvider> body = request.contentStreamProvider();
+        if (body.isPresent()) {
+          writeBody(body.get());
+        }
+        return readResponse();
+      } catch (IOException | RuntimeException e) {
+        abort();
+        throw e;
+      }
+    }
+
+    @Override
+    public void abort() {
+      connection.disconnect();
+    }
+
+    private void writeBody(ContentStreamProvider body) throws IOException {
+      long length =
+          Long.parseLong(request.httpRequest().firstMatchingHeader("Content-Length").orElseThrow());
+      connection.setDoOutput(true);
+      connection.setFixedLengthStreamingMode(length);
+      try (OutputStream output =
+          new BufferedOutputStream(
+              connection.getOutputStream(), Math.clamp(length, 1, WRITE_BYTES))) {
+        body.newStream().transferTo(output);
+      }
+    }
+
+    private HttpExecuteResponse readResponse() throws IOException {
+      int status = connection.getResponseCode();
+      SdkHttpResponse.Builder head =
+          SdkHttpResponse.builder().statusCode(status).statusText(connection.getResponseMessage());
+      connection
+          .getHeaderFields()
+          .forEach(
+              (name, values) -> {
+                if (name != null) { // The status line has none.
+                  head.putHeader(name, values);
+                }
+              });
+      InputStream body =
+          status < HttpURLConnection.HTTP_BAD_REQUEST
+              ? connection.getInputStream()
+              : connection.getErrorStream();
+      return HttpExecuteResponse.builder()
+          .response(head.build())
+          .responseBody(body == null ? null : AbortableInputStream.create(body, this))
+          .build();
+    }
+  }
+}
