@@ -172,6 +172,8 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
           onReport.accept(session.incarnation, report);
       case ControlMessage.Unreachable(Incarnation peer) when session.incarnation != null ->
           detector.recordUnreachable(session.incarnation, peer);
+      // Only the leader begins a term. After any other, it would never serve again.
+      case Submit(_, Command.BeginTerm _) -> refuseRequest(session, message);
       case Submit(long id, Command command) when proposer.getQueueLength() < MAX_QUEUED_COMMANDS ->
           proposer.propose(
               command, outcome -> respond(session, new Response.CommandResponse(id, outcome)));
