@@ -2,44 +2,50 @@ package dev.ebb.coordinator;
 
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.control.Route;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ToIntFunction;
+import java.util.Set;
 
 /**
  * Spreads the tasks of a failed worker. A worker replays its share on one core, so the failover
  * takes as long as the largest share, even if the plan gives that worker room for all of them.
  */
 final class FailoverSpread {
+  /** A worker that runs no task of a chain has to compile it while it replays. */
+  private static final int UNCOMPILED_COST = 5;
+
   private record Share(int chain, NodeId worker) {}
 
   private final List<NodeId> workers;
-  private final Map<Integer, Integer> chainSizes = new HashMap<>();
+  private final Set<Share> compiledShares = new HashSet<>();
   private final Map<Share, Integer> shareSizes = new HashMap<>();
-  private final Map<NodeId, Integer> totalSizes = new HashMap<>();
 
-  FailoverSpread(List<TaskId> tasks, List<NodeId> workers) {
+  FailoverSpread(List<NodeId> workers, List<Route> liveRoutes) {
     this.workers = workers;
-    tasks.forEach(task -> chainSizes.merge(task.chain(), 1, Integer::sum));
+    liveRoutes.forEach(
+        route -> compiledShares.add(new Share(route.task().chain(), route.owner().node())));
   }
 
-  /** Returns {@code planned}, unless it already has its even share of the task's chain. */
+  /**
+   * Returns the worker that would finish its share of the chain first, {@code planned} in a tie.
+   */
   NodeId chooseWorker(TaskId task, NodeId planned) {
-    int limit = Math.ceilDiv(chainSizes.getOrDefault(task.chain(), 0), Math.max(1, workers.size()));
-    ToIntFunction<NodeId> shareSize =
-        node -> shareSizes.getOrDefault(new Share(task.chain(), node), 0);
     NodeId worker =
-        shareSize.applyAsInt(planned) < limit
-            ? planned
-            : workers.stream()
-                .min(
-                    Comparator.comparingInt(shareSize)
-                        .thenComparingInt(node -> totalSizes.getOrDefault(node, 0)))
-                .orElse(planned);
+        workers.stream()
+            .min(
+                Comparator.<NodeId>comparingInt(node -> estimateCost(new Share(task.chain(), node)))
+                    .thenComparing(node -> !node.equals(planned)))
+            .orElse(planned);
     shareSizes.merge(new Share(task.chain(), worker), 1, Integer::sum);
-    totalSizes.merge(worker, 1, Integer::sum);
     return worker;
+  }
+
+  private int estimateCost(Share share) {
+    return shareSizes.getOrDefault(share, 0)
+        + (compiledShares.contains(share) ? 1 : UNCOMPILED_COST);
   }
 }

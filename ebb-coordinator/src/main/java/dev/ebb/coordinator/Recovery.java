@@ -75,17 +75,14 @@ final class Recovery {
   void assignTasks(List<Ownership> records, Plan plan) {
     var spread =
         new FailoverSpread(
-            records.stream()
-                .filter(record -> findOwnerOrSuccessor(record) == null)
-                .map(Ownership::task)
-                .toList(),
             membership.listRunningWorkers().stream()
                 .filter(
                     worker ->
                         worker.status() == Member.Status.ACTIVE
                             && isConnected.test(worker.getIncarnation()))
                 .map(Member::getNodeId)
-                .toList());
+                .toList(),
+            ownerships.listLiveRoutes());
     records.forEach(record -> assignTask(record, plan, spread));
   }
 

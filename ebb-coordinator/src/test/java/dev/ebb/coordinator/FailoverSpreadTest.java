@@ -2,8 +2,10 @@ package dev.ebb.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.control.Route;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -12,12 +14,23 @@ class FailoverSpreadTest {
   private static final List<NodeId> WORKERS = List.of(new NodeId(1), new NodeId(2), new NodeId(3));
 
   @Test
-  void followsThePlanOnlyUpToAnEvenShareOfEachChain() {
-    List<TaskId> tasks =
-        IntStream.range(0, 7).mapToObj(index -> new TaskId(index / 6, index)).toList();
-    var spread = new FailoverSpread(tasks, WORKERS);
+  void spreadsEvenlyAndFollowsThePlanInATie() {
+    assertThat(assignTasks(WORKERS, 4)).containsExactly(3, 1, 2, 3);
+  }
 
-    assertThat(tasks.stream().map(task -> spread.chooseWorker(task, WORKERS.getLast()).value()))
-        .containsExactly(3, 3, 1, 2, 1, 2, 3);
+  @Test
+  void usesAWorkerThatLacksTheChainOnlyWhenTheOthersHaveLargeShares() {
+    assertThat(assignTasks(WORKERS.subList(0, 2), 9)).containsExactly(1, 2, 1, 2, 1, 2, 1, 2, 3);
+  }
+
+  private static List<Integer> assignTasks(List<NodeId> workersWithChain, int taskCount) {
+    List<Route> routes =
+        workersWithChain.stream()
+            .map(node -> new Route(new TaskId(0, 100 + node.value()), 1, new Incarnation(node, 1)))
+            .toList();
+    var spread = new FailoverSpread(WORKERS, routes);
+    return IntStream.range(0, taskCount)
+        .mapToObj(shard -> spread.chooseWorker(new TaskId(0, shard), WORKERS.getLast()).value())
+        .toList();
   }
 }
