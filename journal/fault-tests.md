@@ -125,9 +125,10 @@ first history above passes that check too. The checker does not verify that the 
 
 ## Gaps that were closed later
 
-- **A coordinator's heap grew under continuous migration.** Class histograms every two minutes showed 11,466 more
-  Ratis log entries after 12 minutes, at about 350 bytes each, and nothing else. It was no leak: with 2 MB segments the
-  live heap rose from 29.2 to 39.6 MB in 24 minutes, and then fell to 31.7 MB. Segments now have 256 KB.
+- **A coordinator's heap grew under continuous migration.** Class histograms showed 11,466 more
+  Ratis log entries after about 14 minutes, at about 350 bytes each, and nothing else. It was no leak: with 2 MB segments the
+  live heap rose from 29.2 to 39.6 MB in about 28 minutes, and then fell to 31.7 MB. Segments now have 256 KB,
+  and in another 30 minutes the heap stayed between 29 and 32 MB.
 - **A swallowed `OutOfMemoryError`.** The first attempt watched a soft reference, since the JVM clears those before it
   throws. Its own test failed: G1 cleared the reference in a 32 MB heap without any error, so a healthy node could have
   halted. `-XX:OnOutOfMemoryError` is exact. Process 1 of a container ignores its SIGKILL, so a SIGILL follows.
@@ -137,3 +138,5 @@ first history above passes that check too. The checker does not verify that the 
   from a fast machine. A task that is ahead now runs at 90% speed. The simulation jumps by up to a day in both directions.
 - **Timeouts in the history.** A delivery timeout counts from the creation of the batch, not from each send, so the
   producer records each failed batch's first send.
+- **Slow and absent consumers.** In `campaign --rate 1000 --seed 14 --faults 50 --slow-consumers`, on a busy machine, p99
+  was 127 ms for acknowledgements without any consumer, and 241 ms for outputs beside eight slow ones. The history passed.
