@@ -72,7 +72,7 @@ final class BlockFetcher {
     if (!preloads.containsKey(id)) {
       startFetch(id, Priority.URGENT);
     } else if (runSet.peer != null) {
-      runSet.peer.expediteReads();
+      services.parallelAccess().runOnLoop(runSet.peer::expediteReads);
     }
   }
 
@@ -119,6 +119,10 @@ final class BlockFetcher {
   }
 
   private void startFetch(BlockId id, Priority priority) {
+    services.parallelAccess().runOnLoop(() -> readBlock(id, priority));
+  }
+
+  private void readBlock(BlockId id, Priority priority) {
     if (id.block >= id.run.localBlockCount) {
       fetchRemotely(id, priority);
       return;

@@ -290,6 +290,7 @@ final class CachedTaskStore implements TaskStore {
   }
 
   private long loadEntry(Encoder key) {
+    services.parallelAccess().checkCacheCapacity();
     memory.enforceBudgetIfGrown();
     return insertEntry(key, reader.find(key));
   }

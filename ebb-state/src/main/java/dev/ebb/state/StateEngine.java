@@ -64,6 +64,8 @@ public final class StateEngine implements AutoCloseable {
     }
     var background = new Background(loop);
     var files = new LocalFiles(disk, background);
+    cache = new SharedCache(cacheBytes, loop.getRandom().nextLong());
+    cache.setNanoTime(loop.getNanoTime());
     services =
         new StateServices(
             loop,
@@ -76,9 +78,8 @@ public final class StateEngine implements AutoCloseable {
             new AsyncSemaphore(MAX_MERGE_COUNT),
             new AsyncSemaphore(MAX_UPLOAD_COUNT),
             new AsyncSemaphore(MAX_DISK_READ_COUNT),
+            new ParallelAccess(cache),
             maxRunBytes);
-    cache = new SharedCache(cacheBytes, loop.getRandom().nextLong());
-    cache.setNanoTime(loop.getNanoTime());
     memory = new MemoryManager(cache, cacheBytes);
     downloader = new Downloader(services);
     reclaimer = new DiskReclaimer(services, memory::listStores);
@@ -118,6 +119,22 @@ public final class StateEngine implements AutoCloseable {
    */
   public void setWorkerLoad(double load) {
     services.pacer().setWorkerLoad(load);
+  }
+
+  /**
+   * Lets other threads read, write, commit and roll back, one thread per store. The loop must use
+   * neither the engine nor any other store until {@link #endParallelAccess}.
+   */
+  public void beginParallelAccess() {
+    services.parallelAccess().begin();
+  }
+
+  /** Starts the reads that the stores have missed meanwhile, and restores the memory budget. */
+  public void endParallelAccess() {
+    services.parallelAccess().end();
+    do {
+      memory.enforceBudget();
+    } while (cache.hasGrown());
   }
 
   /** Returns the off-heap memory in use, which exceeds the budget only briefly. */

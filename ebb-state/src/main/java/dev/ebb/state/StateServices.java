@@ -24,4 +24,5 @@ record StateServices(
     AsyncSemaphore mergePermits,
     AsyncSemaphore uploadPermits,
     AsyncSemaphore diskReadPermits,
+    ParallelAccess parallelAccess,
     int maxRunBytes) {}

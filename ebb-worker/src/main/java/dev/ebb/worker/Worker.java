@@ -19,6 +19,7 @@ import dev.ebb.worker.ownership.TaskTable;
 import dev.ebb.worker.ownership.WorkerServices;
 import dev.ebb.worker.task.BufferLimits;
 import dev.ebb.worker.task.GroupCommit;
+import dev.ebb.worker.task.ParallelExecutor;
 import dev.ebb.worker.task.TaskScheduler;
 import dev.ebb.worker.task.TaskServices;
 import dev.ebb.worker.task.WorkerMetrics;
@@ -52,18 +53,36 @@ public final class Worker implements AutoCloseable {
   private @Nullable IllegalStateException crash;
   private boolean isClosed;
 
-  /** Starts the worker. Call it on the environment's loop, which is also {@code control}'s. */
-  public Worker(WorkerEnvironment environment, ControlPlane control, Topology topology) {
+  /**
+   * Starts the worker. Call it on the environment's loop, which is also {@code control}'s.
+   *
+   * @param topologies one instance of the pipeline for each core that runs tasks
+   */
+  public Worker(WorkerEnvironment environment, ControlPlane control, List<Topology> topologies) {
+    Topology topology = topologies.getFirst();
     this.control = control;
     loop = environment.loop();
     Network network = environment.network();
-    var metrics = new WorkerMetrics(loop, network, environment.cpuTime());
+    var metrics = new WorkerMetrics(loop, network, environment.cpuTime(), topologies.size());
     sender = new HandoffSender(loop, network, control, metrics);
     groupCommit =
         new GroupCommit(loop, network, control, control.getSelf().getIncarnation(), sender::flush);
+    var stateEngine =
+        new StateEngine(
+            loop,
+            network,
+            environment.stateDisk(),
+            environment.objectStore(),
+            environment.cacheBytes());
+    var cores = new ParallelExecutor(loop, topologies, stateEngine, metrics);
     scheduler =
         new TaskScheduler(
-            loop, metrics, control::getFlushInterval, groupCommit::finishRound, this::reportCrash);
+            loop,
+            metrics,
+            cores,
+            control::getFlushInterval,
+            groupCommit::finishRound,
+            this::reportCrash);
     var taskServices =
         new TaskServices(
             loop,
@@ -74,13 +93,6 @@ public final class Worker implements AutoCloseable {
             new BufferLimits(),
             metrics,
             sender::addReadyChannel);
-    var stateEngine =
-        new StateEngine(
-            loop,
-            network,
-            environment.stateDisk(),
-            environment.objectStore(),
-            environment.cacheBytes());
     services =
         new WorkerServices(
             taskServices,
@@ -147,7 +159,7 @@ public final class Worker implements AutoCloseable {
     control.sendReport(report);
     double load =
         (double) Math.max(report.cpuTime().servingNanos(), report.busyNanos())
-            / Math.max(report.intervalNanos(), 1);
+            / Math.max(report.intervalNanos() * report.coreCount(), 1);
     services.stateEngine().setWorkerLoad(load);
     migrations.setWorkerLoad(load, report.tasks());
   }

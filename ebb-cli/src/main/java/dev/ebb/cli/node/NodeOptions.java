@@ -24,6 +24,9 @@ import picocli.CommandLine.Option;
 final class NodeOptions {
   private static final int DEFAULT_INTERNAL_PORT = 7400;
 
+  /** Beyond this, the one loop that serves the network is the limit. */
+  private static final int MAX_DEFAULT_CORE_COUNT = 8;
+
   enum Role {
     WORKER,
     COORDINATOR
@@ -93,6 +96,16 @@ final class NodeOptions {
       description = "The longest drain after SIGTERM. Default: 2m.")
   Duration drainTimeout = Duration.ofMinutes(2);
 
+  @Option(
+      names = "--cores",
+      paramLabel = "N",
+      description =
+          "The cores on which a worker runs tasks. Default: all, up to "
+              + MAX_DEFAULT_CORE_COUNT
+              + ".")
+  private int coreCount =
+      Math.min(Runtime.getRuntime().availableProcessors(), MAX_DEFAULT_CORE_COUNT);
+
   @Mixin CredentialsOption security = new CredentialsOption();
 
   /** Throws if the options contradict each other. */
@@ -103,6 +116,11 @@ final class NodeOptions {
     if (hasRole(Role.COORDINATOR) != coordinators.containsKey(id)) {
       throw new ConfigurationException(
           "--roles must include coordinator if and only if --coordinators lists --id " + id);
+    }
+    int cpuCount = Runtime.getRuntime().availableProcessors();
+    if (coreCount < 1 || coreCount > cpuCount) {
+      throw new ConfigurationException(
+          "--cores must be from 1 to the CPU count, " + cpuCount + ", but is " + coreCount);
     }
     if (isStandby && !hasRole(Role.WORKER)) {
       throw new ConfigurationException("--standby needs the worker role");
@@ -118,6 +136,10 @@ final class NodeOptions {
 
   NodeId getNodeId() {
     return new NodeId(id);
+  }
+
+  int getCoreCount() {
+    return coreCount;
   }
 
   boolean hasRole(Role role) {

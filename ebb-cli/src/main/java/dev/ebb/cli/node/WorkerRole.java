@@ -21,8 +21,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The parts of a worker that outlive its incarnations: the loop, the Kafka port and the disk. */
 final class WorkerRole {
@@ -30,7 +30,7 @@ final class WorkerRole {
   private final NodeOptions options;
   private final KafkaGateway gateway;
   private final WorkerEnvironment environment;
-  private @Nullable Topology topology;
+  private final List<Topology> topologies = new ArrayList<>();
 
   WorkerRole(NodeOptions options, Network network, ObjectStore store, long cacheBytes)
       throws IOException {
@@ -65,7 +65,12 @@ final class WorkerRole {
     identity.checkClusterId(view.clusterId());
     Path scratchDirectory = Files.createDirectories(options.dataDirectory.resolve("deployment"));
     try {
-      topology = Deployments.load(environment.objectStore(), view.deployment(), scratchDirectory);
+      topologies.addAll(
+          Deployments.load(
+              environment.objectStore(),
+              view.deployment(),
+              scratchDirectory,
+              options.getCoreCount()));
     } catch (NoSuchFileException failure) {
       throw new ConfigurationException(
           "--store is not this cluster's object store: it lacks " + failure.getFile(), failure);
@@ -74,7 +79,7 @@ final class WorkerRole {
 
   /** Starts the worker of one incarnation, and serves its topics. Call it on the loop. */
   Worker startWorker(ControlPlane controlPlane) {
-    var worker = new Worker(environment, controlPlane, Objects.requireNonNull(topology));
+    var worker = new Worker(environment, controlPlane, topologies);
     gateway.serve(worker.getTopicService(), options.getNodeId());
     TopicServer.serve(loop, environment.network(), controlPlane, worker);
     return worker;

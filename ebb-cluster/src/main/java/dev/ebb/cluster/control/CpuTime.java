@@ -4,8 +4,8 @@ package dev.ebb.cluster.control;
  * The CPU time of a worker, by purpose.
  *
  * @param servingNanos all that the load causes at normal priority, on any thread
- * @param loopNanos the part of {@code servingNanos} on the worker's loop; unlike the loop's busy
- *     time, it leaves out the time during which another thread had the core
+ * @param loopNanos the time of the worker's loop; unlike the loop's busy time, it leaves out the
+ *     time during which another thread had the core
  * @param compilerNanos JIT compilation, which competes with the load but ends
  * @param backgroundNanos niced threads, which give way to the load but must keep up
  */
@@ -13,6 +13,10 @@ public record CpuTime(long servingNanos, long loopNanos, long compilerNanos, lon
   /** Returns the time of a worker whose loop is its only thread. */
   public static CpuTime ofLoop(long loopNanos) {
     return new CpuTime(loopNanos, loopNanos, 0, 0);
+  }
+
+  public CpuTime withLoopNanos(long nanos) {
+    return new CpuTime(servingNanos, nanos, compilerNanos, backgroundNanos);
   }
 
   public CpuTime subtract(CpuTime earlier) {

@@ -1,6 +1,7 @@
 package dev.ebb.cluster.io;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -42,6 +43,15 @@ public interface EventLoop extends Executor {
 
   /** Like {@link #offload}, on a thread that gets little CPU time while an event loop is busy. */
   <T> CompletableFuture<T> offloadAtLowPriority(Callable<T> work);
+
+  /**
+   * Runs the first of {@code actions} here and the others on further threads, and returns when all
+   * have ended. They must share no mutable state, and use only this loop's clocks and {@link
+   * #execute}. A loop without further threads runs them one after the other.
+   */
+  default void runInParallel(List<? extends Runnable> actions) {
+    actions.forEach(Runnable::run);
+  }
 
   /** Blocks the caller, which must be offloaded work, for up to {@code duration}. */
   void sleep(Duration duration);

@@ -9,6 +9,8 @@ import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +42,10 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private final Consumer<Throwable> fatalHandler;
   private final ExecutorService offloadPool;
   private final ExecutorService lowPriorityPool;
+  private final ThreadFactory parallelThreadFactory;
+
+  /** One thread per index, so that an action finds its data in the same core's cache again. */
+  private final List<ExecutorService> parallelThreads = new ArrayList<>();
 
   /** Seeded by the operating system, since it draws tokens that no other run may repeat. */
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
@@ -53,6 +59,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     this.fatalHandler = fatalHandler;
     nettyLoop = new MeteredIoLoop(name);
     offloadPool = Executors.newCachedThreadPool(createThreadFactory(name + "-io-"));
+    parallelThreadFactory = createThreadFactory(name + "-core-");
+    nettyLoop.addShutdownHook(() -> parallelThreads.forEach(ExecutorService::shutdown));
     ThreadFactory lowPriorityFactory = createThreadFactory(name + "-low-");
     lowPriorityPool =
         Executors.newCachedThreadPool(
@@ -131,6 +139,20 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   @Override
   public <T> CompletableFuture<T> offloadAtLowPriority(Callable<T> work) {
     return offloadTo(lowPriorityPool, work);
+  }
+
+  @Override
+  public void runInParallel(List<? extends Runnable> actions) {
+    var others = new CompletableFuture<?>[actions.size() - 1];
+    for (int index = 0; index < others.length; index++) {
+      if (index == parallelThreads.size()) {
+        parallelThreads.add(Executors.newSingleThreadExecutor(parallelThreadFactory));
+      }
+      others[index] =
+          CompletableFuture.runAsync(actions.get(index + 1), parallelThreads.get(index));
+    }
+    actions.getFirst().run();
+    CompletableFuture.allOf(others).join();
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Phaser;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -43,6 +44,22 @@ class NettyEventLoopTest {
           loop.execute(() -> events.add("action"));
         });
     assertThat(List.of(takeEvent(), takeEvent())).containsExactly("action", "timer");
+  }
+
+  @Test
+  void runsActionsInParallelAndWaitsForAll() throws Exception {
+    var barrier = new Phaser(3);
+    Runnable action =
+        () -> {
+          barrier.arriveAndAwaitAdvance();
+          events.add("action");
+        };
+    loop.execute(
+        () -> {
+          loop.runInParallel(List.of(action, action, action));
+          events.add("end");
+        });
+    assertThat(List.of(takeEvent(), takeEvent(), takeEvent(), takeEvent())).endsWith("end");
   }
 
   @Test

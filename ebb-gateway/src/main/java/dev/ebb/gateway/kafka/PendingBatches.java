@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 final class PendingBatches implements BatchDecoder {
   private static final int MAX_CACHED_BYTES = 32 << 20;
 
-  private final KafkaBatchDecoder decoder = new KafkaBatchDecoder();
+  private final ThreadLocal<KafkaBatchDecoder> decoders =
+      ThreadLocal.withInitial(KafkaBatchDecoder::new);
 
   /** Keyed by the payload's array, which belongs to one batch and is hashed by identity. */
   private final IdentityHashMap<byte[], DecodedBatch> cache = new IdentityHashMap<>();
@@ -23,14 +24,15 @@ final class PendingBatches implements BatchDecoder {
   private long cachedBytes;
   private long largeBatchBytes;
 
+  /** Returns the calling thread's decoder. */
   KafkaBatchDecoder getDecoder() {
-    return decoder;
+    return decoders.get();
   }
 
   @Override
   public List<Message> decodeBatch(Bytes payload) {
     DecodedBatch cached = removeCached(payload);
-    return cached != null ? cached.messages() : decoder.decodeBatch(payload);
+    return cached != null ? cached.messages() : getDecoder().decodeBatch(payload);
   }
 
   /** Returns false if processing {@code batch} and the pending ones could exhaust the heap. */
@@ -54,7 +56,8 @@ final class PendingBatches implements BatchDecoder {
     };
   }
 
-  private @Nullable DecodedBatch removeCached(Bytes payload) {
+  /** The worker's cores call this concurrently, but only while the loop waits for them. */
+  private synchronized @Nullable DecodedBatch removeCached(Bytes payload) {
     DecodedBatch cached = cache.remove(payload.array());
     if (cached != null) {
       cachedBytes -= cached.heapBytes();

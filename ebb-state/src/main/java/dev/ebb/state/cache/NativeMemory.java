@@ -31,14 +31,14 @@ final class NativeMemory {
   }
 
   /** Returns the address of {@code byteCount} uninitialized bytes. */
-  long allocate(long byteCount) {
+  synchronized long allocate(long byteCount) {
     long address = UnsafeApi.allocateMemory(byteCount + Prefetcher.OVERREAD_BYTES);
     sizesByAddress.put(address, byteCount);
     allocatedBytes += byteCount;
     return address;
   }
 
-  void free(long address) {
+  synchronized void free(long address) {
     long byteCount = sizesByAddress.remove(address);
     if (byteCount == 0) {
       throw new IllegalStateException("address " + address + " is not allocated");
@@ -47,7 +47,7 @@ final class NativeMemory {
     UnsafeApi.freeMemory(address);
   }
 
-  long getAllocatedBytes() {
+  synchronized long getAllocatedBytes() {
     return allocatedBytes;
   }
 

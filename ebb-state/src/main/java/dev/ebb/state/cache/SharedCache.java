@@ -12,9 +12,9 @@ public final class SharedCache {
   private static final int MAX_PAGE_BYTES = 32 << 10;
   private static final int MIN_PAGE_COUNT = 1024;
   private static final int MAX_PAGES_PER_SWEEP = 256;
+  private static final long MAX_EXCESS_BYTES = 64 << 20;
 
   final NativeMemory memory = new NativeMemory();
-  final Prefetcher prefetcher = new Prefetcher();
   final int pageBytes;
   final long hashSeed;
 
@@ -22,6 +22,8 @@ public final class SharedCache {
   private final LinkedHashSet<Page> sweepQueue = new LinkedHashSet<>();
   private long growthBytes;
   private int time;
+  private boolean isEvictionSuspended;
+  private int deferredSweepCount;
 
   /** Creates a cache. A random {@code hashSeed} keeps chosen keys from colliding in its index. */
   public SharedCache(long capacityBytes, long hashSeed) {
@@ -40,6 +42,31 @@ public final class SharedCache {
   /** Returns whether about a page has been allocated or made dirty since {@link #evictEntries}. */
   public boolean hasGrown() {
     return growthBytes >= pageBytes;
+  }
+
+  /**
+   * Lets several threads use the cache, one per task, until {@link #resumeEviction}. Meanwhile
+   * {@link #hasGrown} is false, and {@link #evictEntries} must not be called.
+   */
+  public void suspendEviction() {
+    isEvictionSuspended = true;
+    growthBytes = 0;
+  }
+
+  /** Makes up for the sweeps that the pages allocated meanwhile would have caused. */
+  public void resumeEviction() {
+    isEvictionSuspended = false;
+    for (; deferredSweepCount > 0; deferredSweepCount--) {
+      evictEntries();
+    }
+  }
+
+  public boolean isEvictionSuspended() {
+    return isEvictionSuspended;
+  }
+
+  public boolean isFarOverCapacity() {
+    return getAllocatedBytes() > capacityBytes + MAX_EXCESS_BYTES;
   }
 
   /** Sweeps a bounded number of pages while the cache exceeds its capacity. Entries may move. */
@@ -68,16 +95,19 @@ public final class SharedCache {
   }
 
   void recordGrowth(int byteCount) {
-    growthBytes += byteCount;
+    if (!isEvictionSuspended) {
+      growthBytes += byteCount;
+    }
   }
 
-  Page allocatePage(TaskCache owner, int capacity) {
+  synchronized Page allocatePage(TaskCache owner, int capacity) {
     var page = new Page(owner, memory.allocate(capacity), capacity);
     sweepQueue.add(page);
+    deferredSweepCount += isEvictionSuspended ? 1 : 0;
     return page;
   }
 
-  void freePage(Page page) {
+  synchronized void freePage(Page page) {
     sweepQueue.remove(page);
     memory.free(page.address);
     page.end = page.address;

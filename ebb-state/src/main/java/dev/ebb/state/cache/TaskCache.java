@@ -17,6 +17,7 @@ public final class TaskCache {
   private final HashIndex index;
   private final DirtyList dirty;
   private final UndoLog undoLog;
+  private final Prefetcher prefetcher = new Prefetcher();
   private int startedFlushCount;
   private int finishedFlushCount;
   private long freedPageCount;
@@ -39,15 +40,15 @@ public final class TaskCache {
   }
 
   public EntryHandles createHandles() {
-    return new EntryHandles(this, index, shared.prefetcher);
+    return new EntryHandles(this, index, prefetcher);
   }
 
   public void addPrefetch(Encoder key, int valueOffset) {
-    shared.prefetcher.addHint(index, key, valueOffset);
+    prefetcher.addHint(index, key, valueOffset);
   }
 
   public void runPrefetches() {
-    shared.prefetcher.loadHints(index);
+    prefetcher.loadHints(index);
   }
 
   /** Caches what the runs hold for {@code key}, which is not cached, and returns the entry. */

@@ -14,6 +14,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.ServiceLoader;
@@ -58,13 +59,26 @@ public final class Deployments {
         Topology.of(graph, shardCount).describeChains());
   }
 
-  /** Downloads the jar into {@code scratchDirectory}, and defines the pipeline. */
-  public static Topology load(ObjectStore store, Deployment deployment, Path scratchDirectory)
+  /**
+   * Downloads the jar into {@code scratchDirectory}, and defines the pipeline {@code instanceCount}
+   * times. Each instance has a class loader of its own, so they share not even static fields.
+   */
+  public static List<Topology> load(
+      ObjectStore store, Deployment deployment, Path scratchDirectory, int instanceCount)
       throws IOException {
     Path jar = Files.createDirectories(scratchDirectory).resolve(deployment.jarHash() + ".jar");
     byte[] jarContent = getContent(store, deployment.jarHash());
     Files.deleteIfExists(jar); // An earlier class loader may still have the file open.
     Files.write(jar, jarContent);
+    var topologies = new ArrayList<Topology>();
+    while (topologies.size() < instanceCount) {
+      topologies.add(createTopology(store, deployment, jar));
+    }
+    return topologies;
+  }
+
+  private static Topology createTopology(ObjectStore store, Deployment deployment, Path jar)
+      throws IOException {
     var parameters =
         new RecordingParameters(
             deployment.parameters(),

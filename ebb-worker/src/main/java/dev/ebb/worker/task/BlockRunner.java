@@ -20,12 +20,12 @@ final class BlockRunner {
   private final TaskServices services;
   private final TaskStore store;
   private final Inbox inbox;
-  private final ChainExecutor executor;
-  private final BlockCompactor compactor;
   private final Lookahead lookahead;
   private final Runnable onUnblocked;
   private final Consumer<Block> onProcessed;
   private final ArrayDeque<Runnable> betweenBlocksActions = new ArrayDeque<>();
+  private ChainExecutor executor;
+  private BlockCompactor compactor;
   private @Nullable BlockReader reader;
   private boolean isDrained;
   private boolean isWaitingForStore;
@@ -42,12 +42,17 @@ final class BlockRunner {
       Consumer<Block> onProcessed) {
     this.services = services;
     this.inbox = inbox;
-    this.executor = executor;
     this.onUnblocked = onUnblocked;
     this.onProcessed = onProcessed;
     store = state.getStore();
-    compactor = new BlockCompactor(executor, inbox);
     lookahead = new Lookahead(task, services, state);
+    setExecutor(executor);
+  }
+
+  /** Call it between blocks. */
+  void setExecutor(ChainExecutor replacement) {
+    executor = replacement;
+    compactor = new BlockCompactor(replacement, inbox);
   }
 
   boolean isBetweenBlocks() {
@@ -77,11 +82,37 @@ final class BlockRunner {
       waitForReadsAfterLookahead();
     } else {
       try {
-        processBatch(shouldYield);
+        if (processBatch(shouldYield)) {
+          Block block = Objects.requireNonNull(reader).getBlock();
+          compactor.finishBlock(block);
+          onProcessed.accept(block);
+        }
       } catch (StateUnavailableException e) {
         lookahead.addBlocks(inbox.listUnprocessedBlocks());
         waitForReadsAfterLookahead();
       }
+    }
+  }
+
+  /** Returns whether the next step is one that {@link #runStepsOffLoop} can take. */
+  boolean canRunOffLoop() {
+    return store.isWritable() && !lookahead.hasWork();
+  }
+
+  /**
+   * Takes the steps that touch nothing outside the task, so any thread may call it while the loop
+   * waits. Returns true if {@link #runStep} must then finish the block or wait for state.
+   */
+  boolean runStepsOffLoop(BooleanSupplier shouldYield) {
+    try {
+      do {
+        if (processBatch(shouldYield)) {
+          return true;
+        }
+      } while (hasWork() && !shouldYield.getAsBoolean());
+      return false;
+    } catch (StateUnavailableException _) {
+      return true; // The call is undone, and the loop repeats it.
     }
   }
 
@@ -99,20 +130,21 @@ final class BlockRunner {
     return count;
   }
 
-  /** Finishes the batch in progress, or offers the next. It may stop early, to yield. */
-  private void processBatch(BooleanSupplier shouldYield) {
+  /**
+   * Finishes the batch in progress, or offers the next. It may stop early, to yield. Returns true
+   * at the end of a sealed block.
+   */
+  private boolean processBatch(BooleanSupplier shouldYield) {
     BlockReader current = reader != null ? reader : beginBlock();
     if (!isDrained) {
       isDrained = executor.drain(shouldYield);
-      return;
+      return false;
     }
     int batchSize = current.offerBatch(executor);
     recordCount += batchSize;
-    isDrained = false;
-    if (batchSize == 0 && current.isAtEnd() && inbox.hasSealedBlock()) {
-      compactor.finishBlock(current.getBlock());
-      onProcessed.accept(current.getBlock());
-    }
+    boolean isFinished = batchSize == 0 && current.isAtEnd() && inbox.hasSealedBlock();
+    isDrained = isFinished;
+    return isFinished;
   }
 
   private BlockReader beginBlock() {

@@ -4,8 +4,10 @@ import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.metadata.Waiver;
 import dev.ebb.state.TaskStore;
+import dev.ebb.worker.deploy.Topology;
 import dev.ebb.worker.keyed.TaskState;
 import dev.ebb.worker.operator.ChainExecutor;
+import dev.ebb.worker.operator.CombineBuffer;
 import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;
 import java.util.Arrays;
@@ -51,8 +53,9 @@ public final class Task {
   private final Outbox outbox;
   private final TaskOutputs outputs;
   private final Ingress ingress;
-  private final ChainExecutor executor;
   private final BlockRunner runner;
+  private int coreIndex;
+  private ChainExecutor executor;
   private Phase phase = Phase.REPLAYING;
   private Waiver waiver = Waiver.NONE;
   private @Nullable Stop stop;
@@ -72,8 +75,7 @@ public final class Task {
     outbox = new Outbox(id, services, snapshot, this::advance);
     outputs = new TaskOutputs(services, state, outbox, snapshot);
     ingress = new Ingress(this, services, positions, inbox, outbox);
-    executor =
-        new ChainExecutor(id, services.topology(), state, outputs, snapshot.combineBuffers());
+    bindToCore(services.scheduler().getCores().assignCore(), snapshot.combineBuffers());
     runner =
         new BlockRunner(id, services, state, inbox, executor, this::advance, this::verifyBlock);
   }
@@ -330,12 +332,41 @@ public final class Task {
     advanceRecovery();
   }
 
+  boolean canRunOffLoop() {
+    return canProcess() && runner.canRunOffLoop();
+  }
+
+  /** See {@link BlockRunner#runStepsOffLoop}. */
+  boolean runOffLoop(BooleanSupplier shouldYield) {
+    return runner.runStepsOffLoop(shouldYield);
+  }
+
+  int getCoreIndex() {
+    return coreIndex;
+  }
+
+  void moveToCore(int index) {
+    runBetweenBlocks(
+        () -> {
+          if (isRunning()) {
+            bindToCore(index, executor.takeSnapshot());
+            runner.setExecutor(executor);
+          }
+        });
+  }
+
+  private void bindToCore(int index, List<CombineBuffer> combineBuffers) {
+    coreIndex = index;
+    Topology topology = services.scheduler().getCores().getTopology(index);
+    executor = new ChainExecutor(id, topology, state, outputs, combineBuffers);
+  }
+
   private void advance() {
     ingress.advance();
     scheduleIfRunnable();
   }
 
-  private void scheduleIfRunnable() {
+  void scheduleIfRunnable() {
     if (canProcess()) {
       services.scheduler().schedule(this);
     }

@@ -4,9 +4,11 @@ import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.EventLoop;
 import java.time.Duration;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Runs a worker's runnable tasks in turn, and returns to the loop often enough for its I/O. Tasks
@@ -17,12 +19,14 @@ public final class TaskScheduler {
 
   private final EventLoop loop;
   private final WorkerMetrics metrics;
+  private final ParallelExecutor cores;
   private final Supplier<Duration> flushInterval;
   private final Runnable onBlocksFinished;
   private final BiConsumer<TaskId, Error> onError;
   private final LinkedHashSet<Task> urgentTasks = new LinkedHashSet<>();
   private final LinkedHashSet<Task> otherTasks = new LinkedHashSet<>();
   private boolean isScheduled;
+  private boolean hasCrashed;
   private long busyStartNanos;
   private long lastSliceEndNanos;
 
@@ -35,11 +39,13 @@ public final class TaskScheduler {
   public TaskScheduler(
       EventLoop loop,
       WorkerMetrics metrics,
+      ParallelExecutor cores,
       Supplier<Duration> flushInterval,
       Runnable onBlocksFinished,
       BiConsumer<TaskId, Error> onError) {
     this.loop = loop;
     this.metrics = metrics;
+    this.cores = cores;
     this.flushInterval = flushInterval;
     this.onBlocksFinished = onBlocksFinished;
     this.onError = onError;
@@ -47,6 +53,10 @@ public final class TaskScheduler {
 
   public boolean hasSealedBlocks() {
     return !urgentTasks.isEmpty();
+  }
+
+  ParallelExecutor getCores() {
+    return cores;
   }
 
   void schedule(Task task) {
@@ -70,16 +80,16 @@ public final class TaskScheduler {
     BooleanSupplier shouldYield = () -> loop.getNanoTime() - deadlineNanos >= 0;
     while (hasRunnableTasks() && nowNanos - deadlineNanos < 0) {
       boolean isUrgent = hasSealedBlocks();
-      Task task = (isUrgent ? urgentTasks : otherTasks).removeFirst();
-      try {
-        task.run(shouldYield);
-      } catch (Error error) {
-        onError.accept(task.getId(), error);
+      Task task = (isUrgent ? urgentTasks : otherTasks).getFirst();
+      if (cores.getCoreCount() > 1 && task.canRunOffLoop()) {
+        runOnAllCores(shouldYield);
+      } else {
+        runOnLoop(task, shouldYield);
+      }
+      if (hasCrashed) {
         return;
       }
-      long startNanos = nowNanos;
       nowNanos = loop.getNanoTime();
-      task.addExecutionNanos(nowNanos - startNanos);
       if (isUrgent && !hasSealedBlocks()) {
         onBlocksFinished.run();
         break; // The commit's messages leave only when the loop gets its turn.
@@ -93,6 +103,49 @@ public final class TaskScheduler {
     if (isScheduled) {
       loop.schedule(Duration.ZERO, this::runTimeSlice);
     }
+  }
+
+  private void runOnAllCores(BooleanSupplier shouldYield) {
+    List<Task> tasks =
+        Stream.concat(urgentTasks.stream(), otherTasks.stream())
+            .filter(Task::canRunOffLoop)
+            .toList();
+    cores
+        .executeBlocks(tasks, shouldYield, this::continueTask)
+        .ifPresent(crash -> reportCrash(crash.task(), crash.error()));
+  }
+
+  private void continueTask(Task task, boolean needsLoop) {
+    if (hasCrashed) {
+      return;
+    }
+    if (needsLoop) {
+      runOnLoop(task, () -> true); // One step, which leaves the next block to the task's core.
+    } else {
+      dequeueTask(task);
+      task.scheduleIfRunnable();
+    }
+  }
+
+  private void runOnLoop(Task task, BooleanSupplier shouldYield) {
+    dequeueTask(task);
+    long startNanos = loop.getNanoTime();
+    try {
+      task.run(shouldYield);
+    } catch (Error error) {
+      reportCrash(task, error);
+    }
+    task.addExecutionNanos(loop.getNanoTime() - startNanos);
+  }
+
+  private void dequeueTask(Task task) {
+    urgentTasks.remove(task);
+    otherTasks.remove(task);
+  }
+
+  private void reportCrash(Task task, Error error) {
+    hasCrashed = true;
+    onError.accept(task.getId(), error);
   }
 
   private boolean hasRunnableTasks() {

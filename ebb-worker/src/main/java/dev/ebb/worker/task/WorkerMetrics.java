@@ -18,12 +18,10 @@ import org.HdrHistogram.Histogram;
 public final class WorkerMetrics {
   private static final long MAX_LATENCY_MS = Duration.ofMinutes(10).toMillis();
 
-  /** All tasks run on one loop. */
-  private static final int CORE_COUNT = 1;
-
   private record Totals(long nanoTime, long busyNanos, CpuTime cpuTime, Network.Traffic traffic) {}
 
   private final EventLoop loop;
+  private final int coreCount;
   private final Supplier<Totals> totals;
   private final Histogram latenciesMs = new Histogram(MAX_LATENCY_MS, 2);
   private final Histogram outputLatenciesMs = new Histogram(MAX_LATENCY_MS, 1);
@@ -31,13 +29,15 @@ public final class WorkerMetrics {
   private final List<Integer> migrationPausesMs = new ArrayList<>();
   private Totals previous;
   private long saturatedNanos;
+  private long joinNanos;
   private long localRecords;
   private long remoteRecords;
   private long clientBytes;
   private long throttledBatches;
 
-  public WorkerMetrics(EventLoop loop, Network network, Supplier<CpuTime> cpuTime) {
+  public WorkerMetrics(EventLoop loop, Network network, Supplier<CpuTime> cpuTime, int coreCount) {
     this.loop = loop;
+    this.coreCount = coreCount;
     totals =
         () ->
             new Totals(
@@ -64,13 +64,15 @@ public final class WorkerMetrics {
   /** Returns the report, and starts the next interval. */
   public WorkerReport takeReport(List<TaskReport> tasks) {
     Totals current = totals.get();
+    CpuTime cpuTime = current.cpuTime.subtract(previous.cpuTime);
+    // Tasks can use no core while the loop does anything else, so its times count for every core.
     var report =
         new WorkerReport(
             current.nanoTime - previous.nanoTime,
-            CORE_COUNT,
-            current.busyNanos - previous.busyNanos,
-            saturatedNanos,
-            current.cpuTime.subtract(previous.cpuTime),
+            coreCount,
+            coreCount * (current.busyNanos - previous.busyNanos),
+            coreCount * saturatedNanos,
+            cpuTime.withLoopNanos(coreCount * (cpuTime.loopNanos() + joinNanos)),
             localRecords,
             remoteRecords,
             current.traffic.byteCount() - previous.traffic.byteCount() + clientBytes,
@@ -83,6 +85,7 @@ public final class WorkerMetrics {
             tasks);
     previous = current;
     saturatedNanos = 0;
+    joinNanos = 0;
     localRecords = 0;
     remoteRecords = 0;
     clientBytes = 0;
@@ -96,6 +99,11 @@ public final class WorkerMetrics {
 
   void addSaturatedNanos(long nanos) {
     saturatedNanos += nanos;
+  }
+
+  /** Adds time during which the loop has waited for the other cores. */
+  void addJoinNanos(long nanos) {
+    joinNanos += nanos;
   }
 
   void addClientBytes(long count) {

@@ -4,7 +4,9 @@ import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
 import java.util.List;
 
-/** Unpacks logged batches, on the worker's loop. The result depends on the payload alone. */
+/**
+ * Unpacks logged batches, on any of the worker's cores. The result depends on the payload alone.
+ */
 @FunctionalInterface
 public interface BatchDecoder {
   /**

@@ -24,6 +24,7 @@ import dev.ebb.worker.Worker;
 import dev.ebb.worker.WorkerEnvironment;
 import dev.ebb.worker.topic.TopicService;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -180,7 +181,10 @@ public final class SimulatedNode {
       return;
     }
     if (isWorker) {
-      worker = new Worker(createEnvironment(), control, cluster.getTopology());
+      int coreCount = id.value() % 2 == 0 ? 2 : 1;
+      worker =
+          new Worker(
+              createEnvironment(), control, Collections.nCopies(coreCount, cluster.getTopology()));
     }
     control.addListener(listener);
   }

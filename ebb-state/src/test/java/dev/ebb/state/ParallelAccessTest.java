@@ -1,0 +1,65 @@
+package dev.ebb.state;
+
+import static dev.ebb.state.StoreClient.createValue;
+import static dev.ebb.state.StoreClient.encodeKey;
+import static dev.ebb.state.TestCluster.TASK;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ebb.cluster.TaskId;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class ParallelAccessTest {
+  private final TestCluster cluster = new TestCluster(1);
+  private final TestCluster.Node node = cluster.addNode(1 << 20);
+
+  @Test
+  void threadsWriteTheirOwnStoresAndTheBudgetIsRestored() {
+    List<StoreClient> clients =
+        IntStream.range(0, 4)
+            .mapToObj(shard -> node.open(new TaskId(0, shard), List.of()))
+            .toList();
+
+    for (int start = 0; start < 20_000; start += 1000) {
+      int firstId = start;
+      clients.forEach(StoreClient::awaitWritable);
+      node.engine.beginParallelAccess();
+      clients.stream()
+          .map(
+              client ->
+                  CompletableFuture.runAsync(
+                      () -> client.putRange(firstId, firstId + 1000, 100),
+                      Thread.ofPlatform()::start))
+          .toList()
+          .forEach(CompletableFuture::join);
+      node.engine.endParallelAccess();
+      cluster.simulation.runFor(Duration.ofMillis(100));
+    }
+
+    assertThat(node.engine.getCachedBytes()).isLessThan(2 << 20);
+    clients.forEach(client -> client.assertRange(0, 20_000, 100));
+    clients.forEach(client -> client.store.close());
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+    assertThat(node.engine.getCachedBytes()).isZero();
+  }
+
+  @Test
+  void missedBlockIsFetchedAfterThePeriod() {
+    StoreClient writer = node.open(TASK, List.of());
+    writer.putRange(0, 10, 100);
+    TestCluster.Node target = cluster.addNode(1 << 20);
+    StoreClient reader = target.openInactive(TASK, 2, writer.checkpoint(), null);
+
+    target.engine.beginParallelAccess();
+    assertThatThrownBy(() -> reader.getNow(encodeKey(3)))
+        .isInstanceOf(StateUnavailableException.class);
+    target.engine.endParallelAccess();
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(reader.getNow(encodeKey(3))).isEqualTo(createValue(3, 100));
+  }
+}

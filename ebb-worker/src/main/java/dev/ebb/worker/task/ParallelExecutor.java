@@ -1,0 +1,125 @@
+package dev.ebb.worker.task;
+
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.state.StateEngine;
+import dev.ebb.worker.deploy.Topology;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the blocks of a worker's tasks on several cores, while the loop waits. Nothing else runs
+ * meanwhile, and a block touches only its own task, so tasks need no locks. Each core has its own
+ * instance of the pipeline, so user code is never called concurrently. See {@code
+ * journal/multi-core-workers.md}.
+ */
+public final class ParallelExecutor {
+  /** A JVM error that a task has met. */
+  record Crash(Task task, Error error) {}
+
+  private final EventLoop loop;
+  private final List<Topology> topologies;
+  private final StateEngine stateEngine;
+  private final WorkerMetrics metrics;
+  private final CoreBalancer<Task> balancer;
+  private int nextCoreIndex;
+
+  /** Creates an executor with one core for each of {@code topologies}. */
+  public ParallelExecutor(
+      EventLoop loop, List<Topology> topologies, StateEngine stateEngine, WorkerMetrics metrics) {
+    this.loop = loop;
+    this.topologies = List.copyOf(topologies);
+    this.stateEngine = stateEngine;
+    this.metrics = metrics;
+    balancer = new CoreBalancer<>(topologies.size(), Task::getCoreIndex, Task::moveToCore);
+  }
+
+  int getCoreCount() {
+    return topologies.size();
+  }
+
+  Topology getTopology(int coreIndex) {
+    return topologies.get(coreIndex);
+  }
+
+  /** Returns the core of a new task. */
+  int assignCore() {
+    nextCoreIndex = (nextCoreIndex + 1) % getCoreCount();
+    return nextCoreIndex;
+  }
+
+  /**
+   * Has each core run its share of {@code tasks} in order, each to the end of its block, until
+   * {@code shouldYield} holds. After a crash, the tasks and their stores must not be used again.
+   *
+   * @param onExecuted receives each task that has run, and whether it needs the loop next
+   */
+  Optional<Crash> executeBlocks(
+      Collection<Task> tasks, BooleanSupplier shouldYield, BiConsumer<Task, Boolean> onExecuted) {
+    var jobsByCore = new TreeMap<Integer, CoreJob>();
+    for (Task task : tasks) {
+      jobsByCore
+          .computeIfAbsent(task.getCoreIndex(), _ -> new CoreJob(shouldYield))
+          .tasks
+          .add(task);
+    }
+    List<CoreJob> jobs = List.copyOf(jobsByCore.values());
+    stateEngine.beginParallelAccess();
+    loop.runInParallel(jobs);
+    for (CoreJob job : jobs) {
+      if (job.crash != null) {
+        return Optional.of(job.crash);
+      }
+    }
+    long nowNanos = loop.getNanoTime();
+    metrics.addJoinNanos(nowNanos - jobs.getFirst().endNanos);
+    stateEngine.endParallelAccess();
+    for (CoreJob job : jobs) {
+      for (Execution execution : job.executions) {
+        execution.task.addExecutionNanos(execution.nanos);
+        balancer.recordExecution(execution.task, execution.nanos);
+        onExecuted.accept(execution.task, execution.needsLoop);
+      }
+    }
+    balancer.rebalanceIfDue(nowNanos);
+    return Optional.empty();
+  }
+
+  private record Execution(Task task, long nanos, boolean needsLoop) {}
+
+  private final class CoreJob implements Runnable {
+    final List<Task> tasks = new ArrayList<>();
+    final List<Execution> executions = new ArrayList<>();
+    final BooleanSupplier shouldYield;
+    @Nullable Crash crash;
+    long endNanos;
+
+    CoreJob(BooleanSupplier shouldYield) {
+      this.shouldYield = shouldYield;
+    }
+
+    @Override
+    public void run() {
+      endNanos = loop.getNanoTime();
+      for (Task task : tasks) {
+        try {
+          boolean needsLoop = task.runOffLoop(shouldYield);
+          long startNanos = endNanos;
+          endNanos = loop.getNanoTime();
+          executions.add(new Execution(task, endNanos - startNanos, needsLoop));
+        } catch (Error error) {
+          crash = new Crash(task, error);
+          return;
+        }
+        if (shouldYield.getAsBoolean()) {
+          return;
+        }
+      }
+    }
+  }
+}
