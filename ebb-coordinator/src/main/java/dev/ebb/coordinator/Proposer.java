@@ -8,6 +8,7 @@ import dev.ebb.cluster.catalog.CatalogChange;
 import dev.ebb.cluster.control.MetadataClient;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.metadata.Command;
+import dev.ebb.cluster.metadata.LogCommand;
 import dev.ebb.cluster.metadata.LogMetadata;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.cluster.metadata.Outcome;
@@ -41,10 +42,17 @@ final class Proposer implements MetadataClient, AutoCloseable {
   private static final int MAX_BATCH_SIZE = 512;
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
+  /**
+   * An entry costs every coordinator a sync and several messages, so periodic commands share one.
+   */
+  private static final Duration PERIODIC_COMMAND_INTERVAL = Duration.ofMillis(200);
+
   private final EventLoop loop;
   private final Consensus consensus;
   private final ClusterState state;
   private final Queue<Proposal> queue = new ArrayDeque<>();
+  private boolean isPausing;
+  private boolean hasUrgentCommand;
   private boolean isCommitting;
   private boolean isClosed;
 
@@ -59,10 +67,8 @@ final class Proposer implements MetadataClient, AutoCloseable {
   /** Calls {@code onOutcome} after the command is applied, unless this leadership ends first. */
   void propose(Command command, Consumer<Outcome> onOutcome) {
     queue.add(new Proposal(command, onOutcome));
-    if (!isCommitting) {
-      isCommitting = true;
-      loop.execute(this::commitNextBatch);
-    }
+    hasUrgentCommand |= !isPeriodic(command);
+    scheduleNextBatch();
   }
 
   /** Proposes a command whose caller learns of its effect from the state. */
@@ -101,6 +107,25 @@ final class Proposer implements MetadataClient, AutoCloseable {
     isClosed = true;
   }
 
+  private static boolean isPeriodic(Command command) {
+    return command instanceof Command.CommitCheckpoint
+        || command instanceof Command.RecordUsage
+        || command instanceof Command.RecordRate
+        || command instanceof Command.ChangeLog(LogCommand.RecordDurableEnd _);
+  }
+
+  private void scheduleNextBatch() {
+    if (!isCommitting && !queue.isEmpty() && (hasUrgentCommand || !isPausing)) {
+      isCommitting = true;
+      loop.execute(this::commitNextBatch);
+    }
+  }
+
+  private void endPause() {
+    isPausing = false;
+    scheduleNextBatch();
+  }
+
   private void commitNextBatch() {
     var batch = new ArrayList<Proposal>();
     int catalogBytes = 0;
@@ -112,10 +137,12 @@ final class Proposer implements MetadataClient, AutoCloseable {
         catalogBytes += change.estimateBytes();
       }
     }
-    isCommitting = !batch.isEmpty();
-    if (isCommitting) {
-      commit(batch);
+    hasUrgentCommand = !queue.isEmpty();
+    if (!isPausing) {
+      isPausing = true;
+      loop.schedule(PERIODIC_COMMAND_INTERVAL, this::endPause);
     }
+    commit(batch);
   }
 
   private void commit(List<Proposal> batch) {
@@ -129,7 +156,8 @@ final class Proposer implements MetadataClient, AutoCloseable {
           for (int i = 0; i < batch.size() && !isClosed; i++) {
             batch.get(i).onOutcome().accept(outcomes.get(i));
           }
-          commitNextBatch();
+          isCommitting = false;
+          scheduleNextBatch();
         },
         failure -> {
           LOG.debug("Retrying {} commands", batch.size(), failure);
