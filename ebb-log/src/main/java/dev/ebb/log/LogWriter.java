@@ -27,6 +27,9 @@ public final class LogWriter implements AutoCloseable {
   /** Planning also runs periodically, because quarantines end without an event. */
   private static final int TICKS_PER_PLAN = 12;
 
+  /** After this many ticks without an entry, only the ticks that plan remain. */
+  private static final int MAX_IDLE_TICKS = 50;
+
   private final EventLoop loop;
   private final MetadataClient metadata;
   private final Incarnation self;
@@ -36,13 +39,14 @@ public final class LogWriter implements AutoCloseable {
   private final NewMembers newMembers;
   private final LagDetector lagDetector = new LagDetector();
   private final ArrayDeque<Entry> unsentEntries = new ArrayDeque<>();
-  private final Cancellable ticker;
   private final DurableEndRecorder recorder;
+  private Cancellable ticker;
   private @Nullable OpenSegment segment;
   private long nextIndex;
   private long durableEndIndex;
   private long unacknowledgedBytes;
   private long tickCount;
+  private long idleTickCount;
   private boolean isClosed;
 
   /**
@@ -63,7 +67,7 @@ public final class LogWriter implements AutoCloseable {
     newMembers = new NewMembers(self);
     peers = new Peers(loop, network, metadata, new PeerListener());
     spares = new Spares(loop, metadata, self, peers, this::advance);
-    ticker = loop.schedulePeriodically(LagDetector.TICK, this::onTick);
+    ticker = loop.schedule(LagDetector.TICK, this::onTick);
     recorder = new DurableEndRecorder(loop, metadata, self, this::getDurableEndIndex);
     loop.execute(this::updatePlan);
   }
@@ -81,6 +85,11 @@ public final class LogWriter implements AutoCloseable {
       throw new IllegalArgumentException(
           "a log entry of " + byteCount + " bytes exceeds the limit of " + MAX_ENTRY_BYTES);
     }
+    if (idleTickCount > MAX_IDLE_TICKS && !isClosed) {
+      ticker.cancel();
+      ticker = loop.schedule(LagDetector.TICK, this::onTick);
+    }
+    idleTickCount = 0;
     unsentEntries.add(entry);
     unacknowledgedBytes += byteCount;
     long index = nextIndex++;
@@ -117,6 +126,10 @@ public final class LogWriter implements AutoCloseable {
   }
 
   private void onTick() {
+    idleTickCount = durableEndIndex == nextIndex ? idleTickCount + 1 : 0;
+    boolean isIdle = idleTickCount > MAX_IDLE_TICKS;
+    ticker =
+        loop.schedule(LagDetector.TICK.multipliedBy(isIdle ? TICKS_PER_PLAN : 1), this::onTick);
     OpenSegment current = segment;
     if (current != null) {
       for (Incarnation replica :
@@ -124,7 +137,7 @@ public final class LogWriter implements AutoCloseable {
         peers.reportFailure(replica, "it is slow to acknowledge entries");
       }
     }
-    if (++tickCount % TICKS_PER_PLAN == 0) {
+    if (++tickCount % TICKS_PER_PLAN == 0 || isIdle) {
       updatePlan();
     }
   }
