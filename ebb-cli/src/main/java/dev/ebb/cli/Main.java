@@ -33,25 +33,26 @@ import picocli.CommandLine.ScopeType;
     mixinStandardHelpOptions = true,
     sortOptions = false,
     abbreviateSynopsis = true,
-    scope = ScopeType.INHERIT,
-    subcommands = {
-      LocalCommand.class,
-      NodeCommand.class,
-      CredentialsCommand.class,
-      StatusCommand.class,
-      ProduceCommand.class,
-      ConsumeCommand.class,
-      ConnectCommand.class,
-      TopicsCommand.class,
-      StateCommand.class,
-      PlanCommand.class,
-      ScaleCommand.class,
-      DrainCommand.class,
-      CompletionCommand.class,
-      ResumeCommand.class,
-      AcceptLossCommand.class
-    })
+    scope = ScopeType.INHERIT)
 public final class Main {
+  private static final List<Class<?>> COMMAND_CLASSES =
+      List.of(
+          LocalCommand.class,
+          NodeCommand.class,
+          CredentialsCommand.class,
+          StatusCommand.class,
+          ProduceCommand.class,
+          ConsumeCommand.class,
+          ConnectCommand.class,
+          TopicsCommand.class,
+          StateCommand.class,
+          PlanCommand.class,
+          ScaleCommand.class,
+          DrainCommand.class,
+          CompletionCommand.class,
+          ResumeCommand.class,
+          AcceptLossCommand.class);
+
   private Main() {}
 
   public static void main(String[] arguments) {
@@ -61,21 +62,29 @@ public final class Main {
   static int runCommand(List<String> arguments) {
     try {
       List<String> expanded = ConfigFile.expandArguments(arguments, Main::createCommandLine);
-      return createCommandLine().execute(expanded.toArray(String[]::new));
+      // Reading the options of all commands would delay a new worker by a third of a second.
+      boolean isNode = !expanded.isEmpty() && expanded.getFirst().equals("node");
+      return createCommandLine(isNode ? List.of(NodeCommand.class) : COMMAND_CLASSES)
+          .execute(expanded.toArray(String[]::new));
     } catch (ConfigurationException failure) {
       return Failures.report(failure);
     }
   }
 
   static CommandLine createCommandLine() {
-    var commandLine =
-        new CommandLine(new Main())
-            .registerConverter(Duration.class, Quantities::parseDuration)
-            .registerConverter(Address.class, Address::parse)
-            .setCaseInsensitiveEnumValuesAllowed(true)
-            .setExpandAtFiles(false)
-            .setParameterExceptionHandler((failure, _) -> reportUsageError(failure))
-            .setExecutionExceptionHandler((failure, _, _) -> Failures.report(failure));
+    return createCommandLine(COMMAND_CLASSES);
+  }
+
+  private static CommandLine createCommandLine(List<Class<?>> commandClasses) {
+    var commandLine = new CommandLine(new Main());
+    commandClasses.forEach(commandLine::addSubcommand);
+    commandLine
+        .registerConverter(Duration.class, Quantities::parseDuration)
+        .registerConverter(Address.class, Address::parse)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setParameterExceptionHandler((failure, _) -> reportUsageError(failure))
+        .setExecutionExceptionHandler((failure, _, _) -> Failures.report(failure));
     ConfigFile.declareOption(commandLine);
     String version = "ebb " + Main.class.getPackage().getImplementationVersion();
     commandLine.getCommandSpec().version(version);
