@@ -9,6 +9,7 @@ import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.metadata.Command;
+import dev.ebb.cluster.metadata.Member;
 import dev.ebb.state.StateEngine;
 import dev.ebb.worker.deploy.Topology;
 import dev.ebb.worker.handoff.HandoffReceiver;
@@ -49,7 +50,7 @@ public final class Worker implements AutoCloseable {
   private final WorkerTopicService topicService;
   private final Cancellable reporting;
   private final Cancellable isolationCheck;
-  private Cancellable nextTick;
+  private @Nullable Cancellable nextTick;
   private @Nullable IllegalStateException crash;
   private boolean isClosed;
 
@@ -113,7 +114,7 @@ public final class Worker implements AutoCloseable {
     reporting =
         loop.schedulePeriodically(
             REPORT_INTERVAL, () -> publishReport(metrics.takeReport(table.takeReports())));
-    nextTick = loop.schedule(control.getFlushInterval(), this::tick);
+    startTicksUnlessStandby();
     control.addListener(new ControlListener());
     control.getDeployment().listTasks().forEach(table::reconcile);
   }
@@ -132,7 +133,9 @@ public final class Worker implements AutoCloseable {
       return;
     }
     isClosed = true;
-    nextTick.cancel();
+    if (nextTick != null) {
+      nextTick.cancel();
+    }
     reporting.cancel();
     isolationCheck.cancel();
     topicService.close();
@@ -143,6 +146,13 @@ public final class Worker implements AutoCloseable {
     groupCommit.close();
     services.checkpointStore().close();
     services.stateEngine().close();
+  }
+
+  /** A standby has no tasks, and an incarnation never becomes one again. */
+  private void startTicksUnlessStandby() {
+    if (nextTick == null && control.getSelf().status() != Member.Status.STANDBY) {
+      nextTick = loop.schedule(control.getFlushInterval(), this::tick);
+    }
   }
 
   private void tick() {
@@ -199,6 +209,7 @@ public final class Worker implements AutoCloseable {
     @Override
     public void onMembersChanged() {
       if (!isClosed) {
+        startTicksUnlessStandby();
         groupCommit.onMembersChanged();
       }
     }
