@@ -16,6 +16,8 @@ data:
     store: s3://BUCKET/fleet
     pipeline: fleet
     max-workers: 12
+    # As requested below. Without a CPU limit, a pod sees all cores of its machine.
+    cores: 1
     kubernetes-template: ebb-worker
 ---
 apiVersion: v1
