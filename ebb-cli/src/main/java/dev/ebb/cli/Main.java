@@ -89,7 +89,7 @@ public final class Main {
     String version = "ebb " + Main.class.getPackage().getImplementationVersion();
     commandLine.getCommandSpec().version(version);
     commandLine.getSubcommands().values().forEach(each -> each.getCommandSpec().version(version));
-    // bin/ebb runs these two from the benchmarks jar.
+    // bin/ebb handles these itself.
     commandLine
         .getHelpSectionMap()
         .put(
@@ -100,6 +100,8 @@ public final class Main {
                     : """
                       demo    Run a short day of the fleet pipeline, check it, and print the cost.
                       bench   Generate load, check the outputs, and measure.
+                      create-aot-cache
+                              Record what a node loads, so that later starts take less time.
                     """);
     return commandLine;
   }
