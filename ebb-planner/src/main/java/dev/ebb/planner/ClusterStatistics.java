@@ -154,7 +154,7 @@ final class ClusterStatistics {
       }
     }
     double backlogSeconds = backlogNanos / executionNanos;
-    isThrottled &= owners.stream().anyMatch(WorkerStatistics::wasSaturatedLately);
+    isThrottled &= owners.stream().anyMatch(WorkerStatistics::isBackpressuring);
     double meanLoad =
         owners.stream()
             .mapToDouble(owner -> owner.getLoad() + owner.getCompilerLoad())
@@ -166,9 +166,7 @@ final class ClusterStatistics {
         processedRate,
         backlogSeconds,
         isThrottled,
-        isThrottled
-            && meanLoad > OVERLOAD_MEAN_LOAD
-            && owners.stream().anyMatch(WorkerStatistics::isLagging),
+        isThrottled && meanLoad > OVERLOAD_MEAN_LOAD,
         isRecovering || owners.stream().anyMatch(WorkerStatistics::isLagging),
         warmCount == 0 && owners.stream().anyMatch(WorkerStatistics::isWarmingUp),
         owners.stream().allMatch(WorkerStatistics::isSettled),

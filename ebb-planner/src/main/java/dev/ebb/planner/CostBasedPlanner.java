@@ -96,7 +96,7 @@ public final class CostBasedPlanner implements Planner {
                 count,
                 situation.createModel(demand.forecastRate(HANDOVER_SECONDS), presentCount),
                 requirement != null,
-                isSettled && count == snapshot.workers().size(),
+                isSettled && !demand.isRising() && count == snapshot.workers().size(),
                 count > minCount));
     SortedMap<TaskId, NodeId> owners =
         sequencer.planStep(placement, situation.tasks(), snapshot.placement());

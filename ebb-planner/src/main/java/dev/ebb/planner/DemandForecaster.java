@@ -24,6 +24,7 @@ final class DemandForecaster {
   /** A ramp is assumed to go on for this long after it was last detected, or after a stall. */
   private static final double SLOPE_HOLD_SECONDS = 5;
 
+  private static final double DISTURBED_SLOPE_HOLD_SECONDS = 10;
   private static final double MAX_SLOPE_AGE_SECONDS = 30;
   private static final double PATTERN_INTERVAL_SECONDS = 5;
 
@@ -56,7 +57,7 @@ final class DemandForecaster {
       offeredRate = episode.getAssumedRate();
       catchUpSeconds = nowSeconds;
     } else {
-      if (episode != null && episode.getSeconds() > SLOPE_HOLD_SECONDS) {
+      if (episode != null && episode.getSeconds() > DISTURBED_SLOPE_HOLD_SECONDS) {
         trend = new TrendEstimator(); // A step behind the gap in its samples would pass for a ramp.
       }
       episode = null;
@@ -74,10 +75,14 @@ final class DemandForecaster {
 
   private void updateSlope(double nowSeconds, ClusterSample sample) {
     trend.addSample(nowSeconds, sample.ingressRate());
+    if (sample.isCatchingUp()) {
+      catchUpSeconds = nowSeconds;
+    }
     if (trend.getSlope() > 0) {
       slope = trend.getSlope();
       slopeSeconds = nowSeconds;
-    } else if (nowSeconds - Math.max(slopeSeconds, catchUpSeconds) > SLOPE_HOLD_SECONDS) {
+    } else if (nowSeconds - slopeSeconds > SLOPE_HOLD_SECONDS
+        && nowSeconds - catchUpSeconds > DISTURBED_SLOPE_HOLD_SECONDS) {
       slope = 0;
     }
   }
@@ -85,6 +90,10 @@ final class DemandForecaster {
   /** Returns {@link #getCurrentRate}, without what is only guessed. */
   double getKnownRate() {
     return episode == null ? offeredRate : episode.getKnownRate();
+  }
+
+  boolean isRising() {
+    return slope > 0;
   }
 
   boolean isThrottled() {

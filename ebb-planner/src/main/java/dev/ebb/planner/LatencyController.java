@@ -36,14 +36,20 @@ final class LatencyController {
 
   // The fraction of the limit that batching gets.
   private static final double MIN_BATCHING_FRACTION = 0.48;
-  private static final double MAX_BATCHING_FRACTION = 0.8;
+  private static final double MAX_BATCHING_FRACTION = 0.7;
 
   /** A record waits for up to one flush interval per chain, and then for the rest of its batch. */
   private static final double FLUSHES_PER_CHAIN = 1.2;
 
   private static final double INITIAL_MESSAGE_LOAD = 0.1;
-  private static final double FLUSH_HALF_LIFE_SECONDS = 10;
-  private static final double MIN_FLUSH_FACTOR = 0.85;
+  private static final double CALM_TOLERANCE = 1.2;
+  private static final double FLUSH_HALF_LIFE_SECONDS = 6;
+  private static final double MIN_FLUSH_FACTOR = 0.6;
+  private static final double DISTURBED_FLUSH_FACTOR = 0.85;
+
+  /** Above this load from messages, shorter intervals would saturate the workers. */
+  private static final double MAX_DISTURBED_MESSAGE_LOAD = 0.35;
+
   private static final double MAX_FLUSH_FACTOR = 1.5;
   private static final double MIN_FLUSH_MS = 5;
 
@@ -98,8 +104,15 @@ final class LatencyController {
       window.removeLast();
     }
     if (window.size() >= MIN_SAMPLE_COUNT) {
-      updateTargetLoad(sample.peakLoad(), latencyLimit, elapsedSeconds);
-      updateFlushFactor(latencyLimit, elapsedSeconds);
+      double calmMs =
+          Rates.computeMedian(
+              window.stream().mapToDouble(counts -> computeQuantileMs(counts, 0.9)));
+      // While batching takes too much of the limit, more workers would only add links.
+      if (calmMs < CALM_TOLERANCE * computeBatchingMs(latencyLimit)
+          || flushFactor <= MIN_FLUSH_FACTOR) {
+        updateTargetLoad(sample.peakLoad(), latencyLimit, elapsedSeconds);
+      }
+      updateFlushFactor(calmMs, latencyLimit, elapsedSeconds);
     }
   }
 
@@ -117,9 +130,7 @@ final class LatencyController {
   }
 
   /** Most outputs may take a shorter path than the longest, so the factor can exceed 1. */
-  private void updateFlushFactor(Duration latencyLimit, double elapsedSeconds) {
-    double calmMs =
-        Rates.computeMedian(window.stream().mapToDouble(counts -> computeQuantileMs(counts, 0.9)));
+  private void updateFlushFactor(double calmMs, Duration latencyLimit, double elapsedSeconds) {
     double neededFactor = flushFactor * computeBatchingMs(latencyLimit) / Math.max(1, calmMs);
     flushFactor =
         Math.clamp(
@@ -134,7 +145,9 @@ final class LatencyController {
 
   /** Leaves more of the limit to the migrations that are about to happen, or are happening. */
   void expectDisturbance() {
-    flushFactor = MIN_FLUSH_FACTOR;
+    if (messageLoad < MAX_DISTURBED_MESSAGE_LOAD) {
+      flushFactor = Math.min(flushFactor, DISTURBED_FLUSH_FACTOR);
+    }
   }
 
   /** Batching saves messages, so it gets more of the limit the more load they cause. */

@@ -16,15 +16,20 @@ final class PlacementPlanner {
   /** An overloaded worker starts to do so at this multiple of the mean load. */
   private static final double MIN_IMBALANCE = 1.1;
 
+  // If the mean itself is too high, a move mostly shifts the backlog, and costs both workers.
+  private static final double OVERLOAD = 0.92;
+  private static final double MIN_OVERLOADED_IMBALANCE = 1.3;
+
   // Every worker does if another is this far below the mean.
   private static final double MAX_RELATIVE_DEVIATION = 0.3;
   private static final double MIN_DEVIATION = 0.1;
 
   private static final double REPACK_ATTEMPT_SECONDS = 5;
-  private static final double REPACK_INTERVAL_SECONDS = 30;
+  private static final double MIN_REPACK_INTERVAL_SECONDS = 30;
+  private static final double MAX_REPACK_INTERVAL_SECONDS = 240;
 
   /** Repacking moves many tasks, so it must lower the mean load by this much. */
-  private static final double MIN_REPACK_GAIN = 0.05;
+  private static final double MIN_REPACK_GAIN = 0.09;
 
   /** If links take this much of an overloaded worker, repacking does not wait for a warm-up. */
   private static final double URGENT_LINK_LOAD = 0.3;
@@ -36,7 +41,8 @@ final class PlacementPlanner {
    * The inputs of one placement decision.
    *
    * @param canRebalance whether there is enough data to move tasks that could stay
-   * @param isSettled whether no worker is starting, warming up or migrating
+   * @param isSettled whether the rate is not rising, and no worker is starting, warming up or
+   *     migrating
    * @param canShrink whether the policy allows fewer workers
    */
   record Request(
@@ -48,6 +54,7 @@ final class PlacementPlanner {
       boolean isSettled,
       boolean canShrink) {}
 
+  private double repackIntervalSeconds = MIN_REPACK_INTERVAL_SECONDS;
   private double nextRepackSeconds;
 
   Placement planPlacement(Request request) {
@@ -94,7 +101,10 @@ final class PlacementPlanner {
     boolean hasUnderusedWorker =
         loads.getMin() < meanLoad - maxDeviation
             || balanced.getBins().stream().anyMatch(Bin::isEmpty);
-    double startLoad = Math.max(limits.getRebalanceLoad(), MIN_IMBALANCE * meanLoad);
+    double startLoad =
+        Math.max(
+            limits.getRebalanceLoad(),
+            (meanLoad > OVERLOAD ? MIN_OVERLOADED_IMBALANCE : MIN_IMBALANCE) * meanLoad);
     var sources = new ArrayList<Bin>();
     balanced
         .getBinsByNode()
@@ -154,7 +164,8 @@ final class PlacementPlanner {
     if (!isBetter || repacked.getBins().stream().anyMatch(bin -> bin.getExcessState() > 0)) {
       return placement;
     }
-    nextRepackSeconds = request.nowSeconds() + REPACK_INTERVAL_SECONDS;
+    nextRepackSeconds = request.nowSeconds() + repackIntervalSeconds;
+    repackIntervalSeconds = Math.min(2 * repackIntervalSeconds, MAX_REPACK_INTERVAL_SECONDS);
     return repacked;
   }
 }

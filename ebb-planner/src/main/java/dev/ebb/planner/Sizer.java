@@ -13,6 +13,9 @@ final class Sizer {
 
   private static final int MAX_ATTEMPT_COUNT = 4;
 
+  /** The fit is unreliable far from the present count, so a larger scale-in takes several steps. */
+  private static final double MAX_REMOVED_FRACTION = 0.45;
+
   /** Bounds the time of one plan. A large cluster finds its count over several. */
   private static final int MAX_REHEARSED_TASK_COUNT = 20_000;
 
@@ -68,6 +71,7 @@ final class Sizer {
         present.getModel().getFixedLoad() / situation.pool().getSpareCapacity().speed();
     double spareLoad = presentCount * limits.targetLoad() - present.summarizeLoads().getSum();
     double surplus = spareLoad / Math.max(0.5, limits.targetLoad() - spareFixedLoad / 2);
+    surplus = Math.min(surplus, MAX_REMOVED_FRACTION * presentCount);
     Placement fewer = null;
     // The attempts go from the whole surplus, which needs a perfect balance, down to one worker.
     int count = 0;

@@ -2,6 +2,7 @@ package dev.ebb.planner;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
@@ -56,8 +57,8 @@ final class TrendEstimator {
             estimateNoise() / Math.sqrt(blockSize), MIN_BLOCK_GROWTH * points.getFirst().rate());
     double[] slopes = new double[BLOCK_COUNT - 1];
     for (int block = 0; block < slopes.length; block++) {
-      Point later = computeMean(block, blockSize);
-      Point earlier = computeMean(block + 1, blockSize);
+      Point later = summarizeBlock(block, blockSize);
+      Point earlier = summarizeBlock(block + 1, blockSize);
       if (later.rate() - earlier.rate() <= minIncrease) {
         return 0;
       }
@@ -67,11 +68,15 @@ final class TrendEstimator {
     return Math.min(slopes[0], 2 * Arrays.stream(slopes).min().orElseThrow());
   }
 
-  private Point computeMean(int block, int blockSize) {
+  private Point summarizeBlock(int block, int blockSize) {
     List<Point> members = points.subList(block * blockSize, (block + 1) * blockSize);
+    // The median leaves out the gap and the burst that a stall makes.
+    DoubleSummaryStatistics rates = members.stream().mapToDouble(Point::rate).summaryStatistics();
     return new Point(
         members.stream().mapToDouble(Point::seconds).sum() / blockSize,
-        members.stream().mapToDouble(Point::rate).sum() / blockSize);
+        blockSize > 2
+            ? Rates.computeMedian(members.stream().mapToDouble(Point::rate))
+            : rates.getAverage());
   }
 
   /** Returns the standard deviation of a sample around the trend. */

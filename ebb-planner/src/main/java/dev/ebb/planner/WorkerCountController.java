@@ -23,6 +23,7 @@ final class WorkerCountController {
   private final Deque<Entry> history = new ArrayDeque<>();
 
   private int count;
+  private boolean wasReversed;
   private double scaleInDelaySeconds = SCALE_IN_DELAY_SECONDS;
 
   /** The latest scale-in, for as long as the rate stays similar. */
@@ -45,6 +46,7 @@ final class WorkerCountController {
     if (lastScaleIn != null
         && Math.abs(rate - lastScaleIn.rate()) > SIMILAR_RATE_TOLERANCE * lastScaleIn.rate()) {
       lastScaleIn = null;
+      wasReversed = false;
       scaleInDelaySeconds = SCALE_IN_DELAY_SECONDS;
     }
     boolean isUrgent = requiredCount > (1 + URGENT_SHORTAGE) * count;
@@ -52,13 +54,15 @@ final class WorkerCountController {
     if (summarizeCounts(nowSeconds, confirmationSeconds).getMin() > count) {
       count = requiredCount;
       if (lastScaleIn != null) {
+        wasReversed = true;
         backOff();
       }
     } else if (canScaleIn) {
       int recentCount = summarizeCounts(nowSeconds, SCALE_IN_DELAY_SECONDS).getMax();
       int lastingCount = summarizeCounts(nowSeconds, scaleInDelaySeconds).getMax();
-      if (count - recentCount >= Math.max(2, LARGE_SURPLUS * count)) {
+      if (count - recentCount >= Math.max(wasReversed ? 2 : 1, LARGE_SURPLUS * count)) {
         count = recentCount;
+        lastScaleIn = history.getFirst();
       } else if (lastingCount < count) {
         count = lastingCount;
         lastScaleIn = history.getFirst();

@@ -83,7 +83,10 @@ final class WorkerPool {
             listCapacities(
                 workerCount,
                 WorkerStatistics::getSettledSpeed,
-                worker -> worker.isWarm() ? worker.getResidualLoad() : spareCapacity.extraLoad(),
+                worker ->
+                    worker.isWarm()
+                        ? worker.getResidualLoad() + worker.getLastingCompilerLoad() / 2
+                        : spareCapacity.extraLoad(),
                 _ -> 0));
     capacities.addAll(Collections.nCopies(workerCount - capacities.size(), spareCapacity));
     return capacities;

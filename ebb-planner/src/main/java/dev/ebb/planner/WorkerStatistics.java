@@ -36,7 +36,10 @@ final class WorkerStatistics {
   private static final double SATURATED_FRACTION = 0.8;
   private static final double LAGGING_BACKLOG_SECONDS = 0.25;
   private static final double CATCH_UP_SECONDS = 5;
-  private static final double MAX_CATCH_UP_LOAD = 0.3;
+  private static final double MAX_CATCH_UP_LOAD = 0.35;
+  private static final double HIDDEN_LOAD_PER_REPORT = 0.05;
+  private static final double MAX_LASTING_COMPILER_LOAD = 0.15;
+  private static final double LASTING_HALF_LIFE_SECONDS = 20;
   private static final double REPORT_TIMEOUT_SECONDS = 3;
 
   private @Nullable WorkerReport report;
@@ -47,6 +50,7 @@ final class WorkerStatistics {
   private double secondsSinceAdoption = SETTLING_SECONDS;
   private double coreSpeed = COLD_SPEED;
   private double compilerLoad = COLD_COMPILER_LOAD;
+  private double lastingCompilerLoad;
   private double load;
   private double averageLoad;
   private double residualLoad;
@@ -94,6 +98,14 @@ final class WorkerStatistics {
             cpu.compilerNanos() / coreNanos,
             isWarm ? seconds : workSeconds,
             COLD_HALF_LIFE_SECONDS);
+    if (isWarm) {
+      lastingCompilerLoad =
+          Rates.updateAverage(
+              lastingCompilerLoad,
+              Math.min(compilerLoad, MAX_LASTING_COMPILER_LOAD),
+              seconds,
+              LASTING_HALF_LIFE_SECONDS);
+    }
     isWarm |=
         warmUpSeconds
             >= (compilerLoad < WARM_COMPILER_LOAD ? MIN_WARM_UP_SECONDS : MAX_WARM_UP_SECONDS);
@@ -152,9 +164,10 @@ final class WorkerStatistics {
     return saturatedReportCount >= 2;
   }
 
-  /** Returns whether work was waiting throughout the latest report. */
-  boolean wasSaturatedLately() {
-    return saturatedReportCount > 0;
+  /** Returns whether the worker is so far behind that it may be holding back its inputs. */
+  boolean isBackpressuring() {
+    return (saturatedReportCount > 0 && latestBacklogSeconds > 2 * LAGGING_BACKLOG_SECONDS)
+        || saturatedReportCount > (isLagging() ? 1 : 3);
   }
 
   boolean isLagging() {
@@ -210,13 +223,23 @@ final class WorkerStatistics {
     return isWarm ? getSpeed() : coreCount;
   }
 
+  /** Returns the compilation that goes on for minutes after the warm-up, as rarer paths get hot. */
+  double getLastingCompilerLoad() {
+    return lastingCompilerLoad;
+  }
+
   double getResidualLoad() {
     return residualLoad;
   }
 
-  /** Returns the load that works off the backlog within a few seconds. */
+  /**
+   * Returns the load that works off the backlog within a few seconds. It grows while the worker
+   * stays saturated, since backpressure then hides the backlog and the true rate of its tasks.
+   */
   double getCatchUpLoad() {
-    return isLagging() ? Math.min(backlogSeconds / CATCH_UP_SECONDS, MAX_CATCH_UP_LOAD) : 0;
+    double backlogLoad = isLagging() ? backlogSeconds / CATCH_UP_SECONDS : 0;
+    double hiddenLoad = HIDDEN_LOAD_PER_REPORT * Math.max(0, saturatedReportCount - 1);
+    return Math.min(Math.max(backlogLoad, hiddenLoad), MAX_CATCH_UP_LOAD);
   }
 
   /** Returns the part of the core that compilation takes, or will take once there is work. */

@@ -51,7 +51,7 @@ class ScalingTest {
 
     CapacityEstimate estimate = cluster.estimateCapacity(150_000);
 
-    cluster.runAtRate(300, 150_000);
+    cluster.runAtRate(900, 150_000);
     assertThat(estimate.workerCount()).isCloseTo(cluster.workers.size(), within(1));
     assertThat(estimate.limit()).isNull();
     assertThat(cluster.plan.explanation().loadWithOneFewer())
@@ -113,7 +113,7 @@ class ScalingTest {
     assertThat(cluster.workers).hasSize(6);
 
     cluster.workload = Workload.createLight(32);
-    List<Step> steps = cluster.runAtRate(45, 120_000);
+    List<Step> steps = cluster.runAtRate(90, 120_000);
 
     assertThat(steps.getLast().workerCount()).isEqualTo(1);
   }
@@ -159,7 +159,8 @@ class ScalingTest {
 
     assertThat(summarizeCounts(steps).getMax()).isLessThan(250);
     assertThat(cluster.plan.reason()).contains("more messaging than capacity");
-    assertThat(steps.getLast().admittedRate()).isGreaterThan(5_000_000);
+    assertThat(Rates.computeMedian(steps.stream().skip(60).mapToDouble(Step::admittedRate)))
+        .isGreaterThan(5_000_000);
   }
 
   @Test

@@ -92,7 +92,7 @@ final class SyntheticWorker {
               Arrays.stream(Workload.SELECTIVITIES[task.chain()])
                   .mapToObj(selectivity -> Math.round(selectivity * records))
                   .toList(),
-              (long) (records * (isSaturated ? 1 : 0.01)),
+              (long) (records * (isSaturated ? 2 : 0.01)),
               task.chain() == 0 ? workload.stateBytes() / workload.shardCount() : 1 << 10,
               slot.memoryBytes() / tasks.size(),
               false,

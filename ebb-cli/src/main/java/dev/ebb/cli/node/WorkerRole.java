@@ -47,6 +47,7 @@ final class WorkerRole {
             gateway.getBatchDecoder(),
             cacheBytes,
             new ServingCpuClock()::getCpuTime);
+    CompilerPriority.lowerCompilerThreads();
   }
 
   WorkerEnvironment getEnvironment() {

@@ -1,0 +1,64 @@
+package dev.ebb.cli.node;
+
+import java.io.IOException;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandle;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Lowers the priority of the JIT compiler. On one core it otherwise takes half of a worker for
+ * seconds after each migration, which saturates the worker: see journal/planner.md. The JVM's own
+ * option for this prints a warning unless it runs as root.
+ */
+final class CompilerPriority {
+  private static final Logger LOG = LoggerFactory.getLogger(CompilerPriority.class);
+
+  /** Leaves the compiler a quarter of a contended core, so that an overloaded worker warms up. */
+  private static final int NICE_INCREMENT = 5;
+
+  private static final int PRIO_PROCESS = 0;
+
+  private CompilerPriority() {}
+
+  /** Lowers the compiler threads that exist. Those that they start later inherit the priority. */
+  static void lowerCompilerThreads() {
+    try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
+      MethodHandle getPriority = linkFunction("getpriority", 2);
+      MethodHandle setPriority = linkFunction("setpriority", 3);
+      for (Path thread : threads.filter(CompilerPriority::isCompiler).toList()) {
+        int threadId = Integer.parseInt(thread.getFileName().toString());
+        int nice = (int) getPriority.invokeExact(PRIO_PROCESS, threadId);
+        var _ = (int) setPriority.invokeExact(PRIO_PROCESS, threadId, nice + NICE_INCREMENT);
+      }
+    } catch (Throwable failure) {
+      LOG.warn("Cannot lower the priority of the JIT compiler", failure);
+    }
+  }
+
+  private static boolean isCompiler(Path thread) {
+    try {
+      return Files.readString(thread.resolve("comm"), StandardCharsets.ISO_8859_1)
+          .contains(" CompilerThre");
+    } catch (IOException _) {
+      return false; // The thread has exited.
+    }
+  }
+
+  @SuppressWarnings("restricted") // Both functions take and return only values of type int.
+  private static MethodHandle linkFunction(String name, int parameterCount) {
+    ValueLayout[] parameters =
+        Collections.nCopies(parameterCount, ValueLayout.JAVA_INT).toArray(ValueLayout[]::new);
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(
+        linker.defaultLookup().findOrThrow(name),
+        FunctionDescriptor.of(ValueLayout.JAVA_INT, parameters));
+  }
+}
