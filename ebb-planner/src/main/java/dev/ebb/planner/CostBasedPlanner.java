@@ -29,6 +29,9 @@ public final class CostBasedPlanner implements Planner {
   /** The load at which workers run while they catch up. */
   private static final double CATCH_UP_LOAD = 0.95;
 
+  /** If links take this much of a worker, a shorter flush interval would saturate it. */
+  private static final double CRITICAL_LINK_LOAD = 0.4;
+
   private final Deployment deployment;
   private final ClusterStatistics statistics;
   private final PlacementPlanner placementPlanner = new PlacementPlanner();
@@ -100,7 +103,8 @@ public final class CostBasedPlanner implements Planner {
                 count > minCount));
     SortedMap<TaskId, NodeId> owners =
         sequencer.planStep(placement, situation.tasks(), snapshot.placement());
-    if (isOverloaded) {
+    if (isOverloaded
+        || (placement.summarizeLinkLoads().getMax() > CRITICAL_LINK_LOAD && !isSettled)) {
       latency.respondToOverload();
     } else if (sequencer.isMigrating() || snapshot.startingWorkerCount() > 0) {
       latency.expectDisturbance();

@@ -47,9 +47,6 @@ final class LatencyController {
   private static final double MIN_FLUSH_FACTOR = 0.6;
   private static final double DISTURBED_FLUSH_FACTOR = 0.85;
 
-  /** Above this load from messages, shorter intervals would saturate the workers. */
-  private static final double MAX_DISTURBED_MESSAGE_LOAD = 0.35;
-
   private static final double MAX_FLUSH_FACTOR = 1.5;
   private static final double MIN_FLUSH_MS = 5;
 
@@ -145,9 +142,7 @@ final class LatencyController {
 
   /** Leaves more of the limit to the migrations that are about to happen, or are happening. */
   void expectDisturbance() {
-    if (messageLoad < MAX_DISTURBED_MESSAGE_LOAD) {
-      flushFactor = Math.min(flushFactor, DISTURBED_FLUSH_FACTOR);
-    }
+    flushFactor = Math.min(flushFactor, DISTURBED_FLUSH_FACTOR);
   }
 
   /** Batching saves messages, so it gets more of the limit the more load they cause. */

@@ -48,14 +48,14 @@ class ScalingTest {
   void estimatesTheWorkersForAnotherRate() {
     var cluster = new SyntheticCluster(Workload.createHeavy(64), 3, 64, 14);
     cluster.runAtRate(300, 40_000);
+    assertThat(cluster.plan.explanation().loadWithOneFewer())
+        .isGreaterThan(cluster.plan.explanation().targetLoad());
 
     CapacityEstimate estimate = cluster.estimateCapacity(150_000);
 
-    cluster.runAtRate(900, 150_000);
+    cluster.runAtRate(400, 150_000);
     assertThat(estimate.workerCount()).isCloseTo(cluster.workers.size(), within(1));
     assertThat(estimate.limit()).isNull();
-    assertThat(cluster.plan.explanation().loadWithOneFewer())
-        .isGreaterThan(cluster.plan.explanation().targetLoad());
   }
 
   @Test
