@@ -93,7 +93,8 @@ public final class SearchCommand implements Callable<Integer> {
   @Option(
       names = "--timeout",
       defaultValue = "12h",
-      description = "No step starts later than this after the preload.")
+      description =
+          "No step, and no higher count of a search, starts later than this after the preload.")
   private Duration timeout = Duration.ZERO;
 
   @Mixin private final WorkloadOptions workloadOptions = new WorkloadOptions();

@@ -34,6 +34,7 @@ public final class Experiment {
   private final Config config;
   private final Consumer<String> log;
   private final Candidate evenPlacement;
+  private final Instant deadline;
   private final OfflineSearch search;
   private final List<Result> results = new ArrayList<>();
   private double fullRate;
@@ -52,14 +53,17 @@ public final class Experiment {
                 strategy ->
                     config.flushMillis().stream().map(flush -> new Candidate(strategy, flush)))
             .toList();
-    search = new OfflineSearch(new ClusterTrials(testbed, log), candidates, config.maxWorkers());
+    deadline = Instant.now().plus(config.timeout());
+    search =
+        new OfflineSearch(
+            new ClusterTrials(testbed, log), candidates, config.maxWorkers(), deadline);
     fullRate = testbed.getMaxRate();
     bestCount = config.initialWorkers();
   }
 
   /** Runs {@code steps}, and ends the load. */
   public void runSteps(List<Step> steps) throws IOException, InterruptedException {
-    Instant deadline = Instant.now().plus(config.timeout());
+
     warmUpWorkers(getRate(steps.getFirst()));
     for (Step step : steps) {
       String title = "%s at %d/s".formatted(step.name(), Math.round(getRate(step)));
@@ -151,6 +155,6 @@ public final class Experiment {
         + result
             .measurement()
             .map(measurement -> measurement.describe(testbed.timeline))
-            .orElse("no count up to " + config.maxWorkers() + " holds");
+            .orElse("found no count that holds");
   }
 }

@@ -1,6 +1,7 @@
 package dev.ebb.benchmarks.search;
 
 import java.io.IOException;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -15,24 +16,26 @@ final class OfflineSearch {
   private final Trials trials;
   private final List<Candidate> candidates;
   private final int maxCount;
+  private final Instant deadline;
   private Candidate winner;
 
   /** Takes {@code candidates} in which those of one strategy are adjacent, to save migrations. */
-  OfflineSearch(Trials trials, List<Candidate> candidates, int maxCount) {
+  OfflineSearch(Trials trials, List<Candidate> candidates, int maxCount, Instant deadline) {
+    this.deadline = deadline;
     this.trials = trials;
     this.candidates = candidates;
     this.maxCount = maxCount;
     this.winner = candidates.getFirst();
   }
 
-  /** Returns nothing if even {@code maxCount} workers fail. */
+  /** Returns nothing if even {@code maxCount} workers fail, or no count holds by the deadline. */
   Optional<Measurement> findBest(int initialCount) throws IOException, InterruptedException {
     int count = initialCount;
     while (count > 0 && tryCandidates(candidates, count, SHORT_TRIAL_SECONDS).isPresent()) {
       count--;
     }
     Optional<Measurement> best = Optional.empty();
-    while (best.isEmpty() && count < maxCount) {
+    while (best.isEmpty() && count < maxCount && Instant.now().isBefore(deadline)) {
       best = tryCandidates(candidates, ++count, Criterion.HOLD_SECONDS);
     }
     return best;

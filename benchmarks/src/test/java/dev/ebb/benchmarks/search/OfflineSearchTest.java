@@ -2,6 +2,7 @@ package dev.ebb.benchmarks.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
@@ -39,7 +40,7 @@ class OfflineSearchTest {
   }
 
   private static Optional<Measurement> findBest(Trials trials, int initialCount) throws Exception {
-    return new OfflineSearch(trials, List.of(EVEN, STAGED), 16).findBest(initialCount);
+    return new OfflineSearch(trials, List.of(EVEN, STAGED), 16, Instant.MAX).findBest(initialCount);
   }
 
   /** A whole minute needs {@code extraCount} more workers than a short trial. */

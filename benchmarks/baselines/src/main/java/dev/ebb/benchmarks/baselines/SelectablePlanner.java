@@ -51,7 +51,7 @@ final class SelectablePlanner implements Planner {
         && active.size() == count) {
       ranking.updateSpeeds(active, measurements);
     } else if (delegate instanceof BaselinePlanner
-        && !active.containsAll(ranking.listFastest(count))) {
+        && ranking.awaitsFastest(count, active, nowNanos)) {
       // A plan cannot name the workers to add, only those to release.
       return new Plan(
           policy.maxWorkers(),

@@ -14,8 +14,10 @@ import dev.ebb.planner.Planner;
 import dev.ebb.planner.ScalingPolicy;
 import dev.ebb.planner.WorkerSlot;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.junit.jupiter.api.BeforeEach;
@@ -50,6 +52,7 @@ class SelectablePlannerTest {
   private final Planner planner = new SelectablePlanner(DEPLOYMENT, () -> selection);
   private final SortedSet<NodeId> workers = new TreeSet<>(List.of(SLOW_WORKER));
   private Map<TaskId, NodeId> placement = Map.of();
+  private final Set<NodeId> failedWorkers = new HashSet<>();
   private long nowNanos;
 
   @BeforeEach
@@ -68,6 +71,17 @@ class SelectablePlannerTest {
     assertThat(workers)
         .allSatisfy(
             worker -> assertThat(createReport(worker).busyNanos() / 1e9).isBetween(0.55, 0.73));
+  }
+
+  @Test
+  void replacesAFailedWorker() {
+    selection = new Selection("2", "balanced", 6, 0, 0);
+    runSeconds(3);
+
+    failedWorkers.add(workers.removeFirst());
+    runSeconds(30);
+
+    assertThat(workers).hasSize(6).containsAll(placement.values());
   }
 
   @Test
@@ -105,8 +119,9 @@ class SelectablePlannerTest {
       Plan plan = planner.plan(nowNanos, new ClusterSnapshot(slots, 0, placement, 0), policy);
       placement = plan.placement();
       plan.workersToRelease().forEach(workers::remove);
-      for (int id = 1; workers.size() < plan.workerCount(); id++) {
+      for (int id = 1; id <= POOL_SIZE && workers.size() < plan.workerCount(); id++) {
         workers.add(new NodeId(id));
+        workers.removeAll(failedWorkers);
       }
     }
   }
