@@ -16,12 +16,14 @@
 
   <modules>
     <module>ebb-api</module>
+    <module>ebb-json</module>
     <module>ebb-cluster</module>
     <module>ebb-simulation</module>
     <module>ebb-log</module>
     <module>ebb-state</module>
     <module>ebb-planner</module>
     <module>ebb-worker</module>
+    <module>ebb-testkit</module>
     <module>ebb-coordinator</module>
     <module>ebb-gateway</module>
     <module>ebb-cli</module>

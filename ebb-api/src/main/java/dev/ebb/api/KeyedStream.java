@@ -20,6 +20,7 @@ public final class KeyedStream<K, T> extends Stream<T> {
   /** Adds a stage that has state and timers for each key. */
   public <O> KeyedStream<K, O> process(
       String name, KeyedProcessFunction<K, T, O> function, Codec<O> codec) {
+    InvalidPipelineException.requireArgument(name, "function", function);
     return new KeyedStream<>(
         pipeline,
         addStage(name, new Stage.KeyedProcess(Stage.eraseType(function)), codec),

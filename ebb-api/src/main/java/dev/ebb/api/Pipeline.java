@@ -24,6 +24,15 @@ public final class Pipeline {
     return List.copyOf(stages);
   }
 
+  /**
+   * Checks the finished graph. A deployment and the test driver call this.
+   *
+   * @throws InvalidPipelineException at the first mistake
+   */
+  public void validate() {
+    new PipelineValidator(stages).validateStages();
+  }
+
   Stage addStage(
       String name,
       Stage.Operation operation,
@@ -32,14 +41,21 @@ public final class Pipeline {
     var stage = new Stage(stages.size(), name, operation, inputs, Stage.eraseType(keyType));
     String kind = stage.isTopic() ? "topic" : "stage";
     if (!name.matches(NAME_PATTERN)) {
-      throw new IllegalArgumentException(kind + " name '" + name + "' must match " + NAME_PATTERN);
+      throw new InvalidPipelineException(kind + " name '" + name + "' must match " + NAME_PATTERN);
     }
     if (stage.isTopic() && name.equals(DEAD_LETTER_TOPIC)) {
-      throw new IllegalArgumentException("topic name '" + name + "' is reserved");
+      throw new InvalidPipelineException("topic name '" + name + "' is reserved");
     }
     if (stages.stream()
         .anyMatch(other -> other.name().equals(name) && other.isTopic() == stage.isTopic())) {
-      throw new IllegalArgumentException(kind + " name '" + name + "' is used twice");
+      throw new InvalidPipelineException(
+          kind
+              + " name '"
+              + name
+              + "' is used twice"
+              + (stage.isTopic()
+                  ? "; reuse the stream of one readFrom, or call union before one sinkTo"
+                  : ""));
     }
     stages.add(stage);
     return stage;

@@ -1,5 +1,7 @@
 package dev.ebb.api;
 
+import static dev.ebb.api.InvalidPipelineException.requireArgument;
+
 import dev.ebb.api.codec.Codec;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,25 +27,28 @@ public sealed class Stream<T> permits KeyedStream {
 
   /** Adds a stateless stage that emits any number of records for each one. */
   public <O> Stream<O> flatMap(String name, FlatMapFunction<T, O> function, Codec<O> codec) {
+    requireArgument(name, "function", function);
     return new Stream<>(
         pipeline, addStage(name, new Stage.FlatMap(Stage.eraseType(function)), codec));
   }
 
   /** Adds a stateless stage that transforms each record. */
   public <O> Stream<O> map(String name, Function<T, O> function, Codec<O> codec) {
-    return flatMap(name, (record, context) -> context.emit(function.apply(record)), codec);
+    requireArgument(name, "function", function);
+    SingleOutputFunction<T, O> mapper = (record, context) -> context.emit(function.apply(record));
+    return flatMap(name, mapper, codec);
   }
 
   /** Adds a stateless stage that keeps the records for which {@code predicate} holds. */
   public Stream<T> filter(String name, Predicate<T> predicate) {
-    return flatMap(
-        name,
+    requireArgument(name, "predicate", predicate);
+    SingleOutputFunction<T, T> filter =
         (record, context) -> {
           if (predicate.test(record)) {
             context.emit(record);
           }
-        },
-        getCodec());
+        };
+    return flatMap(name, filter, getCodec());
   }
 
   /**
@@ -55,6 +60,10 @@ public sealed class Stream<T> permits KeyedStream {
    */
   public <G> Stream<T> combine(
       String name, Function<T, G> groupSelector, BinaryOperator<T> merger, Duration maxDelay) {
+    if (maxDelay.isNegative()) {
+      throw new InvalidPipelineException(
+          "the maxDelay of '" + name + "' must not be negative, but is " + maxDelay);
+    }
     var combine =
         new Stage.Combine(Stage.eraseType(groupSelector), Stage.eraseType(merger), maxDelay);
     return new Stream<>(pipeline, addStage(name, combine, getCodec()));
@@ -62,6 +71,10 @@ public sealed class Stream<T> permits KeyedStream {
 
   /** Sends each record to the task that owns its key. */
   public <K> KeyedStream<K, T> keyBy(Function<T, K> keySelector, KeyType<K> keyType) {
+    String description =
+        "keyBy after " + pipeline.getStages().get(inputs.getFirst().upstreamIndex()).name();
+    requireArgument(description, "keySelector", keySelector);
+    requireArgument(description, "keyType", keyType);
     return new KeyedStream<>(
         pipeline,
         mapInputs(
@@ -83,7 +96,7 @@ public sealed class Stream<T> permits KeyedStream {
   /** Returns what the stage that produced this stream emits under {@code tag}. */
   public <S> Stream<S> getSideOutput(OutputTag<S> tag) {
     if (inputs.size() != 1) {
-      throw new IllegalArgumentException(
+      throw new InvalidPipelineException(
           "side output '" + tag.name() + "' must be taken from one stage, not from a union");
     }
     Stage upstream = pipeline.getStages().get(inputs.getFirst().upstreamIndex());
@@ -102,6 +115,7 @@ public sealed class Stream<T> permits KeyedStream {
 
   /** Writes each record to {@code topic}, in the partition of the task that holds the record. */
   public void sinkTo(String topic, Function<T, Message> formatter) {
+    requireArgument(topic, "formatter", formatter);
     pipeline.addStage(topic, new Stage.Sink(Stage.eraseType(formatter)), inputs, getKeyType());
   }
 
@@ -111,6 +125,7 @@ public sealed class Stream<T> permits KeyedStream {
 
   /** Adds a stage that reads this stream, and returns the inputs of that stage's readers. */
   List<Stage.Input> addStage(String name, Stage.Operation operation, Codec<?> codec) {
+    requireArgument(name, "codec", codec);
     return List.of(
         Stage.Input.of(pipeline.addStage(name, operation, inputs, getKeyType()), null, codec));
   }

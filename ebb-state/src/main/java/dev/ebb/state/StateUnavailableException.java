@@ -6,7 +6,7 @@ package dev.ebb.state;
  */
 public final class StateUnavailableException extends Error {
   @SuppressWarnings("StaticAssignmentOfThrowable") // It has no stack trace or mutable state.
-  static final StateUnavailableException INSTANCE = new StateUnavailableException();
+  public static final StateUnavailableException INSTANCE = new StateUnavailableException();
 
   private StateUnavailableException() {
     super("a state block is being fetched", null, false, false);

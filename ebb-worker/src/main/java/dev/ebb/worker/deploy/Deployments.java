@@ -111,6 +111,7 @@ public final class Deployments {
       if (definition.getName().equals(pipelineName)) {
         var pipeline = new Pipeline();
         definition.define(pipeline, parameters);
+        pipeline.validate();
         return pipeline;
       }
       availableNames.add(definition.getName());

@@ -10,10 +10,10 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** Parameters that remember which of them the pipeline read, and which as files. */
-final class RecordingParameters implements Parameters {
+public final class RecordingParameters implements Parameters {
   /** Loads the file of a parameter. */
   @FunctionalInterface
-  interface FileLoader {
+  public interface FileLoader {
     byte[] loadFile(String name, String value) throws IOException;
   }
 
@@ -22,7 +22,7 @@ final class RecordingParameters implements Parameters {
   private final Set<String> readNames = new TreeSet<>();
   private final Map<String, byte[]> readFiles = new TreeMap<>();
 
-  RecordingParameters(Map<String, String> values, FileLoader fileLoader) {
+  public RecordingParameters(Map<String, String> values, FileLoader fileLoader) {
     this.values = values;
     this.fileLoader = fileLoader;
   }
@@ -44,7 +44,7 @@ final class RecordingParameters implements Parameters {
   }
 
   /** Rejects a parameter that the pipeline never read, which is most likely misspelled. */
-  void requireAllRead() {
+  public void requireAllRead() {
     for (String name : values.keySet()) {
       if (!readNames.contains(name)) {
         throw new IllegalArgumentException(

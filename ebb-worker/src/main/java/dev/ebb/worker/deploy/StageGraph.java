@@ -15,10 +15,11 @@ public final class StageGraph {
   private final int[] chainIndexByStage;
 
   public StageGraph(Pipeline pipeline, boolean isChainingEnabled) {
-    stages = pipeline.getStages();
-    if (stages.isEmpty()) {
-      throw new IllegalArgumentException("the pipeline reads no topic");
-    }
+    this(pipeline.getStages(), isChainingEnabled);
+  }
+
+  public StageGraph(List<Stage> stages, boolean isChainingEnabled) {
+    this.stages = stages;
     chainIndexByStage = new int[stages.size()];
     var groups = new ArrayList<List<Stage>>();
     for (Stage stage : stages) {

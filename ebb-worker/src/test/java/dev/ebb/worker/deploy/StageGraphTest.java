@@ -47,7 +47,7 @@ class StageGraphTest {
     assertThatThrownBy(() -> addStage(stream, "stage"))
         .hasMessage("stage name 'stage' is used twice");
     assertThatThrownBy(() -> stream.sinkTo("in", message -> message))
-        .hasMessage("topic name 'in' is used twice");
+        .hasMessageStartingWith("topic name 'in' is used twice");
     assertThatThrownBy(() -> stream.sinkTo("dead-letters", message -> message))
         .hasMessageContaining("reserved");
     assertThatThrownBy(() -> addStage(stream, "a/b")).hasMessageContaining("must match");

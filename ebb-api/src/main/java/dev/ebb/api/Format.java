@@ -1,0 +1,91 @@
+package dev.ebb.api;
+
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.DecodingException;
+import dev.ebb.api.codec.Encoder;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.function.Function;
+
+/**
+ * The form of a whole message value, as other programs write and read it. A format is also a codec,
+ * for records between stages and in state.
+ */
+public final class Format<T> implements Codec<T> {
+  public static final Format<Bytes> BYTES = of(Bytes::toByteArray, Bytes::wrap);
+
+  /** Text in UTF-8. */
+  public static final Format<String> TEXT =
+      of(
+          text -> text.getBytes(StandardCharsets.UTF_8),
+          bytes -> StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString());
+
+  /** Reads a value from all of {@code bytes}. */
+  @FunctionalInterface
+  public interface Parser<T> {
+    T parse(byte[] bytes) throws IOException;
+  }
+
+  private final Function<T, byte[]> serializer;
+  private final Parser<T> parser;
+
+  private Format(Function<T, byte[]> serializer, Parser<T> parser) {
+    this.serializer = serializer;
+    this.parser = parser;
+  }
+
+  /**
+   * Returns the format of a serialization library. For a Protobuf message class, that is {@code
+   * Format.of(Order::toByteArray, Order::parseFrom)}.
+   */
+  public static <T> Format<T> of(Function<T, byte[]> serializer, Parser<T> parser) {
+    return new Format<>(serializer, parser);
+  }
+
+  /**
+   * Parses the value of {@code message}.
+   *
+   * @throws DecodingException if it is absent or malformed
+   */
+  public T readValue(Message message) {
+    Bytes value = message.value();
+    if (value == null) {
+      throw new DecodingException("the message has no value");
+    }
+    return parse(value);
+  }
+
+  /** Returns a message without a key. */
+  public Message toMessage(T value) {
+    return new Message(null, serialize(value));
+  }
+
+  public Message toMessage(String key, T value) {
+    return new Message(Bytes.encodeUtf8(key), serialize(value));
+  }
+
+  @Override
+  public void encode(T value, Encoder encoder) {
+    encoder.writeBytes(serialize(value));
+  }
+
+  @Override
+  public T decode(Decoder decoder) {
+    return parse(decoder.readBytes());
+  }
+
+  private Bytes serialize(T value) {
+    return Bytes.wrap(serializer.apply(value));
+  }
+
+  private T parse(Bytes bytes) {
+    try {
+      return parser.parse(bytes.toByteArray());
+    } catch (IOException e) {
+      throw new DecodingException("malformed value of " + bytes.length() + " bytes: " + e);
+    }
+  }
+}

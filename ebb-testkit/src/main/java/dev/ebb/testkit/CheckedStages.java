@@ -1,0 +1,124 @@
+package dev.ebb.testkit;
+
+import dev.ebb.api.KeyType;
+import dev.ebb.api.KeyedContext;
+import dev.ebb.api.KeyedProcessFunction;
+import dev.ebb.api.Stage;
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.state.StatePrefetcher;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Wraps a pipeline's functions in checks of the contract that the engine relies on. */
+final class CheckedStages {
+  private final List<Stage> stages;
+  private final boolean forwardsCopies;
+
+  /**
+   * Creates a wrapper whose stages emit decoded copies if {@code forwardsCopies}, and else the
+   * originals. A test runs both ways, so it also fails for a loss that {@code equals} ignores.
+   */
+  CheckedStages(List<Stage> stages, boolean forwardsCopies) {
+    this.stages = stages;
+    this.forwardsCopies = forwardsCopies;
+  }
+
+  List<Stage> wrapStages() {
+    return stages.stream()
+        .map(
+            stage ->
+                new Stage(
+                    stage.index(),
+                    stage.name(),
+                    wrapOperation(stage),
+                    stage.inputs(),
+                    wrapKeyType(stage)))
+        .toList();
+  }
+
+  private Stage.Operation wrapOperation(Stage stage) {
+    UnaryOperator<Object> outputCheck = createOutputCheck(stage);
+    return switch (stage.operation()) {
+      case Stage.FlatMap(var function) ->
+          new Stage.FlatMap(
+              (record, context) ->
+                  runWithoutModification(
+                      stage,
+                      record,
+                      () ->
+                          function.process(
+                              record, new CheckedContext(stage.name(), context, outputCheck))));
+      case Stage.KeyedProcess(var function) ->
+          new Stage.KeyedProcess(new CheckedFunction(stage, function, outputCheck));
+      case Stage.Combine(var groupSelector, var merger, var maxDelay) ->
+          new Stage.Combine(
+              groupSelector,
+              (left, right) -> outputCheck.apply(merger.apply(left, right)),
+              maxDelay);
+      default -> stage.operation();
+    };
+  }
+
+  private static @Nullable KeyType<Object> wrapKeyType(Stage stage) {
+    KeyType<Object> keyType = stage.keyType();
+    return keyType == null
+        ? null
+        : new KeyType<>(
+            new CheckedCodec<>(keyType.codec(), "the key of stage '" + stage.name() + "'"),
+            keyType.textWriter());
+  }
+
+  private UnaryOperator<Object> createOutputCheck(Stage stage) {
+    Optional<Stage.Input> reader =
+        stages.stream()
+            .flatMap(other -> other.inputs().stream())
+            .filter(input -> input.upstreamIndex() == stage.index() && input.tag() == null)
+            .findFirst();
+    if (reader.isEmpty()) {
+      return UnaryOperator.identity();
+    }
+    var codec = new CheckedCodec<>(reader.get().codec(), "stage '" + stage.name() + "'");
+    return record -> {
+      Object copy = codec.copyValue(record);
+      return forwardsCopies ? copy : record;
+    };
+  }
+
+  private static void runWithoutModification(Stage stage, Object record, Runnable call) {
+    Codec<Object> codec = stage.inputs().getFirst().codec();
+    byte[] original = codec.toByteArray(record);
+    call.run();
+    if (!Arrays.equals(original, codec.toByteArray(record))) {
+      throw new ContractViolation(
+          "stage '" + stage.name() + "' modified its input " + record, null);
+    }
+  }
+
+  private record CheckedFunction(
+      Stage stage,
+      KeyedProcessFunction<Object, Object, Object> function,
+      UnaryOperator<Object> outputCheck)
+      implements KeyedProcessFunction<Object, Object, Object> {
+    @Override
+    public void process(Object record, KeyedContext<Object, Object> context) {
+      runWithoutModification(stage, record, () -> function.process(record, wrapContext(context)));
+    }
+
+    @Override
+    public void prefetchState(Object record, StatePrefetcher prefetcher) {
+      function.prefetchState(record, prefetcher);
+    }
+
+    @Override
+    public void onTimer(long timeMs, KeyedContext<Object, Object> context) {
+      function.onTimer(timeMs, wrapContext(context));
+    }
+
+    private KeyedContext<Object, Object> wrapContext(KeyedContext<Object, Object> context) {
+      return new CheckedKeyedContext(stage.name(), context, outputCheck);
+    }
+  }
+}

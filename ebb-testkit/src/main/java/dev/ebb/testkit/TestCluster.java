@@ -1,0 +1,142 @@
+package dev.ebb.testkit;
+
+import dev.ebb.api.Message;
+import dev.ebb.api.Stage;
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Encoder;
+import dev.ebb.cluster.TaskId;
+import dev.ebb.worker.deploy.Chain;
+import dev.ebb.worker.deploy.Topology;
+import dev.ebb.worker.operator.ChainOutput;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+
+/** All tasks of a pipeline, with the handoffs between them and a log of their blocks. */
+final class TestCluster {
+  private record LogEntry(int stepNumber, TaskId task, TestTask.Block block, int[] checksums) {}
+
+  private final Topology topology;
+  private final BiConsumer<String, Message> onOutput;
+  private final Map<TaskId, TestTask> tasks = new LinkedHashMap<>();
+  private final Map<TaskId, List<Bytes>> pendingHandoffs = new LinkedHashMap<>();
+  private final List<LogEntry> log = new ArrayList<>();
+  private long timeMs;
+
+  /** Counts the test's calls from 1. Step 0 starts the tasks. */
+  private int stepNumber = -1;
+
+  TestCluster(Topology topology, long startTimeMs, BiConsumer<String, Message> onOutput) {
+    this.topology = topology;
+    this.onOutput = onOutput;
+    timeMs = startTimeMs;
+    for (Chain chain : topology.graph().getChains()) {
+      for (int shard = 0; shard < topology.getShardCount(chain.index()); shard++) {
+        var id = new TaskId(chain.index(), shard);
+        tasks.put(id, new TestTask(id, topology, new Output()));
+      }
+    }
+  }
+
+  long getTimeMs() {
+    return timeMs;
+  }
+
+  int getStateEntryCount() {
+    return tasks.values().stream().mapToInt(TestTask::getStateEntryCount).sum();
+  }
+
+  /** Processes {@code message} and all that it causes at the current time. */
+  void sendMessage(TaskId source, Message message) {
+    stepNumber++;
+    runBlock(source, List.of(message), List.of());
+    deliverHandoffs();
+  }
+
+  /** Stops at each wakeup on the way, so that every timer fires at exactly its time. */
+  void advanceTime(long endTimeMs) {
+    stepNumber++;
+    while (true) {
+      Map.Entry<TaskId, TestTask> next =
+          Collections.min(
+              tasks.entrySet(),
+              Comparator.comparingLong(task -> task.getValue().getWakeupTimeMs()));
+      long wakeupTimeMs = next.getValue().getWakeupTimeMs();
+      if (wakeupTimeMs > endTimeMs) {
+        timeMs = endTimeMs;
+        return;
+      }
+      timeMs = Math.max(timeMs, wakeupTimeMs);
+      runBlock(next.getKey(), List.of(), List.of());
+      deliverHandoffs();
+    }
+  }
+
+  /** Replays the log with a restart before every block, and new functions before every step. */
+  void verifyReplay(Supplier<Topology> topologyFactory) {
+    var replicas = new HashMap<TaskId, TestTask>();
+    Topology current = topology;
+    int currentStepNumber = -1;
+    for (LogEntry entry : log) {
+      if (entry.stepNumber != currentStepNumber) {
+        currentStepNumber = entry.stepNumber;
+        current = topologyFactory.get();
+      }
+      TestTask replica =
+          replicas.computeIfAbsent(entry.task, id -> new TestTask(id, topology, ChainOutput.NONE));
+      replica.restart(current);
+      int stageIndex = Arrays.mismatch(entry.checksums, replica.runBlock(entry.block));
+      if (stageIndex >= 0) {
+        throw createDivergenceError(entry, stageIndex);
+      }
+    }
+  }
+
+  private AssertionError createDivergenceError(LogEntry entry, int stageIndex) {
+    List<String> stageNames =
+        topology.getChain(entry.task).stages().stream().map(Stage::name).toList();
+    return new AssertionError(
+        ("the replay of step %d gave other outputs at '%s', so one of the stages %s is not"
+                + " deterministic. Look for state in a field, the system clock, unseeded"
+                + " randomness, the order of a hash set, or a catch of Error or Throwable.")
+            .formatted(
+                entry.stepNumber,
+                stageNames.get(stageIndex),
+                stageNames.subList(0, stageIndex + 1)));
+  }
+
+  private void deliverHandoffs() {
+    while (!pendingHandoffs.isEmpty()) {
+      TaskId target = pendingHandoffs.keySet().iterator().next();
+      runBlock(target, List.of(), Objects.requireNonNull(pendingHandoffs.remove(target)));
+    }
+  }
+
+  private void runBlock(TaskId task, List<Message> messages, List<Bytes> handoffs) {
+    var block = new TestTask.Block(timeMs, messages, handoffs);
+    int[] checksums = Objects.requireNonNull(tasks.get(task)).runBlock(block);
+    log.add(new LogEntry(stepNumber, task, block, checksums));
+  }
+
+  private final class Output implements ChainOutput {
+    @Override
+    public void appendHandoff(int targetChain, int targetShard, Encoder record) {
+      pendingHandoffs
+          .computeIfAbsent(new TaskId(targetChain, targetShard), _ -> new ArrayList<>())
+          .add(Bytes.wrap(record.toByteArray()));
+    }
+
+    @Override
+    public void appendMessage(String topic, long timestampMs, Encoder message) {
+      onOutput.accept(topic, Message.CODEC.fromByteArray(message.toByteArray()));
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package dev.ebb.testkit;
+
+import dev.ebb.api.Message;
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.cluster.TaskId;
+import dev.ebb.state.StateUnavailableException;
+import dev.ebb.worker.deploy.Topology;
+import dev.ebb.worker.keyed.TaskState;
+import dev.ebb.worker.operator.ChainExecutor;
+import dev.ebb.worker.operator.ChainOutput;
+import java.util.List;
+
+/** One task's production operators over an in-memory store. */
+final class TestTask {
+  /** The inputs that a task processes at one time, as its log would hold them. */
+  record Block(long timeMs, List<Message> messages, List<Bytes> handoffs) {}
+
+  private final TaskId id;
+  private final ChainOutput output;
+  private final InMemoryTaskStore store = new InMemoryTaskStore();
+  private TaskState state = new TaskState(store, List.of());
+  private ChainExecutor executor;
+  private long nextBlockNumber;
+
+  TestTask(TaskId id, Topology topology, ChainOutput output) {
+    this.id = id;
+    this.output = output;
+    executor = new ChainExecutor(id, topology, state, output, List.of());
+  }
+
+  /** Keeps only what a checkpoint holds, and continues with the functions of {@code topology}. */
+  void restart(Topology topology) {
+    store.clearCache();
+    state = new TaskState(store, state.getTableNames());
+    executor = new ChainExecutor(id, topology, state, output, executor.takeSnapshot());
+  }
+
+  long getWakeupTimeMs() {
+    return executor.getWakeupTimeMs();
+  }
+
+  int getStateEntryCount() {
+    return store.getEntryCount();
+  }
+
+  /** Returns, for each of the chain's stages, a checksum of what it sent. */
+  int[] runBlock(Block block) {
+    executor.beginBlock(nextBlockNumber++, block.timeMs);
+    drainExecutor();
+    block.messages.forEach(executor::offerMessage);
+    block.handoffs.forEach(executor::offerHandoff);
+    drainExecutor();
+    return executor.getChecksums();
+  }
+
+  private void drainExecutor() {
+    while (true) {
+      try {
+        executor.drain(() -> false);
+        return;
+      } catch (StateUnavailableException _) {
+        // The store has cached the key, so the repeated call gets further.
+      }
+    }
+  }
+}
