@@ -1,7 +1,11 @@
 package dev.ebb.api;
 
 import dev.ebb.api.codec.Codec;
+import dev.ebb.api.state.ListState;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -25,6 +29,34 @@ public final class KeyedStream<K, T> extends Stream<T> {
         pipeline,
         addStage(name, new Stage.KeyedProcess(Stage.eraseType(function)), codec),
         keyType);
+  }
+
+  /** Adds a stage that reads this stream as its left input, and {@code right} as the other. */
+  public <R, O> KeyedStream<K, O> process(
+      String name, KeyedStream<K, R> right, TwoInputFunction<K, T, R, O> function, Codec<O> codec) {
+    InvalidPipelineException.requireArgument(name, "function", function);
+    Codec<Either> eitherCodec = Either.createCodec(getCodec(), right.getCodec());
+    var marked =
+        new ArrayList<>(TwoInputStages.markInputs(name, this, /* isLeft= */ true, eitherCodec));
+    marked.addAll(TwoInputStages.markInputs(name, right, /* isLeft= */ false, eitherCodec));
+    return new KeyedStream<K, Either>(pipeline, List.copyOf(marked), keyType)
+        .process(name, new TwoInputStages.Dispatcher<>(function), codec);
+  }
+
+  /**
+   * Adds an inner join: one output for each pair of records with the same key that reach the stage
+   * less than {@code within} apart, by the task's time.
+   */
+  public <R, O> KeyedStream<K, O> join(
+      String name,
+      KeyedStream<K, R> right,
+      Duration within,
+      BiFunction<T, R, O> joiner,
+      Codec<O> codec) {
+    InvalidPipelineException.requireArgument(name, "joiner", joiner);
+    var lefts = new ListState.Descriptor<>(name + ".left", getCodec()).withTtl(within);
+    var rights = new ListState.Descriptor<>(name + ".right", right.getCodec()).withTtl(within);
+    return process(name, right, new TwoInputStages.Join<>(lefts, rights, joiner), codec);
   }
 
   /** Returns the records of both streams, each under its own key. */

@@ -140,7 +140,7 @@ public sealed class Stream<T> permits KeyedStream {
     return inputs.stream().map(function).toList();
   }
 
-  private Codec<T> getCodec() {
+  Codec<T> getCodec() {
     return Stage.eraseType(inputs.getFirst().codec());
   }
 }

@@ -26,7 +26,10 @@ final class CheckedKeyedContext extends CheckedContext implements KeyedContext<O
   public <V> ValueState<V> getState(ValueState.Descriptor<V> state) {
     return context.getState(
         new ValueState.Descriptor<>(
-            state.name(), checkCodec(state.codec(), "state", state.name()), state.defaultValue()));
+            state.name(),
+            checkCodec(state.codec(), "state", state.name()),
+            state.defaultValue(),
+            state.ttl()));
   }
 
   @Override
@@ -35,20 +38,24 @@ final class CheckedKeyedContext extends CheckedContext implements KeyedContext<O
         new MapState.Descriptor<>(
             state.name(),
             checkCodec(state.keyCodec(), "the keys in state", state.name()),
-            checkCodec(state.valueCodec(), "state", state.name())));
+            checkCodec(state.valueCodec(), "state", state.name()),
+            state.ttl()));
   }
 
   @Override
   public <V> ListState<V> getState(ListState.Descriptor<V> state) {
     return context.getState(
-        new ListState.Descriptor<>(state.name(), checkCodec(state.codec(), "state", state.name())));
+        new ListState.Descriptor<>(
+            state.name(), checkCodec(state.codec(), "state", state.name()), state.ttl()));
   }
 
   @Override
   public <M> BlobState<M> getState(BlobState.Descriptor<M> state) {
     return context.getState(
         new BlobState.Descriptor<>(
-            state.name(), checkCodec(state.nameCodec(), "the names in state", state.name())));
+            state.name(),
+            checkCodec(state.nameCodec(), "the names in state", state.name()),
+            state.ttl()));
   }
 
   @Override

@@ -12,6 +12,7 @@ import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.worker.deploy.Chain;
 import dev.ebb.worker.deploy.Edge;
+import dev.ebb.worker.deploy.RecordingParameters;
 import dev.ebb.worker.deploy.StageGraph;
 import dev.ebb.worker.deploy.Topology;
 import dev.ebb.worker.operator.ShardSelector;

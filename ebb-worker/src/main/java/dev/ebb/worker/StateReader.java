@@ -12,6 +12,7 @@ import dev.ebb.state.StateUnavailableException;
 import dev.ebb.worker.deploy.Topology;
 import dev.ebb.worker.keyed.BatchKeys;
 import dev.ebb.worker.keyed.StageState;
+import dev.ebb.worker.keyed.StateExpiry;
 import dev.ebb.worker.keyed.TaskState;
 import dev.ebb.worker.operator.ShardSelector;
 import dev.ebb.worker.ownership.TaskTable;
@@ -78,7 +79,8 @@ public final class StateReader {
     var taskState = new TaskState(task.getStore(), task.getTableNames());
     var keys = new BatchKeys(taskState, keyType.codec());
     keys.select(keys.add(key));
-    var state = new StageState(taskState, stageName, keys);
+    var state =
+        new StageState(taskState, stageName, keys, new StateExpiry(taskState, keys, () -> 0));
     try {
       return new StateResult.Found(
           readStates(((Stage.KeyedProcess) stage.operation()).function(), state));

@@ -1,6 +1,8 @@
 package dev.ebb.api.state;
 
 import dev.ebb.api.codec.Codec;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Byte arrays for each key, by name. Unlike a {@link MapState} it cannot list its names; in return
@@ -8,7 +10,23 @@ import dev.ebb.api.codec.Codec;
  */
 public interface BlobState<M> {
   /** Declares a set of byte arrays. */
-  record Descriptor<M>(String name, Codec<M> nameCodec) {}
+  record Descriptor<M>(String name, Codec<M> nameCodec, @Nullable Duration ttl) {
+    public Descriptor {
+      Ttls.validateTtl(name, ttl);
+    }
+
+    public Descriptor(String name, Codec<M> nameCodec) {
+      this(name, nameCodec, null);
+    }
+
+    /**
+     * Returns a descriptor under which each array is deleted {@code timeToLive} after its last
+     * write.
+     */
+    public Descriptor<M> withTtl(Duration timeToLive) {
+      return new Descriptor<>(name, nameCodec, timeToLive);
+    }
+  }
 
   void put(M name, byte[] content);
 

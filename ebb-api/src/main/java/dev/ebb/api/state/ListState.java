@@ -1,12 +1,30 @@
 package dev.ebb.api.state;
 
 import dev.ebb.api.codec.Codec;
+import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A list for each key. Elements are stored separately, so an operation's cost ignores the size. */
 public interface ListState<V> {
   /** Declares a list. */
-  record Descriptor<V>(String name, Codec<V> codec) {}
+  record Descriptor<V>(String name, Codec<V> codec, @Nullable Duration ttl) {
+    public Descriptor {
+      Ttls.validateTtl(name, ttl);
+    }
+
+    public Descriptor(String name, Codec<V> codec) {
+      this(name, codec, null);
+    }
+
+    /**
+     * Returns a descriptor under which each element is deleted {@code timeToLive} after it was
+     * added.
+     */
+    public Descriptor<V> withTtl(Duration timeToLive) {
+      return new Descriptor<>(name, codec, timeToLive);
+    }
+  }
 
   void add(V element);
 

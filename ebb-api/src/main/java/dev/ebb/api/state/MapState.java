@@ -1,13 +1,31 @@
 package dev.ebb.api.state;
 
 import dev.ebb.api.codec.Codec;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A map for each key. Entries are stored separately, so an operation's cost ignores the size. */
 public interface MapState<M, V> {
   /** Declares a map. */
-  record Descriptor<M, V>(String name, Codec<M> keyCodec, Codec<V> valueCodec) {}
+  record Descriptor<M, V>(
+      String name, Codec<M> keyCodec, Codec<V> valueCodec, @Nullable Duration ttl) {
+    public Descriptor {
+      Ttls.validateTtl(name, ttl);
+    }
+
+    public Descriptor(String name, Codec<M> keyCodec, Codec<V> valueCodec) {
+      this(name, keyCodec, valueCodec, null);
+    }
+
+    /**
+     * Returns a descriptor under which each entry is deleted {@code timeToLive} after its last
+     * write.
+     */
+    public Descriptor<M, V> withTtl(Duration timeToLive) {
+      return new Descriptor<>(name, keyCodec, valueCodec, timeToLive);
+    }
+  }
 
   @Nullable V get(M mapKey);
 

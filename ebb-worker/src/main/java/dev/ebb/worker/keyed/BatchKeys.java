@@ -68,6 +68,10 @@ public final class BatchKeys {
     rowKeys.clear();
   }
 
+  Codec<Object> getCodec() {
+    return keyCodec;
+  }
+
   /** Starts a store key in the current key's part of {@code table}. */
   Encoder beginKey(int table) {
     Encoder key = state.beginKey(table);

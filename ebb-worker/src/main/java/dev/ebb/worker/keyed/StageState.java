@@ -5,6 +5,7 @@ import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
 import dev.ebb.api.state.StatePrefetcher;
 import dev.ebb.api.state.ValueState;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one stage in one task, as seen by the current key. */
@@ -12,55 +13,38 @@ public final class StageState implements StatePrefetcher {
   private final TaskState state;
   private final String stageName;
   private final BatchKeys keys;
+  private final StateExpiry expiry;
 
   /** Descriptors and their handles, alternating. A stage has few, so a scan beats hashing. */
   private final Object[] recentHandles = new Object[16];
 
   private int recentHandleCount;
 
-  public StageState(TaskState state, String stageName, BatchKeys keys) {
+  public StageState(TaskState state, String stageName, BatchKeys keys, StateExpiry expiry) {
     this.state = state;
     this.stageName = stageName;
     this.keys = keys;
+    this.expiry = expiry;
   }
 
   public <V> ValueState<V> getHandle(ValueState.Descriptor<V> descriptor) {
     ValueState<V> handle = findHandle(descriptor);
-    return handle != null
-        ? handle
-        : addHandle(
-            descriptor,
-            new StoredValue<>(
-                state,
-                keys,
-                "",
-                stageName + "/" + descriptor.name(),
-                descriptor.codec(),
-                descriptor.defaultValue()));
+    return handle != null ? handle : addHandle(descriptor, createHandle(descriptor));
   }
 
   public <M, V> MapState<M, V> getHandle(MapState.Descriptor<M, V> descriptor) {
     MapState<M, V> handle = findHandle(descriptor);
-    return handle != null
-        ? handle
-        : addHandle(descriptor, new StoredMap<>(openTable("map", descriptor.name()), descriptor));
+    return handle != null ? handle : addHandle(descriptor, createHandle(descriptor));
   }
 
   public <V> ListState<V> getHandle(ListState.Descriptor<V> descriptor) {
     ListState<V> handle = findHandle(descriptor);
-    return handle != null
-        ? handle
-        : addHandle(
-            descriptor, new StoredList<>(openTable("list", descriptor.name()), descriptor.codec()));
+    return handle != null ? handle : addHandle(descriptor, createHandle(descriptor));
   }
 
   public <M> BlobState<M> getHandle(BlobState.Descriptor<M> descriptor) {
     BlobState<M> handle = findHandle(descriptor);
-    return handle != null
-        ? handle
-        : addHandle(
-            descriptor,
-            new StoredBlobs<>(openTable("blob", descriptor.name()), descriptor.nameCodec()));
+    return handle != null ? handle : addHandle(descriptor, createHandle(descriptor));
   }
 
   /** Returns whether a value state that the stage has used lately keeps values outside the rows. */
@@ -84,12 +68,61 @@ public final class StageState implements StatePrefetcher {
 
   @Override
   public <M> void prefetch(MapState.Descriptor<M, ?> descriptor, M mapKey) {
-    ((StoredMap<M, ?>) getHandle(descriptor)).selectMapping(mapKey).addPrefetch(0);
+    if (getHandle(descriptor) instanceof StoredMap<M, ?> map) {
+      map.selectMapping(mapKey).addPrefetch(0);
+    }
   }
 
   @Override
   public <M> void prefetch(BlobState.Descriptor<M> descriptor, M name, int offset) {
-    ((StoredBlobs<M>) getHandle(descriptor)).select(name).addPrefetch(offset);
+    if (getHandle(descriptor) instanceof StoredBlobs<M> blobs) {
+      blobs.select(name).addPrefetch(offset);
+    }
+  }
+
+  private <V> ValueState<V> createHandle(ValueState.Descriptor<V> descriptor) {
+    var stored =
+        new StoredValue<>(
+            state,
+            keys,
+            "",
+            stageName + "/" + descriptor.name(),
+            descriptor.codec(),
+            descriptor.defaultValue());
+    Duration ttl = descriptor.ttl();
+    return ttl == null
+        ? stored
+        : new ExpiringStates.ExpiringValue<>(
+            stored, expiry.openTtl(StateExpiry.Kind.VALUE, stageName, descriptor.name(), ttl));
+  }
+
+  private <M, V> MapState<M, V> createHandle(MapState.Descriptor<M, V> descriptor) {
+    var stored = new StoredMap<>(openTable("map", descriptor.name()), descriptor);
+    Duration ttl = descriptor.ttl();
+    return ttl == null
+        ? stored
+        : new ExpiringStates.ExpiringMap<>(
+            stored,
+            descriptor.keyCodec(),
+            expiry.openTtl(StateExpiry.Kind.MAP, stageName, descriptor.name(), ttl));
+  }
+
+  private <V> ListState<V> createHandle(ListState.Descriptor<V> descriptor) {
+    var stored = new StoredList<>(openTable("list", descriptor.name()), descriptor.codec());
+    Duration ttl = descriptor.ttl();
+    return ttl == null
+        ? stored
+        : new ExpiringStates.ExpiringList<>(
+            stored, expiry.openTtl(StateExpiry.Kind.LIST, stageName, descriptor.name(), ttl));
+  }
+
+  private <M> BlobState<M> createHandle(BlobState.Descriptor<M> descriptor) {
+    var stored = new StoredBlobs<>(openTable("blob", descriptor.name()), descriptor.nameCodec());
+    Duration ttl = descriptor.ttl();
+    return ttl == null
+        ? stored
+        : new ExpiringStates.ExpiringBlobs<>(
+            stored, expiry.openTtl(StateExpiry.Kind.BLOB, stageName, descriptor.name(), ttl));
   }
 
   private KeyedTable openTable(String kind, String stateName) {

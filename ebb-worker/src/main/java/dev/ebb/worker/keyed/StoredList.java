@@ -62,6 +62,23 @@ record StoredList<V>(KeyedTable table, Codec<V> codec) implements ListState<V> {
     setBounds(EMPTY);
   }
 
+  long getLastPosition() {
+    Bounds bounds = getBounds();
+    return bounds.start + bounds.size - 1;
+  }
+
+  /** Removes the element at {@code position} and all before it, if the list has that position. */
+  void removeThrough(long position) {
+    Bounds bounds = getBounds();
+    if (position < bounds.start || position >= bounds.start + bounds.size) {
+      return;
+    }
+    for (long removed = bounds.start; removed <= position; removed++) {
+      selectElement(removed).remove();
+    }
+    setBounds(new Bounds(position + 1, (int) (bounds.start + bounds.size - position - 1)));
+  }
+
   private Bounds getBounds() {
     return table.select().getOrDefault(BOUNDS_CODEC, EMPTY);
   }

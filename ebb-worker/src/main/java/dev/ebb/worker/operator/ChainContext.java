@@ -11,6 +11,7 @@ import dev.ebb.cluster.TaskId;
 import dev.ebb.worker.deploy.Edge;
 import dev.ebb.worker.deploy.Topology;
 import dev.ebb.worker.keyed.BatchKeys;
+import dev.ebb.worker.keyed.StateExpiry;
 import dev.ebb.worker.keyed.TaskState;
 import java.util.Objects;
 import java.util.zip.CRC32C;
@@ -24,6 +25,9 @@ final class ChainContext {
   final TaskId task;
   final Topology topology;
   final TaskState state;
+
+  /** Null if the chain is not keyed. */
+  final @Nullable StateExpiry expiry;
 
   /** Whether every call is undone, and only serves to find out which state it reads. */
   boolean isSpeculative;
@@ -45,6 +49,7 @@ final class ChainContext {
     this.output = output;
     KeyType<Object> keyType = topology.getChain(task).findKeyType();
     keys = keyType == null ? null : new BatchKeys(state, keyType.codec());
+    expiry = keys == null ? null : new StateExpiry(state, keys, () -> timeMs);
   }
 
   Edge getEdge(int id) {

@@ -86,6 +86,7 @@ public final class ChainExecutor {
     }
   }
 
+  /** Starts a block. A {@link #drain} must precede its first input, so that state expires first. */
   public void beginBlock(long blockNumber, long timeMs) {
     chain.blockNumber = blockNumber;
     chain.timeMs = timeMs;
@@ -170,7 +171,7 @@ public final class ChainExecutor {
 
   /** Returns a time before which no timer is due. */
   public long getWakeupTimeMs() {
-    long earliest = Long.MAX_VALUE;
+    long earliest = chain.expiry == null ? Long.MAX_VALUE : chain.expiry.getWakeupTimeMs();
     for (Operator operator : operators) {
       earliest = Math.min(earliest, operator.getWakeupTimeMs());
     }
@@ -193,6 +194,9 @@ public final class ChainExecutor {
   }
 
   private boolean fireTimers(BooleanSupplier shouldYield) {
+    if (chain.expiry != null && chain.expiry.deleteExpiredEntries()) {
+      return true;
+    }
     for (Operator operator : operators) {
       if (operator.fireTimers(shouldYield)) {
         return true;

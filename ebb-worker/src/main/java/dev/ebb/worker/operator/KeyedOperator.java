@@ -36,7 +36,7 @@ final class KeyedOperator extends Operator implements KeyedContext<Object, Objec
     Codec<Object> keyCodec = Objects.requireNonNull(stage.keyType()).codec();
     store = chain.state.getStore();
     keys = chain.getKeys();
-    state = new StageState(chain.state, stage.name(), keys);
+    state = new StageState(chain.state, stage.name(), keys, Objects.requireNonNull(chain.expiry));
     timers = new StageTimers(chain.state, stage.name(), keys, keyCodec);
   }
 

@@ -28,7 +28,8 @@ class StageStateTest {
 
   private final TaskState taskState = TaskStates.openEmptyState();
   private final BatchKeys keys = createKeys();
-  private final StageState state = new StageState(taskState, "stage", keys);
+  private final StageState state =
+      new StageState(taskState, "stage", keys, new StateExpiry(taskState, keys, () -> 0));
   private final Random random = new Random(1);
 
   @Test
@@ -116,7 +117,8 @@ class StageStateTest {
 
   @Test
   void separatesKeysStagesAndKinds() {
-    StageState otherStage = new StageState(taskState, "other", keys);
+    StageState otherStage =
+        new StageState(taskState, "other", keys, new StateExpiry(taskState, keys, () -> 0));
     keys.select(keys.add("a"));
     state.getHandle(VALUE).set(5);
 

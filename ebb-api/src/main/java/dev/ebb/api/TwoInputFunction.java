@@ -1,0 +1,13 @@
+package dev.ebb.api;
+
+/**
+ * A {@link KeyedProcessFunction} over two streams with one key type. Both methods see the same
+ * state and timers. Each stream keeps its order, and they interleave freely.
+ */
+public interface TwoInputFunction<K, L, R, O> {
+  void processLeft(L record, KeyedContext<K, O> context);
+
+  void processRight(R record, KeyedContext<K, O> context);
+
+  default void onTimer(long timeMs, KeyedContext<K, O> context) {}
+}

@@ -1,0 +1,185 @@
+package dev.ebb.worker.keyed;
+
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.state.BlobState;
+import dev.ebb.api.state.ListState;
+import dev.ebb.api.state.MapState;
+import dev.ebb.api.state.ValueState;
+import dev.ebb.state.StateUnavailableException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Deletes the state entries of one task whose time to live has passed. It runs before a block's
+ * records and timers, so a read needs no check, and the result depends only on logged time.
+ *
+ * <p>An entry has a deadline in a table of its state, and one wakeup that is no later. A further
+ * write moves only the deadline. Deletion needs no codec, as the stage may not have named the state
+ * since the task's restart.
+ */
+public final class StateExpiry {
+  /** The kinds of state. The names are stored. */
+  enum Kind {
+    VALUE,
+    MAP,
+    LIST,
+    BLOB
+  }
+
+  /** The time to live of one state. */
+  final class Ttl {
+    private final int deadlineTable;
+    private final long ttlMs;
+
+    private Ttl(int deadlineTable, long ttlMs) {
+      this.deadlineTable = deadlineTable;
+      this.ttlMs = ttlMs;
+    }
+
+    /** Restarts the time to live of the current key's entry {@code encodedName}. */
+    void renewEntry(byte[] encodedName) {
+      var entry = new Entry(deadlineTable, Bytes.wrap(encodedName));
+      long deadlineMs = clock.getAsLong() + ttlMs;
+      Long previousMs = selectDeadline(entry).get(Codecs.LONG);
+      state.put(Codecs.LONG, deadlineMs);
+      if (previousMs == null || previousMs > deadlineMs) {
+        addWakeup(deadlineMs, entry);
+      }
+    }
+  }
+
+  private record Entry(int deadlineTable, Bytes encodedName) {}
+
+  private static final String QUEUE_NAME = "/ttl"; // No stage's name has a slash.
+  private static final String TABLE_PREFIX = "ttl/";
+  private static final Codec<Entry> ENTRY_CODEC = Codecs.ofRecord(Entry.class);
+
+  /** Stands in for any codec whose value ends a store key or a stored value. */
+  private static final Codec<Bytes> REMAINING_BYTES =
+      new Codec<>() {
+        @Override
+        public void encode(Bytes bytes, Encoder encoder) {
+          encoder.writeRaw(bytes.array(), bytes.offset(), bytes.length());
+        }
+
+        @Override
+        public Bytes decode(Decoder decoder) {
+          return decoder.readRaw(decoder.getRemaining());
+        }
+      };
+
+  private final TaskState state;
+  private final BatchKeys keys;
+  private final LongSupplier clock;
+  private final Map<Integer, Consumer<Bytes>> removersByTable = new HashMap<>();
+  private final Encoder wakeup = new Encoder();
+
+  /** Null until the task has a state with a time to live. */
+  private @Nullable WakeupQueue queue;
+
+  public StateExpiry(TaskState state, BatchKeys keys, LongSupplier clock) {
+    this.state = state;
+    this.keys = keys;
+    this.clock = clock;
+    if (state.getTableNames().stream().anyMatch(name -> name.startsWith(TABLE_PREFIX))) {
+      queue = new WakeupQueue(state, QUEUE_NAME);
+    }
+  }
+
+  /** Returns a time before which nothing expires. */
+  public long getWakeupTimeMs() {
+    return queue == null ? Long.MAX_VALUE : queue.getEarliestDueTimeMs();
+  }
+
+  /**
+   * Handles a few due wakeups in a transaction of its own, and returns false if there were none.
+   * Call it only when no record is in the chain.
+   */
+  public boolean deleteExpiredEntries() {
+    if (queue == null) {
+      return false;
+    }
+    try {
+      WakeupQueue.Chunk chunk = queue.takeDueChunk(clock.getAsLong());
+      if (chunk == null) {
+        return false;
+      }
+      keys.clear();
+      for (var decoder = new Decoder(chunk.wakeups()); decoder.getRemaining() > 0; ) {
+        keys.select(keys.add(keys.getCodec().decode(decoder)));
+        expireEntry(ENTRY_CODEC.decode(decoder));
+      }
+    } catch (StateUnavailableException e) {
+      state.getStore().rollback();
+      throw e;
+    }
+    state.getStore().commit();
+    return true;
+  }
+
+  Ttl openTtl(Kind kind, String stageName, String stateName, Duration ttl) {
+    if (queue == null) {
+      queue = new WakeupQueue(state, QUEUE_NAME);
+    }
+    String tableName = TABLE_PREFIX + kind.name() + "/" + stageName + "/" + stateName;
+    return new Ttl(state.openTable(tableName), ttl.toMillis());
+  }
+
+  private void expireEntry(Entry entry) {
+    Long deadlineMs = selectDeadline(entry).get(Codecs.LONG);
+    if (deadlineMs == null) {
+      return;
+    }
+    if (deadlineMs > clock.getAsLong()) {
+      addWakeup(deadlineMs, entry);
+    } else {
+      state.remove();
+      removersByTable
+          .computeIfAbsent(entry.deadlineTable, this::createRemover)
+          .accept(entry.encodedName);
+    }
+  }
+
+  private Consumer<Bytes> createRemover(int deadlineTable) {
+    String[] parts = state.getTableNames().get(deadlineTable).split("/", 4);
+    var stage = new StageState(state, parts[2], keys, this);
+    String name = parts[3];
+    return switch (Kind.valueOf(parts[1])) {
+      case VALUE -> {
+        var value =
+            stage.getHandle(new ValueState.Descriptor<>(name, REMAINING_BYTES, Bytes.EMPTY));
+        yield _ -> value.clear();
+      }
+      case MAP ->
+          stage.getHandle(new MapState.Descriptor<>(name, REMAINING_BYTES, REMAINING_BYTES))
+              ::remove;
+      case LIST -> {
+        var list =
+            (StoredList<?>) stage.getHandle(new ListState.Descriptor<>(name, REMAINING_BYTES));
+        yield position -> list.removeThrough(Codecs.LONG.decode(new Decoder(position)));
+      }
+      case BLOB -> stage.getHandle(new BlobState.Descriptor<>(name, REMAINING_BYTES))::remove;
+    };
+  }
+
+  private void addWakeup(long dueTimeMs, Entry entry) {
+    wakeup.clear();
+    keys.getCodec().encode(keys.getCurrent(), wakeup);
+    ENTRY_CODEC.encode(entry, wakeup);
+    Objects.requireNonNull(queue).add(dueTimeMs, wakeup);
+  }
+
+  private TaskState selectDeadline(Entry entry) {
+    keys.beginKey(entry.deadlineTable).writeBytes(entry.encodedName);
+    return state;
+  }
+}
