@@ -42,11 +42,4 @@ at the same time, on separate CPUs.
 
 ## A task on a new JVM
 
-Under forced scaling at 20,000 positions/s, most scale-outs put p99 at 1 to 3 s for some seconds. The new
-workers were fully busy with a few thousand events a second: they were still interpreting.
-
-The migration's target now runs a recent block of the task, with every call undone, for 20,000 records or
-2 s per chain. In four scale-outs with that, p99 stayed at or below 106 ms. The comparison is not clean: those
-moved two tasks to one new worker, and the earlier ones up to ten to each of two.
-
-Not tried: an ahead-of-time cache, which would also shorten the 4 s that a worker takes to start.
+See [moving-tasks-to-a-new-jvm.md](moving-tasks-to-a-new-jvm.md).

@@ -1,0 +1,49 @@
+# Moving tasks to a new JVM
+
+## Problem
+
+A new worker on one core needs about 13 CPU-seconds of compilation, and its code is three to five times slower
+until then. Under forced scaling, most scale-outs put p99 at 1 to 3 s on one machine, and at 6 to 11 s on VMs.
+
+## A warm-up that the migration waits for
+
+The first fix had the target run a recent block, with every call undone, for 20,000 records or 2 s per chain before
+the pause. It looked good on the light profile, in a comparison that was not clean. It then took `ebb demo` from a
+p99 of 204 ms to 3,162 ms.
+
+The suspicion was that the warm-up starved the target's loop. The harm was on the other side: at 100 µs a record
+every chain took its full 2 s, each held one of a source's three migration slots, and the sources stayed overloaded
+on a rising load. A second suspect, the lookahead, ran up to 8,192 such records twice for one short wait.
+
+The runs below used the demo's workload on three 8-core VMs: 3 to 6 workers, a ramp from 3,000 to 30,000 positions/s
+in 45 s, and the `work.*` values of a 100 µs position. A VM's speed varies by up to 2x, so compare within a column.
+
+| Alert p99 of the run, ms | VM 1 | VM 2 | VM 3 |
+| --- | --- | --- | --- |
+| The warm-up and the lookahead | 799 | 579 | 352 |
+| Without the warm-up | 195 | 178 | |
+| Without the lookahead | 458 | 339 | 929 |
+| Without both | | | 399 |
+| A warm-up that ends at half of the source's speed, or after 1 s; a bounded lookahead | 615 | 203 | 413 |
+
+The warm-up was the cause, and the lookahead's effect is within the noise. The lookahead now takes no more time than
+the task has waited. The shorter warm-up still delayed the first move by up to 1.5 s. On a saturated target it got one
+short pass per turn of the loop, so its 1 s of CPU took 15 s, and a migration timed out.
+
+## What a new worker spends its time on
+
+These runs are described in [cold-files-after-migration.md](cold-files-after-migration.md). Three truck tasks arrived
+on each new worker within a second, after a copy of 8 s during which it was half idle. It was then saturated for 20
+to 60 s at 12,000 positions/s, with the loop at 45 to 53% of the core. Once compiled, the same load took 11 to 13%.
+
+| Change | Result | Kept |
+| --- | --- | --- |
+| C2 at nice 10 | A saturated worker gave C2 5% of its core, and one stayed saturated for a minute. The worst 5 s had a p99 of 6.5 s, and 11 s without it on other VMs. | no |
+| C2 at nice 5, with the gate | 683 ms while tasks arrived, and 757 ms without it on other VMs. | no |
+| The gate: one task at a time while the load is over 55% | See the table there. A scale-out takes 15 to 25 s instead of 9 s. | yes |
+| The warm-up during the copy, only on a worker without tasks, and nothing waits for it | C2 got 35% of the core before the first task. Its effect on latency was not isolated. | yes |
+| Established writers keep their logs off new workers | See the table there. | yes |
+
+The gate yields to a source that is busier than the target, so it never holds back the relief of an overload.
+
+Not tried here: an ahead-of-time cache with method profiles, and warming the gateway and the log with synthetic traffic.
