@@ -19,6 +19,9 @@ final class ArrivalGate {
   /** How long after its first task a JVM counts as new. */
   private static final long WARM_UP_NANOS = Duration.ofSeconds(45).toNanos();
 
+  /** A busier source does not wait, since its own backlog would cost more than the target's. */
+  static final double MAX_WAITING_SOURCE_LOAD = 0.75;
+
   static final Duration MAX_WAIT = Duration.ofSeconds(18);
 
   private record Arrival(LoadShares source, long deadlineNanos, Runnable action) {}

@@ -85,7 +85,7 @@ final class InboundMigration {
   }
 
   void requestAdmission(LoadShares load, ArrivalGate gate) {
-    gate.whenAdmitted(load, () -> connection.send(new MigrationMessage.Ready()));
+    gate.whenAdmitted(load, () -> connection.send(new MigrationMessage.Admitted()));
   }
 
   /** From here on only the command's outcome decides, so {@link #cancel} must not follow. */

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The messages of one migration, which has a connection of its own. Closing it aborts. */
 sealed interface MigrationMessage {
   Protocol<MigrationMessage> PROTOCOL =
-      new Protocol<>("migration", 3, Codecs.ofSealed(MigrationMessage.class));
+      new Protocol<>("migration", 4, Codecs.ofSealed(MigrationMessage.class));
 
   /** Asks the target to open the task's store. It can fetch the runs from {@code source}. */
   record Offer(TaskId task, int epoch, Incarnation target, Address source, List<RunFile> runs)
@@ -48,6 +48,8 @@ sealed interface MigrationMessage {
 
   /** Precedes the pause. The target answers once it has room for the task. */
   record AdmissionRequest(LoadShares load) implements MigrationMessage {}
+
+  record Admitted() implements MigrationMessage {}
 
   /** Says that the task runs on the target. */
   record Resumed() implements MigrationMessage {}

@@ -37,6 +37,7 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
   private static final Duration SPILL_POLL_INTERVAL = Duration.ofMillis(1);
   private static final Duration COPY_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration ADMISSION_TIMEOUT = ArrivalGate.MAX_WAIT.plusSeconds(5);
+  private static final Duration LOAD_POLL_INTERVAL = Duration.ofMillis(250);
   private static final Duration PAUSE_TIMEOUT = Duration.ofMillis(800);
 
   /** The handover is one message, and one block's outputs can exceed the outbox's limit. */
@@ -67,6 +68,7 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
   private long offerNanos;
   private boolean hasSentSample;
   private boolean hasRequestedAdmission;
+  private boolean isAwaitingAdmission;
   private long nextChunkNanos;
   private long freezeNanos;
   private long handoverNanos;
@@ -106,6 +108,8 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
   public void onMessage(Connection<MigrationMessage> source, MigrationMessage message) {
     if (message instanceof MigrationMessage.Ready && step == Step.COPYING) {
       pacer.runAt(nextChunkNanos, this::continueCopy);
+    } else if (message instanceof MigrationMessage.Admitted) {
+      endAdmissionWait();
     } else if (message instanceof MigrationMessage.Resumed && step == Step.HANDED_OVER) {
       recordMove();
       end();
@@ -174,6 +178,8 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
       copy.renewBudget();
       setTimeout(ADMISSION_TIMEOUT);
       send(new MigrationMessage.AdmissionRequest(load.get()));
+      isAwaitingAdmission = true;
+      endAdmissionWaitIfBusy();
     } else if (copy.hasConverged()) {
       copy.endThrottling();
       setTimeout(COPY_TIMEOUT);
@@ -181,6 +187,21 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
     } else if (trySendChunk(
         copy, copy.hasBudget() ? Pace.PACED : Pace.UNPACED, this::continueCopy)) {
       setTimeout(copy.isThrottling() ? PAUSE_TIMEOUT : COPY_TIMEOUT);
+    }
+  }
+
+  private void endAdmissionWaitIfBusy() {
+    if (load.get().workerLoad() > ArrivalGate.MAX_WAITING_SOURCE_LOAD) {
+      endAdmissionWait();
+    } else if (isAwaitingAdmission && step == Step.COPYING) {
+      worker.loop().schedule(LOAD_POLL_INTERVAL, this::endAdmissionWaitIfBusy);
+    }
+  }
+
+  private void endAdmissionWait() {
+    if (isAwaitingAdmission) {
+      isAwaitingAdmission = false;
+      continueCopy();
     }
   }
 
