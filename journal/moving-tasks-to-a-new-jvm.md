@@ -40,7 +40,7 @@ to 60 s at 12,000 positions/s, with the loop at 45 to 53% of the core. Once comp
 | --- | --- | --- |
 | C2 at nice 10 | A saturated worker gave C2 5% of its core, and one stayed saturated for a minute. The worst 5 s had a p99 of 6.5 s, and 11 s without it on other VMs. | no |
 | C2 at nice 5, with the gate | 683 ms while tasks arrived, and 757 ms without it on other VMs. | no |
-| The gate: one task at a time while the load is over 55% | See the table there. A scale-out takes 15 to 25 s instead of 9 s. | yes |
+| The gate: one task at a time while the load is over 55% | See the table there. A scale-out takes 18 to 28 s instead of about 12 s. | yes |
 | The warm-up during the copy, only on a worker without tasks, and nothing waits for it | C2 got 35% of the core before the first task. Its effect on latency was not isolated. | yes |
 | Established writers keep their logs off new workers | See the table there. | yes |
 
