@@ -1,10 +1,10 @@
 # The planner's estimators and controllers
 
 **Problem.** Follow a load that changes 13-fold in a day, on workers whose costs are unknown, partly
-invisible to the process, and 3 to 10 times too high for their first seconds. `docs/planner.md` describes
-the result. This entry says why it has that shape.
+invisible to the process, and 3 to 10 times too high for their first seconds. This half describes
+the first version. [The second half](#the-redesign-after-real-runs) describes the present one.
 
-Every number here comes from the synthetic cluster in `ebb-planner`'s tests: a fluid model with instant
+Every number in this half comes from the synthetic cluster in `ebb-planner`'s tests: a fluid model with instant
 migrations, written by the same author as the planner. It shows that the control loop is stable. It says
 nothing about real costs, and the constants have not been tuned on a real cluster.
 
@@ -49,3 +49,52 @@ foresee that; the daily pattern could. There is no comparison with an offline se
 
 With 1,000 workers and 20,000 tasks, 90 plans that included a repacking and a large scale-in took 99 to
 818 ms, median 191 ms (one run, on a busy 32-core AMD EPYC machine).
+
+# The redesign after real runs
+
+A `PlannerFactory` that logged every report and plan recorded the runs. Each figure is one run, on
+one-core AMD EPYC VMs behind a user-space tunnel unless it says otherwise, and the engine changed between runs, so
+the gains are not separated from each other.
+
+## What the recordings showed
+
+| Observation | Consequence |
+|---|---|
+| The input rate varies by 1% a second, but a worker's load by about 8% | The trend needs little smoothing, and loads need 8 s |
+| "Throttled" means a late acknowledgement. It appeared at 430 ms of latency, whereas the admitted rate followed the offered one up to 4 s | Throttling alone hides nothing. An episode needs a saturated worker with a backlog. |
+| Wall-clock execution of one chain ranged from 51 to 110 µs a record across workers, as other threads shared the core | Execution is scaled to the loop's CPU time |
+| Ten workers of the heavy profile missed 300 ms at 70 to 75% load, with flush intervals of 32 and of 55 ms | The latency of outputs steers the target, and no constant does |
+| A new worker compiles for 40 to 50% of its core for about 8 s, while its code is only about 1.2 times slower | The eightfold assumed slowdown became a reserve for the compiler |
+| The fit puts a message at 380 to 530 µs, and a task at 0.2 to 0.4% of a core | Links and the number of shards decide the count on VMs |
+
+## Choices
+
+- **The count comes from rehearsing moves**, not from an ideal packing, which single moves often cannot reach.
+  The packing still caps the growth, and answers `ebb plan --rate`.
+- **The compiler runs at nice 5.** With 3 to 7 pinned workers on one machine, the worst window of the morning ramp
+  was 880 ms by the workers' own measure at normal priority, and 180 ms in the first run after this and the trend's
+  repair. The default benchmark, run side by side: 145,567 events per CPU-second and p99 152 ms at normal priority,
+  141,735 and 144 ms niced.
+- **The pattern is the lag at which the history repeats**, so no period is assumed. The history halves its resolution
+  when it is full, which bounds it to 2,048 values in Raft.
+
+## What failed
+
+| Version | What happened | Now |
+|---|---|---|
+| A pattern from any similar lag | A preload followed by a flat night predicted a second preload, again and again | The repeated part must itself vary |
+| A cold worker's slowdown applied to its fixed load too | The fit had put the first three nodes' overhead into the base load (0.33), so new workers looked 68% busy and stayed empty: 5 of 14, with p99 at 44 s | A cost per task, equations from idle workers, and an empty worker always takes a first task |
+| Any saturated second suspended the trend | On VMs that is most seconds of a ramp, so workers came late: p99 7 s | A stricter episode, medians of blocks, and a slope that outlasts a stall |
+| Loads predicted from arrival rates alone | Backpressure hid a worker's true rate: predicted 62 to 75%, saturated for 30 s | A saturated worker's load grows by 0.05 a report |
+| Repacking for a predicted gain of 0.05 | About 55 moves, windows of 0.5 and 1.5 s, and no visible gain | 0.09, and not while the rate rises |
+| Short flush intervals during every migration | In the synthetic cluster with over 100 workers, links then saturated everything: 0.1 million records/s instead of 11 million | The interval stays long where links take 40% of a worker |
+| Scale-in judged at the long flush interval of a calm cluster | 8 to 6 workers put two at 86 to 90%, and p99 at 1.8 s | A margin for the shorter interval, and for removing several. Not measured on a real cluster. |
+
+Not tried: the producers' timestamps, which would show the offered rate and the backlog during throttling.
+
+## What each cost term gains
+
+Few ablations have run, each once, on the fan-out pipeline at 54,000 records/s. The full model settled on 7 workers
+in 74 s, with 2 moves in the last minute and p99 309 ms. Without messages it was still moving after 150 s (36 moves,
+333 ms). Without the cost per task it settled on 7 with 513 ms. The other terms have no measured gain. The handoff
+terms were under 1% of a worker in the heavy profile, and the residual absorbs whatever an omitted term leaves.

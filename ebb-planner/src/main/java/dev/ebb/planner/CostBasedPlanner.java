@@ -26,8 +26,8 @@ public final class CostBasedPlanner implements Planner {
   /** The time after a catch-up during which the cluster does not scale in. */
   private static final double CATCH_UP_COOLDOWN_SECONDS = 5;
 
-  /** The load at which workers run while they catch up. */
-  private static final double CATCH_UP_LOAD = 0.95;
+  /** The load at which workers run while they catch up, relative to the target load. */
+  private static final double CATCH_UP_LOAD_RATIO = 1.15;
 
   /** If links take this much of a worker, a shorter flush interval would saturate it. */
   private static final double CRITICAL_LINK_LOAD = 0.4;
@@ -210,7 +210,7 @@ public final class CostBasedPlanner implements Planner {
     double rate =
         sample.isColdStart() || hasHotTask
             ? demand.getCurrentRate()
-            : chooseRate(nowSeconds, meanLoad, policy, situation.limits());
+            : chooseRate(nowSeconds, meanLoad, policy);
     requirement = new Sizer(rate, situation).computeRequirement(workerCount.getCount());
     workerCount.updateCount(
         nowSeconds,
@@ -222,15 +222,14 @@ public final class CostBasedPlanner implements Planner {
   }
 
   /** Returns the rate to size the cluster for, given the running workers' {@code meanLoad}. */
-  private double chooseRate(
-      double nowSeconds, double meanLoad, ScalingPolicy policy, LoadLimits limits) {
+  private double chooseRate(double nowSeconds, double meanLoad, ScalingPolicy policy) {
     double arrivalSeconds = Rates.toSeconds(policy.provisioningDelay()) + HANDOVER_SECONDS;
 
     double waitSeconds = Math.max(0, arrivalSeconds - (nowSeconds - lastSustainedSeconds));
     double catchUpRate = demand.computeCatchUpRate(1 - 1 / Math.max(1, meanLoad), waitSeconds);
     return Math.max(
         demand.forecastRateWithMargin(arrivalSeconds + WARM_UP_SECONDS),
-        catchUpRate * limits.targetLoad() / CATCH_UP_LOAD);
+        catchUpRate / CATCH_UP_LOAD_RATIO);
   }
 
   private Explanation createExplanation(Placement placement, Situation situation) {

@@ -25,6 +25,7 @@ final class LatencyController {
   private static final double INITIAL_TARGET = 0.73;
   private static final double MIN_TARGET = 0.6;
   private static final double MAX_TARGET = 0.86;
+  private static final double MAX_SCALE_IN_MARGIN = 0.06;
   private static final double DECREASE_PER_SECOND = 0.003;
   private static final double MAX_INCREASE_PER_SECOND = 0.004;
 
@@ -74,7 +75,8 @@ final class LatencyController {
   }
 
   LoadLimits getLimits() {
-    return new LoadLimits(targetLoad);
+    double addedLoad = messageLoad * Math.max(0, flushFactor / DISTURBED_FLUSH_FACTOR - 1);
+    return new LoadLimits(targetLoad, targetLoad - Math.min(addedLoad, MAX_SCALE_IN_MARGIN));
   }
 
   Duration getFlushInterval(Duration latencyLimit) {

@@ -9,7 +9,7 @@ import java.util.Optional;
  * @param rate the requested rate, or a lower one if {@code isLimitedByMessaging}
  */
 record Packing(double rate, List<Bin> bins, boolean isLimitedByMessaging) {
-  private static final int BISECTION_STEPS = 6;
+  private static final int BISECTION_STEPS = 5;
 
   /** Packs to the target load. The result has no bins if no rate fits at all. */
   static Packing compute(double rate, Situation situation) {
@@ -19,7 +19,8 @@ record Packing(double rate, List<Bin> bins, boolean isLimitedByMessaging) {
     }
     var best = new Packing(0, List.of(), true);
     double highRate = rate;
-    for (int step = 0; step < BISECTION_STEPS; step++) {
+    // The rate is halved until it fits, and the steps count from there.
+    for (int step = 0; step < BISECTION_STEPS && highRate > 1; step += best.rate() > 0 ? 1 : 0) {
       double middleRate = (best.rate() + highRate) / 2;
       bins = packTasks(middleRate, situation);
       if (bins.isPresent()) {

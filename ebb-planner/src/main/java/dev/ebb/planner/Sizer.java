@@ -16,6 +16,8 @@ final class Sizer {
   /** The fit is unreliable far from the present count, so a larger scale-in takes several steps. */
   private static final double MAX_REMOVED_FRACTION = 0.45;
 
+  private static final double MULTIPLE_REMOVAL_MARGIN = 0.04;
+
   /** Bounds the time of one plan. A large cluster finds its count over several. */
   private static final int MAX_REHEARSED_TASK_COUNT = 20_000;
 
@@ -69,7 +71,7 @@ final class Sizer {
     int presentCount = present.getBins().size();
     double spareFixedLoad =
         present.getModel().getFixedLoad() / situation.pool().getSpareCapacity().speed();
-    double spareLoad = presentCount * limits.targetLoad() - present.summarizeLoads().getSum();
+    double spareLoad = presentCount * limits.scaleInLoad() - present.summarizeLoads().getSum();
     double surplus = spareLoad / Math.max(0.5, limits.targetLoad() - spareFixedLoad / 2);
     surplus = Math.min(surplus, MAX_REMOVED_FRACTION * presentCount);
     Placement fewer = null;
@@ -81,8 +83,10 @@ final class Sizer {
       if (count >= presentCount) {
         break;
       }
-      Placement placement = arrangeTasks(count, limits.targetLoad());
-      if (placement.sumExcess(limits.targetLoad()) <= EXCESS_TOLERANCE) {
+      double limit =
+          limits.scaleInLoad() - (presentCount - count > 1 ? MULTIPLE_REMOVAL_MARGIN : 0);
+      Placement placement = arrangeTasks(count, limit);
+      if (placement.sumExcess(limit) <= EXCESS_TOLERANCE) {
         return createRequirement(count, fewer, false);
       }
       fewer = placement;

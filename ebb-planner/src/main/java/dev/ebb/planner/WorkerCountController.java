@@ -14,10 +14,15 @@ final class WorkerCountController {
   private static final double SCALE_IN_DELAY_SECONDS = 6;
   private static final double MAX_SCALE_IN_DELAY_SECONDS = 768;
   private static final double BACKOFF_FACTOR = 4;
+  private static final double STEADY_FRACTION = 0.2;
   private static final double LARGE_SURPLUS = 0.2;
   private static final double SIMILAR_RATE_TOLERANCE = 0.06;
 
-  private record Entry(double seconds, double rate, int count) {}
+  private record Entry(double seconds, double rate, int count) {
+    boolean hasSimilarRate(double otherRate) {
+      return Math.abs(otherRate - rate) <= SIMILAR_RATE_TOLERANCE * rate;
+    }
+  }
 
   /** The recent requirements, newest first. */
   private final Deque<Entry> history = new ArrayDeque<>();
@@ -28,6 +33,9 @@ final class WorkerCountController {
 
   /** The latest scale-in, for as long as the rate stays similar. */
   private @Nullable Entry lastScaleIn;
+
+  /** The entry since which the rate has stayed similar. */
+  private Entry steadyStart = new Entry(0, 0, 0);
 
   int getCount() {
     return count;
@@ -43,11 +51,13 @@ final class WorkerCountController {
     while (nowSeconds - history.getLast().seconds() > 2 * MAX_SCALE_IN_DELAY_SECONDS) {
       history.removeLast();
     }
-    if (lastScaleIn != null
-        && Math.abs(rate - lastScaleIn.rate()) > SIMILAR_RATE_TOLERANCE * lastScaleIn.rate()) {
+    if (lastScaleIn != null && !lastScaleIn.hasSimilarRate(rate)) {
       lastScaleIn = null;
       wasReversed = false;
       scaleInDelaySeconds = SCALE_IN_DELAY_SECONDS;
+    }
+    if (!steadyStart.hasSimilarRate(rate)) {
+      steadyStart = history.getFirst();
     }
     boolean isUrgent = requiredCount > (1 + URGENT_SHORTAGE) * count;
     double confirmationSeconds = isUrgent ? Double.MIN_NORMAL : SCALE_OUT_DELAY_SECONDS;
@@ -59,7 +69,12 @@ final class WorkerCountController {
       }
     } else if (canScaleIn) {
       int recentCount = summarizeCounts(nowSeconds, SCALE_IN_DELAY_SECONDS).getMax();
-      int lastingCount = summarizeCounts(nowSeconds, scaleInDelaySeconds).getMax();
+      // Otherwise noise would sooner or later tip a steady cluster that almost fits one fewer.
+      double steadyDelaySeconds =
+          Math.min(
+              STEADY_FRACTION * (nowSeconds - steadyStart.seconds()), MAX_SCALE_IN_DELAY_SECONDS);
+      int lastingCount =
+          summarizeCounts(nowSeconds, Math.max(scaleInDelaySeconds, steadyDelaySeconds)).getMax();
       if (count - recentCount >= Math.max(wasReversed ? 2 : 1, LARGE_SURPLUS * count)) {
         count = recentCount;
         lastScaleIn = history.getFirst();

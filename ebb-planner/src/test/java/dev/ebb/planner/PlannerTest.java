@@ -104,6 +104,13 @@ class PlannerTest {
   }
 
   @Test
+  void estimatesNothingBeforeItHasCosts() {
+    assertThat(
+            planner.estimateCapacity(1_000, new ClusterSnapshot(List.of(), 0, Map.of(), 0), policy))
+        .isEmpty();
+  }
+
+  @Test
   void rejectsAMaximumBelowTheMinimum() {
     assertThatThrownBy(() -> SyntheticCluster.createPolicy(3, 2))
         .hasMessageContaining("minWorkers=3 and maxWorkers=2");

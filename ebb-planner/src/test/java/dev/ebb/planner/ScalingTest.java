@@ -48,14 +48,16 @@ class ScalingTest {
   void estimatesTheWorkersForAnotherRate() {
     var cluster = new SyntheticCluster(Workload.createHeavy(64), 3, 64, 14);
     cluster.runAtRate(300, 40_000);
-    assertThat(cluster.plan.explanation().loadWithOneFewer())
-        .isGreaterThan(cluster.plan.explanation().targetLoad());
+    assertThat(cluster.plan.explanation().loadWithOneFewer()).isGreaterThan(0.75);
 
     CapacityEstimate estimate = cluster.estimateCapacity(150_000);
+    CapacityEstimate impossible = cluster.estimateCapacity(1e12);
 
     cluster.runAtRate(400, 150_000);
     assertThat(estimate.workerCount()).isCloseTo(cluster.workers.size(), within(1));
     assertThat(estimate.limit()).isNull();
+    assertThat(impossible.limit()).isNotNull();
+    assertThat(impossible.workerCount()).isGreaterThan(estimate.workerCount());
   }
 
   @Test

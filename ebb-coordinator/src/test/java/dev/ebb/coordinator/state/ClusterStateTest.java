@@ -222,6 +222,8 @@ class ClusterStateTest {
     assertAccepted(new TransferTask(TASK, 1, B, 10, 0));
     assertAccepted(new Command.SetWorkerCount(4));
     assertAccepted(new Command.RecordUsage(1234, 56));
+    assertAccepted(new Command.RecordRate(10_000, 700));
+    assertAccepted(new Command.RecordRate(20_000, 900));
     ClusterState original = state;
     state = ClusterState.fromSnapshot(original.createSnapshot());
     for (Command command :
@@ -233,6 +235,7 @@ class ClusterStateTest {
       assertThat(state.createSnapshot()).isEqualTo(original.createSnapshot());
     }
     assertThat(state.getFixedWorkerCount()).isEqualTo(4);
+    assertThat(state.getRateHistory().rates()).containsExactly(700.0, Double.NaN, 900.0);
   }
 
   @Test
