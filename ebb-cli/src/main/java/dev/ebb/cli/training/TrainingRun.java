@@ -20,8 +20,8 @@ import java.util.stream.IntStream;
  */
 public final class TrainingRun {
   private static final String HOST = "127.0.0.1";
-  private static final int NODE_COUNT = 3;
-  private static final List<String> WORKLOAD = List.of("--seed=1", "--trucks=1000");
+  private static final int CLUSTER_SIZE = 3;
+  private static final List<String> WORKLOAD = List.of("--seed=1", "--trucks=2000");
   private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(3);
 
   private final Path directory;
@@ -47,17 +47,17 @@ public final class TrainingRun {
   private void runCluster() throws IOException, InterruptedException {
     runCommand(WORKLOAD, "bench", "fences", "--output=" + fencesFile);
     String coordinators =
-        IntStream.rangeClosed(1, NODE_COUNT)
+        IntStream.rangeClosed(1, CLUSTER_SIZE)
             .mapToObj(id -> id + "=" + new Address(HOST, findFreePort()))
             .collect(Collectors.joining(","));
-    for (int id = 1; id <= NODE_COUNT; id++) {
+    for (int id = 1; id <= CLUSTER_SIZE; id++) {
       startNode(id, coordinators);
     }
     String url = "--url=http://" + new Address(HOST, httpPort);
     String bootstrap = "--bootstrap=" + new Address(HOST, kafkaPort);
     runCommand(
-        WORKLOAD, "bench", "run", url, bootstrap, "--rate=2000", "--warm-up=0s", "--duration=3s");
-    runCommand(List.of(url), "drain", Integer.toString(NODE_COUNT));
+        WORKLOAD, "bench", "run", url, bootstrap, "--rate=30000", "--warm-up=0s", "--duration=15s");
+    runCommand(List.of(url), "drain", Integer.toString(CLUSTER_SIZE));
   }
 
   private void startNode(int id, String coordinators) {
@@ -71,11 +71,11 @@ public final class TrainingRun {
       "--data=" + directory.resolve("node-" + id),
       "--store=" + directory.resolve("store"),
       "--cores=1",
-      "--memory=16m",
+      "--memory=64m",
       "--pipeline=fleet",
       "--param=fences=" + fencesFile,
-      "--workers=" + NODE_COUNT,
-      "--shards=" + NODE_COUNT
+      "--workers=" + CLUSTER_SIZE,
+      "--shards=" + CLUSTER_SIZE
     };
     Thread.ofPlatform().daemon().start(() -> Main.main(arguments));
   }
