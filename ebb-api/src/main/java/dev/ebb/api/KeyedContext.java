@@ -24,4 +24,9 @@ public interface KeyedContext<K, O> extends Context<O> {
   void setTimer(long timeMs);
 
   void deleteTimer(long timeMs);
+
+  /** Returns the event time before which no more records are expected. It never goes back. */
+  default long getWatermarkMs() {
+    throw new IllegalStateException("only a function whose usesEventTime is true has a watermark");
+  }
 }

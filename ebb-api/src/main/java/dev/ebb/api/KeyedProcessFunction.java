@@ -17,6 +17,14 @@ public interface KeyedProcessFunction<K, I, O> {
    */
   default void prefetchState(I record, StatePrefetcher prefetcher) {}
 
+  /**
+   * Returns whether timers fire when {@link KeyedContext#getWatermarkMs} reaches their time, and
+   * not by the task's time. All inputs must then have passed {@link Stream#trackEventTime}.
+   */
+  default boolean usesEventTime() {
+    return false;
+  }
+
   /** Runs once for each timer, under the key that set it. */
   default void onTimer(long timeMs, KeyedContext<K, O> context) {}
 }

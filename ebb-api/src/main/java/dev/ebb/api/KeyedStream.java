@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /**
  * A stream whose records each have a key. A stage's outputs keep the key of the input that caused
@@ -57,6 +58,15 @@ public final class KeyedStream<K, T> extends Stream<T> {
     var lefts = new ListState.Descriptor<>(name + ".left", getCodec()).withTtl(within);
     var rights = new ListState.Descriptor<>(name + ".right", right.getCodec()).withTtl(within);
     return process(name, right, new TwoInputStages.Join<>(lefts, rights, joiner), codec);
+  }
+
+  /**
+   * Divides each key's records into windows. All of them must have passed {@link #trackEventTime}.
+   *
+   * @param timeSelector returns a record's event time, in milliseconds since 1970
+   */
+  public WindowedStream<K, T> window(Windows windows, ToLongFunction<T> timeSelector) {
+    return new WindowedStream<>(this, windows, timeSelector, null);
   }
 
   /** Returns the records of both streams, each under its own key. */

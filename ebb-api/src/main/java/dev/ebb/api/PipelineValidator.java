@@ -2,6 +2,7 @@ package dev.ebb.api;
 
 import java.util.HashMap;
 import java.util.List;
+import java.util.TreeSet;
 
 /** Finds the mistakes that show only in the finished graph. */
 final class PipelineValidator {
@@ -29,12 +30,63 @@ final class PipelineValidator {
       }
       validateSideOutputs(stage, readers);
       validateKeys(stage);
+      if (stage.operation() instanceof Stage.EventTime) {
+        validatePartitionOrder(stage);
+      } else if (stage.usesEventTime()) {
+        validateWatermarkPaths(stage);
+        validateLateOutput(stage, readers);
+      }
+    }
+  }
+
+  /** After a handoff, a slow or recovering partition would look like disorder. */
+  private void validatePartitionOrder(Stage tracker) {
+    for (Stage stage = tracker; !stage.inputs().isEmpty(); ) {
+      Stage.Input input = stage.inputs().getFirst();
+      if (stage.inputs().size() > 1 || stage.keyType() != null || input.startsNewChain()) {
+        throw new InvalidPipelineException(
+            tracker, "must track event time before any keyBy, union or startNewChain");
+      }
+      stage = stages.get(input.upstreamIndex());
+    }
+  }
+
+  private void validateWatermarkPaths(Stage user) {
+    var upstreamIndexes = new TreeSet<>(List.of(user.index()));
+    while (!upstreamIndexes.isEmpty()) {
+      Stage stage = stages.get(upstreamIndexes.removeLast());
+      switch (stage.operation()) {
+        case Stage.EventTime _ -> {}
+        case Stage.Source _ ->
+            throw new InvalidPipelineException(
+                user,
+                "uses event time, but topic '"
+                    + stage.name()
+                    + "' reaches it without trackEventTime");
+        case Stage.Combine _ ->
+            throw new InvalidPipelineException(
+                stage,
+                "holds records back, which would make them late at stage '" + user.name() + "'");
+        default -> stage.inputs().forEach(input -> upstreamIndexes.add(input.upstreamIndex()));
+      }
+    }
+  }
+
+  private static void validateLateOutput(Stage stage, List<Stage.Input> readers) {
+    if (stage.operation() instanceof Stage.KeyedProcess(Object function)
+        && function instanceof WindowFunction<?, ?, ?> window) {
+      OutputTag<?> tag = window.lateTag();
+      if (tag != null && readers.stream().noneMatch(reader -> tag.equals(reader.tag()))) {
+        throw new InvalidPipelineException(
+            stage, "sends late records to side output '" + tag.name() + "', which has no reader");
+      }
     }
   }
 
   private static boolean hasOwnEffect(Stage stage) {
     return stage.operation() instanceof Stage.Sink
-        || stage.operation() instanceof Stage.KeyedProcess;
+        || (stage.operation() instanceof Stage.KeyedProcess(Object function)
+            && !(function instanceof WindowFunction<?, ?, ?>));
   }
 
   private static void validateSideOutputs(Stage stage, List<Stage.Input> readers) {

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,11 @@ public record Stage(
       Function<Object, Object> groupSelector, BinaryOperator<Object> merger, Duration maxDelay)
       implements Operation {}
 
+  /** See {@link Stream#trackEventTime}. */
+  public record EventTime(
+      ToLongFunction<Object> timeSelector, Duration maxDisorder, Duration idleTimeout)
+      implements Operation {}
+
   /** See {@link Stream#sinkTo}. */
   public record Sink(Function<Object, Message> formatter) implements Operation {}
 
@@ -61,6 +67,11 @@ public record Stage(
   /** Returns whether this stage is a source or a sink. */
   public boolean isTopic() {
     return operation instanceof Source || operation instanceof Sink;
+  }
+
+  /** Returns whether this stage's timers follow the watermark. */
+  public boolean usesEventTime() {
+    return operation instanceof KeyedProcess(var function) && function.usesEventTime();
   }
 
   @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals", "NullAway"}) // Null stays null.

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +68,25 @@ public sealed class Stream<T> permits KeyedStream {
     var combine =
         new Stage.Combine(Stage.eraseType(groupSelector), Stage.eraseType(merger), maxDelay);
     return new Stream<>(pipeline, addStage(name, combine, getCodec()));
+  }
+
+  /**
+   * Adds a stage that derives each partition's watermark, for the windows after it: the latest
+   * event time so far, at most the task's time, less {@code maxDisorder}.
+   *
+   * @param timeSelector returns a record's event time, in milliseconds since 1970
+   * @param idleTimeout how long a partition without records holds the watermark back
+   */
+  public Stream<T> trackEventTime(
+      String name, ToLongFunction<T> timeSelector, Duration maxDisorder, Duration idleTimeout) {
+    requireArgument(name, "timeSelector", timeSelector);
+    if (maxDisorder.isNegative() || idleTimeout.toMillis() < 1) {
+      throw new InvalidPipelineException(
+          "stage '%s' needs a maxDisorder from 0 and an idleTimeout from 1 ms, but has %s and %s"
+              .formatted(name, maxDisorder, idleTimeout));
+    }
+    var eventTime = new Stage.EventTime(Stage.eraseType(timeSelector), maxDisorder, idleTimeout);
+    return new Stream<>(pipeline, addStage(name, eventTime, getCodec()));
   }
 
   /** Sends each record to the task that owns its key. */

@@ -9,5 +9,10 @@ public interface TwoInputFunction<K, L, R, O> {
 
   void processRight(R record, KeyedContext<K, O> context);
 
+  /** See {@link KeyedProcessFunction#usesEventTime}. */
+  default boolean usesEventTime() {
+    return false;
+  }
+
   default void onTimer(long timeMs, KeyedContext<K, O> context) {}
 }

@@ -50,6 +50,11 @@ final class TwoInputStages {
     }
 
     @Override
+    public boolean usesEventTime() {
+      return function.usesEventTime();
+    }
+
+    @Override
     public void onTimer(long timeMs, KeyedContext<K, O> context) {
       function.onTimer(timeMs, context);
     }

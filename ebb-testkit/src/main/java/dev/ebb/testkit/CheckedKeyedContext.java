@@ -59,6 +59,11 @@ final class CheckedKeyedContext extends CheckedContext implements KeyedContext<O
   }
 
   @Override
+  public long getWatermarkMs() {
+    return context.getWatermarkMs();
+  }
+
+  @Override
   public void setTimer(long timeMs) {
     context.setTimer(timeMs);
   }

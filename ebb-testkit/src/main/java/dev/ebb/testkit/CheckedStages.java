@@ -113,6 +113,11 @@ final class CheckedStages {
     }
 
     @Override
+    public boolean usesEventTime() {
+      return function.usesEventTime();
+    }
+
+    @Override
     public void onTimer(long timeMs, KeyedContext<Object, Object> context) {
       function.onTimer(timeMs, wrapContext(context));
     }

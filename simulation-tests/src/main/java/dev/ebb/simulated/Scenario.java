@@ -15,6 +15,7 @@ import dev.ebb.simulated.workload.DiamondWorkload;
 import dev.ebb.simulated.workload.Event;
 import dev.ebb.simulated.workload.HashChainWorkload;
 import dev.ebb.simulated.workload.TimerWorkload;
+import dev.ebb.simulated.workload.WindowWorkload;
 import dev.ebb.simulated.workload.Workload;
 import dev.ebb.simulated.workload.WriteHeavyWorkload;
 import dev.ebb.simulation.Simulation;
@@ -58,7 +59,8 @@ final class Scenario {
         switch (random.nextInt(13)) {
           case 0, 1, 2 -> new HashChainWorkload();
           case 3, 4, 5 -> new DiamondWorkload();
-          case 6, 7, 8 -> new TimerWorkload();
+          case 6, 7 -> new TimerWorkload();
+          case 8 -> new WindowWorkload();
           case 9, 10, 11 -> new WriteHeavyWorkload();
           default -> new BackpressureWorkload();
         };

@@ -13,6 +13,7 @@ public final class StageGraph {
   private final List<Edge> edges = new ArrayList<>();
   private final List<Chain> chains;
   private final int[] chainIndexByStage;
+  private final boolean[] needsWatermarksByStage;
 
   public StageGraph(Pipeline pipeline, boolean isChainingEnabled) {
     this(pipeline.getStages(), isChainingEnabled);
@@ -37,6 +38,13 @@ public final class StageGraph {
       groups.get(chainIndex).add(stage);
       chainIndexByStage[stage.index()] = chainIndex;
     }
+    needsWatermarksByStage = new boolean[stages.size()];
+    for (Edge edge : edges.reversed()) {
+      needsWatermarksByStage[edge.target().index()] |= edge.target().usesEventTime();
+      needsWatermarksByStage[edge.upstream().index()] |=
+          needsWatermarksByStage[edge.target().index()]
+              && !(edge.upstream().operation() instanceof Stage.EventTime);
+    }
     chains =
         IntStream.range(0, groups.size())
             .mapToObj(index -> new Chain(index, List.copyOf(groups.get(index))))
@@ -55,6 +63,14 @@ public final class StageGraph {
     return chainIndexByStage[stage.index()];
   }
 
+  /**
+   * Returns whether {@code edge} lies between a stage that tracks event time and one that uses it.
+   * A handoff names a watermark by the edge's id plus the number of edges.
+   */
+  public boolean carriesWatermarks(Edge edge) {
+    return needsWatermarksByStage[edge.target().index()];
+  }
+
   /** Returns the edges that start at a stage of the chain. */
   public List<Edge> listEdgesFrom(int chainIndex) {
     return edges.stream().filter(edge -> getChainIndex(edge.upstream()) == chainIndex).toList();
@@ -65,8 +81,11 @@ public final class StageGraph {
     boolean canAdoptKey =
         chain.getFirst().operation() instanceof Stage.Source
             && chain.stream().allMatch(member -> member.keyType() == null);
-    // A topic is not a stage of its own, and combining after a handoff would save nothing.
-    boolean isAttached = stage.isTopic() || stage.operation() instanceof Stage.Combine;
+    // A topic is not a stage of its own. The other two lose their purpose after a handoff.
+    boolean isAttached =
+        stage.isTopic()
+            || stage.operation() instanceof Stage.Combine
+            || stage.operation() instanceof Stage.EventTime;
     for (Stage.Input input : stage.inputs()) {
       Stage upstream = stages.get(input.upstreamIndex());
       if (input.startsNewChain()

@@ -52,7 +52,9 @@ final class SliceValidator {
     }
   }
 
-  private boolean connectsTasks(long edge, Input.Slice slice) {
+  private boolean connectsTasks(long id, Input.Slice slice) {
+    // The ids after those of the edges stand for their watermarks.
+    long edge = id < sourceChainsByEdge.length ? id : id - sourceChainsByEdge.length;
     return edge >= 0
         && edge < sourceChainsByEdge.length
         && sourceChainsByEdge[(int) edge] == slice.source().chain()

@@ -67,6 +67,7 @@ public final class ChainExecutor {
             .toArray(Operator[]::new);
     for (Operator operator : operators) {
       operatorsByStage.put(operator.stage.index(), operator);
+      operator.watermark = StageWatermark.createIfNeeded(chain, operator);
     }
     edges = topology.graph().getEdges().toArray(Edge[]::new);
     targetsByEdge = new Operator[edges.length];
@@ -121,7 +122,12 @@ public final class ChainExecutor {
   /** Offers a record that another task's {@link ChainOutput#appendHandoff} received. */
   public void offerHandoff(Bytes encoded) {
     decoder.reset(encoded.array(), encoded.offset(), encoded.length());
-    Edge edge = edges[(int) decoder.readVarLong()];
+    int edgeId = (int) decoder.readVarLong();
+    if (edgeId >= edges.length) {
+      offerWatermark(edges[edgeId - edges.length], encoded);
+      return;
+    }
+    Edge edge = edges[edgeId];
     Operator target = Objects.requireNonNull(targetsByEdge[edge.id()]);
     KeyType<Object> keyType = edge.target().keyType();
     Function<Object, Object> keySelector = edge.input().keySelector();
@@ -174,6 +180,9 @@ public final class ChainExecutor {
     long earliest = chain.expiry == null ? Long.MAX_VALUE : chain.expiry.getWakeupTimeMs();
     for (Operator operator : operators) {
       earliest = Math.min(earliest, operator.getWakeupTimeMs());
+      if (operator.watermark != null) {
+        earliest = Math.min(earliest, operator.watermark.getWakeupTimeMs());
+      }
     }
     return earliest;
   }
@@ -198,11 +207,28 @@ public final class ChainExecutor {
       return true;
     }
     for (Operator operator : operators) {
+      StageWatermark watermark = operator.watermark;
+      if (watermark != null) {
+        watermark.updateTime();
+      }
       if (operator.fireTimers(shouldYield)) {
         return true;
       }
+      if (watermark != null) {
+        watermark.publishTime(operatorsByStage);
+      }
     }
     return false;
+  }
+
+  private void offerWatermark(Edge edge, Bytes encoded) {
+    Operator target = Objects.requireNonNull(targetsByEdge[edge.id()]);
+    try {
+      Objects.requireNonNull(target.watermark, "the stage takes no watermarks")
+          .offerHandoff(edge, decoder);
+    } catch (RuntimeException e) {
+      target.rejectInput(encoded, e);
+    }
   }
 
   private static Operator createOperator(ChainContext chain, Stage stage) {
@@ -210,7 +236,10 @@ public final class ChainExecutor {
       case Stage.Source _ ->
           new StatelessOperator(chain, stage, (message, context) -> context.emit(message));
       case Stage.FlatMap flatMap -> new StatelessOperator(chain, stage, flatMap.function());
+      case Stage.KeyedProcess process when stage.usesEventTime() ->
+          new EventTimeKeyedOperator(chain, stage, process);
       case Stage.KeyedProcess process -> new KeyedOperator(chain, stage, process);
+      case Stage.EventTime eventTime -> new EventTimeOperator(chain, stage, eventTime);
       case Stage.Combine combine -> new CombineOperator(chain, stage, combine);
       case Stage.Sink sink -> new SinkOperator(chain, stage, sink);
     };

@@ -21,7 +21,8 @@ import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 
 /** Runs a {@link KeyedProcessFunction} on records and timers. */
-final class KeyedOperator extends Operator implements KeyedContext<Object, Object> {
+sealed class KeyedOperator extends Operator implements KeyedContext<Object, Object>
+    permits EventTimeKeyedOperator {
   private final KeyedProcessFunction<Object, Object, Object> function;
   private final TaskStore store;
   private final BatchKeys keys;
@@ -121,7 +122,7 @@ final class KeyedOperator extends Operator implements KeyedContext<Object, Objec
 
   @Override
   public void setTimer(long timeMs) {
-    timers.add(timeMs, chain.timeMs);
+    timers.add(timeMs, getTimerClockMs());
   }
 
   @Override
@@ -129,8 +130,12 @@ final class KeyedOperator extends Operator implements KeyedContext<Object, Objec
     timers.remove(timeMs);
   }
 
+  long getTimerClockMs() {
+    return chain.timeMs;
+  }
+
   private boolean takeDueWakeups() {
-    List<StageTimers.Wakeup> due = timers.takeDueWakeups(chain.timeMs);
+    List<StageTimers.Wakeup> due = timers.takeDueWakeups(getTimerClockMs());
     if (due.isEmpty()) {
       return false;
     }

@@ -33,6 +33,9 @@ abstract class Operator implements Context<Object> {
   /** Covers the records that leave the task from this stage, in the current block. */
   final CRC32C checksum = new CRC32C();
 
+  /** Null unless this stage or a later one uses event time. */
+  @Nullable StageWatermark watermark;
+
   private final OutputPort mainOutput = new OutputPort();
   private final Map<String, OutputPort> sideOutputs = new LinkedHashMap<>();
   private @Nullable RecordBatch inputs;

@@ -96,6 +96,8 @@ public final class ChainRunner {
         timerHandlersByStage.put(stage.index(), timeMs -> function.onTimer(timeMs, context));
         yield record -> function.process(record, context);
       }
+      case Stage.EventTime _ ->
+          throw new UnsupportedOperationException("stage '" + stage.name() + "' uses event time");
       case Stage.Combine combine -> {
         var combiner = new Combiner(combine, context::emit);
         combinersByStage.put(stage.index(), combiner);

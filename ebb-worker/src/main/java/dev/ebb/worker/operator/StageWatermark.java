@@ -1,0 +1,109 @@
+package dev.ebb.worker.operator;
+
+import dev.ebb.api.Stage;
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.worker.deploy.Edge;
+import dev.ebb.worker.deploy.StageGraph;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The watermark of a stage that uses event time, or that lies on a path to one. Other stages have
+ * none. Between tasks it travels as a handoff, so it is logged and keeps its order with the
+ * records.
+ */
+final class StageWatermark {
+  private final ChainContext chain;
+  private final WatermarkSource source;
+
+  /** Where each incoming edge's senders start among the inputs of the merger. */
+  private final Map<Integer, Integer> firstInputIndexesByEdge = new HashMap<>();
+
+  private final List<Edge> outgoingEdges;
+  private final WatermarkBroadcaster broadcaster;
+  private Watermark current = Watermark.INITIAL;
+
+  private StageWatermark(ChainContext chain, Operator operator, List<Edge> outgoingEdges) {
+    this.chain = chain;
+    this.outgoingEdges = outgoingEdges;
+    source = operator instanceof WatermarkSource own ? own : createMerger(operator.stage);
+    broadcaster =
+        new WatermarkBroadcaster(
+            chain, operator, outgoingEdges.stream().filter(this::crossesTasks).toList());
+  }
+
+  /** Returns the watermark of {@code operator}, or null if no stage needs it. */
+  static @Nullable StageWatermark createIfNeeded(ChainContext chain, Operator operator) {
+    StageGraph graph = chain.topology.graph();
+    List<Edge> outgoingEdges =
+        graph.getEdges().stream()
+            .filter(edge -> edge.upstream().index() == operator.stage.index())
+            .filter(graph::carriesWatermarks)
+            .toList();
+    return outgoingEdges.isEmpty() && !operator.stage.usesEventTime()
+        ? null
+        : new StageWatermark(chain, operator, outgoingEdges);
+  }
+
+  long getTimeMs() {
+    return current.timeMs();
+  }
+
+  long getWakeupTimeMs() {
+    return Math.min(source.getUpdateTimeMs(), broadcaster.getDueTimeMs());
+  }
+
+  /** Takes what a {@link WatermarkBroadcaster} wrote after the edge's id. */
+  void offerHandoff(Edge edge, Decoder decoder) {
+    offerWatermark(edge, Math.toIntExact(decoder.readVarLong()), Watermark.CODEC.decode(decoder));
+  }
+
+  void updateTime() {
+    current = source.updateWatermark();
+  }
+
+  /** Passes the watermark on. The stage must have fired its timers, and routed their outputs. */
+  void publishTime(Map<Integer, Operator> operatorsByStage) {
+    broadcaster.broadcastIfDue(current);
+    for (Edge edge : outgoingEdges) {
+      Operator target = operatorsByStage.get(edge.target().index());
+      if (target != null) {
+        Objects.requireNonNull(target.watermark).offerWatermark(edge, chain.task.shard(), current);
+      }
+    }
+  }
+
+  private void offerWatermark(Edge edge, int senderShard, Watermark watermark) {
+    int firstIndex = Objects.requireNonNull(firstInputIndexesByEdge.get(edge.id()));
+    ((WatermarkMerger) source)
+        .offerWatermark(firstIndex + (crossesTasks(edge) ? senderShard : 0), watermark);
+  }
+
+  private WatermarkMerger createMerger(Stage stage) {
+    StageGraph graph = chain.topology.graph();
+    int inputCount = 0;
+    long maxIdleTimeoutMs = 0;
+    for (Edge edge : graph.getEdges()) {
+      if (edge.target().index() == stage.index()) {
+        firstInputIndexesByEdge.put(edge.id(), inputCount);
+        inputCount +=
+            crossesTasks(edge)
+                ? chain.topology.getShardCount(graph.getChainIndex(edge.upstream()))
+                : 1;
+      }
+      if (edge.upstream().operation() instanceof Stage.EventTime eventTime) {
+        maxIdleTimeoutMs = Math.max(maxIdleTimeoutMs, eventTime.idleTimeout().toMillis());
+      }
+    }
+    return new WatermarkMerger(chain, stage, inputCount, maxIdleTimeoutMs);
+  }
+
+  private boolean crossesTasks(Edge edge) {
+    StageGraph graph = chain.topology.graph();
+    return edge.input().keySelector() != null
+        || graph.getChainIndex(edge.upstream()) != graph.getChainIndex(edge.target());
+  }
+}

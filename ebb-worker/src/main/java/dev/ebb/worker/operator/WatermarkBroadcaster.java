@@ -1,0 +1,62 @@
+package dev.ebb.worker.operator;
+
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.codec.Encoder;
+import dev.ebb.worker.deploy.Edge;
+import dev.ebb.worker.deploy.StageGraph;
+import dev.ebb.worker.keyed.TaskValue;
+import java.util.List;
+
+/** Hands one stage's watermark to all other tasks that read the stage, behind its records. */
+final class WatermarkBroadcaster {
+  /** A broadcast costs a slice for each reading task, so a mere advance waits this long. */
+  private static final long MIN_INTERVAL_MS = 200;
+
+  private record Broadcast(Watermark watermark, long timeMs) {}
+
+  private final ChainContext chain;
+  private final Operator operator;
+  private final List<Edge> edges;
+  private final TaskValue<Broadcast> lastBroadcast;
+  private long dueTimeMs;
+
+  WatermarkBroadcaster(ChainContext chain, Operator operator, List<Edge> edges) {
+    this.chain = chain;
+    this.operator = operator;
+    this.edges = edges;
+    lastBroadcast =
+        new TaskValue<>(
+            chain.state,
+            "watermark-broadcast/" + operator.stage.name(),
+            Codecs.ofRecord(Broadcast.class),
+            new Broadcast(Watermark.INITIAL, 0));
+  }
+
+  long getDueTimeMs() {
+    return dueTimeMs;
+  }
+
+  void broadcastIfDue(Watermark watermark) {
+    Broadcast last = lastBroadcast.get();
+    dueTimeMs = watermark.equals(last.watermark) ? Long.MAX_VALUE : last.timeMs + MIN_INTERVAL_MS;
+    if (chain.timeMs >= dueTimeMs || watermark.isIdle() != last.watermark.isIdle()) {
+      lastBroadcast.set(new Broadcast(watermark, chain.timeMs));
+      dueTimeMs = Long.MAX_VALUE;
+      edges.forEach(edge -> sendWatermark(edge, watermark));
+    }
+  }
+
+  private void sendWatermark(Edge edge, Watermark watermark) {
+    StageGraph graph = chain.topology.graph();
+    int targetChain = graph.getChainIndex(edge.target());
+    Encoder handoff = chain.beginRecord();
+    handoff.writeVarLong(graph.getEdges().size() + (long) edge.id());
+    handoff.writeVarLong(chain.task.shard());
+    Watermark.CODEC.encode(watermark, handoff);
+    for (int shard = 0; shard < chain.topology.getShardCount(targetChain); shard++) {
+      if (targetChain != chain.task.chain() || shard != chain.task.shard()) {
+        chain.sendHandoff(targetChain, shard, operator.checksum);
+      }
+    }
+  }
+}
