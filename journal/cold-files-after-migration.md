@@ -95,6 +95,10 @@ all new variants the merge budget rose from 8 small runs on, not from 20.
 Not built: keeping the files of a task that has left for more than five minutes. It pays only if the planner returns tasks to
 the workers that have their files.
 
+With the larger writes and the later rise of the merge budget, one more run had 8 legs and the default cache: see
+[state.md](../docs/state.md). Its latency before the scale-out was as good as the old code's. Its scale-in peaked on two workers whose
+JVMs were 80 s old, and were still compiling as their tasks doubled.
+
 ## Write-heavy state
 
 `WriteHeavyBenchmark` updates 1 KiB values of a state five times the cache, on one core of an 8-core VM. These are the last
@@ -106,3 +110,8 @@ six 10 s intervals of one run each.
 | Paced, urgent from 24 small runs | 58,000 to 99,000 | 1,570 to 2,450 MB |
 
 The limit has since been raised to 44 runs, which was not measured.
+
+## Object-store requests
+
+Each task still uploads its own runs and manifest. One object per worker and round would be shared by tasks that later move
+apart, so deleting it needs reference counts across owners. That was not built.

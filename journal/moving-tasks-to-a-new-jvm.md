@@ -44,6 +44,21 @@ to 60 s at 12,000 positions/s, with the loop at 45 to 53% of the core. Once comp
 | The warm-up during the copy, only on a worker without tasks, and nothing waits for it | C2 got 35% of the core before the first task. Its effect on latency was not isolated. | yes |
 | Established writers keep their logs off new workers | See the table there. | yes |
 
-The gate yields to a source that is busier than the target, so it never holds back the relief of an overload.
+## The gate repeated the warm-up's mistake
+
+It yielded only to a source that had been busier than the target when it asked. With the demo's costly records, the fivefold
+estimate for cold code was wrong, and each move waited 3 to 8 s while the source's backlog grew. A source now stops waiting
+as soon as its own load exceeds 75%.
+
+These runs used a fourth 8-core VM and a later planner, so they cannot be compared with the first table.
+
+| Alert p99 of the run, ms | 3 to 6 workers | `ebb demo`, 1 to 8 workers |
+| --- | --- | --- |
+| The first gate | 1,385; 758; 752 | 56,459 |
+| A busy source does not wait | 460 | 12,534 |
+| No gate and no warm-up | 816 | |
+
+The demo is thus not back at 204 ms. In its last run, 30 tasks moved within 4.3 s, but the only worker had been saturated
+for about 10 s before the planner asked for more. In the 3-to-6 runs, that planner reached six workers 15 to 20 s later than the first had.
 
 Not tried here: an ahead-of-time cache with method profiles, and warming the gateway and the log with synthetic traffic.
