@@ -5,10 +5,8 @@ import dev.ebb.cluster.control.MetadataClient;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
-import dev.ebb.cluster.metadata.Member;
 import dev.ebb.cluster.metadata.Segment;
 import java.util.ArrayDeque;
-import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongConsumer;
@@ -42,6 +40,7 @@ public final class LogWriter implements AutoCloseable {
   private final DurableEndRecorder recorder;
   private Cancellable ticker;
   private @Nullable OpenSegment segment;
+  private @Nullable Placement placement;
   private long nextIndex;
   private long durableEndIndex;
   private long unacknowledgedBytes;
@@ -112,6 +111,7 @@ public final class LogWriter implements AutoCloseable {
 
   /** Moves away from the replicas that are now draining or fenced, and makes use of new ones. */
   public void onMembersChanged() {
+    placement = null;
     updatePlan();
   }
 
@@ -148,6 +148,13 @@ public final class LogWriter implements AutoCloseable {
         .anyMatch(set -> !set.contains(replica) && set.size() >= current.getReplicas().size());
   }
 
+  private Placement getPlacement() {
+    if (placement == null) {
+      placement = new Placement(metadata.getMembers(), self.node(), newMembers::shouldAvoid);
+    }
+    return placement;
+  }
+
   private void updatePlan() {
     if (isClosed) {
       return;
@@ -158,10 +165,9 @@ public final class LogWriter implements AutoCloseable {
           case STANDBY -> nextIndex > 0;
           case FENCED -> false;
         };
-    Collection<Member> members = metadata.getMembers();
-    newMembers.update(members, loop.getNanoTime());
+    newMembers.update(metadata.getMembers(), loop.getNanoTime());
     spares.setPlan(
-        needsSpares ? SparePlan.planReplicaSets(members, self, peers, newMembers) : List.of());
+        needsSpares ? SparePlan.planReplicaSets(getPlacement(), self, peers) : List.of());
     advance();
     Set<Incarnation> replicasInUse = spares.collectReplicas();
     if (segment != null) {

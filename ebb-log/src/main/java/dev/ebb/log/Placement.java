@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -20,6 +21,7 @@ final class Placement {
   static final int MIN_REPLICA_COUNT = 2;
 
   private final List<Member> ring;
+  private final Set<String> zones;
   private final Predicate<Member> isAvoided;
 
   Placement(Collection<Member> members, NodeId origin) {
@@ -45,6 +47,7 @@ final class Placement {
         Comparator.comparingInt(Slot::rankInHost)
             .thenComparingInt(Slot::hostRankInZone)
             .thenComparing(slot -> slot.member().descriptor().zone()));
+    zones = hostCounts.keySet();
     ring = new ArrayList<>(slots.stream().map(Slot::member).toList());
     Collections.rotate(ring, -ring.stream().map(Member::getNodeId).toList().indexOf(origin));
   }
@@ -55,7 +58,10 @@ final class Placement {
     while (chosen.size() < count) {
       Member best = null;
       int bestPenalty = Integer.MAX_VALUE;
-      for (Member member : ring) {
+      int minPenalty =
+          2 * zones.stream().mapToInt(zone -> computeZonePenalty(zone, chosen)).min().orElse(0);
+      for (int index = 0; index < ring.size() && bestPenalty > minPenalty; index++) {
+        Member member = ring.get(index);
         int penalty =
             2 * computePenalty(member.descriptor(), chosen) + (isAvoided.test(member) ? 1 : 0);
         if (penalty < bestPenalty && !chosen.contains(member) && isEligible.test(member)) {
@@ -73,10 +79,17 @@ final class Placement {
 
   /** Ranks a shared zone as worse than a shared host, and that as worse than a non-worker. */
   private static int computePenalty(NodeDescriptor candidate, List<Member> chosen) {
-    int penalty = candidate.isWorker() ? 0 : 1;
+    int penalty = computeZonePenalty(candidate.zone(), chosen) + (candidate.isWorker() ? 0 : 1);
     for (Member member : chosen) {
-      penalty += member.descriptor().zone().equals(candidate.zone()) ? 8 : 0;
       penalty += member.descriptor().address().host().equals(candidate.address().host()) ? 2 : 0;
+    }
+    return penalty;
+  }
+
+  private static int computeZonePenalty(String zone, List<Member> chosen) {
+    int penalty = 0;
+    for (Member member : chosen) {
+      penalty += member.descriptor().zone().equals(zone) ? 8 : 0;
     }
     return penalty;
   }

@@ -3,7 +3,6 @@ package dev.ebb.log;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.metadata.Member;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
@@ -20,8 +19,7 @@ final class SparePlan {
    * restarted, even though the spare was never used.
    */
   static List<List<Incarnation>> planReplicaSets(
-      Collection<Member> members, Incarnation writer, Peers peers, NewMembers newMembers) {
-    var placement = new Placement(members, writer.node(), newMembers::shouldAvoid);
+      Placement placement, Incarnation writer, Peers peers) {
     Predicate<Member> isHealthy =
         member ->
             member.status() == Member.Status.ACTIVE
