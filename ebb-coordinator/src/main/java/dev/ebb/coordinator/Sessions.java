@@ -51,6 +51,12 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
   private static final long MAX_QUEUED_BYTES = 16 << 20;
   private static final int MAX_QUEUED_COMMANDS = 100_000;
 
+  /** Up to this many sessions, every change is broadcast at once. */
+  private static final int MAX_UNPACED_SESSIONS = 32;
+
+  /** Both the changes and their recipients grow with the cluster, so broadcasts get rarer. */
+  private static final Duration BROADCAST_GAP_PER_SESSION = Duration.ofNanos(200_000);
+
   private final EventLoop loop;
   private final ClusterState state;
   private final Proposer proposer;
@@ -67,6 +73,7 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
   private final SortedMap<NodeId, Member> changedMembers = new TreeMap<>();
   private final SortedMap<TaskId, Route> changedRoutes = new TreeMap<>();
   private boolean isFlushScheduled;
+  private boolean isBroadcastPaused;
 
   private static final class Session {
     final Connection<ControlMessage> connection;
@@ -102,8 +109,12 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
 
   /** Sends {@code message} after all changes so far, or discards it if there is no session. */
   void send(Incarnation recipient, ControlMessage message) {
+    List<Session> recipientSessions = sessionsByNode.getOrDefault(recipient, List.of());
+    if (hasChanges()) {
+      sessionsToAnswer.addAll(recipientSessions);
+    }
     flush();
-    for (Session session : sessionsByNode.getOrDefault(recipient, List.of())) {
+    for (Session session : recipientSessions) {
       session.connection.send(message);
     }
   }
@@ -219,10 +230,12 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
     isFlushScheduled = false;
     List<Member> members = List.copyOf(changedMembers.values());
     List<Route> routes = List.copyOf(changedRoutes.values());
-    changedMembers.clear();
-    changedRoutes.clear();
-    if (!members.isEmpty() || !routes.isEmpty()) {
+    // Until the broadcast, every answer repeats the changes, which a node applies only once.
+    if (hasChanges() && !isBroadcastPaused) {
+      changedMembers.clear();
+      changedRoutes.clear();
       sessionsToAnswer.addAll(sessions.values());
+      pauseBroadcasts();
     }
     for (Session session : sessionsToAnswer) {
       session.connection.send(createUpdate(members, routes, List.copyOf(session.responses)));
@@ -232,6 +245,22 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
       }
     }
     sessionsToAnswer.clear();
+  }
+
+  private boolean hasChanges() {
+    return !changedMembers.isEmpty() || !changedRoutes.isEmpty();
+  }
+
+  private void pauseBroadcasts() {
+    isBroadcastPaused = sessions.size() > MAX_UNPACED_SESSIONS;
+    if (isBroadcastPaused) {
+      loop.schedule(
+          BROADCAST_GAP_PER_SESSION.multipliedBy(sessions.size()),
+          () -> {
+            isBroadcastPaused = false;
+            flush();
+          });
+    }
   }
 
   private Update createUpdate(List<Member> members, List<Route> routes, List<Response> responses) {
