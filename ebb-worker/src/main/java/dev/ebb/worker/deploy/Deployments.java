@@ -23,13 +23,17 @@ import java.util.TreeMap;
 /** Stores a pipeline's jar and files by content hash, and loads them on a worker. Calls block. */
 public final class Deployments {
   private static final String CONTENT_PREFIX = "content/";
-  private static final int SHARDS_PER_WORKER = 4;
+  private static final int MAX_WORKERS_WITH_FINE_SHARDS = 64;
 
   private Deployments() {}
 
-  /** Returns a source shard count that lets {@code maxWorkers} workers share the load evenly. */
+  /**
+   * Returns a source shard count that lets {@code maxWorkers} workers share the load evenly: four
+   * for each of the first 64 workers, and two for each further one. Channels grow with the square
+   * of the count, and clients' batches shrink with it.
+   */
   public static int chooseShardCount(int maxWorkers) {
-    return SHARDS_PER_WORKER * maxWorkers;
+    return 2 * (maxWorkers + Math.min(maxWorkers, MAX_WORKERS_WITH_FINE_SHARDS));
   }
 
   /** Checks the pipeline by defining it, and uploads what it consists of. */
