@@ -15,10 +15,14 @@ final class Scheduler {
     }
   }
 
+  /** Reading the clock takes time, so that a loop that runs for a time slice ends. */
+  private static final long DEFAULT_CLOCK_READ_NANOS = 1_000;
+
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final SplittableRandom random;
   private long nowNanos;
   private long nextSequence;
+  private long clockReadNanos = DEFAULT_CLOCK_READ_NANOS;
   private long traceHash;
   private String runningHost = "";
 
@@ -32,6 +36,14 @@ final class Scheduler {
 
   long getNowNanos() {
     return nowNanos;
+  }
+
+  long getClockReadNanos() {
+    return clockReadNanos;
+  }
+
+  void setClockReadNanos(long nanos) {
+    clockReadNanos = nanos;
   }
 
   long getTraceHash() {

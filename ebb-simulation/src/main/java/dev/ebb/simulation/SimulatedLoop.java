@@ -14,9 +14,6 @@ import java.util.random.RandomGenerator;
 final class SimulatedLoop implements EventLoop {
   private static final long START_WALL_TIME_MS = 1_800_000_000_000L;
 
-  /** Reading the clock takes time, so that a loop that runs for a time slice ends. */
-  private static final long CLOCK_READ_NANOS = 1_000;
-
   /** Timers take time, so that an action that keeps rescheduling itself lets the clock advance. */
   private static final long MIN_TIMER_NANOS = 20_000;
 
@@ -40,7 +37,7 @@ final class SimulatedLoop implements EventLoop {
 
   @Override
   public long getNanoTime() {
-    long elapsedNanos = machine.drawPreemption() ? PREEMPTION_NANOS : CLOCK_READ_NANOS;
+    long elapsedNanos = machine.drawPreemption() ? PREEMPTION_NANOS : scheduler.getClockReadNanos();
     busyNanos += elapsedNanos;
     return scheduler.advanceClock(elapsedNanos);
   }

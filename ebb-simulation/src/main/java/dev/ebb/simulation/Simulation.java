@@ -37,6 +37,14 @@ public final class Simulation {
     return new Machine(host, scheduler, fabric);
   }
 
+  /**
+   * Sets the virtual time that reading a clock takes. All machines share one clock, so hundreds of
+   * them saturate it at the default of 1 µs.
+   */
+  public void setClockReadTime(Duration time) {
+    scheduler.setClockReadNanos(time.toNanos());
+  }
+
   public SimulatedObjectStore getObjectStore() {
     return objectStore;
   }

@@ -12,13 +12,13 @@ import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.state.StateEngine;
 import dev.ebb.worker.deploy.Topology;
-import dev.ebb.worker.handoff.HandoffReceiver;
-import dev.ebb.worker.handoff.HandoffSender;
+import dev.ebb.worker.handoff.Handoffs;
 import dev.ebb.worker.migration.Migrations;
 import dev.ebb.worker.ownership.CheckpointStore;
 import dev.ebb.worker.ownership.TaskTable;
 import dev.ebb.worker.ownership.WorkerServices;
 import dev.ebb.worker.task.BufferLimits;
+import dev.ebb.worker.task.Channel;
 import dev.ebb.worker.task.GroupCommit;
 import dev.ebb.worker.task.ParallelExecutor;
 import dev.ebb.worker.task.TaskScheduler;
@@ -43,8 +43,7 @@ public final class Worker implements AutoCloseable {
   private final WorkerServices services;
   private final GroupCommit groupCommit;
   private final TaskScheduler scheduler;
-  private final HandoffSender sender;
-  private final HandoffReceiver receiver;
+  private final Handoffs handoffs;
   private final TaskTable table;
   private final Migrations migrations;
   private final WorkerTopicService topicService;
@@ -65,9 +64,8 @@ public final class Worker implements AutoCloseable {
     loop = environment.loop();
     Network network = environment.network();
     var metrics = new WorkerMetrics(loop, network, environment.cpuTime(), topologies.size());
-    sender = new HandoffSender(loop, network, control, metrics);
     groupCommit =
-        new GroupCommit(loop, network, control, control.getSelf().getIncarnation(), sender::flush);
+        new GroupCommit(loop, network, control, control.getSelf().getIncarnation(), this::flushHandoffs);
     var stateEngine =
         new StateEngine(
             loop,
@@ -93,7 +91,7 @@ public final class Worker implements AutoCloseable {
             scheduler,
             new BufferLimits(),
             metrics,
-            sender::addReadyChannel);
+            this::addReadyChannel);
     services =
         new WorkerServices(
             taskServices,
@@ -102,8 +100,9 @@ public final class Worker implements AutoCloseable {
             stateEngine,
             new CheckpointStore(loop, environment.objectStore()));
     table = new TaskTable(services);
-    receiver =
-        new HandoffReceiver(taskServices, network, control.getSelf().getNodeId(), table::getTask);
+    handoffs =
+        new Handoffs(
+            taskServices, network, control, table::getTask, environment.relayThresholdScale());
     migrations = new Migrations(services, table);
     var isolation =
         new IsolationDetector(
@@ -139,10 +138,9 @@ public final class Worker implements AutoCloseable {
     reporting.cancel();
     isolationCheck.cancel();
     topicService.close();
-    receiver.close();
     table.close();
     migrations.close();
-    sender.close();
+    handoffs.close();
     groupCommit.close();
     services.checkpointStore().close();
     services.stateEngine().close();
@@ -162,7 +160,15 @@ public final class Worker implements AutoCloseable {
     if (!scheduler.hasSealedBlocks()) {
       groupCommit.finishRound();
     }
-    sender.tick();
+    handoffs.tick();
+  }
+
+  private void flushHandoffs() {
+    handoffs.flush();
+  }
+
+  private void addReadyChannel(Channel channel) {
+    handoffs.addReadyChannel(channel);
   }
 
   private void publishReport(WorkerReport report) {
@@ -211,6 +217,7 @@ public final class Worker implements AutoCloseable {
       if (!isClosed) {
         startTicksUnlessStandby();
         groupCommit.onMembersChanged();
+        handoffs.onMembersChanged();
       }
     }
 

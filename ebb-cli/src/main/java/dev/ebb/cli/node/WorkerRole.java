@@ -46,7 +46,8 @@ final class WorkerRole {
             store,
             gateway.getBatchDecoder(),
             cacheBytes,
-            new ServingCpuClock()::getCpuTime);
+            new ServingCpuClock()::getCpuTime,
+            /* relayThresholdScale= */ 1);
     CompilerPriority.lowerCompilerThreads();
   }
 

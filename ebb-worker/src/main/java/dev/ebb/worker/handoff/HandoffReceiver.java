@@ -3,9 +3,7 @@ package dev.ebb.worker.handoff;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
-import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.Connection;
-import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.io.Receiver;
 import dev.ebb.worker.task.Input;
 import dev.ebb.worker.task.Task;
@@ -21,7 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Offers incoming slices to their tasks, and acknowledges whole frames once they are durable. */
-public final class HandoffReceiver implements AutoCloseable {
+final class HandoffReceiver implements Receiver<HandoffMessage> {
   private static final Logger LOGGER = LoggerFactory.getLogger(HandoffReceiver.class);
 
   /** A receipt only frees the sender's memory, so one can wait to cover several frames. */
@@ -32,41 +30,39 @@ public final class HandoffReceiver implements AutoCloseable {
   private final Function<TaskId, @Nullable Task> tasks;
   private final Map<Connection<HandoffMessage>, Session> sessions = new HashMap<>();
   private final SliceValidator validator;
-  private final Cancellable listener;
+  private final RelayPolicy policy;
 
-  public HandoffReceiver(
-      TaskServices services, Network network, NodeId self, Function<TaskId, @Nullable Task> tasks) {
+  HandoffReceiver(
+      TaskServices services,
+      NodeId self,
+      Function<TaskId, @Nullable Task> tasks,
+      RelayPolicy policy) {
     this.services = services;
     this.self = self;
     this.tasks = tasks;
+    this.policy = policy;
     validator = new SliceValidator(services.topology());
-    listener =
-        network.listen(
-            HandoffMessage.PROTOCOL,
-            services.loop(),
-            new Receiver<>() {
-              @Override
-              public void onMessage(Connection<HandoffMessage> connection, HandoffMessage message) {
-                if (message instanceof HandoffMessage.Frame frame
-                    && !services.groupCommit().isStalled()
-                    && isValid(frame)) {
-                  sessions.computeIfAbsent(connection, Session::new).receiveFrame(frame);
-                } else {
-                  connection.close();
-                  onClose(connection);
-                }
-              }
+  }
 
-              @Override
-              public void onClose(Connection<HandoffMessage> connection) {
-                sessions.remove(connection);
-              }
-            });
+  int getSessionCount() {
+    return sessions.size();
   }
 
   @Override
-  public void close() {
-    listener.cancel();
+  public void onMessage(Connection<HandoffMessage> connection, HandoffMessage message) {
+    if (message instanceof HandoffMessage.Frame frame
+        && !services.groupCommit().isStalled()
+        && isValid(frame)) {
+      sessions.computeIfAbsent(connection, Session::new).receiveFrame(frame);
+    } else {
+      connection.close();
+      onClose(connection);
+    }
+  }
+
+  @Override
+  public void onClose(Connection<HandoffMessage> connection) {
+    sessions.remove(connection);
   }
 
   private boolean isValid(HandoffMessage.Frame frame) {
@@ -90,16 +86,21 @@ public final class HandoffReceiver implements AutoCloseable {
     }
 
     void receiveFrame(HandoffMessage.Frame frame) {
+      long sizeBytes = 0;
       var refusedIndexes = new ArrayList<Integer>();
       Set<Integer> oldestIndexes = Set.copyOf(frame.oldestIndexes());
       for (int index = 0; index < frame.slices().size(); index++) {
         Input.Slice slice = frame.slices().get(index);
+        sizeBytes += slice.payload().length();
         Task task = tasks.apply(slice.target());
         if (task == null || !task.offerSlice(slice, oldestIndexes.contains(index))) {
           refusedIndexes.add(index);
         } else if (!frame.sender().equals(self)) {
           services.metrics().addRemoteRecords(slice.recordCount());
         }
+      }
+      if (!frame.sender().equals(self)) {
+        policy.recordFrame(sizeBytes);
       }
       if (!refusedIndexes.isEmpty()) {
         connection.send(new HandoffMessage.Refusal(frameCount, refusedIndexes));
@@ -114,16 +115,17 @@ public final class HandoffReceiver implements AutoCloseable {
       boolean isReceiptScheduled = durableFrameCount > acknowledgedFrameCount;
       durableFrameCount = newDurableFrameCount;
       if (needsPromptReceipt) {
-        sendReceipt();
+        sendReceipt(/* isPrompt= */ true);
       } else if (!isReceiptScheduled) {
-        services.loop().schedule(RECEIPT_DELAY, this::sendReceipt);
+        services.loop().schedule(RECEIPT_DELAY, () -> sendReceipt(/* isPrompt= */ false));
       }
     }
 
-    private void sendReceipt() {
+    private void sendReceipt(boolean isPrompt) {
       if (durableFrameCount > acknowledgedFrameCount) {
         acknowledgedFrameCount = durableFrameCount;
-        connection.send(new HandoffMessage.Receipt(acknowledgedFrameCount));
+        connection.send(
+            new HandoffMessage.Receipt(acknowledgedFrameCount, isPrompt, policy.isOverLimit()));
       }
     }
   }

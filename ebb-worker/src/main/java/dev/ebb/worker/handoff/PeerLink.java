@@ -1,23 +1,22 @@
 package dev.ebb.worker.handoff;
 
-import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.EventLoop;
-import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.io.Receiver;
 import dev.ebb.worker.task.Channel;
 import dev.ebb.worker.task.Input;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The connection on which this worker sends slices to one peer, and the frames in flight on it. */
 final class PeerLink implements Receiver<HandoffMessage> {
   private static final int MAX_FRAME_BYTES = 1 << 20;
   private static final int MAX_QUEUED_BYTES = 4 << 20;
-  private static final long RECEIPT_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final long IDLE_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
 
   private record SentSlice(Channel channel, long sequence, int attempt) {}
 
@@ -26,29 +25,52 @@ final class PeerLink implements Receiver<HandoffMessage> {
 
   private final EventLoop loop;
   private final NodeId self;
+  private final @Nullable RelayPolicy policy;
+
   private final Connection<HandoffMessage> connection;
   private final List<SentFrame> framesInFlight = new ArrayList<>();
   private long receivedFrameCount;
+  private long lastSendNanos;
   private List<Input.Slice> openSlices = new ArrayList<>();
   private List<@Nullable SentSlice> openReferences = new ArrayList<>();
   private List<Integer> oldestIndexes = new ArrayList<>();
   private int openBytes;
   private boolean needsPromptReceipt;
 
-  PeerLink(EventLoop loop, Network network, NodeId self, Address peer) {
+  /** Connects through {@code connector}. {@code policy} is null on a worker's link to itself. */
+  PeerLink(
+      EventLoop loop,
+      NodeId self,
+      @Nullable RelayPolicy policy,
+      Function<Receiver<HandoffMessage>, Connection<HandoffMessage>> connector) {
     this.loop = loop;
     this.self = self;
-    connection = network.connect(peer, HandoffMessage.PROTOCOL, loop, this);
+    this.policy = policy;
+
+    lastSendNanos = loop.getNanoTime();
+    connection = connector.apply(this);
+  }
+
+  boolean isIdle(long nowNanos) {
+    return nowNanos - lastSendNanos > IDLE_TIMEOUT_NANOS;
+  }
+
+  /** Closes the connection if every frame has its receipt, and returns whether it has. */
+  boolean closeIfDrained() {
+    if (framesInFlight.isEmpty()) {
+      connection.close();
+    }
+    return framesInFlight.isEmpty();
   }
 
   boolean isWritable() {
     return connection.getQueuedBytes() < MAX_QUEUED_BYTES;
   }
 
-  boolean isHealthy(long nowNanos) {
+  boolean isHealthy(long nowNanos, long receiptTimeoutNanos) {
     return connection.isOpen()
         && (framesInFlight.isEmpty()
-            || nowNanos - framesInFlight.getFirst().sendNanos < RECEIPT_TIMEOUT_NANOS);
+            || nowNanos - framesInFlight.getFirst().sendNanos < receiptTimeoutNanos);
   }
 
   void add(Channel channel, Input.Slice slice) {
@@ -68,8 +90,12 @@ final class PeerLink implements Receiver<HandoffMessage> {
     if (openSlices.isEmpty()) {
       return;
     }
+    if (policy != null) {
+      policy.recordFrame(openBytes);
+    }
+    lastSendNanos = loop.getNanoTime();
     connection.send(new HandoffMessage.Frame(self, openSlices, oldestIndexes, needsPromptReceipt));
-    framesInFlight.add(new SentFrame(loop.getNanoTime(), openReferences));
+    framesInFlight.add(new SentFrame(lastSendNanos, openReferences));
     openSlices = new ArrayList<>();
     openReferences = new ArrayList<>();
     oldestIndexes = new ArrayList<>();
@@ -93,6 +119,9 @@ final class PeerLink implements Receiver<HandoffMessage> {
       }
       case HandoffMessage.Receipt receipt
           when receipt.frameCount() <= receivedFrameCount + framesInFlight.size() -> {
+        if (policy != null && !framesInFlight.isEmpty()) {
+          policy.recordReceipt(framesInFlight.getFirst().sendNanos, receipt.requestsRelay());
+        }
         for (; receivedFrameCount < receipt.frameCount(); receivedFrameCount++) {
           acknowledgeFrame(framesInFlight.removeFirst());
         }

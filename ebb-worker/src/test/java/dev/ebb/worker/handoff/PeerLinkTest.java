@@ -16,7 +16,7 @@ class PeerLinkTest {
 
   static List<HandoffMessage> listAnswersToUnsentFrames() {
     return List.of(
-        new HandoffMessage.Receipt(1),
+        new HandoffMessage.Receipt(1, false, false),
         new HandoffMessage.Refusal(0, List.of()),
         new HandoffMessage.Refusal(-1, List.of(0)));
   }
@@ -25,11 +25,18 @@ class PeerLinkTest {
   @MethodSource("listAnswersToUnsentFrames")
   void closesAfterAnAnswerToAnUnsentFrame(HandoffMessage answer) {
     Network network = machine.getNetwork();
-    var link = new PeerLink(machine.getLoop(), network, new NodeId(1), network.getAddress());
-    assertThat(link.isHealthy(0)).isTrue();
+    var link =
+        new PeerLink(
+            machine.getLoop(),
+            new NodeId(1),
+            null,
+            receiver ->
+                network.connect(
+                    network.getAddress(), HandoffMessage.PROTOCOL, machine.getLoop(), receiver));
+    assertThat(link.isHealthy(0, 1)).isTrue();
 
     link.onMessage(null, answer);
 
-    assertThat(link.isHealthy(0)).isFalse();
+    assertThat(link.isHealthy(0, 1)).isFalse();
   }
 }

@@ -1,5 +1,6 @@
 package dev.ebb.simulated.cluster;
 
+import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
@@ -7,6 +8,9 @@ import java.util.random.RandomGenerator;
  *
  * @param areCoordinatorsWorkers whether the first workers also coordinate, or further nodes do
  * @param cacheBytes each worker's state cache
+ * @param minWorkerCount the workers at the start; the others stand by
+ * @param zoneCount the zones, to which nodes are assigned in turn
+ * @param relayThresholdScale multiplies the traffic from which handoffs are relayed
  */
 public record ClusterConfig(
     int coordinatorCount,
@@ -14,7 +18,34 @@ public record ClusterConfig(
     int workerCount,
     int shardCount,
     boolean isChainingEnabled,
-    long cacheBytes) {
+    long cacheBytes,
+    int minWorkerCount,
+    int zoneCount,
+    double relayThresholdScale) {
+  private static final int DEFAULT_MIN_WORKER_COUNT = 3;
+
+  /** Never relayed, always relayed, and switching back and forth. */
+  private static final List<Double> RELAY_THRESHOLD_SCALES = List.of(1.0, 0.0, 0.03);
+
+  /** Describes a cluster in one zone that starts with three workers. */
+  public ClusterConfig(
+      int coordinatorCount,
+      boolean areCoordinatorsWorkers,
+      int workerCount,
+      int shardCount,
+      boolean isChainingEnabled,
+      long cacheBytes) {
+    this(
+        coordinatorCount,
+        areCoordinatorsWorkers,
+        workerCount,
+        shardCount,
+        isChainingEnabled,
+        cacheBytes,
+        DEFAULT_MIN_WORKER_COUNT,
+        1,
+        1);
+  }
 
   /** Draws a configuration. The smaller caches make the pipelines spill, evict and merge. */
   public static ClusterConfig draw(RandomGenerator random) {
@@ -24,6 +55,9 @@ public record ClusterConfig(
         random.nextInt(4, 7),
         random.nextInt(3, 7),
         random.nextInt(4) > 0,
-        (128L << 10) << random.nextInt(6));
+        (128L << 10) << random.nextInt(6),
+        DEFAULT_MIN_WORKER_COUNT,
+        1,
+        RELAY_THRESHOLD_SCALES.get(random.nextInt(RELAY_THRESHOLD_SCALES.size())));
   }
 }

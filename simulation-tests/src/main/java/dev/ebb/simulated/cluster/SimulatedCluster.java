@@ -27,7 +27,6 @@ import org.slf4j.LoggerFactory;
 
 /** Coordinators and a standby pool of workers, which run one pipeline. */
 public final class SimulatedCluster {
-  static final int INITIAL_WORKER_COUNT = 3;
 
   private static final Logger LOG = LoggerFactory.getLogger(SimulatedCluster.class);
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(90);

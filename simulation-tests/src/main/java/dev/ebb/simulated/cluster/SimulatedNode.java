@@ -57,6 +57,10 @@ public final class SimulatedNode {
     return id;
   }
 
+  public String getZone() {
+    return "zone-" + id.value() % cluster.getConfig().zoneCount();
+  }
+
   public Machine getMachine() {
     return machine;
   }
@@ -130,7 +134,7 @@ public final class SimulatedNode {
             cluster::getDeployment,
             new StandbyPoolProvisioner(loop, Duration.ofMillis(200)),
             new CoordinatorConfig(
-                SimulatedCluster.INITIAL_WORKER_COUNT,
+                cluster.getConfig().minWorkerCount(),
                 cluster.getConfig().workerCount(),
                 Duration.ofMillis(300))),
         started -> coordinator = started);
@@ -198,7 +202,8 @@ public final class SimulatedNode {
         cluster.getSimulation().getObjectStore(),
         payload -> BATCH_CODEC.decode(new Decoder(payload)),
         cluster.getConfig().cacheBytes(),
-        () -> CpuTime.ofLoop(loop.getBusyNanos()));
+        () -> CpuTime.ofLoop(loop.getBusyNanos()),
+        cluster.getConfig().relayThresholdScale());
   }
 
   private NodeDescriptor createDescriptor(Incarnation incarnation) {
@@ -208,7 +213,7 @@ public final class SimulatedNode {
         isCoordinator,
         address,
         isWorker ? address : null,
-        "",
+        getZone(),
         0,
         "",
         isWorker ? cluster.getConfig().cacheBytes() : 0,

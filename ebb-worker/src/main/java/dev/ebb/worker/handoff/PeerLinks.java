@@ -1,0 +1,187 @@
+package dev.ebb.worker.handoff;
+
+import dev.ebb.cluster.Address;
+import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.control.ControlPlane;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.io.Network;
+import dev.ebb.cluster.metadata.Member;
+import dev.ebb.worker.relay.Grid;
+import dev.ebb.worker.relay.Tunnels;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A worker's links to the owners of its targets, and the path that each takes. When a relayed link
+ * fails, its peer is tried through other relays, and then directly.
+ */
+final class PeerLinks implements AutoCloseable {
+  /** The receipt timeouts of the first path, the alternate path, and a direct connection. */
+  private static final List<Duration> RECEIPT_TIMEOUTS =
+      List.of(Duration.ofSeconds(1), Duration.ofSeconds(3), Duration.ofSeconds(5));
+
+  private static final int DIRECT_ATTEMPT = 2;
+  private static final long FAILURE_RETENTION_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** {@code path} is empty for a direct connection. */
+  private record Entry(
+      Incarnation peer, List<NodeId> path, PeerLink link, long receiptTimeoutNanos) {}
+
+  private record Failures(int count, long lastNanos) {}
+
+  private final EventLoop loop;
+  private final Network network;
+  private final ControlPlane control;
+  private final Tunnels<HandoffMessage> tunnels;
+  private final RelayPolicy policy;
+  private final NodeId self;
+  private final Map<Incarnation, Entry> entries = new LinkedHashMap<>();
+
+  /** Replaced links, which stay open until their receipts arrive so that nothing is sent twice. */
+  private final List<Entry> retiredEntries = new ArrayList<>();
+
+  private final Map<Incarnation, Failures> relayFailures = new HashMap<>();
+  private @Nullable Grid grid;
+
+  PeerLinks(
+      EventLoop loop,
+      Network network,
+      ControlPlane control,
+      Tunnels<HandoffMessage> tunnels,
+      RelayPolicy policy) {
+    this.loop = loop;
+    this.network = network;
+    this.control = control;
+    this.tunnels = tunnels;
+    this.policy = policy;
+    self = control.getSelf().getNodeId();
+  }
+
+  /** Returns null if {@code peer} is fenced or unknown. */
+  @Nullable PeerLink getLink(Incarnation peer) {
+    Entry entry = entries.get(peer);
+    if (entry == null) {
+      Member member = control.findLiveMember(peer);
+      if (member == null) {
+        return null;
+      }
+      entry = openLink(member);
+      entries.put(peer, entry);
+    }
+    return entry.link;
+  }
+
+  int getLinkCount() {
+    return entries.size();
+  }
+
+  void flush() {
+    entries.values().forEach(entry -> entry.link.flush());
+  }
+
+  Grid getGrid() {
+    if (grid == null) {
+      grid =
+          new Grid(
+              control.getMembers().stream()
+                  .filter(member -> member.status() == Member.Status.ACTIVE)
+                  .filter(member -> member.descriptor().isWorker())
+                  .map(Member::getNodeId)
+                  .toList());
+    }
+    return grid;
+  }
+
+  void onMembersChanged() {
+    grid = null;
+    for (Entry entry : entries.values()) {
+      if (control.findLiveMember(entry.peer) == null) {
+        entry.link.close();
+      }
+    }
+  }
+
+  void closeFailedLinks() {
+    long nowNanos = loop.getNanoTime();
+    entries.values().removeIf(entry -> closeIfFailed(entry, nowNanos));
+    retiredEntries.removeIf(entry -> closeIfFailed(entry, nowNanos) || entry.link.closeIfDrained());
+  }
+
+  /** Retires the links that are idle, or whose peers now have another path. */
+  void retireObsoleteLinks() {
+    long nowNanos = loop.getNanoTime();
+    relayFailures.values().removeIf(last -> nowNanos - last.lastNanos > FAILURE_RETENTION_NANOS);
+    for (Entry entry : List.copyOf(entries.values())) {
+      if (entry.link.isIdle(nowNanos) || !entry.path.equals(choosePath(entry.peer))) {
+        entries.remove(entry.peer);
+        retiredEntries.add(entry);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    retiredEntries.addAll(entries.values());
+    entries.clear();
+    retiredEntries.forEach(entry -> entry.link.close());
+    retiredEntries.clear();
+  }
+
+  private Entry openLink(Member member) {
+    Incarnation peer = member.getIncarnation();
+    Address address = member.descriptor().address();
+    List<NodeId> path = choosePath(peer);
+    var link =
+        new PeerLink(
+            loop,
+            self,
+            peer.node().equals(self) ? null : policy,
+            receiver ->
+                path.isEmpty()
+                    ? network.connect(address, HandoffMessage.PROTOCOL, loop, receiver)
+                    : tunnels.connect(path, receiver));
+    return new Entry(peer, path, link, RECEIPT_TIMEOUTS.get(chooseAttempt(peer)).toNanos());
+  }
+
+  private List<NodeId> choosePath(Incarnation peer) {
+    int attempt = chooseAttempt(peer);
+    return attempt == DIRECT_ATTEMPT
+        ? List.of()
+        : getGrid().findPath(self, peer.node(), /* isAlternate= */ attempt > 0);
+  }
+
+  private int chooseAttempt(Incarnation peer) {
+    if (!policy.shouldRelay() || peer.node().equals(self)) {
+      return DIRECT_ATTEMPT;
+    }
+    Failures failures = relayFailures.get(peer);
+    return failures == null ? 0 : Math.min(failures.count, DIRECT_ATTEMPT);
+  }
+
+  private boolean closeIfFailed(Entry entry, long nowNanos) {
+    long minTimeoutNanos =
+        Math.min(policy.getMinReceiptTimeoutNanos(), RECEIPT_TIMEOUTS.getLast().toNanos());
+    if (entry.link.isHealthy(nowNanos, Math.max(entry.receiptTimeoutNanos, minTimeoutNanos))) {
+      return false;
+    }
+    entry.link.close();
+    if (entry.path.isEmpty()) {
+      control.suspectPeer(entry.peer);
+    } else {
+      Member firstHop = Objects.requireNonNull(control.getMember(entry.path.get(1)));
+      control.suspectPeer(firstHop.getIncarnation());
+      relayFailures.merge(
+          entry.peer,
+          new Failures(1, nowNanos),
+          (earlier, _) -> new Failures(earlier.count + 1, nowNanos));
+    }
+    return true;
+  }
+}

@@ -1,0 +1,102 @@
+package dev.ebb.worker.relay;
+
+import dev.ebb.cluster.io.Cancellable;
+import dev.ebb.cluster.io.Connection;
+import dev.ebb.cluster.io.EventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connection to one neighbor, and the packets that wait for it. A neighbor commits its inputs
+ * at its ticks, so packets wait here until just before one: the waits at the relay and at the
+ * target overlap, and no clocks need to agree.
+ */
+final class NeighborLink {
+  private static final long LAZY_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long IDLE_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
+  private static final int MAX_BUNDLE_BYTES = 1 << 20;
+  private static final int PACKET_HEADER_BYTES = 32;
+
+  /** A bundle leaves this fraction of a flush interval before the neighbor's tick. */
+  private static final double TICK_MARGIN = 0.25;
+
+  private final EventLoop loop;
+  private final Connection<RelayMessage> connection;
+  private final Function<List<RelayMessage.Packet>, RelayMessage> bundleFactory;
+  private List<RelayMessage.Packet> packets = new ArrayList<>();
+  private int packetBytes;
+  private @Nullable Cancellable flushTimer;
+  private long flushNanos;
+  private long neighborTickNanos;
+
+  NeighborLink(
+      EventLoop loop,
+      Connection<RelayMessage> connection,
+      Function<List<RelayMessage.Packet>, RelayMessage> bundleFactory) {
+    this.loop = loop;
+    this.connection = connection;
+    this.bundleFactory = bundleFactory;
+    flushNanos = loop.getNanoTime();
+    neighborTickNanos = flushNanos;
+  }
+
+  long getQueuedBytes() {
+    return packetBytes + connection.getQueuedBytes();
+  }
+
+  boolean isIdle() {
+    return loop.getNanoTime() - flushNanos > IDLE_TIMEOUT_NANOS;
+  }
+
+  void setNanosUntilTick(long nanos) {
+    neighborTickNanos = loop.getNanoTime() + nanos;
+  }
+
+  void add(RelayMessage.Packet packet, Urgency urgency, Duration flushInterval) {
+    packets.add(packet);
+    packetBytes += PACKET_HEADER_BYTES + (packet.content() == null ? 0 : packet.content().length());
+    if (packetBytes >= MAX_BUNDLE_BYTES) {
+      flush();
+      return;
+    }
+    long nowNanos = loop.getNanoTime();
+    long intervalNanos = Math.max(1, flushInterval.toNanos());
+    long delayNanos =
+        switch (urgency) {
+          case IMMEDIATE -> 0;
+          case NEXT_TICK ->
+              Math.floorMod(
+                  neighborTickNanos - (long) (TICK_MARGIN * intervalNanos) - nowNanos,
+                  intervalNanos);
+          case LAZY -> LAZY_DELAY_NANOS;
+        };
+    if (flushTimer == null || nowNanos + delayNanos - flushNanos < 0) {
+      cancelFlush();
+      flushNanos = nowNanos + delayNanos;
+      flushTimer = loop.schedule(Duration.ofNanos(delayNanos), this::flush);
+    }
+  }
+
+  void close() {
+    cancelFlush();
+    connection.close();
+  }
+
+  private void flush() {
+    cancelFlush();
+    flushNanos = loop.getNanoTime();
+    connection.send(bundleFactory.apply(packets));
+    packets = new ArrayList<>();
+    packetBytes = 0;
+  }
+
+  private void cancelFlush() {
+    if (flushTimer != null) {
+      flushTimer.cancel();
+      flushTimer = null;
+    }
+  }
+}

@@ -1,0 +1,147 @@
+package dev.ebb.worker.relay;
+
+import dev.ebb.cluster.Address;
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.control.ControlPlane;
+import dev.ebb.cluster.io.Cancellable;
+import dev.ebb.cluster.io.Connection;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.io.Network;
+import dev.ebb.cluster.io.Receiver;
+import dev.ebb.cluster.metadata.Member;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Moves packets along their paths. It drops what it cannot send, which the tunnels notice. */
+final class PacketRouter implements AutoCloseable {
+  /** Above the limit at which a sender stops, so that only a slow neighbor causes drops. */
+  private static final long MAX_QUEUED_BYTES = 8 << 20;
+
+  private final EventLoop loop;
+  private final Network network;
+  private final ControlPlane control;
+  private final NodeId self;
+  private final Consumer<RelayMessage.Packet> onArrival;
+  private final Consumer<NodeId> onLinkFailed;
+  private final Map<NodeId, NeighborLink> links = new LinkedHashMap<>();
+  private final Cancellable listener;
+  private long lastTickNanos;
+
+  PacketRouter(
+      EventLoop loop,
+      Network network,
+      ControlPlane control,
+      Consumer<RelayMessage.Packet> onArrival,
+      Consumer<NodeId> onLinkFailed) {
+    this.loop = loop;
+    this.network = network;
+    this.control = control;
+    this.onArrival = onArrival;
+    this.onLinkFailed = onLinkFailed;
+    self = control.getSelf().getNodeId();
+    listener = network.listen(RelayMessage.PROTOCOL, loop, (_, message) -> receiveBundle(message));
+  }
+
+  void tick() {
+    lastTickNanos = loop.getNanoTime();
+  }
+
+  /** Queues {@code packet} for the node after this one on its path, or delivers it. */
+  void routePacket(RelayMessage.Packet packet) {
+    List<NodeId> path = packet.path();
+    int index = path.lastIndexOf(self); // The last one, so that no path can form a cycle.
+    if (index < 0 || path.size() < 2) {
+      return;
+    }
+    if (index == path.size() - 1) {
+      onArrival.accept(packet);
+      return;
+    }
+    NeighborLink link = getLink(path.get(index + 1));
+    if (link != null && link.getQueuedBytes() < MAX_QUEUED_BYTES) {
+      boolean mustWait = packet.urgency() == Urgency.IMMEDIATE && (index > 0 || path.size() == 2);
+      link.add(packet, mustWait ? Urgency.NEXT_TICK : packet.urgency(), control.getFlushInterval());
+    }
+  }
+
+  long getQueuedBytes(NodeId neighbor) {
+    NeighborLink link = links.get(neighbor);
+    return link == null ? 0 : link.getQueuedBytes();
+  }
+
+  boolean isAlive(NodeId node) {
+    Member member = control.getMember(node);
+    return member != null && member.status() != Member.Status.FENCED;
+  }
+
+  void closeUnusedLinks() {
+    for (var entry : List.copyOf(links.entrySet())) {
+      if (entry.getValue().isIdle() || !isAlive(entry.getKey())) {
+        links.remove(entry.getKey());
+        entry.getValue().close();
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    listener.cancel();
+    links.values().forEach(NeighborLink::close);
+    links.clear();
+  }
+
+  private void receiveBundle(RelayMessage message) {
+    var bundle = (RelayMessage.Bundle) message;
+    NeighborLink link = links.get(bundle.sender());
+    if (link != null) {
+      link.setNanosUntilTick(bundle.nanosUntilTick());
+    }
+    bundle.packets().forEach(this::routePacket);
+  }
+
+  private RelayMessage createBundle(List<RelayMessage.Packet> packets) {
+    long nextTickNanos = lastTickNanos + control.getFlushInterval().toNanos();
+    return new RelayMessage.Bundle(self, nextTickNanos - loop.getNanoTime(), packets);
+  }
+
+  private @Nullable NeighborLink getLink(NodeId neighbor) {
+    NeighborLink link = links.get(neighbor);
+    if (link == null && isAlive(neighbor)) {
+      Address address = Objects.requireNonNull(control.getMember(neighbor)).descriptor().address();
+      link =
+          new NeighborLink(
+              loop,
+              network.connect(address, RelayMessage.PROTOCOL, loop, new FailureListener(neighbor)),
+              this::createBundle);
+      links.put(neighbor, link);
+    }
+    return link;
+  }
+
+  /** A link carries bundles in one direction, so any event on it is a failure. */
+  private final class FailureListener implements Receiver<RelayMessage> {
+    private final NodeId neighbor;
+
+    FailureListener(NodeId neighbor) {
+      this.neighbor = neighbor;
+    }
+
+    @Override
+    public void onMessage(Connection<RelayMessage> connection, RelayMessage message) {
+      onClose(connection);
+    }
+
+    @Override
+    public void onClose(Connection<RelayMessage> connection) {
+      NeighborLink link = links.remove(neighbor);
+      if (link != null) {
+        link.close();
+        onLinkFailed.accept(neighbor);
+      }
+    }
+  }
+}

@@ -1,0 +1,31 @@
+package dev.ebb.worker.relay;
+
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.io.Protocol;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a worker sends to a neighbor on the grid. */
+sealed interface RelayMessage {
+  Protocol<RelayMessage> PROTOCOL = new Protocol<>("relay", 1, Codecs.ofSealed(RelayMessage.class));
+
+  /** The packets of all tunnels that cross one link, for one flush interval. */
+  record Bundle(NodeId sender, long nanosUntilTick, List<Packet> packets) implements RelayMessage {}
+
+  /**
+   * One message of a tunnel.
+   *
+   * @param path the nodes from this packet's sender to its recipient, both included
+   * @param number counts the tunnel's packets in this direction from 0
+   * @param content the encoded message, or null to close the tunnel
+   */
+  record Packet(
+      long tunnelId,
+      boolean isReply,
+      List<NodeId> path,
+      long number,
+      Urgency urgency,
+      @Nullable Bytes content) {}
+}
