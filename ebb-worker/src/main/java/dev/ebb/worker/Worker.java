@@ -65,7 +65,8 @@ public final class Worker implements AutoCloseable {
     Network network = environment.network();
     var metrics = new WorkerMetrics(loop, network, environment.cpuTime(), topologies.size());
     groupCommit =
-        new GroupCommit(loop, network, control, control.getSelf().getIncarnation(), this::flushHandoffs);
+        new GroupCommit(
+            loop, network, control, control.getSelf().getIncarnation(), this::flushHandoffs);
     var stateEngine =
         new StateEngine(
             loop,
