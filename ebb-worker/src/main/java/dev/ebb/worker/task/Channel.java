@@ -29,7 +29,7 @@ public final class Channel {
   private boolean isQueued;
   private @Nullable Incarnation peer;
   private int attempt;
-private long rewindSequence;
+  private long rewindSequence;
   private int burst = MAX_BURST;
   private long refusalNanos;
 
@@ -92,7 +92,7 @@ private long rewindSequence;
   /** Reports that a slice, and so all after it, was refused or lost in {@code failedAttempt}. */
   public void onFailed(long sequence, int failedAttempt, long nowNanos) {
     // While a path changes, two links are in flight, and the later slices may fail first.
-if (failedAttempt == attempt || sequence < rewindSequence) {
+    if (failedAttempt == attempt || sequence < rewindSequence) {
       burst = 1;
       refusalNanos = nowNanos;
       rewindTo(sequence);
@@ -146,7 +146,7 @@ if (failedAttempt == attempt || sequence < rewindSequence) {
 
   private void rewindTo(long sequence) {
     attempt++;
-rewindSequence = sequence;
+    rewindSequence = sequence;
     while (!sent.isEmpty() && sent.getLast().sequence() >= sequence) {
       unsent.addFirst(sent.removeLast());
     }
