@@ -136,8 +136,7 @@ public final class CostBasedPlanner implements Planner {
             Explainer.sumTerms(packing, model),
             packing.isLimitedByMessaging()
                 ? "more workers would add more messaging than capacity"
-                : Explainer.describeHotTask(
-                    model, situation.tasks(), situation.pool().getSpareCapacity().speed())));
+                : Explainer.describeHotTask(model, situation)));
   }
 
   private Situation createSituation(ClusterSnapshot snapshot, ScalingPolicy policy) {
@@ -169,10 +168,8 @@ public final class CostBasedPlanner implements Planner {
     isSettled = false;
     // The backlog of a task that no worker can sustain is no reason to add or to keep workers.
     boolean hasHotTask =
-        Explainer.describeHotTask(
-                situation.createModel(demand.getCurrentRate(), workerCount.getCount()),
-                situation.tasks(),
-                situation.pool().getSpareCapacity().speed())
+        situation.findHotTask(
+                situation.createModel(demand.getCurrentRate(), workerCount.getCount()))
             != null;
     if (sample == null || ((sample.isCatchingUp() || sample.isThrottled()) && !hasHotTask)) {
       lastCatchUpSeconds = nowSeconds;
@@ -239,8 +236,7 @@ public final class CostBasedPlanner implements Planner {
         situation.limits().targetLoad(),
         requirement == null ? 0 : requirement.count(),
         requirement == null ? null : requirement.loadWithOneFewer(),
-        Explainer.describeBottleneck(
-            placement, situation.tasks(), situation.pool().getSpareCapacity().speed()),
+        Explainer.describeBottleneck(placement, situation),
         demand.getPatternPeriodSeconds(),
         placement.getModel().getCosts(),
         Explainer.listWorkerLoads(placement, statistics));

@@ -12,9 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Describes the planner's decisions for operators. */
 final class Explainer {
-  /** A task that takes this much of a worker by itself is worth naming. */
-  private static final double HOT_TASK_LOAD = 0.9;
-
   private Explainer() {}
 
   /** Returns why the plan has {@code count} workers. */
@@ -44,8 +41,8 @@ final class Explainer {
   }
 
   /** Returns what is closest to its limit in {@code placement}. */
-  static String describeBottleneck(Placement placement, List<TaskProfile> tasks, double speed) {
-    String hotTask = describeHotTask(placement.getModel(), tasks, speed);
+  static String describeBottleneck(Placement placement, Situation situation) {
+    String hotTask = describeHotTask(placement.getModel(), situation);
     if (hotTask != null || placement.getBins().isEmpty()) {
       return Objects.requireNonNullElse(hotTask, "there is no worker");
     }
@@ -66,14 +63,16 @@ final class Explainer {
             largestTerm.name().toLowerCase(Locale.ROOT).replace('_', ' '));
   }
 
-  /** Names the task that no worker of {@code speed} can sustain, if there is one. */
-  static @Nullable String describeHotTask(LoadModel model, List<TaskProfile> tasks, double speed) {
-    TaskProfile task = Collections.max(tasks, Comparator.comparingDouble(model::getProcessingLoad));
-    double load = (model.getFixedLoad() + model.getProcessingLoad(task)) / speed;
-    return load < HOT_TASK_LOAD || model.getProcessingLoad(task) < model.getFixedLoad()
+  /** Names the task that no worker can sustain, if there is one. */
+  static @Nullable String describeHotTask(LoadModel model, Situation situation) {
+    TaskProfile task = situation.findHotTask(model);
+    return task == null
         ? null
         : "%s alone needs %d%% of a worker, with %d%% of its chain's records; more workers cannot help it"
-            .formatted(task.id(), Math.round(100 * load), Math.round(100 * task.share()));
+            .formatted(
+                task.id(),
+                Math.round(100 * situation.predictLoadAlone(task, model)),
+                Math.round(100 * task.share()));
   }
 
   static List<Explanation.WorkerLoad> listWorkerLoads(
