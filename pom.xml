@@ -28,6 +28,8 @@
     <module>ebb-gateway</module>
     <module>ebb-cli</module>
     <module>examples/fleet</module>
+    <module>examples/payments</module>
+    <module>examples/clickstream</module>
     <module>benchmarks</module>
     <module>benchmarks/baselines</module>
     <module>benchmarks/pipelines</module>

@@ -12,6 +12,13 @@
 
   <dependencies>
     <dependency>
+      <!-- tools/release needs its jar. -->
+      <groupId>dev.ebb</groupId>
+      <artifactId>ebb-testkit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>dev.ebb</groupId>
       <artifactId>ebb-worker</artifactId>
       <version>${project.version}</version>
