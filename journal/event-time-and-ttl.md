@@ -36,3 +36,9 @@ therefore defines the pipeline anew at every step of the replay.
 
 A wrong guess about Jackson: `FAIL_ON_NULL_FOR_PRIMITIVES` does not reject an absent primitive of a record, which became 0.
 The JSON format marks primitives as required.
+
+## Does the simulation's checker find anything?
+
+Two bugs were planted. Not storing the watermark state failed 12 of 12 seeds. Accepting a record into a
+session that had closed passed all 12 at first: events were at most 500 ms old, and so hardly ever late. With ages of up
+to 1,000 ms it fails 10 of 12.

@@ -4,6 +4,7 @@ import static dev.ebb.simulated.cluster.Checks.require;
 
 import dev.ebb.api.Context;
 import dev.ebb.api.KeyType;
+import dev.ebb.api.KeyedContext;
 import dev.ebb.api.KeyedStream;
 import dev.ebb.api.Message;
 import dev.ebb.api.OutputTag;
@@ -13,6 +14,7 @@ import dev.ebb.api.Window;
 import dev.ebb.api.WindowResult;
 import dev.ebb.api.Windows;
 import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.state.ListState;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -32,7 +34,7 @@ import java.util.stream.IntStream;
  */
 public final class WindowWorkload implements Workload {
   private static final long MAX_DISORDER_MS = 300;
-  private static final int MAX_AGE_MS = 500;
+  private static final int MAX_AGE_MS = 1000;
   private static final int GROUP_COUNT = 6;
   private static final OutputTag<Event> LATE = new OutputTag<>("late", Event.CODEC);
   private static final List<Windows> KINDS =
@@ -40,6 +42,12 @@ public final class WindowWorkload implements Workload {
           Windows.tumbling(Duration.ofMillis(400)),
           Windows.sliding(Duration.ofMillis(700), Duration.ofMillis(300)),
           Windows.session(Duration.ofMillis(150)));
+
+  private static final Duration TTL = Duration.ofMillis(600);
+  private static final ListState.Descriptor<Long> TIMES =
+      new ListState.Descriptor<>("times", Codecs.LONG);
+  private static final ListState.Descriptor<Long> EXPIRING_TIMES =
+      new ListState.Descriptor<>("expiring-times", Codecs.LONG).withTtl(TTL);
 
   private final Map<String, Set<Event>> outputsByTopic = new HashMap<>();
 
@@ -63,7 +71,9 @@ public final class WindowWorkload implements Workload {
       Stream<Event> input =
           kind == 0
               ? stamped
-              : stamped.keyBy(Event::key, KeyType.INT).filter("pass-" + kind, _ -> true);
+              : stamped
+                  .keyBy(Event::key, KeyType.INT)
+                  .process("pass-" + kind, WindowWorkload::verifyTtl, Event.CODEC);
       KeyedStream<Integer, WindowResult<Integer, Long>> results =
           input
               .keyBy(WindowWorkload::getGroup, KeyType.INT)
@@ -93,6 +103,19 @@ public final class WindowWorkload implements Workload {
     long watermarkMs = stamped.stream().mapToLong(Event::witness).max().orElse(0) - MAX_DISORDER_MS;
     return IntStream.range(0, KINDS.size())
         .allMatch(kind -> getOutputs("results-" + kind).equals(computeResults(kind, watermarkMs)));
+  }
+
+  /** Compares a list that has a time to live with one that this function expires itself. */
+  private static void verifyTtl(Event event, KeyedContext<Integer, Event> context) {
+    ListState<Long> expected = context.getState(TIMES);
+    while (expected.size() > 0 && expected.get(0) + TTL.toMillis() <= context.getTimeMs()) {
+      expected.removeFirst();
+    }
+    ListState<Long> actual = context.getState(EXPIRING_TIMES);
+    require(actual.getAll().equals(expected.getAll()), "state expired at the wrong time");
+    expected.add(context.getTimeMs());
+    actual.add(context.getTimeMs());
+    context.emit(event);
   }
 
   private Set<Event> computeResults(int kind, long watermarkMs) {
