@@ -15,7 +15,7 @@ final class RelayPolicy {
   private static final double BREAK_EVEN_FRAME_BYTES = 28_000;
 
   /** Rarely used connections cost no messages, so a worker may have this many per frame. */
-  private static final int CONNECTIONS_PER_FRAME = 4;
+  private static final int CONNECTIONS_PER_FRAME = 3;
 
   private static final double HYSTERESIS = 0.6;
   private static final double RECEIPT_DELAY_WEIGHT = 0.01;
