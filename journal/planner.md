@@ -45,7 +45,7 @@ The 24-minute day with 10 s of provisioning delay, five seeds each:
 | Heavy, 128 shards a chain | 400,000 | 17.0 to 18.0 | 37 to 41 | 23 to 37 | 1,393 to 1,962 |
 
 In the runs that were traced, the misses follow hour 5, where the slope rises fourfold. A trend cannot
-foresee that; the daily pattern could. There is no comparison with an offline search yet.
+foresee that; the daily pattern could.
 
 With 1,000 workers and 20,000 tasks, 90 plans that included a repacking and a large scale-in took 99 to
 818 ms, median 191 ms (one run, on a busy 32-core AMD EPYC machine).
@@ -94,7 +94,7 @@ Not tried: the producers' timestamps, which would show the offered rate and the 
 
 ## What each cost term gains
 
-Few ablations have run, each once, on the fan-out pipeline at 54,000 records/s. The full model settled on 7 workers
-in 74 s, with 2 moves in the last minute and p99 309 ms. Without messages it was still moving after 150 s (36 moves,
-333 ms). Without the cost per task it settled on 7 with 513 ms. The other terms have no measured gain. The handoff
-terms were under 1% of a worker in the heavy profile, and the residual absorbs whatever an omitted term leaves.
+No term has shown a gain beyond noise. On the fan-out pipeline at 54,000 records/s, the planner without messages and
+the one without the cost per task each missed the limit once and held it once, on 7 workers: see
+[the offline search](offline-search.md). The residual absorbs whatever an omitted term leaves, and the handoff terms
+were under 1% of a worker in the heavy profile.
