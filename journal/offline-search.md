@@ -1,0 +1,69 @@
+# The offline search, and what each cost term gains
+
+## Problem
+
+The planner's count needs a reference: the fewest workers that real runs can hold. A fresh cluster per trial
+costs minutes of JIT warm-up on one core, and there are 5 placements and several flush intervals for each count.
+
+## Design
+
+One warm cluster and one checked load serve all trials. A planner on the coordinator's class path reads from a file
+which strategy to run. An overloaded trial leaves a backlog, so the harness stops the generator's clock until it is
+gone. The records are a function of that clock, so the checker needs no change, and a slower clock gives lower rates.
+
+The synthetic pipelines keep a digest per truck at every stage. Their output is then exact however trucks
+interleave, even where many trucks share a key.
+
+## What failed
+
+The figures of this section come from runs that were stopped before their answers were checked.
+
+| First version | What happened | Now |
+|---|---|---|
+| A fixed count used the lowest node ids | Light at 400,000/s needed 6. A planner that released slow workers nearly held it on 4, so the search flattered the planner. | The N fastest of the pool |
+| A trial started 2 s after its migrations | At 13 workers it failed with p99 2.3 s, on a load that 6 held later | Up to 8 s to settle |
+| Calibrating the rate after a 50 s warm-up | 9 workers failed at 552,000/s, and four minutes later 3 passed a short trial at 480,000/s. The JVMs were probably still compiling. | The reported runs use fixed rates. `calibrate` needs a warm-up of minutes. |
+| Waiting for the fastest workers without a timeout | A lost VM left its tasks unplaced, which ended two runs | It leaves the ranking after 20 s |
+| No deadline within a search | Where spikes fail every count, it climbs for 4 minutes a count | `--timeout` |
+
+Wrong guess: that spreading every chain evenly is near the best. At 13 workers, `fan-out` at 80,000/s had p99 of 405 ms
+with `staged` at best, and 1,610 ms with `balanced`.
+`rekey` had a median of 226 to 364 ms with `staged`, and 389 to 988 ms
+with the spread placements. `aligned` won on `fan-out` at 8 workers, and on the fleet without chaining.
+
+What decides most trials is not the count. On `fan-out` with 8 workers at 60% load, p99 was 160 to 255 ms in most 5 s
+windows, and 555 to 699 ms in one about every 30 s. Checkpoints are the suspect; that was not traced. During most of
+the runs the VM network had over 256 nodes, which can also delay packets.
+
+## What each cost term gains
+
+`fan-out` at 54,000 positions/s with `work=1300`, commit `d4ac0af`, one pool of 16 one-core VMs, every run from 12 evenly
+loaded workers. All answers were correct. Each cell has the workers, p99 in ms, and the migrations, all of the last minute.
+
+| Model | First run | Second run |
+|---|---|---|
+| Complete | 7, 309, 2 | 7, 252, 6 |
+| Without messages | 9, 333, 36 | 7, 209, 0 |
+| Without the cost per task | 7, 513, 0 | 7, 185, 0 |
+| Without remote handoffs | 7, 288, 0 | 8, 778, 16 |
+| Without bytes | 8, 427, 1 | 7, 327, 2 |
+| Without local handoffs | 7, 237, 1 | not run |
+| Without the base load | 7, 600, 0 | not run |
+
+On this pool no term has a gain that exceeds the difference between two runs. The fit probably moves an omitted term's
+load into the others. The message term has more evidence, with one run each on the pools of
+[the main comparison](../benchmarks/planner.md):
+
+| Workload | Complete, three runs | Without messages |
+|---|---|---|
+| Fleet, heavy | 12 or 13 workers, p99 146 to 179 ms | 15, the maximum; 683 ms |
+| `fan-out` | 7; 203 to 545 ms | 9; 307 ms |
+| `rekey` | 10 to 12; 774 to 1,972 ms | 15, the maximum; 3,029 ms |
+
+So the runs without it used 2 to 5 more workers there.
+
+## Baselines
+
+`ds2` and `clasp` chose too few workers in all five complete runs. `ds2` counts only execution. `clasp` packs to
+saturation and learns only there. Its priors were scaled down to Ebb's cheaper records by judgement, not tuned, and its runs
+lasted at most 150 s. `cpu-threshold` chose 2 to 4 more than the offline best, and still missed the limit with its even placement.
