@@ -16,6 +16,7 @@ import dev.ebb.worker.keyed.StateExpiry;
 import dev.ebb.worker.keyed.TaskState;
 import dev.ebb.worker.operator.ShardSelector;
 import dev.ebb.worker.ownership.TaskTable;
+import dev.ebb.worker.task.GroupCommit;
 import dev.ebb.worker.task.Task;
 import dev.ebb.worker.topic.StateResult;
 import java.lang.reflect.Field;
@@ -28,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one key's state for an operator. */
@@ -37,14 +39,28 @@ public final class StateReader {
 
   private final Topology topology;
   private final TaskTable table;
+  private final GroupCommit groupCommit;
 
-  StateReader(Topology topology, TaskTable table) {
+  StateReader(Topology topology, TaskTable table, GroupCommit groupCommit) {
     this.topology = topology;
     this.table = table;
+    this.groupCommit = groupCommit;
   }
 
-  /** Reads the value, list and map states of a keyed stage. Call it on the worker's loop. */
-  public StateResult readState(String stageName, String keyText) {
+  /**
+   * Reads the value, list and map states of a keyed stage. State runs ahead of the log, so {@code
+   * callback} receives it once its inputs are durable. Call it on the worker's loop.
+   */
+  public void readState(String stageName, String keyText, Consumer<StateResult> callback) {
+    StateResult result = readCurrentState(stageName, keyText);
+    if (result instanceof StateResult.Found) {
+      groupCommit.whenDurable(() -> callback.accept(result));
+    } else {
+      callback.accept(result);
+    }
+  }
+
+  private StateResult readCurrentState(String stageName, String keyText) {
     List<Stage> stages =
         topology.graph().getChains().stream()
             .flatMap(chain -> chain.stages().stream())
@@ -72,7 +88,7 @@ public final class StateReader {
         new TaskId(
             chain, new ShardSelector().selectShard(keyType, key, topology.getShardCount(chain)));
     Task task = table.getTask(taskId);
-    if (task == null || !task.isServing()) {
+    if (task == null || !task.isServing() || groupCommit.isStalled()) {
       return new StateResult.Unavailable(taskId);
     }
     // A copy of the table names, so that reading a state that was never written creates no table.

@@ -124,7 +124,7 @@ public final class Worker implements AutoCloseable {
   }
 
   public StateReader getStateReader() {
-    return new StateReader(services.taskServices().topology(), table);
+    return new StateReader(services.taskServices().topology(), table, groupCommit);
   }
 
   @Override

@@ -77,7 +77,7 @@ public final class TopicServer implements Receiver<RelayMessage> {
       case RelayMessage.Fetch request -> fetch(request, respond);
       case RelayMessage.Configure request -> configureTopic(request.change(), respond);
       case RelayMessage.ReadState(String stage, String key) ->
-          respond.accept(readState(stage, key));
+          stateReader.readState(stage, key, result -> respond.accept(toBody(result)));
       default -> connection.close();
     }
   }
@@ -152,8 +152,8 @@ public final class TopicServer implements Receiver<RelayMessage> {
         settings -> respond.accept(describeTopics(topic -> TopicSettings.find(topic, settings))));
   }
 
-  private Body readState(String stage, String key) {
-    return switch (stateReader.readState(stage, key)) {
+  private Body toBody(StateResult result) {
+    return switch (result) {
       case StateResult.Found found -> formatState(found);
       case StateResult.Invalid(String reason) -> new RelayMessage.Invalid(reason);
       case StateResult.Unavailable(TaskId task) -> {

@@ -104,12 +104,17 @@ public final class SimulatedNode {
 
   /** Runs {@code request} on the worker's loop. A node that is down never answers. */
   public void call(Consumer<TopicService> request) {
+    callWorker(target -> request.accept(target.getTopicService()));
+  }
+
+  /** Like {@link #call}, for the worker's other services. */
+  public void callWorker(Consumer<Worker> request) {
     machine
         .getLoop()
         .execute(
             () -> {
               if (worker != null) {
-                request.accept(worker.getTopicService());
+                request.accept(worker);
               }
             });
   }

@@ -1,0 +1,63 @@
+package dev.ebb.simulated;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ebb.api.KeyType;
+import dev.ebb.api.KeyedContext;
+import dev.ebb.api.Pipeline;
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.state.ValueState;
+import dev.ebb.simulated.cluster.ClusterConfig;
+import dev.ebb.simulated.cluster.SimulatedCluster;
+import dev.ebb.simulated.cluster.SimulatedNode;
+import dev.ebb.simulated.fault.Faults;
+import dev.ebb.simulation.Simulation;
+import dev.ebb.worker.topic.StateResult;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class StateReadTest {
+  private static final ClusterConfig CONFIG = new ClusterConfig(1, false, 3, 4, true, 1 << 20);
+  private static final ValueState.Descriptor<Long> COUNT =
+      new ValueState.Descriptor<>("count", Codecs.LONG, 0L);
+
+  @Test
+  void answersOnlyOnceTheInputsBehindTheStateAreDurable() {
+    var pipeline = new Pipeline();
+    pipeline
+        .readFrom("numbers")
+        .map("parse", NumberClient::toNumber, Codecs.LONG)
+        .keyBy(_ -> 0L, KeyType.LONG)
+        .process("count", StateReadTest::countNumber, Codecs.LONG)
+        .sinkTo("counted", NumberClient::toMessage);
+    var simulation = new Simulation(1);
+    var cluster = new SimulatedCluster(simulation, CONFIG, pipeline);
+    var _ = new NumberClient(cluster);
+    simulation.runFor(Duration.ofSeconds(5));
+    List<SimulatedNode> workers = cluster.listNodes(SimulatedNode::isWorker);
+    new Faults(cluster).blockLinks(workers, workers, Duration.ofMillis(800));
+    simulation.runFor(Duration.ofMillis(400));
+
+    var results = new ArrayList<StateResult>();
+    workers.forEach(
+        node ->
+            node.callWorker(
+                worker -> worker.getStateReader().readState("count", "0", results::add)));
+    simulation.runFor(Duration.ofMillis(300));
+    assertThat(results).hasSize(workers.size() - 1).noneMatch(StateResult.Found.class::isInstance);
+
+    simulation.runUntil(() -> results.size() == workers.size(), Duration.ofSeconds(10));
+    assertThat(results.getLast())
+        .isInstanceOfSatisfying(
+            StateResult.Found.class,
+            found -> assertThat((Long) found.states().get("count")).isPositive());
+  }
+
+  private static void countNumber(Long number, KeyedContext<Long, Long> context) {
+    ValueState<Long> count = context.getState(COUNT);
+    count.set(count.get() + 1);
+    context.emit(number);
+  }
+}
