@@ -31,6 +31,8 @@ class AccessPolicyTest {
     "GET /monitor, Host: other.example:8080, 403",
     "GET /monitor, Host: 127.0.0.1.other.example, 403",
     "GET /health, Accept: */*, 200",
+    "POST /administer, Origin: http://other.example, 403",
+    "POST /administer, Sec-Fetch-Site: cross-site, 403",
     "POST /administer, Host: localhost|Origin: http://localhost|Sec-Fetch-Site: same-origin, 200",
     "POST /administer, Host: localhost|Origin: http://other.example, 403",
     "POST /administer, Host: localhost|Origin: http://localhost:3000, 403",
@@ -48,6 +50,8 @@ class AccessPolicyTest {
   @CsvSource({
     "GET /health, Host: localhost, 200",
     "GET /monitor, Host: localhost, 401",
+    "GET /monitor, Accept: */*, 401",
+    "POST /administer, Authorization: Bearer TOKEN, 403",
     "GET /monitor, Host: localhost|Authorization: Bearer xTOKEN, 401",
     "GET /monitor, Host: localhost|Authorization: Basic !, 401",
     "GET /monitor, Host: localhost|Authorization: bearer TOKEN, 200",

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
@@ -124,15 +125,19 @@ class ResourceLimitsTest {
     assertThat(fullSize).isBetween(Limits.MAX_FETCH_BYTES * 9 / 10, Limits.MAX_FETCH_BYTES);
 
     var stalledClients = List.of(connect(), connect(), connect(), connect());
+    var roundCount = new AtomicInteger();
     // The kernel's send buffers absorb an unknown number of responses, so the count is not fixed.
     await()
         .until(
             () -> {
+              roundCount.incrementAndGet();
               for (RawClient stalled : stalledClients) {
                 stalled.sendRequest(createFetchRequest(0), 12);
               }
               return fetchSize(consumer) <= Limits.GUARANTEED_BYTES_PER_CONNECTION;
             });
+    // A round requests half of the budget.
+    assertThat(roundCount).hasValueBetween(2, 6);
     assertThat(fetchSize(consumer)).isPositive();
     assertThat(produce(connect(), encodeValue(0, "x".repeat(1 << 20)))).isEqualTo(Errors.NONE);
 

@@ -29,9 +29,11 @@ class PacerTest {
   @Test
   void jobsShareOneBudget() {
     Duration first = pacer.chargeTransfer(MEGABYTE);
+    Duration firstEnd = simulation.getElapsedTime().plus(first);
+    Duration second = pacer.chargeTransfer(MEGABYTE);
 
-    assertThat(pacer.chargeTransfer(MEGABYTE))
-        .isCloseTo(first.multipliedBy(2), Duration.ofMillis(1));
+    // Each read of the simulated clock advances it.
+    assertThat(simulation.getElapsedTime().plus(second)).isEqualTo(firstEnd.plus(first));
   }
 
   /** Returns the megabytes transferred, and then reports {@code load}. */

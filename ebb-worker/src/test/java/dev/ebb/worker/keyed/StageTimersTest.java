@@ -6,6 +6,7 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Random;
@@ -24,7 +25,7 @@ class StageTimersTest {
 
   private final TaskState state = TaskStates.openEmptyState();
   private final BatchKeys keys = new BatchKeys(state, KEY_CODEC);
-  private final StageTimers timers = new StageTimers(state, "stage", keys, KEY_CODEC);
+  private StageTimers timers = new StageTimers(state, "stage", keys, KEY_CODEC);
 
   /** Few keys overflow their rows, and many keys fill the queue's chunks. */
   @ParameterizedTest
@@ -61,6 +62,17 @@ class StageTimersTest {
     assertThat(timers.getEarliestDueTimeMs()).isEqualTo(Long.MAX_VALUE);
   }
 
+  /** A replay must repeat the order, although no particular one is promised. */
+  @Test
+  void firesTiesInAnOrderThatARestartDoesNotChange() {
+    List<Timer> expected = fireTies(START_MS, /* restartsTask= */ false);
+    List<Timer> fired = fireTies(START_MS + 100, /* restartsTask= */ true);
+
+    assertThat(fired)
+        .isEqualTo(
+            expected.stream().map(timer -> new Timer(timer.key, timer.timeMs + 100)).toList());
+  }
+
   @Test
   void defersPastTimerToNextMillisecond() {
     var past = new Timer(0, Long.MIN_VALUE);
@@ -92,6 +104,28 @@ class StageTimersTest {
 
     assertThat(state.getStore().getStateBytes()).isEqualTo(sizeBytes);
     assertThat(fireAll(2 * START_MS)).containsExactly(new Timer(0, START_MS + 10_000));
+  }
+
+  private List<Timer> fireTies(long startMs, boolean restartsTask) {
+    var random = new Random(1);
+    var pending = new HashSet<Timer>();
+    for (int step = 0; step < 5000; step++) {
+      var timer = new Timer(random.nextInt(200), startMs + 1 + random.nextInt(10));
+      if (random.nextInt(3) == 0) {
+        removeTimer(timer); // It may not exist.
+        pending.remove(timer);
+      } else {
+        addTimer(timer, startMs);
+        pending.add(timer);
+      }
+      state.getStore().commit();
+      if (restartsTask) {
+        timers = new StageTimers(state, "stage", keys, KEY_CODEC);
+      }
+    }
+    List<Timer> fired = fireAll(startMs + 10);
+    assertThat(fired).containsExactlyInAnyOrderElementsOf(pending);
+    return fired;
   }
 
   private void addTimer(Timer timer, long nowMs) {

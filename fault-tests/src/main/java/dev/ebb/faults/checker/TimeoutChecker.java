@@ -20,11 +20,11 @@ final class TimeoutChecker {
           "NotLeaderOrFollowerException",
           "NotEnoughReplicasException");
 
-  /** Follows a delivery timeout, for the batches that the producer then renumbers. */
+  /** Follows a delivery timeout, for the batches that were in flight behind the failed one. */
   private static final String UNKNOWN_OUTCOME_ERROR = "UnknownServerException";
 
   private final Report report;
-  private boolean hasDeliveryTimedOut;
+  private long lastTimeoutMs = Long.MIN_VALUE;
 
   TimeoutChecker(Report report) {
     this.report = report;
@@ -43,13 +43,15 @@ final class TimeoutChecker {
       return REFUSAL_ERRORS.contains(failure.error()) && elapsedMs >= Entry.Send.MAX_BLOCK_MS;
     }
     if (failure.error().equals(UNKNOWN_OUTCOME_ERROR)) {
-      return send.hasShortTimeout() && hasDeliveryTimedOut;
+      return send.hasShortTimeout() && failure.batchStartMs() <= lastTimeoutMs;
     }
     boolean isTimeout =
         send.hasShortTimeout()
             && TIMEOUT_ERRORS.contains(failure.error())
             && elapsedMs >= Entry.Send.SHORT_TIMEOUT_MS;
-    hasDeliveryTimedOut |= isTimeout;
+    if (isTimeout) {
+      lastTimeoutMs = failure.timeMs();
+    }
     return isTimeout;
   }
 }

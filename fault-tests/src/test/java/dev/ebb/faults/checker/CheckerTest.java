@@ -188,6 +188,23 @@ class CheckerTest {
     assertViolations(Promise.P3_EXPLICIT_BACKPRESSURE);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3500, true", "3501, false"})
+  void acceptsUnknownOutcomeOnlyForABatchFromBeforeATimeout(long batchStartMs, boolean isAccepted)
+      throws IOException {
+    addAcknowledged(FIRST);
+    addOutputs(FIRST);
+    entries.add(new Entry.Send(0, SECOND, true));
+    entries.add(new Entry.Failure(3500, 0, SECOND, false, "TimeoutException"));
+    entries.add(new Entry.Send(batchStartMs, OTHER, true));
+    entries.add(new Entry.Failure(4000, batchStartMs, OTHER, false, "UnknownServerException"));
+    if (isAccepted) {
+      assertViolations();
+    } else {
+      assertViolations(Promise.P3_EXPLICIT_BACKPRESSURE);
+    }
+  }
+
   @Test
   void rejectsUnansweredSend() throws IOException {
     addAcknowledged(FIRST);
