@@ -47,6 +47,7 @@ final class FailureDetector implements AutoCloseable {
   private static final class Liveness {
     final long warmUpEndMs;
     long deadlineMs;
+    long lastMessageMs;
     boolean isDisconnected;
     Cancellable probe = () -> {};
 
@@ -82,6 +83,7 @@ final class FailureDetector implements AutoCloseable {
   void recordMessage(Incarnation incarnation) {
     Liveness node = getLiveness(incarnation);
     node.isDisconnected = false;
+    node.lastMessageMs = clockMs;
     node.probe.cancel();
     node.deadlineMs =
         clockMs + (clockMs < node.warmUpEndMs ? WARM_UP_TIMEOUT_MS : SILENCE_TIMEOUT_MS);
@@ -141,9 +143,14 @@ final class FailureDetector implements AutoCloseable {
         _ -> new Liveness(clockMs + WARM_UP_DURATION_MS, clockMs + WARM_UP_TIMEOUT_MS));
   }
 
+  private boolean isResponsive(Incarnation incarnation) {
+    Liveness node = nodes.get(incarnation);
+    return node != null && clockMs - node.lastMessageMs < SILENCE_TIMEOUT_MS / 2;
+  }
+
   private void fenceExpiredNodes() {
     clockMs += TICK_MS;
-    partitions.resolvePartition();
+    partitions.resolvePartition(this::isResponsive);
     for (var entry : List.copyOf(nodes.entrySet())) {
       Liveness node = entry.getValue();
       if (clockMs > node.deadlineMs) {

@@ -1,5 +1,7 @@
 package dev.ebb.coordinator;
 
+import java.util.function.Predicate;
+
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.io.EventLoop;
@@ -54,14 +56,17 @@ final class PartitionResolver {
     }
   }
 
-  void resolvePartition() {
+  /** A node that is not {@code isResponsive} may be dead, and its peers are then not at fault. */
+  void resolvePartition(Predicate<Incarnation> isResponsive) {
     long nowNanos = loop.getNanoTime();
     outages.values().removeIf(outage -> nowNanos - outage.lastReportNanos() > REPORT_TIMEOUT_NANOS);
     var brokenPeers = new LinkedHashMap<Incarnation, Set<NodeId>>();
     boolean isDue = false;
     for (var entry : outages.entrySet()) {
       Link link = entry.getKey();
-      if (!membership.isFenced(link.source()) && !membership.isFenced(link.target())) {
+      if (!membership.isFenced(link.source())
+          && !membership.isFenced(link.target())
+          && isResponsive.test(link.target())) {
         brokenPeers.computeIfAbsent(link.source(), _ -> new TreeSet<>()).add(link.target().node());
         brokenPeers.computeIfAbsent(link.target(), _ -> new TreeSet<>()).add(link.source().node());
         Outage outage = entry.getValue();
