@@ -72,7 +72,7 @@ final class SegmentStore {
             : SEGMENT_PREFIX + HexFormat.of().toHexDigits(header.salt());
     DiskFile content = disk.openDirect(name);
     try {
-      write(content, 0, writer -> writer.write(Bytes.wrap(SegmentFormat.encodeFileHeader(header))));
+      writeHeader(content, header);
       if (recycled == null) {
         disk.syncDirectory();
       }
@@ -123,6 +123,13 @@ final class SegmentStore {
         });
   }
 
+  /** Writes the header again if it has become corrupt, as the next start would delete the file. */
+  void repairHeader(SegmentFile file) throws IOException {
+    if (!file.header().equals(readHeader(file.name()))) {
+      writeHeader(file.content(), file.header());
+    }
+  }
+
   /** Opens {@code file} through the page cache, which all readers of a segment then share. */
   DiskFile openForReading(SegmentFile file) throws IOException {
     return disk.open(file.name());
@@ -154,6 +161,10 @@ final class SegmentStore {
       file.read(ByteBuffer.wrap(bytes), 0);
       return SegmentFormat.decodeFileHeader(bytes, name);
     }
+  }
+
+  private void writeHeader(DiskFile file, FileHeader header) throws IOException {
+    write(file, 0, writer -> writer.write(Bytes.wrap(SegmentFormat.encodeFileHeader(header))));
   }
 
   private long write(DiskFile file, long position, Content content) throws IOException {

@@ -220,6 +220,7 @@ final class StoredSegment {
   private SegmentIndex.Scan scanFile() throws IOException {
     // The earlier process may have stopped between a write and its sync.
     file.content().sync();
+    store.repairHeader(file);
     return getOrOpenIndex().scan();
   }
 
