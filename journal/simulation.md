@@ -66,3 +66,16 @@ stage that diverges often is caught anyway, by an earlier block of the same repl
   check for progress without coordinators requires two workers.
 - A task's time never goes back. After a wall clock has jumped forward and returned, the task's timers wait
   for the length of the jump. This follows from the code, so the simulation jumps forward by 15 s at most.
+
+## A second 100,000 seeds
+
+After relays, multi-core workers and the new commit order, the seeds from 2,000,000 on gave 11 failures. All were
+waits without end, and none was a wrong answer.
+
+- **Ten: the wrong node was fenced.** A worker went silent while it had only one peer. That peer reported the broken
+  link before the heartbeat timeout, the two tied, and the healthy one lost. Its restart made the last current replica
+  of the silent worker's log untrusted. A link now counts only while its target answers the leader.
+- **One: a repair vouched for a file with a corrupt header.** The header had been read at the node's start, and the scan
+  verified only entries. The next start deleted the file, after the other copy had been lost. The scan now rewrites the
+  header. The first guess, that a scan from before the corruption was trusted, was wrong for this seed. It can still
+  happen, as nothing scrubs the log, and then counts as one failed disk.

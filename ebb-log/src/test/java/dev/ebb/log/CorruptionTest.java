@@ -6,6 +6,8 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.io.DiskFile;
 import dev.ebb.cluster.metadata.Segment;
 import dev.ebb.simulation.Fuzzer;
+import dev.ebb.simulation.Machine;
+import dev.ebb.simulation.Simulation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -55,6 +57,25 @@ class CorruptionTest {
     assertThat(cluster.describeWaits()).isEmpty();
     cluster.nodes.subList(1, 3).forEach(TestCluster.Node::crashAndFence);
     cluster.assertAcknowledgedEntriesAreReadable(writer);
+  }
+
+  @Test
+  void repairsFileHeaderThatBecameCorruptAfterTheStart() throws IOException {
+    var simulation = new Simulation(1);
+    Machine machine = simulation.addMachine("replica");
+    var store = new SegmentStore(machine.getDisk("log"));
+    var id = new SegmentId(cluster.getLog(writer).writer(), 1);
+    var header = new SegmentFormat.FileHeader(id, 7, /* isCopy= */ false);
+    SegmentStore.SegmentFile file = store.createFile(header);
+    var segment =
+        new StoredSegment(machine.getLoop(), store, new ReadQueue(machine.getLoop()), file);
+    store.openForReading(file).write(ByteBuffer.allocate(Long.BYTES), 0);
+
+    simulation.await(segment.findExtent());
+
+    assertThat(store.loadFiles())
+        .extracting(SegmentStore.SegmentFile::header)
+        .containsExactly(header);
   }
 
   @Test

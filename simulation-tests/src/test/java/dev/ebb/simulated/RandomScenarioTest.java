@@ -12,7 +12,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The fixed quick set of seeds. {@code tools/simulate} runs any others. */
 class RandomScenarioTest {
   static LongStream listSeeds() {
-    return LongStream.range(0, 30);
+    // The last two silence a worker that has just one peer, which must not be fenced in its place.
+    return LongStream.concat(LongStream.range(0, 30), LongStream.of(2_021_423, 2_090_727));
   }
 
   @ParameterizedTest(name = "seed {0}")
