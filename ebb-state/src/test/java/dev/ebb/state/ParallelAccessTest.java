@@ -12,28 +12,33 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class ParallelAccessTest {
   private final TestCluster cluster = new TestCluster(1);
   private final TestCluster.Node node = cluster.addNode(1 << 20);
 
-  @Test
-  void threadsWriteTheirOwnStoresAndTheBudgetIsRestored() {
+  /** The long first period writes eight times the budget. Later accesses evict the excess. */
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 20_000})
+  void threadsWriteTheirOwnStoresAndTheBudgetIsRestored(int firstPeriodWriteCount) {
     List<StoreClient> clients =
         IntStream.range(0, 4)
             .mapToObj(shard -> node.open(new TaskId(0, shard), List.of()))
             .toList();
 
-    for (int start = 0; start < 20_000; start += 1000) {
-      int firstId = start;
+    int totalWriteCount = firstPeriodWriteCount + 19_000;
+    for (int end = firstPeriodWriteCount; end <= totalWriteCount; end += 1000) {
+      int firstId = end == firstPeriodWriteCount ? 0 : end - 1000;
+      int endId = end;
       clients.forEach(StoreClient::awaitWritable);
       node.engine.beginParallelAccess();
       clients.stream()
           .map(
               client ->
                   CompletableFuture.runAsync(
-                      () -> client.putRange(firstId, firstId + 1000, 100),
-                      Thread.ofPlatform()::start))
+                      () -> client.putRange(firstId, endId, 100), Thread.ofPlatform()::start))
           .toList()
           .forEach(CompletableFuture::join);
       node.engine.endParallelAccess();
@@ -41,7 +46,7 @@ final class ParallelAccessTest {
     }
 
     assertThat(node.engine.getCachedBytes()).isLessThan(2 << 20);
-    clients.forEach(client -> client.assertRange(0, 20_000, 100));
+    clients.forEach(client -> client.assertRange(0, totalWriteCount, 100));
     clients.forEach(client -> client.store.close());
     cluster.simulation.runFor(Duration.ofSeconds(10));
     assertThat(node.engine.getCachedBytes()).isZero();

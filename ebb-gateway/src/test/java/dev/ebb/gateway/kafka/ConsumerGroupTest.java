@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.GroupListing;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
@@ -109,6 +110,22 @@ class ConsumerGroupTest {
       assertThatThrownBy(() -> stalled.commitSync(Map.of(OUTPUT_0, new OffsetAndMetadata(1))))
           .isInstanceOf(CommitFailedException.class);
     }
+  }
+
+  @Test
+  void resumesAtTheCommittedOffsetsOfAMemberThatNeverLeft() {
+    var crashed = subscribe(Map.of("session.timeout.ms", 1000));
+    appendAndReceive("committed");
+    crashed.commitSync();
+    appendAndReceive("uncommitted");
+    consumers.remove(crashed);
+    crashed.close(
+        CloseOptions.groupMembershipOperation(
+            CloseOptions.GroupMembershipOperation.REMAIN_IN_GROUP));
+
+    subscribe(Map.of());
+    pollUntil(() -> values.size() >= PARTITION_COUNT);
+    assertThat(values).hasSize(PARTITION_COUNT).containsOnly("uncommitted");
   }
 
   @Test
