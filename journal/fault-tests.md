@@ -140,3 +140,37 @@ first history above passes that check too. The checker does not verify that the 
   producer records each failed batch's first send.
 - **Slow and absent consumers.** In `campaign --rate 1000 --seed 14 --faults 50 --slow-consumers`, on a busy machine, p99
   was 127 ms for acknowledgements without any consumer, and 241 ms for outputs beside eight slow ones. The history passed.
+
+## A second independent check
+
+It ran on commit 0b93437, after process-before-logging, parsed log records, the new timer and value layouts, and
+multi-core workers. Each campaign had four CPUs, which it shared with builds at times. A separate script also checked each history
+for loss, duplicates, order, hash chains and stable offsets. It detected a loss and a duplicate that were inserted to test it.
+
+| Options of `fault-tests/run campaign` | Events | Migrations | Result |
+|---|---|---|---|
+| `--seed 90711 --faults 80 --rate 1000` | 399,065 | 232 | pass |
+| `--seed 90712 --faults 60 --rate 3000 --dedicated-coordinators` | 782,214 | 118 | pass |
+| `--seed 90713 --faults 100 --rate 1500` | 783,379 | 319 | pass |
+| `--seed 90714 --faults 40 --rate 1000 --scaling-cycles 3 --coordinator-outage` | 317,013 | 155 | pass |
+
+In the last, p99 was 149 ms at steady load, 153 ms without coordinators, and 290 ms while scaling (maximum 501 ms).
+No run produced an "outcome unknown" error. None checks sustained overload, P5's worker count, or consumer groups, and five workers may be too few for relays.
+
+- **`state get` could show events that a crash then undid.** State runs ahead of the log, and the read did not wait for it.
+  This was found by reading the code. The answer now waits for the commit (`StateReadTest`).
+- **`fault-tests/run` failed whenever it had to build first**, because Maven's JVM also printed its home.
+
+Tests that had been changed were compared with their earlier versions:
+
+| Test | Verdict |
+|---|---|
+| `OperatorRequestTest`, `CacheTest`, `DivergenceScenario` | As strict. The first no longer ensures that the second crash comes from a replay. |
+| The checker's `UnknownServerException` | It was accepted at any time after the first timeout. Now the batch must predate a timeout. |
+| `PacerTest` | The tolerance covered the simulated clock's advance. It is exact now. |
+| `OutOfMemoryTest` | It had lost the healthy process and the gradual exhaustion. Both are back. |
+| `ParallelAccessTest` | It has a long period too. After one that wrote eight times the budget, an idle cache still held 10.6 MB of a 1 MB budget 2 s later, since each sweep is bounded. Further writes restore the budget, which the test asserts. |
+| Requests without `Host` | No assertion was relaxed. New cases show that tokens, rights and origins still apply. |
+| `ClientsIT` | SIGTERM lets a consumer leave its group, and no test covered a session's expiry. `ConsumerGroupTest` does now. |
+| `StageTimersTest` | It had lost the order of ties, and the removal of absent timers. It now checks the latter, and that a restart does not change the order. |
+| `ResourceLimitsTest` | It sent any number of fetches. They are limited to the earlier 24 again. |
