@@ -115,3 +115,9 @@ The limit has since been raised to 44 runs, which was not measured.
 
 Each task still uploads its own runs and manifest. One object per worker and round would be shared by tasks that later move
 apart, so deleting it needs reference counts across owners. That was not built.
+
+## The swing before these changes
+
+The swing of [Performance](../docs/performance.md), at commit `dce523c`. On one machine with up to 12 workers it used 3 to
+8, for 1,930 worker-seconds at 98,098 events per CPU-second. Its p99 was 244 ms, and 7 of 35 windows exceeded 300 ms. On
+one-core VMs with 13 GB of state it used up to 15 workers, at a p99 of 3,809 ms, with 28 of 40 windows over the limit.
