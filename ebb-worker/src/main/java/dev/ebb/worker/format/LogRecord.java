@@ -14,13 +14,34 @@ import java.util.List;
  * task that is behind logs the block first, and its checksums once it has processed it.
  */
 public record LogRecord(List<Block> blocks, List<Checksums> checksums) {
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 5;
+  private static final int LEGACY_FORMAT_VERSION = 4;
   private static final Codec<LogRecord> CODEC = Codecs.ofRecord(LogRecord.class);
 
   /**
    * A checksum of each stage's outputs from one block, and the version of the pipeline that ran it.
+   *
+   * @param isLegacy whether release 0.1.0 ran the block, so that a replay must follow its semantics
    */
-  public record Checksums(long blockNumber, int version, int[] values) {}
+  public record Checksums(long blockNumber, int version, int[] values, boolean isLegacy) {
+    public Checksums(long blockNumber, int version, int[] values) {
+      this(blockNumber, version, values, /* isLegacy= */ false);
+    }
+  }
+
+  private record LegacyChecksums(long blockNumber, int version, int[] values) {
+    Checksums upgrade() {
+      return new Checksums(blockNumber, version, values, /* isLegacy= */ true);
+    }
+  }
+
+  private record LegacyRecord(List<Block> blocks, List<LegacyChecksums> checksums) {
+    static final Codec<LegacyRecord> CODEC = Codecs.ofRecord(LegacyRecord.class);
+
+    LogRecord upgrade() {
+      return new LogRecord(blocks, checksums.stream().map(LegacyChecksums::upgrade).toList());
+    }
+  }
 
   /** Returns the tag of the task's records in a log. */
   public static long getTag(TaskId task) {
@@ -30,6 +51,9 @@ public record LogRecord(List<Block> blocks, List<Checksums> checksums) {
   public static LogRecord decode(Bytes payload) {
     var decoder = new Decoder(LogCompression.decompress(payload));
     int version = decoder.readByte();
+    if (version == LEGACY_FORMAT_VERSION) {
+      return LegacyRecord.CODEC.decode(decoder).upgrade();
+    }
     if (version != FORMAT_VERSION) {
       throw new DecodingException(
           "log record has format version " + version + ", expected " + FORMAT_VERSION);

@@ -34,6 +34,9 @@ final class ChainContext {
   /** Whether every call is undone, and only serves to find out which state it reads. */
   boolean isSpeculative;
 
+  /** Whether release 0.1.0 first ran the current block, whose outputs a replay must repeat. */
+  boolean isLegacyBlock;
+
   /** Receives each key that a selector returns, with the selector's edge. */
   @Nullable BiConsumer<Edge, Object> keyObserver;
 

@@ -99,6 +99,11 @@ public final class ChainExecutor {
     chain.keyObserver = observer;
   }
 
+  /** Sets whether the following blocks run with the semantics of release 0.1.0. */
+  public void setLegacyBlock(boolean isLegacyBlock) {
+    chain.isLegacyBlock = isLegacyBlock;
+  }
+
   /** Starts a block. A {@link #drain} must precede its first input, so that state expires first. */
   public void beginBlock(long blockNumber, long timeMs) {
     chain.blockNumber = blockNumber;

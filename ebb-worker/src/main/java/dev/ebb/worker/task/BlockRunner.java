@@ -179,6 +179,7 @@ final class BlockRunner {
     var created = new BlockReader(block, services.batchDecoder());
     reader = created;
     isDrained = false;
+    executor.setLegacyBlock(task.getReplay().isLegacyBlock(block));
     executor.beginBlock(block.number(), block.timeMs());
     if (compactor != null) {
       compactor.beginBlock(block);

@@ -93,9 +93,14 @@ public final class Replay {
    * defaultVersion}.
    */
   int getVersion(Block block, int defaultVersion) {
-    LogRecord.Checksums checksums =
-        checksumsByBlock.isEmpty() ? null : checksumsByBlock.get(block.number());
+    LogRecord.Checksums checksums = findChecksums(block);
     return checksums == null ? defaultVersion : checksums.version();
+  }
+
+  /** See {@link LogRecord.Checksums#isLegacy}. */
+  boolean isLegacyBlock(Block block) {
+    LogRecord.Checksums checksums = findChecksums(block);
+    return checksums != null && checksums.isLegacy();
   }
 
   /** Returns the block's checksums from an earlier owner's log, or null if it has none. */
@@ -138,6 +143,10 @@ public final class Replay {
       onStarved = null;
       readMore.run();
     }
+  }
+
+  private LogRecord.@Nullable Checksums findChecksums(Block block) {
+    return checksumsByBlock.isEmpty() ? null : checksumsByBlock.get(block.number());
   }
 
   private void finish() {
