@@ -15,11 +15,14 @@ export function createInputPanel({ status, history }) {
 
 export function createLatencyPanel({ status, history, latency_limit_ms: limitMs }) {
   const isOverLimit = (sample) => sample.latency_p99_ms > limitMs;
-  const compliance = 1 - sumSeconds(history.filter(isOverLimit)) / (sumSeconds(history) || 1);
+  const measured = history.filter((sample) => sample.latency_p99_ms != null);
+  const compliance = 1 - sumSeconds(measured.filter(isOverLimit)) / (sumSeconds(measured) || 1);
   return [
-    createHeadline(formatCount(status.latency_p99_ms), "ms", isOverLimit(status) ? "bad" : ""),
+    status.latency_p99_ms == null
+      ? createHeadline("–", "no outputs")
+      : createHeadline(formatCount(status.latency_p99_ms), "ms", isOverLimit(status) ? "bad" : ""),
     createCaption(`within the limit for ${formatPercent(compliance)} of this time`),
-    createChart("p99 latency", history, "latency_p99_ms", {
+    createChart("p99 latency", measured, "latency_p99_ms", {
       value: limitMs,
       label: `limit, ${limitMs} ms`,
     }),

@@ -1,6 +1,8 @@
 package dev.ebb.coordinator;
 
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,7 +58,7 @@ public record ClusterOverview(
    * @param inputRate the mean
    * @param workers the mean
    * @param peakWorkers the maximum
-   * @param latencyP99Ms the maximum of the workers' reports
+   * @param latencyP99Ms the maximum of its seconds, or null without outputs
    */
   public record Sample(
       long timeMs,
@@ -64,7 +66,7 @@ public record ClusterOverview(
       double inputRate,
       double workers,
       int peakWorkers,
-      int latencyP99Ms) {
+      @Nullable Integer latencyP99Ms) {
     Sample mergeWith(Sample later) {
       double totalSeconds = seconds + later.seconds;
       return new Sample(
@@ -73,7 +75,10 @@ public record ClusterOverview(
           (inputRate * seconds + later.inputRate * later.seconds) / totalSeconds,
           (workers * seconds + later.workers * later.seconds) / totalSeconds,
           Math.max(peakWorkers, later.peakWorkers),
-          Math.max(latencyP99Ms, later.latencyP99Ms));
+          Stream.of(latencyP99Ms, later.latencyP99Ms)
+              .filter(Objects::nonNull)
+              .max(Integer::compare)
+              .orElse(null));
     }
   }
 }

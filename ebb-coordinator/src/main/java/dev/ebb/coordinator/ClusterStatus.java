@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param workers the workers that are allocated now, from their request until their release
  * @param fixedWorkerCount the operator's worker count, or null if the planner chooses it
  * @param inputRate the records admitted per second
- * @param latencyP99Ms the highest of the workers' latest p99 latencies
+ * @param latencyP99Ms of the latest second's outputs, since their ingress; null without outputs
  * @param throttledBatches the batches that were throttled since this leader's election
  * @param deadLetters the dead letters that the reporting tasks have written
  * @param waits why tasks, seals, releases or this coordinator's votes are waiting
@@ -29,7 +29,7 @@ public record ClusterStatus(
     Migrations migrations,
     List<Node> nodes,
     double inputRate,
-    int latencyP99Ms,
+    @Nullable Integer latencyP99Ms,
     long throttledBatches,
     long stateBytes,
     long deadLetters,

@@ -71,7 +71,7 @@ final class Monitor {
             latest.stream().mapToDouble(StatusBuilder::computeInputRate).sum(),
             workerCount,
             workerCount,
-            latest.stream().mapToInt(WorkerReport::latencyP99Ms).max().orElse(0)));
+            WorkerReport.computeLatencyP99Ms(latest)));
   }
 
   ClusterOverview createOverview(ClusterStatus status) {

@@ -82,7 +82,7 @@ final class StatusBuilder {
             .map(this::summarizeNode)
             .toList(),
         workerReports.stream().mapToDouble(StatusBuilder::computeInputRate).sum(),
-        workerReports.stream().mapToInt(WorkerReport::latencyP99Ms).max().orElse(0),
+        WorkerReport.computeLatencyP99Ms(workerReports),
         reports.getThrottledBatches(),
         stateBytes,
         deadLetters,

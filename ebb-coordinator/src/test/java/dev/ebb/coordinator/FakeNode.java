@@ -177,7 +177,6 @@ final class FakeNode implements ControlPlane.Listener {
             10,
             0,
             0,
-            20,
             List.of(),
             List.copyOf(pausesMs),
             reports));

@@ -108,7 +108,6 @@ class MigrationSchedulerTest {
             0,
             0,
             0,
-            0,
             List.of(),
             List.of(),
             List.of(tasks)));

@@ -121,7 +121,6 @@ final class SyntheticWorker {
         (long) work.messageCount(),
         isRelaying ? 0 : targetPeerCount,
         isThrottled && isSaturated ? 10 : 0,
-        latencyMs,
         tasks.isEmpty()
             ? List.of()
             : List.of(

@@ -3,12 +3,7 @@ package dev.ebb.process;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.ebb.api.PipelineDefinition;
 import dev.ebb.benchmarks.cluster.FreePorts;
-import java.io.IOException;
-import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,8 +14,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicIntegerArray;
-import java.util.jar.JarEntry;
-import java.util.jar.JarOutputStream;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -64,7 +57,11 @@ class BackupIT {
   void continuesExactlyWithTheSameMoreAndFewerShards() throws Exception {
     var groupLines = new ArrayList<String>();
     var crossingGroupLines = List.of(new ArrayList<String>(), new ArrayList<String>());
-    ebb.startCluster(0, "--pipeline=counting", "--jar=" + writePipelineJar(), "--shards=4");
+    ebb.startCluster(
+        0,
+        "--pipeline=counting",
+        "--jar=" + ebb.writePipelineJar(CountingPipeline.class),
+        "--shards=4");
     ebb.runEbb("topics", "counted", "--retention=12h", ebb.getUrlOption());
     var restoreOutput = new StringBuilder();
     for (int cluster = 0; cluster < SHARD_COUNTS.size() - 1; cluster++) {
@@ -222,19 +219,5 @@ class BackupIT {
           }
           assertThat(actual).isEqualTo(expected);
         });
-  }
-
-  private Path writePipelineJar() throws IOException {
-    Path file = directory.resolve("counting.jar");
-    String className = CountingPipeline.class.getName();
-    String classFile = className.replace('.', '/') + ".class";
-    try (var jar = new JarOutputStream(Files.newOutputStream(file));
-        InputStream code = CountingPipeline.class.getResourceAsStream("/" + classFile)) {
-      jar.putNextEntry(new JarEntry(classFile));
-      code.transferTo(jar);
-      jar.putNextEntry(new JarEntry("META-INF/services/" + PipelineDefinition.class.getName()));
-      jar.write(className.getBytes(StandardCharsets.UTF_8));
-    }
-    return file;
   }
 }

@@ -3,8 +3,12 @@ package dev.ebb.process;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.ebb.api.PipelineDefinition;
 import dev.ebb.benchmarks.cluster.FreePorts;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,12 +17,16 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Runs {@code bin/ebb} in a directory: one local cluster at a time, and commands. */
 final class EbbProcesses {
@@ -40,6 +48,13 @@ final class EbbProcesses {
 
   String getUrlOption() {
     return urlOption;
+  }
+
+  JsonNode fetchStatus() throws IOException {
+    URI url = URI.create(urlOption.substring("--url=".length()) + "/status");
+    try (InputStream body = url.toURL().openStream()) {
+      return JsonMapper.shared().readTree(body);
+    }
   }
 
   void stopProcesses() {
@@ -67,6 +82,20 @@ final class EbbProcesses {
         .atMost(TIMEOUT)
         .untilAsserted(() -> assertThat(outputFile).content().contains("ready kafka="));
     return Files.readString(outputFile);
+  }
+
+  /** Writes a jar with {@code definition}, which must need no other class of the tests. */
+  Path writePipelineJar(Class<? extends PipelineDefinition> definition) throws IOException {
+    Path file = directory.resolve(definition.getSimpleName() + ".jar");
+    String classFile = definition.getName().replace('.', '/') + ".class";
+    try (var jar = new JarOutputStream(Files.newOutputStream(file));
+        InputStream code = definition.getResourceAsStream("/" + classFile)) {
+      jar.putNextEntry(new JarEntry(classFile));
+      code.transferTo(jar);
+      jar.putNextEntry(new JarEntry("META-INF/services/" + PipelineDefinition.class.getName()));
+      jar.write(definition.getName().getBytes(StandardCharsets.UTF_8));
+    }
+    return file;
   }
 
   String runEbb(String... arguments) throws Exception {

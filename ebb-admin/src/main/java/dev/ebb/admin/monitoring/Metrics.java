@@ -47,10 +47,11 @@ final class Metrics {
         "throttled_batches_total",
         "The producer batches delayed or refused.",
         (double) status.throttledBatches());
+    Integer latencyP99Ms = status.latencyP99Ms();
     text.add(
         "latency_p99_seconds",
-        "The highest of the workers' latest p99 latencies.",
-        status.latencyP99Ms() / 1e3);
+        "The p99 latency of the latest second's outputs, or NaN without outputs.",
+        latencyP99Ms == null ? Double.NaN : latencyP99Ms / 1e3);
     text.add("latency_limit_seconds", "The limit on p99 latency.", overview.latencyLimitMs() / 1e3);
   }
 

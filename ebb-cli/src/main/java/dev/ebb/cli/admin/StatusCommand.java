@@ -59,8 +59,13 @@ public final class StatusCommand implements Callable<Integer> {
         status.fixedWorkerCount() == null ? "" : " (fixed at " + status.fixedWorkerCount() + ")",
         status.workerSeconds());
     System.out.printf(
-        "input       %,.0f records/s, p99 latency %d ms, %,d throttled batches%n",
-        status.inputRate(), status.latencyP99Ms(), status.throttledBatches());
+        "input       %,.0f records/s, %,d throttled batches%n",
+        status.inputRate(), status.throttledBatches());
+    System.out.printf(
+        "latency     %s%n",
+        status.latencyP99Ms() == null
+            ? "no recent outputs"
+            : "p99 " + status.latencyP99Ms() + " ms");
     System.out.printf(
         "tasks       %d running, %d migrating, %d recovering, %d unassigned, %d stopped%n",
         tasks.running(),

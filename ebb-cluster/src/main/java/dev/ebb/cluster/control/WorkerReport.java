@@ -1,6 +1,9 @@
 package dev.ebb.cluster.control;
 
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A worker's measurements since its previous report, about a second ago.
@@ -15,8 +18,7 @@ import java.util.List;
  * @param messageCount messages sent and received, for clients, handoffs and log replication
  * @param peerCount the workers that this one sent handoffs to, without relays
  * @param throttledBatches the producer batches that were delayed or refused for lack of capacity
- * @param latencyP99Ms from ingress to the end of processing, in the tasks of this worker
- * @param outputLatencies from ingress until consumers could fetch a record, in ascending order
+ * @param outputLatencies from ingress until consumers could first fetch a record, ascending
  * @param migrationPausesMs the pause of each migration from this worker that ended
  */
 public record WorkerReport(
@@ -31,17 +33,36 @@ public record WorkerReport(
     long messageCount,
     int peerCount,
     long throttledBatches,
-    int latencyP99Ms,
     List<LatencyCount> outputLatencies,
     List<Integer> migrationPausesMs,
     List<TaskReport> tasks) {
   /** One bucket of a histogram. */
-  public record LatencyCount(int latencyMs, long recordCount) {}
+  public record LatencyCount(int latencyMs, long recordCount) {
+    /** Returns a quantile of the records in {@code counts}, or null if there are none. */
+    public static @Nullable Integer computeQuantileMs(
+        Collection<LatencyCount> counts, double quantile) {
+      double remaining = quantile * counts.stream().mapToLong(LatencyCount::recordCount).sum();
+      for (LatencyCount count :
+          counts.stream().sorted(Comparator.comparingInt(LatencyCount::latencyMs)).toList()) {
+        remaining -= count.recordCount;
+        if (remaining <= 0) {
+          return count.latencyMs;
+        }
+      }
+      return null;
+    }
+  }
+
+  /** Returns the p99 latency of all outputs in {@code reports}, or null if there are none. */
+  public static @Nullable Integer computeLatencyP99Ms(Collection<WorkerReport> reports) {
+    return LatencyCount.computeQuantileMs(
+        reports.stream().flatMap(report -> report.outputLatencies.stream()).toList(), 0.99);
+  }
 
   /** Returns the report of an empty interval, with which a worker announces that it has started. */
   public static WorkerReport createEmpty(int coreCount) {
     CpuTime cpuTime = CpuTime.ofLoop(0);
     return new WorkerReport(
-        0, coreCount, 0, 0, cpuTime, 0, 0, 0, 0, 0, 0, 0, List.of(), List.of(), List.of());
+        0, coreCount, 0, 0, cpuTime, 0, 0, 0, 0, 0, 0, List.of(), List.of(), List.of());
   }
 }

@@ -56,7 +56,6 @@ class TrafficStatisticsTest {
             MESSAGE_COUNT,
             directPeerCount,
             0,
-            0,
             List.of(),
             List.of(),
             List.of(task));

@@ -1,6 +1,7 @@
 package dev.ebb.worker.format;
 
 import java.util.List;
+import java.util.SplittableRandom;
 
 /**
  * The inputs that a task logs together and processes at one time. A task numbers its blocks from 0
@@ -28,11 +29,22 @@ public record Block(long number, long timeMs, List<Input> inputs) {
     return sizeBytes;
   }
 
-  /** Returns when the oldest record behind this block entered the cluster. */
-  public long getOriginTimeMs() {
+  /**
+   * Returns when a pseudorandom record of the inputs of {@code type} entered the cluster, or the
+   * block's time if there is none. With the oldest record, one late input would make all outputs
+   * seem late.
+   */
+  public long sampleOriginTimeMs(Class<? extends Input> type) {
+    var random = new SplittableRandom(number);
     long originTimeMs = timeMs;
+    long recordCount = 0;
     for (Input input : inputs) {
-      originTimeMs = Math.min(originTimeMs, input.originTimeMs());
+      if (type.isInstance(input) && input.recordCount() > 0) {
+        recordCount += input.recordCount();
+        if (random.nextLong(recordCount) < input.recordCount()) {
+          originTimeMs = input.originTimeMs();
+        }
+      }
     }
     return originTimeMs;
   }

@@ -3,6 +3,8 @@ package dev.ebb.worker.output;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.worker.format.Block;
+import dev.ebb.worker.format.Input;
 import dev.ebb.worker.format.TaskSnapshot;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -90,10 +92,15 @@ public final class Outbox {
   }
 
   /** Turns the finished block's records into slices, and returns the action that lets them go. */
-  public Runnable finishBlock(int version, long originTimeMs) {
+  public Runnable finishBlock(Block block, int version) {
+    long originTimeMs = block.sampleOriginTimeMs(Input.class);
+    // Only producers' records travel within the chain. A slice's time would circulate there
+    // forever.
+    long producedTimeMs = block.sampleOriginTimeMs(Input.Produced.class);
     var ends = new ArrayList<Mark>(openChannels.size());
     for (Channel channel : openChannels) {
-      channel.finishBlock(task, version, originTimeMs);
+      boolean isWithinChain = channel.getTarget().chain() == task.chain();
+      channel.finishBlock(task, version, isWithinChain ? producedTimeMs : originTimeMs);
       ends.add(new Mark(channel, channel.getNextSequence()));
     }
     openChannels.clear();

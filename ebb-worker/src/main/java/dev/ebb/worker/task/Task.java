@@ -335,7 +335,7 @@ public final class Task {
   }
 
   private void finishBlock(Block block, boolean isDurable) {
-    outputs.finishBlock(block, binding.getVersion());
+    outputs.finishBlock(block, binding.getVersion(), /* isReplayed= */ isDurable);
     inbox.removeProcessed();
     if (isDurable) {
       releaseOutputs(block.number() + 1);

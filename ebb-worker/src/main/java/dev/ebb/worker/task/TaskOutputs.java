@@ -5,7 +5,6 @@ import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.Discontinuity;
-import dev.ebb.worker.format.Input;
 import dev.ebb.worker.format.TaskSnapshot;
 import dev.ebb.worker.keyed.TaskState;
 import dev.ebb.worker.operator.ChainOutput;
@@ -66,16 +65,23 @@ final class TaskOutputs implements ChainOutput {
     return partition == null ? 0 : Discontinuity.countSinceSkip(partition.getEndOffset());
   }
 
-  /** Numbers the records of {@code block}. A snapshot includes them from now on. */
-  void finishBlock(Block block, int version) {
+  /**
+   * Numbers the records of {@code block}. A snapshot includes them from now on.
+   *
+   * @param isReplayed whether an earlier owner has output them, so that their latency does not
+   *     count
+   */
+  void finishBlock(Block block, int version, boolean isReplayed) {
     var releases = new ArrayList<Runnable>();
-    releases.add(outbox.finishBlock(version, block.getOriginTimeMs()));
+    releases.add(outbox.finishBlock(block, version));
     for (OutputPartition partition : partitions.values()) {
       if (partition.hasOpenRecords()) {
         long startOffset = partition.takeSnapshot().endOffset();
         releases.add(partition.finishBlock(block.timeMs()));
         long recordCount = partition.takeSnapshot().endOffset() - startOffset;
-        releases.add(() -> services.metrics().addOutputs(block, recordCount));
+        if (!isReplayed) {
+          releases.add(() -> services.metrics().addOutputs(block, recordCount));
+        }
         releases.add(() -> notifyWatchers(partition));
       }
     }
@@ -84,13 +90,8 @@ final class TaskOutputs implements ChainOutput {
 
   /** Lets the records of the blocks before {@code endBlockNumber} leave the task. */
   void release(long endBlockNumber) {
-    long nowMs = services.loop().getWallTimeMs();
     while (!heldBlocks.isEmpty() && heldBlocks.getFirst().block.number() < endBlockNumber) {
-      HeldBlock held = heldBlocks.removeFirst();
-      held.releases.forEach(Runnable::run);
-      for (Input input : held.block.inputs()) {
-        services.metrics().addLatency(nowMs - input.originTimeMs(), input.recordCount());
-      }
+      heldBlocks.removeFirst().releases.forEach(Runnable::run);
     }
   }
 

@@ -25,7 +25,6 @@ public final class WorkerMetrics {
   private final EventLoop loop;
   private final int coreCount;
   private final Supplier<Totals> totals;
-  private final Histogram latenciesMs = new Histogram(MAX_LATENCY_MS, 2);
   private final Histogram outputLatenciesMs = new Histogram(MAX_LATENCY_MS, 1);
   private final Set<NodeId> peers = new HashSet<>();
   private final List<Integer> migrationPausesMs = new ArrayList<>();
@@ -81,7 +80,6 @@ public final class WorkerMetrics {
             current.traffic.messageCount() - previous.traffic.messageCount(),
             peers.size(),
             throttledBatches,
-            (int) latenciesMs.getValueAtPercentile(99),
             listOutputLatencies(),
             List.copyOf(migrationPausesMs),
             tasks);
@@ -93,7 +91,6 @@ public final class WorkerMetrics {
     clientBytes = 0;
     throttledBatches = 0;
     peers.clear();
-    latenciesMs.reset();
     outputLatenciesMs.reset();
     migrationPausesMs.clear();
     return report;
@@ -114,10 +111,6 @@ public final class WorkerMetrics {
 
   void addThrottledBatch() {
     throttledBatches++;
-  }
-
-  void addLatency(long latencyMs, long recordCount) {
-    latenciesMs.recordValueWithCount(Math.clamp(latencyMs, 0, MAX_LATENCY_MS), recordCount);
   }
 
   /** Divides the outputs of {@code block} among its inputs, since their causes are not tracked. */

@@ -12,6 +12,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -45,7 +47,7 @@ final class TracingPlanner implements Planner {
             sumOverTasks(report, TaskReport::processedRecords),
             report.messageCount(),
             report.peerCount(),
-            report.latencyP99Ms(),
+            Objects.requireNonNullElse(WorkerReport.computeLatencyP99Ms(List.of(report)), -1),
             report.tasks().size(),
             sumOverTasks(report, TaskReport::stateBytes))
         .forEach(value -> pendingLines.append(value).append(','));

@@ -157,7 +157,6 @@ class SelectablePlannerTest {
         0,
         0,
         0,
-        0,
         List.of(),
         List.of(),
         tasks);
