@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes the state entries of one task whose time to live has passed. It runs before a block's
- * records and timers, so a read needs no check, and the result depends only on logged time.
+ * records and in time order with its timers, so a read needs no check, and the result depends only
+ * on logged time.
  *
  * <p>An entry has a deadline in a table of its state, and one wakeup that is no later. A further
  * write moves only the deadline. Deletion needs no codec, as the stage may not have named the state
@@ -101,22 +102,22 @@ public final class StateExpiry {
   }
 
   /**
-   * Handles a few due wakeups in a transaction of its own, and returns false if there were none.
-   * Call it only when no record is in the chain.
+   * Handles a few wakeups that are due at {@code timeMs} in a transaction of its own, and returns
+   * false if there were none. Call it only when no record is in the chain.
    */
-  public boolean deleteExpiredEntries() {
+  public boolean deleteExpiredEntries(long timeMs) {
     if (queue == null) {
       return false;
     }
     try {
-      WakeupQueue.Chunk chunk = queue.takeDueChunk(clock.getAsLong());
+      WakeupQueue.Chunk chunk = queue.takeDueChunk(timeMs);
       if (chunk == null) {
         return false;
       }
       keys.clear();
       for (var decoder = new Decoder(chunk.wakeups()); decoder.getRemaining() > 0; ) {
         keys.select(keys.add(keys.getCodec().decode(decoder)));
-        expireEntry(ENTRY_CODEC.decode(decoder));
+        expireEntry(ENTRY_CODEC.decode(decoder), timeMs);
       }
     } catch (StateUnavailableException e) {
       state.getStore().rollback();
@@ -140,12 +141,12 @@ public final class StateExpiry {
     return new Ttl(state.openTable(tableName), ttl.toMillis());
   }
 
-  private void expireEntry(Entry entry) {
+  private void expireEntry(Entry entry, long timeMs) {
     Long deadlineMs = selectDeadline(entry).get(Codecs.LONG);
     if (deadlineMs == null) {
       return;
     }
-    if (deadlineMs > clock.getAsLong()) {
+    if (deadlineMs > timeMs) {
       addWakeup(deadlineMs, entry);
     } else {
       state.remove();

@@ -44,6 +44,9 @@ final class ChainContext {
   long blockNumber;
   long timeMs;
 
+  /** The time through which timers are due. It steps through the due times up to {@code timeMs}. */
+  long timerClockMs;
+
   private final @Nullable BatchKeys keys;
   private final ChainOutput output;
   private final Encoder scratch = new Encoder();

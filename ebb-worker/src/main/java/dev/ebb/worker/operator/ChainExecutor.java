@@ -104,10 +104,11 @@ public final class ChainExecutor {
     chain.isLegacyBlock = isLegacyBlock;
   }
 
-  /** Starts a block. A {@link #drain} must precede its first input, so that state expires first. */
+  /** Starts a block. A {@link #drain} must precede its first input, so that time passes first. */
   public void beginBlock(long blockNumber, long timeMs) {
     chain.blockNumber = blockNumber;
     chain.timeMs = timeMs;
+    chain.timerClockMs = timeMs;
     for (Operator operator : operators) {
       operator.beginBlock();
     }
@@ -197,9 +198,8 @@ public final class ChainExecutor {
     if (!unrestoredBuffers.isEmpty()) {
       return 0;
     }
-    long earliest = chain.expiry == null ? Long.MAX_VALUE : chain.expiry.getWakeupTimeMs();
+    long earliest = getEarliestTimerMs();
     for (Operator operator : operators) {
-      earliest = Math.min(earliest, operator.getWakeupTimeMs());
       if (operator.watermark != null) {
         earliest = Math.min(earliest, operator.watermark.getWakeupTimeMs());
       }
@@ -225,8 +225,38 @@ public final class ChainExecutor {
         .toList();
   }
 
+  /** Returns a time before which no state expires, and no timer of the task's time is due. */
+  private long getEarliestTimerMs() {
+    long earliest = chain.expiry == null ? Long.MAX_VALUE : chain.expiry.getWakeupTimeMs();
+    for (Operator operator : operators) {
+      earliest = Math.min(earliest, operator.getWakeupTimeMs());
+    }
+    return earliest;
+  }
+
+  /** Runs a batch of the earliest expiries or timers, if they were due before the block's time. */
+  private boolean fireOverdueTimers(BooleanSupplier shouldYield) {
+    for (long dueMs = getEarliestTimerMs(); dueMs < chain.timeMs; dueMs = getEarliestTimerMs()) {
+      chain.timerClockMs = dueMs;
+      if (deleteExpiredEntries()) {
+        return true;
+      }
+      for (Operator operator : operators) {
+        if (operator.getWakeupTimeMs() <= dueMs && operator.fireTimers(shouldYield)) {
+          return true;
+        }
+      }
+    }
+    chain.timerClockMs = chain.timeMs;
+    return false;
+  }
+
+  private boolean deleteExpiredEntries() {
+    return chain.expiry != null && chain.expiry.deleteExpiredEntries(chain.timerClockMs);
+  }
+
   private boolean fireTimers(BooleanSupplier shouldYield) {
-    if (chain.expiry != null && chain.expiry.deleteExpiredEntries()) {
+    if ((!chain.isLegacyBlock && fireOverdueTimers(shouldYield)) || deleteExpiredEntries()) {
       return true;
     }
     for (Operator operator : operators) {

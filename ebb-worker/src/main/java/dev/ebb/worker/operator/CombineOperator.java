@@ -44,7 +44,7 @@ final class CombineOperator extends Operator {
 
   @Override
   boolean fireTimers(BooleanSupplier shouldYield) {
-    if (flushTimeMs > chain.timeMs) {
+    if (flushTimeMs > chain.timerClockMs) {
       return false;
     }
     flushGroups();

@@ -20,6 +20,11 @@ final class EventTimeKeyedOperator extends KeyedOperator {
   }
 
   @Override
+  long getPassedTimeMs(long timeMs) {
+    return getWatermarkMs();
+  }
+
+  @Override
   long getWakeupTimeMs() {
     return Long.MAX_VALUE;
   }

@@ -23,6 +23,9 @@ import java.util.function.BooleanSupplier;
 /** Runs a {@link KeyedProcessFunction} on records and timers. */
 sealed class KeyedOperator extends Operator implements KeyedContext<Object, Object>
     permits EventTimeKeyedOperator {
+  /** A block's outputs are held in memory, so periodic timers catch up only this far in one. */
+  private static final int MAX_CATCH_UP_CALLS = 100_000;
+
   private final KeyedProcessFunction<Object, Object, Object> function;
   private final TaskStore store;
   private final BatchKeys keys;
@@ -122,7 +125,7 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
 
   @Override
   public void setTimer(long timeMs) {
-    timers.add(timeMs, getTimerClockMs());
+    timers.add(timeMs, getPassedTimeMs(timeMs));
   }
 
   @Override
@@ -131,7 +134,18 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
   }
 
   long getTimerClockMs() {
-    return chain.timeMs;
+    return chain.timerClockMs;
+  }
+
+  /**
+   * Returns the time after which a new timer for {@code timeMs} is due at the earliest. An overdue
+   * timer's successor keeps its order in time. Any other timer in the past waits for the next
+   * block.
+   */
+  long getPassedTimeMs(long timeMs) {
+    return timeMs > chain.timerClockMs && getCallNumber() < MAX_CATCH_UP_CALLS
+        ? chain.timerClockMs
+        : chain.timeMs;
   }
 
   private boolean takeDueWakeups() {

@@ -137,6 +137,10 @@ abstract class Operator implements Context<Object> {
     keyIndex = newKeyIndex;
   }
 
+  final long getCallNumber() {
+    return callNumber;
+  }
+
   final void finishCall() {
     callNumber++;
     dropRandom();
