@@ -2,9 +2,8 @@ package dev.ebb.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ebb.benchmarks.cluster.FreePorts;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -23,7 +22,7 @@ final class ReleasedCluster implements AutoCloseable {
   private final Path directory;
   private final Map<Integer, Process> coordinators = new HashMap<>();
   private final Map<Integer, Integer> httpPorts = new HashMap<>();
-  private final int bootstrapPort = findFreePort();
+  private final int bootstrapPort = FreePorts.findRange(1);
   private final HttpClient client = HttpClient.newHttpClient();
 
   ReleasedCluster(Path directory) throws IOException {
@@ -53,11 +52,11 @@ final class ReleasedCluster implements AutoCloseable {
           [ -e pid-$EBB_NODE_ID ] || exit 0
           kill $(cat pid-$EBB_NODE_ID) && rm pid-$EBB_NODE_ID
         """
-            .formatted(findFreePort(), findFreePort(), findFreePort()));
+            .formatted(FreePorts.findRange(1), FreePorts.findRange(1), FreePorts.findRange(1)));
   }
 
   void startCoordinator(int id, String dataDirectory) throws IOException {
-    httpPorts.put(id, findFreePort());
+    httpPorts.put(id, FreePorts.findRange(1));
     coordinators.put(
         id,
         startCommand(
@@ -101,6 +100,7 @@ final class ReleasedCluster implements AutoCloseable {
     Instant deadline = Instant.now().plus(TIMEOUT);
     for (String text = ""; !text.contains(expectedText); text = fetchText(id, path)) {
       assertThat(Instant.now()).as("%s lacks %s: %s", path, expectedText, text).isBefore(deadline);
+      assertThat(coordinators.get(id).isAlive()).as("coordinator %d is running", id).isTrue();
       Thread.sleep(200);
     }
   }
@@ -139,12 +139,6 @@ final class ReleasedCluster implements AutoCloseable {
         ProcessHandle.of(Long.parseLong(Files.readString(file).strip()))
             .ifPresent(ProcessHandle::destroyForcibly);
       }
-    }
-  }
-
-  private static int findFreePort() throws IOException {
-    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
     }
   }
 }

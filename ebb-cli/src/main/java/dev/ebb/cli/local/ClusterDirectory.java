@@ -1,18 +1,17 @@
 package dev.ebb.cli.local;
 
+import dev.ebb.cli.options.Ports;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.system.ConfigurationException;
 import dev.ebb.cluster.system.FileOperations;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -30,11 +29,6 @@ record ClusterDirectory(Path root) {
   static final String HOST = "127.0.0.1";
 
   private static final int FORMAT_VERSION = 1;
-
-  /** Below the ephemeral ports, so that no outgoing connection takes one during a restart. */
-  private static final int MIN_PORT = 10_000;
-
-  private static final int MAX_PORT = 16_000;
 
   private record Settings(int version, List<Integer> coordinatorPorts) {}
 
@@ -54,7 +48,9 @@ record ClusterDirectory(Path root) {
   SortedMap<NodeId, Address> loadCoordinators() throws IOException {
     Path file = root.resolve("cluster.json");
     if (Files.notExists(file)) {
-      var created = new Settings(FORMAT_VERSION, choosePorts());
+      List<Integer> ports =
+          Stream.generate(Ports::reserveFreePort).limit(COORDINATOR_COUNT).toList();
+      var created = new Settings(FORMAT_VERSION, ports);
       FileOperations.writeAtomically(file, JsonMapper.shared().writeValueAsString(created));
     }
     Settings settings = JsonMapper.shared().readValue(file, Settings.class);
@@ -84,24 +80,6 @@ record ClusterDirectory(Path root) {
     Path directory = getNodeDirectory(node);
     if (Files.exists(directory)) {
       FileOperations.deleteRecursively(directory);
-    }
-  }
-
-  private static List<Integer> choosePorts() {
-    return ThreadLocalRandom.current()
-        .ints(MIN_PORT, MAX_PORT)
-        .distinct()
-        .filter(ClusterDirectory::isFree)
-        .limit(COORDINATOR_COUNT)
-        .boxed()
-        .toList();
-  }
-
-  private static boolean isFree(int port) {
-    try (var _ = new ServerSocket(port, 1, InetAddress.ofLiteral(HOST))) {
-      return true;
-    } catch (IOException _) {
-      return false;
     }
   }
 }

@@ -2,11 +2,9 @@ package dev.ebb.cli.training;
 
 import dev.ebb.cli.Main;
 import dev.ebb.cli.options.Failures;
+import dev.ebb.cli.options.Ports;
 import dev.ebb.cluster.Address;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -36,8 +34,8 @@ public final class TrainingRun {
   private final Path directory;
   private final Path fencesFile;
   private final Path pipelineJar;
-  private final int kafkaPort = findFreePort();
-  private final int httpPort = findFreePort();
+  private final int kafkaPort = Ports.reserveFreePort();
+  private final int httpPort = Ports.reserveFreePort();
 
   private TrainingRun(Path directory) {
     this.directory = directory;
@@ -62,7 +60,7 @@ public final class TrainingRun {
         createCommand(WORKLOAD, "bench", "fences", "--output=" + fencesFile).start());
     String coordinators =
         IntStream.rangeClosed(1, CLUSTER_SIZE)
-            .mapToObj(id -> id + "=" + new Address(HOST, findFreePort()))
+            .mapToObj(id -> id + "=" + new Address(HOST, Ports.reserveFreePort()))
             .collect(Collectors.joining(","));
     for (int id = 1; id <= CLUSTER_SIZE; id++) {
       String[] arguments = createNodeArguments(id, coordinators).toArray(String[]::new);
@@ -139,14 +137,6 @@ public final class TrainingRun {
     if (!process.waitFor(COMMAND_TIMEOUT) || process.exitValue() != 0) {
       throw new IOException(
           description + " failed, or exceeded " + COMMAND_TIMEOUT.toSeconds() + " s");
-    }
-  }
-
-  private static int findFreePort() {
-    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
     }
   }
 }
