@@ -7,7 +7,6 @@ import dev.ebb.benchmarks.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -27,6 +26,8 @@ import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.assertj.core.api.ThrowingConsumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -50,26 +51,19 @@ class FleetVectorsIT {
   @CsvSource({"--workers=3, true", "--workers=1, false", "--workers=3 --no-chaining, false"})
   void givesExpectedOutput(
       String arguments, boolean usesDefaultPartitioner, @TempDir Path directory) throws Exception {
-    var config =
-        new LocalCluster.Config(
-            HOME.resolve("bin/ebb"),
-            CpuSet.readAllowed(),
-            List.of(arguments.split(" ")),
-            directory,
-            false);
-    try (var cluster = new LocalCluster(config)) {
-      Files.copy(
-          VECTORS.resolve("fences.geojson"),
-          cluster.getFencesFile(),
-          StandardCopyOption.REPLACE_EXISTING);
-      cluster.start();
-      sendInput(cluster.getBootstrapAddress(), usesDefaultPartitioner);
-      receiveOutput(cluster.getBootstrapAddress());
-    }
+    List<String> input = Files.readAllLines(VECTORS.resolve("input.tsv"));
+    var expectedRollups = Set.copyOf(readJsonLines("expected-rollups.jsonl"));
+    runPipeline(
+        arguments,
+        directory,
+        Files.readString(VECTORS.resolve("fences.geojson")),
+        bootstrap -> {
+          sendInput(bootstrap, input, usesDefaultPartitioner);
+          receiveOutput(bootstrap, () -> expectedRollups.equals(Set.copyOf(findLastRollups())));
+        });
 
     verifyAlerts();
-    assertThat(findLastRollups())
-        .containsExactlyInAnyOrderElementsOf(readJsonLines("expected-rollups.jsonl"));
+    assertThat(findLastRollups()).containsExactlyInAnyOrderElementsOf(expectedRollups);
     assertThat(getReceived("rejects"))
         .allMatch(record -> record.headers().lastHeader("error") != null)
         .extracting(record -> record.key() + "\t" + record.value())
@@ -78,7 +72,64 @@ class FleetVectorsIT {
     assertThat(getReceived("dead-letters")).isEmpty();
   }
 
-  private static void sendInput(String bootstrap, boolean usesDefaultPartitioner) throws Exception {
+  /** A truck crosses the antimeridian within a fence's two polygons, and enters a hole. */
+  @Test
+  void followsFenceWithHoleAcrossAntimeridian(@TempDir Path directory) throws Exception {
+    String fences =
+        """
+        {"type":"FeatureCollection","features":[{"properties":{"id":"7","limit":"80"},
+        "geometry":{"type":"MultiPolygon","coordinates":[
+        [[[179,-1],[180,-1],[180,1],[179,1],[179,-1]]],
+        [[[-180,-1],[-179,-1],[-179,1],[-180,1],[-180,-1]],
+         [[-179.9998,-0.5],[-179.9998,0.5],[-179.5,0],[-179.9998,-0.5]]]]}}]}
+        """;
+    String position =
+        "1\t{\"truck\":1,\"seq\":%d,\"ts\":0,\"lat\":0,\"lon\":%s,\"speed\":50,\"waypoint\":0}";
+    List<String> input =
+        List.of(
+            position.formatted(0, "179.9999"),
+            position.formatted(1, "-179.9999"),
+            position.formatted(2, "-179.9997"));
+    runPipeline(
+        "--workers=1",
+        directory,
+        fences,
+        bootstrap -> {
+          sendInput(bootstrap, input, true);
+          receiveOutput(
+              bootstrap,
+              () -> findLastRollups().stream().anyMatch(row -> row.get("alerts").asInt() == 2));
+        });
+
+    assertThat(getReceived("alerts"))
+        .map(record -> JsonMapper.shared().readTree(record.value()))
+        .map(
+            alert ->
+                alert.get("type").asString() + " " + alert.get("fence") + " at " + alert.get("seq"))
+        .containsExactly("fence_enter 7 at 0", "fence_exit 7 at 2");
+    assertThat(findLastRollups()).map(row -> row.get("meters").asInt()).containsExactly(2 * 22);
+  }
+
+  /** Starts a cluster, passes its bootstrap address to {@code client}, and stops it. */
+  private static void runPipeline(
+      String arguments, Path directory, String fences, ThrowingConsumer<String> client)
+      throws Exception {
+    var config =
+        new LocalCluster.Config(
+            HOME.resolve("bin/ebb"),
+            CpuSet.readAllowed(),
+            List.of(arguments.split(" ")),
+            directory,
+            false);
+    try (var cluster = new LocalCluster(config)) {
+      Files.writeString(cluster.getFencesFile(), fences);
+      cluster.start();
+      client.accept(cluster.getBootstrapAddress());
+    }
+  }
+
+  private static void sendInput(
+      String bootstrap, List<String> lines, boolean usesDefaultPartitioner) throws Exception {
     var acknowledgements = new ArrayList<Future<RecordMetadata>>();
     try (var producer =
         new KafkaProducer<>(
@@ -86,7 +137,7 @@ class FleetVectorsIT {
             new StringSerializer(),
             new StringSerializer())) {
       int partitionCount = producer.partitionsFor("telemetry").size();
-      for (String line : Files.readAllLines(VECTORS.resolve("input.tsv"))) {
+      for (String line : lines) {
         String[] fields = line.split("\t", 2);
         Integer partition =
             usesDefaultPartitioner ? null : Math.floorMod(fields[0].hashCode(), partitionCount);
@@ -99,8 +150,7 @@ class FleetVectorsIT {
     }
   }
 
-  private void receiveOutput(String bootstrap) throws IOException {
-    var expectedRollups = Set.copyOf(readJsonLines("expected-rollups.jsonl"));
+  private void receiveOutput(String bootstrap, BooleanSupplier isComplete) {
     try (var consumer =
         new KafkaConsumer<>(
             Map.of("bootstrap.servers", bootstrap, "auto.offset.reset", "earliest"),
@@ -111,8 +161,7 @@ class FleetVectorsIT {
               .flatMap(topic -> consumer.partitionsFor(topic).stream())
               .map(info -> new TopicPartition(info.topic(), info.partition()))
               .toList());
-      pollUntil(
-          consumer, OUTPUT_TIMEOUT, () -> expectedRollups.equals(Set.copyOf(findLastRollups())));
+      pollUntil(consumer, OUTPUT_TIMEOUT, isComplete);
       pollUntil(consumer, SURPLUS_WAIT, () -> false);
     }
   }

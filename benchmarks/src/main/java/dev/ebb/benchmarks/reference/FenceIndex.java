@@ -26,7 +26,7 @@ public final class FenceIndex {
   @Nullable Fence findFence(Point point) {
     long cell = getCellKey(point.latitude() >> CELL_BITS, point.longitude() >> CELL_BITS);
     for (Fence fence : cells.getOrDefault(cell, List.of())) {
-      if (containsPoint(fence.ring(), point)) {
+      if (containsPoint(fence, point)) {
         return fence;
       }
     }
@@ -34,8 +34,12 @@ public final class FenceIndex {
   }
 
   private void addFence(Fence fence) {
-    IntSummaryStatistics rows = getCellRange(fence, Point::latitude);
-    IntSummaryStatistics columns = getCellRange(fence, Point::longitude);
+    fence.polygons().forEach(polygon -> addToCells(fence, polygon.shell()));
+  }
+
+  private void addToCells(Fence fence, List<Point> shell) {
+    IntSummaryStatistics rows = getCellRange(shell, Point::latitude);
+    IntSummaryStatistics columns = getCellRange(shell, Point::longitude);
     for (int row = rows.getMin(); row <= rows.getMax(); row++) {
       for (int column = columns.getMin(); column <= columns.getMax(); column++) {
         cells.computeIfAbsent(getCellKey(row, column), _ -> new ArrayList<>(1)).add(fence);
@@ -43,19 +47,30 @@ public final class FenceIndex {
     }
   }
 
-  private static IntSummaryStatistics getCellRange(Fence fence, ToIntFunction<Point> coordinate) {
-    return fence.ring().stream()
-        .mapToInt(coordinate)
-        .map(value -> value >> CELL_BITS)
-        .summaryStatistics();
+  private static IntSummaryStatistics getCellRange(
+      List<Point> ring, ToIntFunction<Point> coordinate) {
+    return ring.stream().mapToInt(coordinate).map(value -> value >> CELL_BITS).summaryStatistics();
   }
 
   private static long getCellKey(int row, int column) {
     return ((long) row << Integer.SIZE) + column;
   }
 
-  /** Counts the edges that cross a ray from {@code point} to the east. The boundary is inside. */
-  private static boolean containsPoint(List<Point> ring, Point point) {
+  private static boolean containsPoint(Fence fence, Point point) {
+    for (Fence.Polygon polygon : fence.polygons()) {
+      boolean inside = enclosesPoint(polygon.shell(), point, /* includesBoundary= */ true);
+      for (List<Point> hole : polygon.holes()) {
+        inside = inside && !enclosesPoint(hole, point, /* includesBoundary= */ false);
+      }
+      if (inside) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Counts the edges that cross a ray from {@code point} to the east. */
+  private static boolean enclosesPoint(List<Point> ring, Point point, boolean includesBoundary) {
     boolean inside = false;
     for (int i = 1; i < ring.size(); i++) {
       long startX = (long) ring.get(i - 1).longitude() - point.longitude();
@@ -64,7 +79,7 @@ public final class FenceIndex {
       long endY = (long) ring.get(i).latitude() - point.latitude();
       long crossProduct = startX * endY - endX * startY;
       if (crossProduct == 0 && startX * endX + startY * endY <= 0) {
-        return true;
+        return includesBoundary;
       }
       if ((startY > 0) != (endY > 0) && (crossProduct > 0) == (endY > startY)) {
         inside = !inside;

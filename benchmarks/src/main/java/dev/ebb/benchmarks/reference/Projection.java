@@ -29,7 +29,12 @@ final class Projection {
   }
 
   private double getX(Point point) {
-    return (point.longitude() - origin.longitude()) * METERS_PER_MICRODEGREE * scale;
+    long difference = (long) point.longitude() - origin.longitude();
+    boolean isPole = Math.abs(point.latitude()) == 90_000_000;
+    if (!isPole && Math.abs(difference) > 180_000_000) {
+      difference += difference < 0 ? 360_000_000 : -360_000_000;
+    }
+    return difference * METERS_PER_MICRODEGREE * scale;
   }
 
   private double getY(Point point) {

@@ -18,12 +18,21 @@ public final class FenceFile {
     for (Fence fence : fences) {
       ObjectNode feature = features.addObject().put("type", "Feature");
       feature.putObject("properties").put("id", fence.id()).put("limit", fence.limit());
-      ArrayNode ring =
-          feature.putObject("geometry").put("type", "Polygon").putArray("coordinates").addArray();
-      for (Point point : fence.ring()) {
-        ring.addArray().add(point.longitude() / 1e6).add(point.latitude() / 1e6);
+      ArrayNode polygons =
+          feature.putObject("geometry").put("type", "MultiPolygon").putArray("coordinates");
+      for (Fence.Polygon polygon : fence.polygons()) {
+        ArrayNode rings = polygons.addArray();
+        addRing(rings, polygon.shell());
+        polygon.holes().forEach(hole -> addRing(rings, hole));
       }
     }
     Files.writeString(file, collection + "\n");
+  }
+
+  private static void addRing(ArrayNode rings, List<Point> points) {
+    ArrayNode ring = rings.addArray();
+    for (Point point : points) {
+      ring.addArray().add(point.longitude() / 1e6).add(point.latitude() / 1e6);
+    }
   }
 }

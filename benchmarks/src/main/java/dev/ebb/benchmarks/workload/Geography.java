@@ -61,7 +61,10 @@ public final class Geography {
               (int) (radiusCells * CELL_WIDTH * StrictMath.cos(angle))));
     }
     ring.add(ring.getFirst());
-    return new Fence(index + 1, 10 * random.nextInt(7, 13), List.copyOf(ring));
+    return new Fence(
+        index + 1,
+        10 * random.nextInt(7, 13),
+        List.of(new Fence.Polygon(List.copyOf(ring), List.of())));
   }
 
   private static Point getRandomPoint(Seed seed, Point corner, int sideCells) {

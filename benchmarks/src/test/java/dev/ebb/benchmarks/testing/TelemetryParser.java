@@ -42,16 +42,27 @@ public final class TelemetryParser {
   public static List<Fence> parseFences(Path file) {
     var fences = new ArrayList<Fence>();
     for (JsonNode feature : JsonMapper.shared().readTree(file).get("features")) {
-      List<Point> ring =
-          feature
-              .at("/geometry/coordinates/0")
-              .valueStream()
-              .map(pair -> createPoint(pair.get(1).doubleValue(), pair.get(0).doubleValue()))
-              .toList();
+      JsonNode coordinates = feature.at("/geometry/coordinates");
+      List<Fence.Polygon> polygons =
+          feature.at("/geometry/type").asString().equals("Polygon")
+              ? List.of(parsePolygon(coordinates))
+              : coordinates.valueStream().map(TelemetryParser::parsePolygon).toList();
       JsonNode properties = feature.get("properties");
-      fences.add(new Fence(readInt(properties, "id"), readInt(properties, "limit"), ring));
+      fences.add(new Fence(readInt(properties, "id"), readInt(properties, "limit"), polygons));
     }
     return fences;
+  }
+
+  private static Fence.Polygon parsePolygon(JsonNode coordinates) {
+    List<List<Point>> rings = coordinates.valueStream().map(TelemetryParser::parseRing).toList();
+    return new Fence.Polygon(rings.getFirst(), rings.subList(1, rings.size()));
+  }
+
+  private static List<Point> parseRing(JsonNode pairs) {
+    return pairs
+        .valueStream()
+        .map(pair -> createPoint(pair.get(1).doubleValue(), pair.get(0).doubleValue()))
+        .toList();
   }
 
   private static Event parsePosition(int truck, JsonNode json) {

@@ -1,19 +1,22 @@
 package dev.ebb.examples.fleet.geo;
 
-import java.util.LinkedHashMap;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalInt;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Reads fences from a GeoJSON FeatureCollection of polygons. Holes are ignored. */
+/** Reads fences from a GeoJSON FeatureCollection of Polygons and MultiPolygons. */
 public final class GeoJsonFences {
   private static final int MIN_VERTEX_COUNT = 3;
 
   private GeoJsonFences() {}
 
   /**
-   * Returns the fences in the order of the document.
+   * Returns one fence per polygon, in the order of the document.
    *
    * @throws IllegalArgumentException if the document is invalid; the message names the feature
    */
@@ -22,18 +25,21 @@ public final class GeoJsonFences {
     if (!features.isArray()) {
       throw new IllegalArgumentException("fences: expected a FeatureCollection with 'features'");
     }
-    var fencesById = new LinkedHashMap<Integer, Fence>();
+    var fences = new ArrayList<Fence>();
+    var ids = new HashSet<Integer>();
     for (int index = 0; index < features.size(); index++) {
       try {
-        Fence fence = parseFeature(features.get(index));
-        if (fencesById.putIfAbsent(fence.id(), fence) != null) {
-          throw new IllegalArgumentException("an earlier feature has the same id, " + fence.id());
+        List<Fence> polygons = parseFeature(features.get(index));
+        int id = polygons.getFirst().id();
+        if (!ids.add(id)) {
+          throw new IllegalArgumentException("an earlier feature has the same id, " + id);
         }
+        fences.addAll(polygons);
       } catch (IllegalArgumentException e) {
         throw new IllegalArgumentException("fences: features[" + index + "]: " + e.getMessage(), e);
       }
     }
-    return List.copyOf(fencesById.values());
+    return List.copyOf(fences);
   }
 
   private static JsonNode parseDocument(byte[] geoJson) {
@@ -46,16 +52,34 @@ public final class GeoJsonFences {
     }
   }
 
-  private static Fence parseFeature(JsonNode feature) {
+  private static List<Fence> parseFeature(JsonNode feature) {
     int id = parseProperty(feature, "id", 1);
     int limitKmh = parseProperty(feature, "limit", 0);
     JsonNode geometry = feature.path("geometry");
-    JsonNode vertices = geometry.path("coordinates").path(0);
-    if (!"Polygon".equals(geometry.path("type").stringValue(null))
-        || !vertices.isArray()
-        || vertices.size() < MIN_VERTEX_COUNT) {
+    JsonNode coordinates = geometry.path("coordinates");
+    List<JsonNode> polygons =
+        switch (geometry.path("type").stringValue("")) {
+          case "Polygon" -> List.of(coordinates);
+          case "MultiPolygon" -> coordinates.valueStream().toList();
+          case null, default -> List.of();
+        };
+    if (polygons.isEmpty()) {
       throw new IllegalArgumentException(
-          "fence " + id + " must be a Polygon with at least " + MIN_VERTEX_COUNT + " vertices");
+          "fence " + id + " must be a Polygon or a non-empty MultiPolygon");
+    }
+    return polygons.stream().map(rings -> parsePolygon(id, limitKmh, rings)).toList();
+  }
+
+  private static Fence parsePolygon(int id, int limitKmh, JsonNode rings) {
+    int[][] holes =
+        rings.valueStream().skip(1).map(hole -> parseRing(id, hole)).toArray(int[][]::new);
+    return Fence.create(id, limitKmh, parseRing(id, rings.path(0)), holes);
+  }
+
+  private static int[] parseRing(int id, JsonNode vertices) {
+    if (!vertices.isArray() || vertices.size() < MIN_VERTEX_COUNT) {
+      throw new IllegalArgumentException(
+          "each ring of fence " + id + " must have at least " + MIN_VERTEX_COUNT + " vertices");
     }
     var ring = new int[2 * vertices.size()];
     for (int index = 0; index < vertices.size(); index++) {
@@ -68,18 +92,28 @@ public final class GeoJsonFences {
       ring[2 * index] = Microdegrees.fromDegrees(vertex.get(1).doubleValue());
       ring[2 * index + 1] = Microdegrees.fromDegrees(vertex.get(0).doubleValue());
     }
-    return Fence.create(id, limitKmh, ring);
+    return ring;
   }
 
   private static int parseProperty(JsonNode feature, String name, int minimum) {
     JsonNode value = feature.path("properties").path(name);
-    if (!value.isNumber() || !value.canConvertToInt() || value.intValue() < minimum) {
+    OptionalInt number = parseInteger(value);
+    if (number.isEmpty() || number.getAsInt() < minimum) {
       throw new IllegalArgumentException(
           "property '%s' must be an integer from %d to %d, but is %s"
               .formatted(
                   name, minimum, Integer.MAX_VALUE, value.isMissingNode() ? "missing" : value));
     }
-    return value.intValue();
+    return number.getAsInt();
+  }
+
+  /** Returns the value of a JSON number or a quoted one, if that is exactly an {@code int}. */
+  private static OptionalInt parseInteger(JsonNode value) {
+    try {
+      return OptionalInt.of(new BigDecimal(value.asString("").strip()).intValueExact());
+    } catch (NumberFormatException | ArithmeticException _) {
+      return OptionalInt.empty();
+    }
   }
 
   private static boolean isCoordinate(JsonNode value, int maxDegrees) {

@@ -16,6 +16,7 @@ public record Projection(int originLat, int originLon, double scale) {
   public static final int POINT_BYTES = 2 * Integer.BYTES;
 
   private static final double METERS_PER_MICRODEGREE = 0.111195;
+  private static final long QUARTER_TURN = 90_000_000;
   private static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
@@ -25,7 +26,7 @@ public record Projection(int originLat, int originLon, double scale) {
 
   /** Returns the distance from the origin to a point, in whole meters. */
   public long measureDistance(int lat, int lon) {
-    double x = projectLon(lon);
+    double x = projectLon(lat, lon);
     double y = projectLat(lat);
     return (long) Math.sqrt(x * x + y * y);
   }
@@ -36,11 +37,13 @@ public record Projection(int originLat, int originLon, double scale) {
     int offset = polyline.offset();
     int end = offset + polyline.length();
     double startY = projectLat((int) INT.get(points, offset));
-    double startX = projectLon((int) INT.get(points, offset + Integer.BYTES));
+    double startX =
+        projectLon((int) INT.get(points, offset), (int) INT.get(points, offset + Integer.BYTES));
     double leastSquare = Double.POSITIVE_INFINITY;
     for (offset += POINT_BYTES; offset < end; offset += POINT_BYTES) {
       double endY = projectLat((int) INT.get(points, offset));
-      double endX = projectLon((int) INT.get(points, offset + Integer.BYTES));
+      double endX =
+          projectLon((int) INT.get(points, offset), (int) INT.get(points, offset + Integer.BYTES));
       double square = measureSquareToSegment(startX, startY, endX - startX, endY - startY);
       leastSquare = square < leastSquare ? square : leastSquare;
       startX = endX;
@@ -61,8 +64,13 @@ public record Projection(int originLat, int originLon, double scale) {
     return nearestX * nearestX + nearestY * nearestY;
   }
 
-  private double projectLon(int lon) {
-    return (double) ((long) lon - originLon) * METERS_PER_MICRODEGREE * scale;
+  /** Measures across the antimeridian if that is shorter. A pole is on neither side of it. */
+  private double projectLon(int lat, int lon) {
+    long difference = (long) lon - originLon;
+    if (Math.abs(difference) > 2 * QUARTER_TURN && Math.abs(lat) != QUARTER_TURN) {
+      difference -= Long.signum(difference) * (4 * QUARTER_TURN);
+    }
+    return (double) difference * METERS_PER_MICRODEGREE * scale;
   }
 
   private double projectLat(int lat) {

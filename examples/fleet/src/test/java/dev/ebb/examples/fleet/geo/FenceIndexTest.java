@@ -39,10 +39,23 @@ class FenceIndexTest {
   }
 
   @Test
+  void excludesInteriorOfHoleButNotItsBoundary() {
+    Fence fence =
+        Fence.create(1, 50, new int[] {0, 0, 0, 9, 9, 9, 9, 0}, new int[] {3, 3, 3, 6, 6, 6, 6, 3});
+
+    assertThat(IntStream.rangeClosed(-1, 10).filter(lon -> fence.contains(4, lon)))
+        .containsExactly(0, 1, 2, 3, 6, 7, 8, 9);
+  }
+
+  @Test
   void isExactOnWorldSizedEdge() {
     Fence fence =
         Fence.create(
-            1, 50, -90_000_000, -180_000_000, 90_000_000, 180_000_000, 90_000_000, -180_000_000);
+            1,
+            50,
+            new int[] {
+              -90_000_000, -180_000_000, 90_000_000, 180_000_000, 90_000_000, -180_000_000
+            });
 
     assertThat(fence.contains(44_999_999, 89_999_998)).isTrue();
     assertThat(fence.contains(44_999_999, 89_999_999)).isFalse();

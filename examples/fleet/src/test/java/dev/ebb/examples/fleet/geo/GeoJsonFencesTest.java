@@ -20,13 +20,27 @@ class GeoJsonFencesTest {
       """;
 
   @Test
-  void readsOuterRingsDespiteByteOrderMarkAndCrlf() {
+  void readsRingsDespiteByteOrderMarkAndCrlf() {
     List<Fence> fences = parseText("\uFEFF" + GEO_JSON.replace("\n", "\r\n"));
 
     assertThat(fences).extracting(Fence::id).containsExactly(7, 3);
     assertThat(fences).extracting(Fence::limitKmh).containsExactly(80, 50);
     assertThat(fences.getLast().ring())
         .containsExactly(41_795_000, -87_680_000, 41_795_000, -87_670_000, 41_805_000, -87_670_000);
+    assertThat(fences.getLast().holes()).hasDimensions(1, 6);
+  }
+
+  @Test
+  void readsMultiPolygonWithQuotedProperties() {
+    List<Fence> fences =
+        parseText(
+            """
+            {"features":[{"properties":{"id":"7","limit":"80.0"},"geometry":{"type":"MultiPolygon",
+            "coordinates":[[[[0,0],[1,0],[0,1]]],[[[5,5],[6,5],[5,6]]]]}}]}
+            """);
+
+    assertThat(fences).extracting(Fence::minLon).containsExactly(0, 5_000_000);
+    assertThat(fences).allMatch(fence -> fence.id() == 7 && fence.limitKmh() == 80);
   }
 
   @ParameterizedTest
@@ -36,11 +50,11 @@ class GeoJsonFencesTest {
           """
           "id":3.0       | "id":0         | features[1]: property 'id' must be an integer from 1
           "id":3.0       | "id":3.5       | features[1]: property 'id' must be an integer from 1
-          "id":3.0       | "id":"3"       | features[1]: property 'id' must be an integer from 1
+          "id":3.0       | "id":"3.5"     | features[1]: property 'id' must be an integer from 1
           "id":3.0       | "id":7         | features[1]: an earlier feature has the same id, 7
           "limit":50     | "speed":50     | features[1]: property 'limit' must be an integer from 0
           "Polygon" }    | "Point"}       | features[1]: fence 3 must be a Polygon
-          [0,0],[1,0]    | [0,0]          | features[0]: fence 7 must be a Polygon with at least 3
+          [0,0],[1,0]    | [0,0]          | features[0]: each ring of fence 7 must have at least 3
           [-87.68,41.795]| [41.795,-97.68]| features[1]: fence 3 has the vertex [41.795,-97.68]
           [-87.68,41.795]| [-87.68]       | features[1]: fence 3 has the vertex [-87.68]
           "features"     | "items"        | expected a FeatureCollection

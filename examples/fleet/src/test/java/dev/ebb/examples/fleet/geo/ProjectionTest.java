@@ -30,9 +30,18 @@ class ProjectionTest {
   }
 
   @Test
+  void measuresAcrossAntimeridian() {
+    assertThat(Projection.centerOn(0, 179_999_900).measureDistance(0, -179_999_900)).isEqualTo(22);
+    assertThat(
+            Projection.centerOn(0, -179_999_900)
+                .measureDistance(createPolyline(1000, 179_999_000, 1000, -179_999_000)))
+        .isEqualTo(111);
+  }
+
+  @Test
   void doesNotOverflowOnExtremePoints() {
     assertThat(Projection.centerOn(0, 180_000_000).measureDistance(0, Integer.MIN_VALUE))
-        .isEqualTo(258_804_544);
+        .isEqualTo(218_774_344);
   }
 
   private static Bytes createPolyline(int... coordinates) {
