@@ -98,7 +98,7 @@ public final class StateReader {
     }
     // Reading a state that was never written must create no table.
     TaskState taskState = task.createStateView();
-    taskState.getSchemas().setVersion(topology.getVersion());
+    taskState.getSchemas().setLayout(topology.layout());
     var keys = new BatchKeys(taskState, keyType.codec());
     keys.select(keys.add(key));
     var state =

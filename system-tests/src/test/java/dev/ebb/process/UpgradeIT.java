@@ -3,7 +3,6 @@ package dev.ebb.process;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.ebb.api.PipelineDefinition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,7 +13,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.spi.ToolProvider;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -225,28 +223,20 @@ class UpgradeIT {
       String name, String fields, String values, String countType, String keyField, String stages)
       throws IOException {
     Path root = directory.resolve(name);
-    Path services = Files.createDirectories(root.resolve("META-INF/services"));
-    Files.writeString(services.resolve(PipelineDefinition.class.getName()), "Tally");
+
     Files.writeString(directory.resolve(name + ".txt"), name);
     // The upload then has several parts.
     var padding = new byte[3 << 19];
     new SplittableRandom().nextBytes(padding);
     Files.write(root.resolve("padding"), padding);
-    Path source =
-        Files.writeString(
-            root.resolve("Tally.java"),
-            SOURCE
-                .replace("FIELDS", fields)
-                .replace("VALUES", values)
-                .replace("COUNT_TYPE", countType)
-                .replace("KEY_FIELD", keyField)
-                .replace("STAGES", stages));
-    runTool("javac", "-proc:none", "-cp", System.getProperty("java.class.path"), source.toString());
-    runTool("jar", "--create", "--file=" + root + ".jar", "-C", root.toString(), ".");
-  }
-
-  private static void runTool(String name, String... arguments) {
-    assertThat(ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, arguments))
-        .isZero();
+    PipelineJars.buildJar(
+        root,
+        "Tally",
+        SOURCE
+            .replace("FIELDS", fields)
+            .replace("VALUES", values)
+            .replace("COUNT_TYPE", countType)
+            .replace("KEY_FIELD", keyField)
+            .replace("STAGES", stages));
   }
 }

@@ -63,6 +63,10 @@ public record Layout(
    */
   public record StateDescriptor(
       String name, @Nullable Schema key, SchemaHistory values, boolean hasTtl, boolean isRemoved) {
+    public static String formatName(String kind, String stateName) {
+      return kind + " state '" + stateName + "'";
+    }
+
     public StateDescriptor markRemoved() {
       return new StateDescriptor(name, key, values, hasTtl, true);
     }

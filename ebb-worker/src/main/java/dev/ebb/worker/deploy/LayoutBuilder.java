@@ -183,12 +183,11 @@ final class LayoutBuilder {
                         .isEmpty())
             .findFirst()
             .orElse(found.getFirst());
-    return new StateDescriptor(
-        state.name(),
-        state.key(),
-        earlier.values().addSchema(version, state.values().getLatest()),
-        state.hasTtl(),
-        false);
+    SchemaHistory values = earlier.values().addSchema(version, state.values().getLatest());
+    if (SchemaConversion.restoresField(earlier.values(), values.getLatest())) {
+      values = values.addProjection(earlier.values().getLatest());
+    }
+    return new StateDescriptor(state.name(), state.key(), values, state.hasTtl(), false);
   }
 
   private List<StateDescriptor> listStates(Stage stage) {
@@ -222,7 +221,7 @@ final class LayoutBuilder {
       Codec<?> valueCodec,
       @Nullable Duration ttl) {
     return new StateDescriptor(
-        kind + " state '" + name + "'",
+        StateDescriptor.formatName(kind, name),
         keyCodec == null ? null : keyCodec.getSchema(),
         SchemaHistory.EMPTY.addSchema(version, valueCodec.getSchema()),
         ttl != null,

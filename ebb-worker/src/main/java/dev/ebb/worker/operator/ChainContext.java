@@ -58,7 +58,7 @@ final class ChainContext {
     this.topology = topology;
     this.state = state;
     this.output = output;
-    state.getSchemas().setVersion(topology.getVersion());
+    state.getSchemas().setLayout(topology.layout());
     KeyType<Object> keyType = topology.getChain(task).findKeyType();
     keys = keyType == null ? null : new BatchKeys(state, keyType.codec());
     expiry = keys == null ? null : new StateExpiry(state, keys, () -> timeMs);

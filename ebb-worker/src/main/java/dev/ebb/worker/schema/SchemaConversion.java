@@ -15,14 +15,17 @@ import dev.ebb.api.codec.Schema.RecordOf;
 import dev.ebb.api.codec.Schema.Reference;
 import dev.ebb.api.codec.Schema.Scalar;
 import dev.ebb.api.codec.Schema.UnionOf;
+import dev.ebb.cluster.metadata.SchemaHistory;
 import dev.ebb.worker.schema.Change.Severity;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
@@ -34,8 +37,17 @@ import java.util.stream.IntStream;
  * conversion of such values. Fields and variants are matched by name.
  */
 public final class SchemaConversion {
+  /** A field of the record or document {@code owner}. */
+  private record Field(Schema owner, String name) {}
+
   private final Schema writtenRoot;
   private final Schema expectedRoot;
+
+  /** The written fields that count as absent. */
+  private final Set<Field> discardedFields;
+
+  private final Set<Field> removedFields = new HashSet<>();
+  private final DocumentReset documentReset = new DocumentReset();
   private final List<Change> changes = new ArrayList<>();
   private final List<String> probableRenames = new ArrayList<>();
 
@@ -46,7 +58,7 @@ public final class SchemaConversion {
   private final Transcoder transcoder;
 
   public SchemaConversion(Schema written, Schema expected) {
-    this(written, written, expected, expected);
+    this(written, written, expected, expected, Set.of());
     if (!changes.isEmpty()
         && findIncompatibility().isEmpty()
         && Schemas.listParts(written).anyMatch(Opaque.class::isInstance)) {
@@ -59,7 +71,12 @@ public final class SchemaConversion {
   }
 
   private SchemaConversion(
-      Schema writtenRoot, Schema written, Schema expectedRoot, Schema expected) {
+      Schema writtenRoot,
+      Schema written,
+      Schema expectedRoot,
+      Schema expected,
+      Set<Field> discardedFields) {
+    this.discardedFields = discardedFields;
     this.writtenRoot = writtenRoot;
     this.expectedRoot = expectedRoot;
     transcoder = compareSchemas(written, expected, "the type");
@@ -70,15 +87,42 @@ public final class SchemaConversion {
    * written}.
    */
   public static <T> Function<Decoder, T> createReader(Schema written, Codec<T> codec) {
-    var conversion = new SchemaConversion(written, codec.getSchema());
+    return createReader(written, List.of(), codec);
+  }
+
+  /**
+   * Like {@link #createReader(Schema, Codec)}, but keeps only the fields of all {@code
+   * projections}.
+   */
+  static <T> Function<Decoder, T> createReader(
+      Schema written, List<Schema> projections, Codec<T> codec) {
+    var discardedFields = new HashSet<Field>();
+    projections.forEach(
+        projection -> discardedFields.addAll(findRemovedFields(written, projection)));
+    Schema expected = codec.getSchema();
+    var conversion = new SchemaConversion(written, written, expected, expected, discardedFields);
     if (conversion.changes.isEmpty()) {
-      return codec::decode;
+      return input -> conversion.documentReset.resetFields(codec.decode(input));
     }
     return input -> {
       var converted = new Encoder();
       conversion.transcoder.transcode(input, converted);
-      return codec.decode(new Decoder(converted.asBytes()));
+      return conversion.documentReset.resetFields(codec.decode(new Decoder(converted.asBytes())));
     };
+  }
+
+  /** Returns whether {@code next} has a field that {@code history} had, and no longer has. */
+  public static boolean restoresField(SchemaHistory history, Schema next) {
+    return history.revisions().stream()
+        .map(SchemaHistory.Revision::schema)
+        .anyMatch(
+            earlier ->
+                !findRemovedFields(earlier, next)
+                    .containsAll(findRemovedFields(earlier, history.getLatest())));
+  }
+
+  private static Set<Field> findRemovedFields(Schema written, Schema expected) {
+    return new SchemaConversion(written, expected).removedFields;
   }
 
   /** Returns no change if both schemas have the same encoding. */
@@ -141,6 +185,9 @@ public final class SchemaConversion {
   private Transcoder compareRecords(RecordOf written, RecordOf expected) {
     String prefix = "field " + Schemas.describeType(expected) + ".";
     int[] indexes = matchMembers(written.fields(), expected.fields(), expected);
+    Arrays.setAll(
+        indexes,
+        index -> isDiscarded(written, written.fields().get(index).name()) ? -1 : indexes[index]);
     addProbableRenames(prefix, describeFieldTypes(written), describeFieldTypes(expected));
     var fields = new ArrayList<Transcoder>();
     for (Member field : written.fields()) {
@@ -151,8 +198,9 @@ public final class SchemaConversion {
                 field.schema(), expected.fields().get(index).schema(), prefix + field.name()));
       } else {
         changes.add(new Change(Severity.COMPATIBLE, prefix + field.name() + " is removed"));
+        removedFields.add(new Field(written, field.name()));
         fields.add(
-            new SchemaConversion(writtenRoot, field.schema(), writtenRoot, field.schema())
+            new SchemaConversion(writtenRoot, field.schema(), writtenRoot, field.schema(), Set.of())
                 .transcoder);
       }
     }
@@ -161,7 +209,8 @@ public final class SchemaConversion {
     for (Member field : expected.fields()) {
       Optional<Bytes> defaultValue = Schemas.encodeDefault(field.schema());
       defaults.add(defaultValue.orElse(Bytes.EMPTY));
-      if (listNames(written.fields()).contains(field.name())) {
+      if (listNames(written.fields()).contains(field.name())
+          && !isDiscarded(written, field.name())) {
         continue;
       }
       if (defaultValue.isPresent()) {
@@ -174,6 +223,10 @@ public final class SchemaConversion {
       }
     }
     return failure != null ? failure : Transcoder.ofRecord(fields, indexes, defaults);
+  }
+
+  private boolean isDiscarded(Schema owner, String fieldName) {
+    return discardedFields.contains(new Field(owner, fieldName));
   }
 
   private Transcoder compareUnions(UnionOf written, UnionOf expected) {
@@ -205,9 +258,16 @@ public final class SchemaConversion {
   private Transcoder compareDocuments(Document written, Document expected) {
     addProbableRenames("field ", written.fieldTypes(), expected.fieldTypes());
     for (var field : new TreeMap<>(written.fieldTypes()).entrySet()) {
-      String type = expected.fieldTypes().getOrDefault(field.getKey(), field.getValue());
-      if (!type.equals(field.getValue())) {
+      String type = expected.fieldTypes().get(field.getKey());
+      if (type == null) {
+        // A format that names no fields may have any.
+        if (!expected.fieldTypes().isEmpty()) {
+          removedFields.add(new Field(written, field.getKey()));
+        }
+      } else if (!type.equals(field.getValue())) {
         return addTypeChange("field " + field.getKey(), field.getValue(), type);
+      } else if (isDiscarded(written, field.getKey())) {
+        documentReset.addField(expected, field.getKey());
       }
     }
     return Transcoder.ofScalar(Scalar.BYTES);

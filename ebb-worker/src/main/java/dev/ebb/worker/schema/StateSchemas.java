@@ -4,10 +4,13 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.Schema;
+import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.metadata.SchemaHistory;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
 
 /**
  * The schemas in which one task has written its states. A stored value starts with a tag, the
@@ -16,6 +19,7 @@ import java.util.Map;
  */
 public final class StateSchemas {
   private final Map<String, SchemaHistory> histories;
+  private Layout layout = Layout.EMPTY;
   private int version = 1;
 
   public StateSchemas(Map<String, SchemaHistory> histories) {
@@ -23,19 +27,27 @@ public final class StateSchemas {
   }
 
   /** Sets the version of the pipeline whose codecs {@link #addTag} gets from now on. */
-  public void setVersion(int newVersion) {
-    version = newVersion;
+  public void setLayout(Layout newLayout) {
+    layout = newLayout;
+    version = newLayout.version();
   }
 
   /** Returns the codec of the stored form of {@code stateName}, whose values have {@code codec}. */
   public <V> Codec<V> addTag(String stateName, Codec<V> codec) {
+    SchemaHistory declared = findDeclaredHistory(stateName);
     SchemaHistory history =
-        histories
-            .getOrDefault(stateName, SchemaHistory.EMPTY)
-            .addSchema(version, codec.getSchema());
+        extendHistory(
+            histories.getOrDefault(stateName, SchemaHistory.EMPTY), declared, codec.getSchema());
     histories.put(stateName, history);
+    IntFunction<List<Schema>> projectionsByTag =
+        tag ->
+            Stream.of(declared, history)
+                .flatMap(each -> each.listProjections(tag).stream())
+                .toList();
     return new TaggedCodec<>(
-        history.revisions().getLast().firstVersion(), codec, new HistoryDecoder<>(history, codec));
+        history.revisions().getLast().firstVersion(),
+        codec,
+        new HistoryDecoder<>(history, projectionsByTag, codec));
   }
 
   /** Throws if {@code stateName} has had other keys, under which its entries would be hidden. */
@@ -56,6 +68,42 @@ public final class StateSchemas {
   /** Returns the history of each state, which a snapshot must keep with the store's content. */
   public Map<String, SchemaHistory> takeSnapshot() {
     return Map.copyOf(histories);
+  }
+
+  private SchemaHistory extendHistory(
+      SchemaHistory history, SchemaHistory declared, Schema schema) {
+    if (history.revisions().isEmpty()) {
+      return history.addRevision(version, schema);
+    }
+    int tag = history.revisions().getLast().firstVersion();
+    if (tag >= version) {
+      return history;
+    }
+    if (declared.revisions().isEmpty()) {
+      // No deploy sees a descriptor that a call creates, so any version may have removed a field.
+      return history.addRevision(version, schema).addProjection(schema);
+    }
+    // The task may not have used the state in the version that removed a field.
+    return declared.listProjections(tag).isEmpty()
+        ? history.addSchema(version, schema)
+        : history.addRevision(version, schema);
+  }
+
+  /** Returns the layout's history of {@code stateName}, which has the form KIND/STAGE/NAME. */
+  private SchemaHistory findDeclaredHistory(String stateName) {
+    String kind = stateName.split("/", 2)[0];
+    for (Layout.StageDescriptor stage : layout.stages()) {
+      String prefix = kind + '/' + stage.name() + '/';
+      if (stateName.startsWith(prefix)) {
+        String name = Layout.StateDescriptor.formatName(kind, stateName.substring(prefix.length()));
+        for (Layout.StateDescriptor state : stage.states()) {
+          if (state.name().equals(name)) {
+            return state.values();
+          }
+        }
+      }
+    }
+    return SchemaHistory.EMPTY;
   }
 
   private record TaggedCodec<V>(int tag, Codec<V> codec, HistoryDecoder<V> earlierValues)

@@ -9,6 +9,7 @@ import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
 import dev.ebb.api.state.ValueState;
+import dev.ebb.cluster.metadata.Layout;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -162,7 +163,7 @@ class StageStateTest {
   void refusesAnotherKeyTypeForAMapOrBlobs() {
     state.getHandle(MAP);
     state.getHandle(new BlobState.Descriptor<>("items", Codecs.STRING));
-    taskState.getSchemas().setVersion(2);
+    taskState.getSchemas().setLayout(new Layout(2, List.of(), List.of(), List.of()));
 
     assertThatThrownBy(
             () -> state.getHandle(new MapState.Descriptor<>("items", Codecs.STRING, Codecs.STRING)))

@@ -1,0 +1,29 @@
+package dev.ebb.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ebb.api.PipelineDefinition;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.spi.ToolProvider;
+
+/** Builds a pipeline's jar from source, as its author would. */
+final class PipelineJars {
+  private PipelineJars() {}
+
+  /** Compiles {@code source} in the directory {@code root}, and packs that into ROOT.jar. */
+  static void buildJar(Path root, String className, String source) throws IOException {
+    Path services = Files.createDirectories(root.resolve("META-INF/services"));
+    Files.writeString(services.resolve(PipelineDefinition.class.getName()), className);
+    Path sourceFile = Files.writeString(root.resolve(className + ".java"), source);
+    runTool(
+        "javac", "-proc:none", "-cp", System.getProperty("java.class.path"), sourceFile.toString());
+    runTool("jar", "--create", "--file=" + root + ".jar", "-C", root.toString(), ".");
+  }
+
+  private static void runTool(String name, String... arguments) {
+    assertThat(ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, arguments))
+        .isZero();
+  }
+}

@@ -1,0 +1,122 @@
+package dev.ebb.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Deploys a version that adds a field to each kind of state, rolls back, and deploys it again. */
+class RollbackIT {
+  /** Emits a key's states, and then increments their fields. */
+  private static final String SOURCE =
+      """
+      import dev.ebb.api.*;
+      import dev.ebb.api.codec.*;
+      import dev.ebb.api.state.*;
+      import dev.ebb.json.Json;
+      import java.util.List;
+
+      public class Totals implements PipelineDefinition {
+        record Total(FIELDS) {
+          static final Total ZERO = new Total(ZEROS);
+          Total increment() { return new Total(INCREMENTS); }
+        }
+        static final ValueState.Descriptor<Total> BINARY =
+            new ValueState.Descriptor<>("binary", Codecs.ofRecord(Total.class), Total.ZERO);
+        static final ValueState.Descriptor<Total> JSON =
+            new ValueState.Descriptor<>("json", Json.createFormat(Total.class), Total.ZERO);
+        static final MapState.Descriptor<Integer, List<Total>> MAP =
+            new MapState.Descriptor<>("map", Codecs.INT, Codecs.ofList(JSON.codec()));
+        static final ListState.Descriptor<Total> LIST =
+            new ListState.Descriptor<>("list", BINARY.codec());
+
+        public String getName() { return "totals"; }
+
+        public void define(Pipeline pipeline, Parameters parameters) {
+          pipeline.readFrom("keys").map("parse", Format.TEXT::readValue, Codecs.STRING)
+              .keyBy(key -> key, KeyType.STRING).process("total", (key, context) -> {
+                var binary = context.getState(BINARY);
+                var json = context.getState(JSON);
+                var map = context.getState(MAP);
+                var list = context.getState(LIST);
+                if (list.size() > 0) {
+                  context.emit(key + " " + java.util.stream.Stream.of(
+                      binary.get(), json.get(), map.get(0).getFirst(), list.getAll().getLast())
+                      .distinct().toList());
+                }
+                Total next = binary.get().increment();
+                binary.set(next);
+                json.set(next);
+                map.put(0, List.of(next));
+                list.add(next);
+              }, Codecs.STRING).sinkTo("totals", Format.TEXT::toMessage);
+        }
+      }
+      """;
+
+  private static final List<String> KEYS =
+      IntStream.range(0, 20).mapToObj(index -> "key-" + index).toList();
+
+  @TempDir private Path directory;
+  private EbbProcesses ebb;
+
+  @AfterEach
+  void stopProcesses() {
+    ebb.stopProcesses();
+  }
+
+  @Test
+  void givesARestoredFieldItsDefaultForEveryKey() throws Exception {
+    ebb = new EbbProcesses(directory);
+    buildJar("old", "int count", "0", "count + 1");
+    buildJar("new", "int count, long added", "0, 0", "count + 1, added + 1");
+    ebb.startCluster(0, "--pipeline=totals", "--jar=old.jar");
+    deployJar("new");
+    sendKeys(KEYS);
+
+    deployJar("old");
+    assertThat(sendKeys(List.of("key-0"))).containsExactly("key-0 [Total[count=1]]");
+    deployJar("new");
+
+    List<String> otherKeys = KEYS.subList(1, KEYS.size());
+    assertThat(sendKeys(List.of("key-0"))).containsExactly("key-0 [Total[count=2, added=0]]");
+    assertThat(sendKeys(otherKeys))
+        .hasSameSizeAs(otherKeys)
+        .allMatch(line -> line.endsWith(" [Total[count=1, added=0]]"));
+    assertThat(sendKeys(otherKeys))
+        .hasSameSizeAs(otherKeys)
+        .allMatch(line -> line.endsWith(" [Total[count=2, added=1]]"));
+  }
+
+  /** Returns the outputs, which a task releases before it acknowledges their inputs. */
+  private List<String> sendKeys(List<String> keys) {
+    try (var producer =
+        new KafkaProducer<>(
+            Map.of("bootstrap.servers", ebb.getBootstrapAddress()),
+            new StringSerializer(),
+            new StringSerializer())) {
+      keys.forEach(key -> producer.send(new ProducerRecord<>("keys", key, key)));
+    }
+    return ebb.readLines("totals", "test", _ -> true);
+  }
+
+  private void deployJar(String name) throws Exception {
+    ebb.runEbb("deploy", ebb.getUrlOption(), "--pipeline=totals", "--jar=" + name + ".jar");
+  }
+
+  private void buildJar(String name, String fields, String zeros, String increments)
+      throws Exception {
+    PipelineJars.buildJar(
+        directory.resolve(name),
+        "Totals",
+        SOURCE.replace("FIELDS", fields).replace("ZEROS", zeros).replace("INCREMENTS", increments));
+  }
+}
