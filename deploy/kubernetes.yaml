@@ -1,5 +1,6 @@
 # Three coordinators that are workers too, and the template of the workers that the leader adds.
-# It needs Kubernetes 1.31, the image "ebb", and two secrets. See docs/deployment.md.
+# It needs Kubernetes 1.31, the namespace "ebb", the image "ebb", and two secrets.
+# See docs/deployment.md.
 apiVersion: v1
 kind: ConfigMap
 metadata:
@@ -54,6 +55,28 @@ roleRef: {apiGroup: rbac.authorization.k8s.io, kind: Role, name: ebb-coordinator
 subjects:
   - {kind: ServiceAccount, name: ebb-coordinator}
 ---
+apiVersion: v1
+kind: ServiceAccount
+metadata:
+  name: ebb-worker
+---
+# Each pod reads the zone of its machine, so that a log's copies are in different zones.
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRole
+metadata:
+  name: ebb-zone-reader
+rules:
+  - {apiGroups: [""], resources: [nodes], verbs: [get]}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRoleBinding
+metadata:
+  name: ebb-zone-reader
+roleRef: {apiGroup: rbac.authorization.k8s.io, kind: ClusterRole, name: ebb-zone-reader}
+subjects:
+  - {kind: ServiceAccount, namespace: ebb, name: ebb-coordinator}
+  - {kind: ServiceAccount, namespace: ebb, name: ebb-worker}
+---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata:
@@ -89,6 +112,12 @@ spec:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: {app: ebb, role: coordinator}
+          preferredDuringSchedulingIgnoredDuringExecution:
+            - weight: 100
+              podAffinityTerm:
+                topologyKey: topology.kubernetes.io/zone
+                labelSelector:
+                  matchLabels: {app: ebb, role: coordinator}
       containers:
         - name: ebb
           image: ebb
@@ -98,8 +127,7 @@ spec:
             - --roles=worker,coordinator
             - --id=$(EBB_NODE_ID)
             - --advertise=ebb-$(EBB_NODE_ID).ebb
-            # Pods on one machine have different host names, but must not hold all copies of a log.
-            - --zone=$(MACHINE_NAME)
+            - --kubernetes-node=$(MACHINE_NAME)
           env:
             - name: MACHINE_NAME
               valueFrom:
@@ -142,10 +170,15 @@ template:
     labels: {app: ebb, role: worker}
   spec:
     subdomain: ebb
-    automountServiceAccountToken: false
+    serviceAccountName: ebb-worker
     terminationGracePeriodSeconds: 130
     securityContext: {runAsNonRoot: true, fsGroup: 7400}
     topologySpreadConstraints:
+      - topologyKey: topology.kubernetes.io/zone
+        maxSkew: 1
+        whenUnsatisfiable: ScheduleAnyway
+        labelSelector:
+          matchLabels: {app: ebb}
       - topologyKey: kubernetes.io/hostname
         maxSkew: 1
         whenUnsatisfiable: ScheduleAnyway
@@ -160,7 +193,7 @@ template:
           - --config=/etc/ebb/config/ebb.yaml
           - --id=$(EBB_NODE_ID)
           - --advertise=ebb-worker-$(EBB_NODE_ID).ebb
-          - --zone=$(MACHINE_NAME)
+          - --kubernetes-node=$(MACHINE_NAME)
         env:
           - name: MACHINE_NAME
             valueFrom:

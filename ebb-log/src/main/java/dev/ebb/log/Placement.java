@@ -43,16 +43,16 @@ public final class Placement {
     var hostRanks = new HashMap<String, Integer>();
     var slots = new ArrayList<Slot>();
     for (Member member : members.stream().sorted(BY_STRIDED_ID).toList()) {
-      String host = member.descriptor().address().host();
+      String host = member.descriptor().getMachineName();
       int hostRank =
           hostRanks.computeIfAbsent(
-              host, _ -> hostCounts.merge(member.descriptor().zone(), 1, Integer::sum));
+              host, _ -> hostCounts.merge(member.descriptor().getZoneName(), 1, Integer::sum));
       slots.add(new Slot(nodeCounts.merge(host, 1, Integer::sum), hostRank, member));
     }
     slots.sort(
         Comparator.comparingInt(Slot::rankInHost)
             .thenComparingInt(Slot::hostRankInZone)
-            .thenComparing(slot -> slot.member().descriptor().zone()));
+            .thenComparing(slot -> slot.member().descriptor().getZoneName()));
     zones = hostCounts.keySet();
     ring = new ArrayList<>(slots.stream().map(Slot::member).toList());
     Collections.rotate(ring, -ring.stream().map(Member::getNodeId).toList().indexOf(origin));
@@ -85,9 +85,10 @@ public final class Placement {
 
   /** Ranks a shared zone as worse than a shared host, and that as worse than a non-worker. */
   private static int computePenalty(NodeDescriptor candidate, List<Member> chosen) {
-    int penalty = computeZonePenalty(candidate.zone(), chosen) + (candidate.isWorker() ? 0 : 1);
+    int penalty =
+        computeZonePenalty(candidate.getZoneName(), chosen) + (candidate.isWorker() ? 0 : 1);
     for (Member member : chosen) {
-      penalty += member.descriptor().address().host().equals(candidate.address().host()) ? 2 : 0;
+      penalty += member.descriptor().getMachineName().equals(candidate.getMachineName()) ? 2 : 0;
     }
     return penalty;
   }
@@ -95,7 +96,7 @@ public final class Placement {
   private static int computeZonePenalty(String zone, List<Member> chosen) {
     int penalty = 0;
     for (Member member : chosen) {
-      penalty += member.descriptor().zone().equals(zone) ? 8 : 0;
+      penalty += member.descriptor().getZoneName().equals(zone) ? 8 : 0;
     }
     return penalty;
   }

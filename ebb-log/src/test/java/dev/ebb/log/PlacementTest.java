@@ -11,6 +11,7 @@ import dev.ebb.log.writer.NewMembers;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,6 +47,29 @@ class PlacementTest {
       var ids =
           chooseReplicas(members, origin).stream().mapToInt(members::indexOf).summaryStatistics();
       assertThat(ids.getMax() - ids.getMin()).isGreaterThanOrEqualTo(10);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void spreadsCopiesOfContainersOverZonesAndMachines(int zoneCount) {
+    var random = new Random(zoneCount);
+    List<Member> members =
+        IntStream.range(0, 36)
+            .mapToObj(
+                id -> {
+                  int machine = random.nextInt(12);
+                  String zone = "zone-" + machine % zoneCount + "/machine-" + machine;
+                  return createMember(id, "pod-" + id, zone, true);
+                })
+            .toList();
+
+    for (Member origin : members) {
+      List<String> domains =
+          chooseReplicas(members, origin).stream().map(each -> each.descriptor().zone()).toList();
+      assertThat(domains).hasSize(3).doesNotHaveDuplicates();
+      assertThat(domains.stream().map(domain -> domain.split("/")[0]).distinct())
+          .hasSize(zoneCount);
     }
   }
 

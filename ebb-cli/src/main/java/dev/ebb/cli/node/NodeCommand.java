@@ -76,6 +76,7 @@ public final class NodeCommand implements Callable<Integer> {
 
   private Node startNode() {
     try {
+      options.zone = provisionerOptions.kubernetes.fetchZone().orElse(options.zone);
       var clusterIdFile = new ClusterIdFile(options.dataDirectory);
       ObjectStore store = storeOptions.openStore();
       var replicaLoop = new NettyEventLoop("replica", Failures::halt);

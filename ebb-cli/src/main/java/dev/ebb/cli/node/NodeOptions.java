@@ -87,7 +87,10 @@ final class NodeOptions {
               + ".")
   private @Nullable Integer internalPort;
 
-  @Option(names = "--zone", description = "The failure domain, which log replicas spread over.")
+  @Option(
+      names = "--zone",
+      paramLabel = "ZONE[/MACHINE]",
+      description = "The failure domains, which log replicas spread over.")
   String zone = "";
 
   @Option(

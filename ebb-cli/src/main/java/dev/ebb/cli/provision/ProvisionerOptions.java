@@ -7,13 +7,10 @@ import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.system.ConfigurationException;
 import dev.ebb.coordinator.provision.Provisioner;
 import dev.ebb.coordinator.provision.StandbyPoolProvisioner;
-import java.io.IOException;
-import java.net.URI;
-import java.nio.file.Path;
-import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** How a coordinator gets workers. Without any of these options, it activates standbys. */
@@ -43,17 +40,7 @@ public final class ProvisionerOptions {
       description = "Run workers as pods made from this PodTemplate.")
   private @Nullable String templateName;
 
-  @Option(
-      names = "--kubernetes-url",
-      paramLabel = "URL",
-      description = "The API server. Default: ${DEFAULT-VALUE}.")
-  private URI kubernetesUrl = URI.create("https://kubernetes.default.svc");
-
-  @Option(
-      names = "--kubernetes-credentials",
-      paramLabel = "DIR",
-      description = "Has token, ca.crt and namespace. Default: the pod's service account.")
-  private Path credentialsDirectory = Path.of("/var/run/secrets/kubernetes.io/serviceaccount");
+  @Mixin public final KubernetesOptions kubernetes = new KubernetesOptions();
 
   @Option(
       names = "--worker-start-time",
@@ -100,15 +87,6 @@ public final class ProvisionerOptions {
               + name
               + "' must have up to 52 lower-case letters, digits and hyphens");
     }
-    if (!"https".equals(kubernetesUrl.getScheme())) {
-      throw new ConfigurationException("--kubernetes-url " + kubernetesUrl + " must use https");
-    }
-    try {
-      return new KubernetesLauncher(
-          new KubernetesClient(kubernetesUrl, credentialsDirectory), name);
-    } catch (IOException | GeneralSecurityException failure) {
-      throw new ConfigurationException(
-          "cannot read --kubernetes-credentials " + credentialsDirectory + ": " + failure, failure);
-    }
+    return new KubernetesLauncher(kubernetes.createClient(), name);
   }
 }

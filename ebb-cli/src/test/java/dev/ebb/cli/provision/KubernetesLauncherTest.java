@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ebb.cluster.NodeId;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 
 /** Uses the manifests' own template and role. No kubelet runs, so pods are only recorded. */
 @EnabledIfEnvironmentVariable(named = "EBB_KUBERNETES_BIN", matches = ".+")
@@ -74,11 +76,25 @@ class KubernetesLauncherTest {
   }
 
   @Test
-  void makesThePodsMachineItsFailureDomain() throws Exception {
+  void makesThePodsZoneAndMachineItsFailureDomains(@TempDir Path directory) throws Exception {
     launcher.startWorker(new NodeId(8));
     assertThat(
             readPod(8, "{..args} {..env[?(@.name=='MACHINE_NAME')].valueFrom.fieldRef.fieldPath}"))
-        .contains("--zone=$(MACHINE_NAME)", "spec.nodeName");
+        .contains("--kubernetes-node=$(MACHINE_NAME)", "spec.nodeName");
+    Path machine = directory.resolve("machine.yaml");
+    Files.writeString(machine, "apiVersion: v1\nkind: Node\nmetadata: {name: machine-1}");
+    server.runKubectl("create", "--filename=" + machine);
+    KubernetesOptions options =
+        CommandLine.populateCommand(
+            new KubernetesOptions(),
+            "--kubernetes-url=" + server.getUrl(),
+            "--kubernetes-credentials="
+                + server.writeCredentials(readPod(8, "{.spec.serviceAccountName}")),
+            "--kubernetes-node=machine-1");
+    assertThat(options.fetchZone()).hasValue("/machine-1");
+
+    server.runKubectl("label", "node/machine-1", "topology.kubernetes.io/zone=east");
+    assertThat(options.fetchZone()).hasValue("east/machine-1");
   }
 
   @Test

@@ -16,6 +16,7 @@ import java.util.UUID;
 /** A real etcd and kube-apiserver on loopback, from the directory in EBB_KUBERNETES_BIN. */
 final class KubernetesServer implements AutoCloseable {
   private static final Duration START_TIMEOUT = Duration.ofSeconds(80);
+  private static final String NAMESPACE = "ebb";
 
   private final Path directory;
   private final int port = findFreePort();
@@ -52,6 +53,7 @@ final class KubernetesServer implements AutoCloseable {
         "--service-account-key-file=" + keyFile,
         "--service-account-signing-key-file=" + keyFile);
     waitUntilReady();
+    runKubectl("create", "namespace", NAMESPACE);
     // No controller manager runs, which would create it.
     runKubectl("create", "serviceaccount", "default");
   }
@@ -64,9 +66,9 @@ final class KubernetesServer implements AutoCloseable {
    * Writes the files that a pod of {@code serviceAccount} would have, and returns their directory.
    */
   Path writeCredentials(String serviceAccount) throws Exception {
-    Path credentials = Files.createDirectories(directory.resolve(serviceAccount));
+    Path credentials = Files.createTempDirectory(directory, serviceAccount);
     Files.writeString(credentials.resolve("token"), runKubectl("create", "token", serviceAccount));
-    Files.writeString(credentials.resolve("namespace"), "default");
+    Files.writeString(credentials.resolve("namespace"), NAMESPACE);
     Files.copy(directory.resolve("certificates/apiserver.crt"), credentials.resolve("ca.crt"));
     return credentials;
   }
@@ -77,6 +79,7 @@ final class KubernetesServer implements AutoCloseable {
             "kubectl",
             "--kubeconfig=/dev/null",
             "--cache-dir=cache",
+            "--namespace=" + NAMESPACE,
             "--server=" + getUrl(),
             "--certificate-authority=certificates/apiserver.crt",
             "--token=" + adminToken);

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * What a node says about itself when it joins. Every node keeps log replicas.
  *
  * @param kafkaAddress null on a node that is not a worker
- * @param zone the failure domain, or an empty string
+ * @param zone {@code ZONE}, {@code ZONE/MACHINE}, or an empty string
  * @param memoryBytes the memory for cached state
  * @param diskBytes the disk space for state files
  */
@@ -24,5 +24,15 @@ public record NodeDescriptor(
     long diskBytes) {
   public boolean isWorker() {
     return kafkaAddress != null;
+  }
+
+  public String getZoneName() {
+    int slashIndex = zone.indexOf('/');
+    return slashIndex < 0 ? zone : zone.substring(0, slashIndex);
+  }
+
+  /** Containers on one machine have different host names, so {@code zone} may name the machine. */
+  public String getMachineName() {
+    return zone.contains("/") ? zone : address.host();
   }
 }
