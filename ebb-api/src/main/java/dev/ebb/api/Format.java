@@ -2,6 +2,7 @@ package dev.ebb.api;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.Encoder;
@@ -19,11 +20,13 @@ import java.util.function.Function;
 public final class Format<T> implements Codec<T> {
   public static final Format<Bytes> BYTES = of(Bytes::toByteArray, Bytes::wrap);
 
-  /** Text in UTF-8. */
+  /** Text in UTF-8. An unpaired surrogate is kept between stages, and is '?' in a message. */
   public static final Format<String> TEXT =
-      of(
-          text -> text.getBytes(StandardCharsets.UTF_8),
-          bytes -> StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString());
+      Format.<String>of(
+              text -> text.getBytes(StandardCharsets.UTF_8),
+              bytes ->
+                  StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString())
+          .withCodec(Codecs.STRING, Map.of());
 
   /** Reads a value from all of {@code bytes}. */
   @FunctionalInterface
@@ -31,19 +34,32 @@ public final class Format<T> implements Codec<T> {
     T parse(byte[] bytes) throws IOException;
   }
 
+  private record DelimitedCodec<T>(Function<T, byte[]> serializer, Function<Bytes, T> parser)
+      implements Codec<T> {
+    @Override
+    public void encode(T value, Encoder encoder) {
+      encoder.writeBytes(Bytes.wrap(serializer.apply(value)));
+    }
+
+    @Override
+    public T decode(Decoder decoder) {
+      return parser.apply(decoder.readBytes());
+    }
+  }
+
   private final Function<T, byte[]> serializer;
-  private final Parser<T> parser;
-  private final Parser<T> storedParser;
+  private final Function<Bytes, T> parser;
+  private final Codec<T> codec;
   private final Schema schema;
 
   private Format(
       Function<T, byte[]> serializer,
-      Parser<T> parser,
-      Parser<T> storedParser,
+      Function<Bytes, T> parser,
+      Codec<T> codec,
       Map<String, String> fieldTypes) {
     this.serializer = serializer;
     this.parser = parser;
-    this.storedParser = storedParser;
+    this.codec = codec;
     schema = new Schema.Document(Map.copyOf(fieldTypes));
   }
 
@@ -52,7 +68,12 @@ public final class Format<T> implements Codec<T> {
    * Format.of(Order::toByteArray, Order::parseFrom)}.
    */
   public static <T> Format<T> of(Function<T, byte[]> serializer, Parser<T> parser) {
-    return new Format<>(serializer, parser, parser, Map.of());
+    return ofSlices(serializer, bytes -> parse(parser, bytes));
+  }
+
+  /** Like {@link #of}, but {@code parser} gets a view of the value, which saves a copy. */
+  public static <T> Format<T> ofSlices(Function<T, byte[]> serializer, Function<Bytes, T> parser) {
+    return new Format<>(serializer, parser, new DelimitedCodec<>(serializer, parser), Map.of());
   }
 
   /**
@@ -62,7 +83,12 @@ public final class Format<T> implements Codec<T> {
    * @param fieldTypes the type of each field by its name; a deployment that changes one is refused
    */
   public Format<T> withStoredForm(Parser<T> lenientParser, Map<String, String> fieldTypes) {
-    return new Format<>(serializer, parser, lenientParser, fieldTypes);
+    return withStoredForm(of(serializer, lenientParser), fieldTypes);
+  }
+
+  /** Like {@link #withStoredForm(Parser, Map)}, but also writes with {@code storedFormat}. */
+  public Format<T> withStoredForm(Format<T> storedFormat, Map<String, String> fieldTypes) {
+    return withCodec(storedFormat.codec, fieldTypes);
   }
 
   /**
@@ -75,7 +101,7 @@ public final class Format<T> implements Codec<T> {
     if (value == null) {
       throw new DecodingException("the message has no value");
     }
-    return parse(parser, value);
+    return parser.apply(value);
   }
 
   /** Returns a message without a key. */
@@ -89,17 +115,21 @@ public final class Format<T> implements Codec<T> {
 
   @Override
   public void encode(T value, Encoder encoder) {
-    encoder.writeBytes(serialize(value));
+    codec.encode(value, encoder);
   }
 
   @Override
   public T decode(Decoder decoder) {
-    return parse(storedParser, decoder.readBytes());
+    return codec.decode(decoder);
   }
 
   @Override
   public Schema getSchema() {
     return schema;
+  }
+
+  private Format<T> withCodec(Codec<T> newCodec, Map<String, String> fieldTypes) {
+    return new Format<>(serializer, parser, newCodec, fieldTypes);
   }
 
   private Bytes serialize(T value) {

@@ -1,18 +1,17 @@
 package dev.ebb.json;
 
 import dev.ebb.api.Format;
-import dev.ebb.api.codec.DecodingException;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
-import tools.jackson.core.JacksonException;
+import java.util.stream.Stream;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.ObjectMapper;
-import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.SerializationFeature;
+import tools.jackson.databind.cfg.MapperBuilder;
 import tools.jackson.databind.cfg.MapperConfig;
 import tools.jackson.databind.introspect.AnnotatedMember;
 import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
@@ -48,36 +47,47 @@ public final class Json {
         type, mapper, mapper.rebuild().annotationIntrospector(new RequiredPrimitives()).build());
   }
 
-  /** Returns a format with the settings of {@code mapper}. */
+  /**
+   * Returns a format with the settings of {@code mapper}, but which keeps times and decimals exact.
+   */
   public static <T> Format<T> createFormat(Class<T> type, ObjectMapper mapper) {
     return createFormat(type, mapper, mapper);
   }
 
   private static <T> Format<T> createFormat(
-      Class<T> type, ObjectMapper mapper, ObjectMapper inputMapper) {
-    ObjectReader inputReader = inputMapper.readerFor(type);
-    ObjectReader storedReader =
+      Class<T> type, ObjectMapper mapper, ObjectMapper messageMapper) {
+    ObjectMapper lenientMapper =
         mapper
-            .readerFor(type)
-            .withoutFeatures(
+            .rebuild()
+            .disable(
                 DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES,
-                DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
-    return Format.<T>of(
-            mapper.writerFor(type)::writeValueAsBytes,
-            bytes -> parseValue(type, inputReader, bytes))
-        .withStoredForm(bytes -> parseValue(type, storedReader, bytes), listFieldTypes(type));
+                DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+            .build();
+    MapperBuilder<?, ?> storedBuilder = ExactValues.configureStored(lenientMapper.rebuild());
+    TypeTags.register(storedBuilder, findClassLoader(type));
+    Binding<T> messages =
+        Binding.forMessages(
+            type, ExactValues.configure(messageMapper.rebuild()).build(), messageMapper);
+    Binding<T> stored = Binding.forStoredValues(type, storedBuilder.build(), lenientMapper);
+    return Format.ofSlices(messages::writeValue, messages::readValue)
+        .withStoredForm(
+            Format.ofSlices(stored::writeValue, stored::readValue), listFieldTypes(type));
   }
 
-  private static <T> T parseValue(Class<T> type, ObjectReader reader, byte[] bytes) {
-    try {
-      T value = reader.readValue(bytes);
-      if (value == null) {
-        throw new DecodingException("expected " + type.getSimpleName() + ", but got null");
-      }
-      return value;
-    } catch (JacksonException e) {
-      throw new DecodingException("malformed " + type.getSimpleName() + ": " + e.getMessage());
-    }
+  /** Returns the loader of the pipeline's classes, also if {@code type} is one of the JDK's. */
+  private static ClassLoader findClassLoader(Class<?> type) {
+    return StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE)
+        .walk(
+            frames ->
+                Stream.concat(
+                        Stream.of(type), frames.map(StackWalker.StackFrame::getDeclaringClass))
+                    .map(Class::getClassLoader)
+                    .filter(
+                        loader ->
+                            loader != null
+                                && Json.class.getClassLoader().equals(loader.getParent()))
+                    .findFirst())
+        .orElse(Json.class.getClassLoader());
   }
 
   private static Map<String, String> listFieldTypes(Class<?> type) {

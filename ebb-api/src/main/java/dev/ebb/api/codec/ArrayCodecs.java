@@ -21,23 +21,6 @@ final class ArrayCodecs {
     }
   }
 
-  record StringCodec() implements Codec<String> {
-    @Override
-    public Schema getSchema() {
-      return Schema.Scalar.STRING;
-    }
-
-    @Override
-    public void encode(String value, Encoder encoder) {
-      encoder.writeBytes(Bytes.encodeUtf8(value));
-    }
-
-    @Override
-    public String decode(Decoder decoder) {
-      return decoder.readBytes().decodeUtf8();
-    }
-  }
-
   record ByteArrayCodec() implements Codec<byte[]> {
     @Override
     public Schema getSchema() {

@@ -23,8 +23,8 @@ public final class Codecs {
   public static final Codec<Long> LONG = Primitives.createBoxCodec(Long.class);
   public static final Codec<Double> DOUBLE = Primitives.createBoxCodec(Double.class);
 
-  /** Encodes text as UTF-8. */
-  public static final Codec<String> STRING = new ArrayCodecs.StringCodec();
+  /** Encodes text as UTF-8, and keeps unpaired surrogates too. */
+  public static final Codec<String> STRING = new StringCodec();
 
   /** Decodes a view of the input, without copying it. */
   public static final Codec<Bytes> BYTES = new ArrayCodecs.BytesCodec();

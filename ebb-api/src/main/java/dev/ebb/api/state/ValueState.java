@@ -2,6 +2,7 @@ package dev.ebb.api.state;
 
 import dev.ebb.api.codec.Codec;
 import java.time.Duration;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One value for each key. */
@@ -22,8 +23,14 @@ public interface ValueState<V> {
     public Descriptor<V> withTtl(Duration timeToLive) {
       return new Descriptor<>(name, codec, defaultValue, timeToLive);
     }
+
+    /** Returns a source of default values that share no modifiable part. */
+    public Supplier<V> createDefaultFactory() {
+      return DefaultValues.createFactory(defaultValue, codec);
+    }
   }
 
+  /** Returns a copy of the value or the default. Changes to it count only after {@link #set}. */
   V get();
 
   void set(V value);

@@ -3,6 +3,7 @@ package dev.ebb.api.codec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ebb.api.Format;
 import dev.ebb.api.Message;
 import java.lang.reflect.Constructor;
 import java.net.URL;
@@ -99,6 +100,17 @@ class CodecsTest {
             "größe");
 
     assertThat(roundTrip(Codecs.ofRecord(Scalars.class), value)).isEqualTo(value);
+  }
+
+  @Test
+  void keepsUnpairedSurrogates() {
+    for (String text :
+        List.of("a\uD800", "\uDBFFé", "\uDC00\uD800", "\uD800😀\uDFFF", "\uFFFD\uD7FF")) {
+      assertThat(roundTrip(Codecs.STRING, text)).isEqualTo(text);
+      assertThat(roundTrip(Format.TEXT, text)).isEqualTo(text);
+    }
+    assertThat(Codecs.STRING.toByteArray("😀"))
+        .isEqualTo(Codecs.BYTES.toByteArray(Bytes.encodeUtf8("😀")));
   }
 
   @Test

@@ -44,7 +44,7 @@ public final class BlockReader {
 
   /** Offers the next batch, which may be empty, and returns its size. */
   public int offerBatch(ChainExecutor executor) {
-    return offerRecords(executor, ChainExecutor.BATCH_SIZE);
+    return executor.callInBlock(() -> offerRecords(executor, ChainExecutor.BATCH_SIZE));
   }
 
   /** Like {@link #offerBatch}, with at most {@code maxCount} records unless they are parsed. */

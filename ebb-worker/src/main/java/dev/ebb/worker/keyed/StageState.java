@@ -96,7 +96,7 @@ public final class StageState implements StatePrefetcher {
         "",
         stageName + "/" + descriptor.name(),
         addTag("value", descriptor.name(), descriptor.codec()),
-        descriptor.defaultValue());
+        descriptor.createDefaultFactory());
   }
 
   private <V> ValueState<V> createHandle(ValueState.Descriptor<V> descriptor) {

@@ -35,7 +35,7 @@ public final class StageTimers {
     this.keys = keys;
     this.keyCodec = keyCodec;
     keyTimers =
-        new StoredValue<>(state, keys, "timers-", stageName, KeyTimers.CODEC, KeyTimers.NONE);
+        new StoredValue<>(state, keys, "timers-", stageName, KeyTimers.CODEC, () -> KeyTimers.NONE);
     overflowDueTimes = new KeyedTable(state, state.openTable("timer-overflow/" + stageName), keys);
     queue = new WakeupQueue(state, stageName);
   }

@@ -2,7 +2,9 @@ package dev.ebb.worker.keyed;
 
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.codec.LegacyReplay;
 import dev.ebb.api.state.ValueState;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,25 +16,31 @@ final class StoredValue<V> implements ValueState<V> {
   private final TaskState state;
   private final BatchKeys keys;
   private final Codec<V> codec;
-  private final V defaultValue;
+  private final Supplier<V> defaults;
   private final TaskState.Table column;
   private final TaskState.Table table;
 
   /** {@code prefix} is empty for a user's value, and separates the engine's values from those. */
   StoredValue(
-      TaskState state, BatchKeys keys, String prefix, String name, Codec<V> codec, V defaultValue) {
+      TaskState state,
+      BatchKeys keys,
+      String prefix,
+      String name,
+      Codec<V> codec,
+      Supplier<V> defaults) {
     this.state = state;
     this.keys = keys;
     this.codec = codec;
-    this.defaultValue = defaultValue;
+    this.defaults = defaults;
     column = state.getTable(prefix + "column/" + name);
     table = state.getTable(prefix + "value/" + name);
   }
 
   @Override
+  @SuppressWarnings("NullAway") // The result is null only if the codec is nullable.
   public V get() {
     V value = find();
-    return value != null ? value : defaultValue;
+    return value != null || isSetToNull() ? value : defaults.get();
   }
 
   /** Returns null if the value is not set. */
@@ -71,6 +79,12 @@ final class StoredValue<V> implements ValueState<V> {
     if (table.exists()) {
       selectOwnEntry().addPrefetch(0);
     }
+  }
+
+  private boolean isSetToNull() {
+    return ((column.exists() && keys.loadRow().contains(column.getNumber()))
+            || (table.exists() && selectOwnEntry().getRaw() != null))
+        && !LegacyReplay.isActive();
   }
 
   private void removeFromRow() {

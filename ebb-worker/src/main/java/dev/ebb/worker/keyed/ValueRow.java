@@ -52,6 +52,10 @@ final class ValueRow {
     keyIndex = NOT_LOADED;
   }
 
+  boolean contains(int column) {
+    return findCell(column) < cells.getSize();
+  }
+
   <V> @Nullable V get(int column, Codec<V> codec) {
     int offset = findCell(column);
     if (offset == cells.getSize()) {

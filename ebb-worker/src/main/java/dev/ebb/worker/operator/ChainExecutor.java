@@ -5,6 +5,7 @@ import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
+import dev.ebb.api.codec.LegacyReplay;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.worker.deploy.Edge;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,6 +106,11 @@ public final class ChainExecutor {
     chain.isLegacyBlock = isLegacyBlock;
   }
 
+  /** Calls {@code step} with the codecs and formats of the release that first ran the block. */
+  public <T> T callInBlock(Supplier<T> step) {
+    return chain.isLegacyBlock ? LegacyReplay.call(step) : step.get();
+  }
+
   /** Starts a block. A {@link #drain} must precede its first input, so that time passes first. */
   public void beginBlock(long blockNumber, long timeMs) {
     chain.blockNumber = blockNumber;
@@ -112,8 +119,6 @@ public final class ChainExecutor {
     for (Operator operator : operators) {
       operator.beginBlock();
     }
-    unrestoredBuffers.forEach(this::restoreBuffer);
-    unrestoredBuffers = List.of();
   }
 
   /** Offers a record of the input topic of a source chain. */
@@ -176,6 +181,12 @@ public final class ChainExecutor {
    * @throws dev.ebb.state.StateUnavailableException if it must wait for a remote read
    */
   public boolean drain(BooleanSupplier shouldYield) {
+    return callInBlock(() -> drainOperators(shouldYield));
+  }
+
+  private boolean drainOperators(BooleanSupplier shouldYield) {
+    unrestoredBuffers.forEach(this::restoreBuffer);
+    unrestoredBuffers = List.of();
 
     while (true) {
       for (Operator operator : operators) {

@@ -3,7 +3,9 @@ package dev.ebb.worker.operator;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.codec.Schema;
 import dev.ebb.worker.keyed.BatchKeys;
+import dev.ebb.worker.schema.Schemas;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,13 @@ final class OutputPort {
     if (batch != null && callNumber == lastCallNumber) {
       batch.truncate(sizeBeforeLastCall);
     }
+  }
+
+  /** Returns false if a decoded record could iterate over its maps in another order. */
+  boolean preservesOrder() {
+    return routers.stream()
+        .flatMap(router -> Schemas.listParts(router.getCodec().getSchema()))
+        .noneMatch(part -> part instanceof Schema.MapOf || part instanceof Schema.Document);
   }
 
   /** Appends the batch so far, unless no stage reads it. */

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class ParsePrefix {
   private final List<Operator> operators;
   private final Operator last;
+  private final boolean isReplayExact;
   private @Nullable List<Bytes> recordedBatches;
   private long failureCountAtStart;
   private int previousBatchBytes;
@@ -24,6 +25,7 @@ public final class ParsePrefix {
   private ParsePrefix(List<Operator> operators) {
     this.operators = operators;
     last = operators.getLast();
+    isReplayExact = last.listOutputs().stream().allMatch(OutputPort::preservesOrder);
   }
 
   /** Returns the prefix of a source chain with {@code operators}, or null if it has none. */
@@ -38,7 +40,7 @@ public final class ParsePrefix {
 
   /** Starts to record the outputs of each batch. */
   public void startRecording() {
-    recordedBatches = new ArrayList<>();
+    recordedBatches = isReplayExact ? new ArrayList<>() : null;
     failureCountAtStart = countFailures();
     last.observeOutputs(this::recordBatch);
   }

@@ -19,11 +19,11 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** What follows from one schema alone. */
-final class Schemas {
+public final class Schemas {
   private Schemas() {}
 
   /** Returns {@code schema} and all schemas within it. */
-  static Stream<Schema> listParts(Schema schema) {
+  public static Stream<Schema> listParts(Schema schema) {
     Stream<Schema> children =
         switch (schema) {
           case RecordOf(_, List<Member> fields) -> fields.stream().map(Member::schema);

@@ -35,6 +35,19 @@ class StageStateTest {
   private final Random random = new Random(1);
 
   @Test
+  void distinguishesNullFromTheDefault() {
+    selectRandomKey();
+    ValueState<String> value =
+        state.getHandle(
+            new ValueState.Descriptor<>("name", Codecs.ofNullable(Codecs.STRING), "unset"));
+
+    value.set(null);
+    assertThat(value.get()).isNull();
+    value.clear();
+    assertThat(value.get()).isEqualTo("unset");
+  }
+
+  @Test
   void mapMatchesModel() {
     var models = new HashMap<String, Map<Integer, String>>();
     for (int step = 0; step < 5000; step++) {

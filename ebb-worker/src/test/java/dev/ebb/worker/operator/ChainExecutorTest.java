@@ -20,6 +20,7 @@ import dev.ebb.worker.keyed.TaskStates;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
@@ -170,6 +171,20 @@ class ChainExecutorTest {
     prefix.startRecording();
 
     runBlock(executor, 0, "long", "x");
+
+    assertThat(prefix.finishRecording()).isNull();
+  }
+
+  @Test
+  void recordsNoBlockWhoseMapsWouldChangeTheirOrder() {
+    words
+        .map("index", word -> Map.of(word, 1), Codecs.ofMap(Codecs.STRING, Codecs.INT))
+        .sinkTo("results", map -> new Message(null, Bytes.encodeUtf8(map.toString())));
+    ChainExecutor executor = createExecutor(List.of());
+    ParsePrefix prefix = Objects.requireNonNull(executor.findParsePrefix());
+    prefix.startRecording();
+
+    runBlock(executor, 0, "word");
 
     assertThat(prefix.finishRecording()).isNull();
   }

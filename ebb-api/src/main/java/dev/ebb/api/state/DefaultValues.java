@@ -1,0 +1,158 @@
+package dev.ebb.api.state;
+
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Codec;
+import java.lang.reflect.Array;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Method;
+import java.lang.reflect.RecordComponent;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+
+/**
+ * Gives each key its own copy of a default value. Copying part by part keeps a list modifiable and
+ * an immutable constant identical, and allows a default that the codec rejects. Only a value with a
+ * part of an unknown class is copied through the codec.
+ */
+final class DefaultValues {
+  private static final Set<Class<?>> IMMUTABLE_CLASSES =
+      Set.of(
+          Boolean.class,
+          Byte.class,
+          Character.class,
+          Short.class,
+          Integer.class,
+          Long.class,
+          Float.class,
+          Double.class,
+          BigInteger.class,
+          BigDecimal.class,
+          String.class,
+          UUID.class,
+          Bytes.class,
+          Map.of().getClass());
+
+  private DefaultValues() {}
+
+  @SuppressWarnings("unchecked") // A copy has the class of its original.
+  static <V> Supplier<V> createFactory(V value, Codec<V> codec) {
+    return findFactory(value)
+        .map(factory -> (Supplier<V>) factory)
+        .orElse(() -> codec.fromByteArray(codec.toByteArray(value)));
+  }
+
+  @SuppressWarnings("JdkObsolete") // The caller has chosen the LinkedList.
+  private static Optional<Supplier<Object>> findFactory(Object value) {
+    if (isImmutable(value)) {
+      return Optional.of(() -> value);
+    }
+    Class<?> type = value.getClass();
+    return switch (value) {
+      case Record record -> findRecordFactory(record);
+      case Object[] array ->
+          combineParts(Arrays.asList(array), parts -> parts.toArray(array.clone()));
+      case List<?> list when type == ArrayList.class -> combineParts(list, ArrayList::new);
+      case List<?> list when type == LinkedList.class -> combineParts(list, LinkedList::new);
+      case Map<?, ?> map when type == HashMap.class ->
+          findMapFactory(new HashMap<>(map), HashMap::new);
+      case Map<?, ?> map when type == LinkedHashMap.class ->
+          findMapFactory(new LinkedHashMap<>(map), LinkedHashMap::new);
+      case TreeMap<?, ?> map when type == TreeMap.class && map.comparator() == null ->
+          findMapFactory(new HashMap<>(map), TreeMap::new);
+      default -> type.isArray() ? Optional.of(() -> copyPrimitiveArray(value)) : Optional.empty();
+    };
+  }
+
+  @SuppressWarnings("ReferenceEquality") // List.copyOf returns an unmodifiable list itself.
+  private static boolean isImmutable(Object value) {
+    return switch (value) {
+      case null -> true;
+      case Enum<?> _ -> true;
+      case List<?> list ->
+          list.stream().allMatch(element -> element != null && isImmutable(element))
+              && List.copyOf(list) == list;
+      default ->
+          IMMUTABLE_CLASSES.contains(value.getClass())
+              || value.getClass().getPackageName().equals("java.time")
+              || (value.getClass().isArray() && Array.getLength(value) == 0)
+              || (value instanceof Record record
+                  && listComponents(record).stream().allMatch(DefaultValues::isImmutable));
+    };
+  }
+
+  private static Optional<Supplier<Object>> combineParts(
+      Collection<?> parts, Function<List<Object>, Object> combiner) {
+    List<Supplier<Object>> factories =
+        parts.stream().map(DefaultValues::findFactory).flatMap(Optional::stream).toList();
+    return factories.size() == parts.size()
+        ? Optional.of(() -> combiner.apply(factories.stream().map(Supplier::get).toList()))
+        : Optional.empty();
+  }
+
+  private static Optional<Supplier<Object>> findMapFactory(
+      Map<Object, Object> map, UnaryOperator<Map<Object, Object>> copier) {
+    return combineParts(
+        copier.apply(map).values(),
+        values -> {
+          Map<Object, Object> copy = copier.apply(map);
+          Iterator<Object> remainingValues = values.iterator();
+          copy.replaceAll((_, _) -> remainingValues.next());
+          return copy;
+        });
+  }
+
+  private static Optional<Supplier<Object>> findRecordFactory(Record record) {
+    Class<?>[] types =
+        Arrays.stream(record.getClass().getRecordComponents())
+            .map(RecordComponent::getType)
+            .toArray(Class<?>[]::new);
+    return combineParts(
+        listComponents(record),
+        components -> {
+          try {
+            Constructor<?> constructor = record.getClass().getDeclaredConstructor(types);
+            constructor.setAccessible(true);
+            return constructor.newInstance(components.toArray());
+          } catch (ReflectiveOperationException e) {
+            throw new IllegalArgumentException("cannot copy the default value " + record, e);
+          }
+        });
+  }
+
+  private static List<Object> listComponents(Record record) {
+    var components = new ArrayList<Object>();
+    for (RecordComponent component : record.getClass().getRecordComponents()) {
+      Method accessor = component.getAccessor();
+      accessor.setAccessible(true);
+      try {
+        components.add(accessor.invoke(record));
+      } catch (ReflectiveOperationException e) {
+        throw new IllegalArgumentException("cannot read the default value " + record, e);
+      }
+    }
+    return components;
+  }
+
+  private static Object copyPrimitiveArray(Object array) {
+    int length = Array.getLength(array);
+    Object copy = Array.newInstance(array.getClass().getComponentType(), length);
+    System.arraycopy(array, 0, copy, 0, length);
+    return copy;
+  }
+}

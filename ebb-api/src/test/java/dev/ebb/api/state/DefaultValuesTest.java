@@ -1,0 +1,49 @@
+package dev.ebb.api.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ebb.api.Format;
+import dev.ebb.api.codec.Codecs;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+class DefaultValuesTest {
+  private record Totals(String name, long[] sums, Map<String, List<Long>> groups) {}
+
+  @Test
+  void copiesEveryModifiablePartOfAValueThatTheCodecRejects() {
+    var original = new Totals(null, new long[1], new HashMap<>(Map.of("a", new ArrayList<>())));
+    Supplier<Totals> factory = DefaultValues.createFactory(original, Codecs.ofRecord(Totals.class));
+
+    Totals first = factory.get();
+    first.sums()[0]++;
+    first.groups().get("a").add(1L);
+    first.groups().put("b", List.of());
+
+    assertThat(factory.get().sums()).containsExactly(0);
+    assertThat(factory.get().groups()).isEqualTo(Map.of("a", List.of()));
+  }
+
+  @Test
+  void keepsIdentityOfImmutableValue() {
+    var original = new Totals("none", new long[0], Map.of());
+
+    assertThat(DefaultValues.createFactory(original, Codecs.ofRecord(Totals.class)).get())
+        .isSameAs(original);
+  }
+
+  @Test
+  void copiesUnknownClassThroughCodec() {
+    Supplier<BitSet> factory =
+        DefaultValues.createFactory(new BitSet(), Format.of(BitSet::toByteArray, BitSet::valueOf));
+
+    factory.get().set(3);
+
+    assertThat(factory.get().cardinality()).isZero();
+  }
+}

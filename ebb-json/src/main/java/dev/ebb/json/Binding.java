@@ -1,0 +1,107 @@
+package dev.ebb.json;
+
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.DecodingException;
+import dev.ebb.api.codec.LegacyReplay;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.databind.ObjectMapper;
+import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.ObjectWriter;
+
+/** Reads and writes one type with Jackson. */
+final class Binding<T> {
+  private static final StreamReadConstraints NO_LIMITS =
+      StreamReadConstraints.builder()
+          .maxNumberLength(Integer.MAX_VALUE)
+          .maxNameLength(Integer.MAX_VALUE)
+          .build();
+
+  /** Also matches an escaped backslash, so that its second character starts no escape. */
+  private static final Pattern ESCAPED_SURROGATE = Pattern.compile("\\\\(?:\\\\|u(D[89A-F]..))");
+
+  private final Class<T> type;
+  private final ObjectReader reader;
+  private final ObjectWriter writer;
+  private final Function<Bytes, JsonParser> parserFactory;
+
+  /** Replaces the reader and the writer during a {@link LegacyReplay}. */
+  private final ObjectMapper legacyMapper;
+
+  private Binding(
+      Class<T> type,
+      ObjectMapper mapper,
+      ObjectMapper legacyMapper,
+      Function<Bytes, JsonParser> parserFactory) {
+    this.parserFactory = parserFactory;
+    this.type = type;
+    this.legacyMapper = legacyMapper;
+    reader = mapper.readerFor(type);
+    writer = mapper.writerFor(type);
+  }
+
+  static <T> Binding<T> forMessages(Class<T> type, ObjectMapper mapper, ObjectMapper legacyMapper) {
+    return new Binding<>(
+        type, mapper, legacyMapper, json -> mapper.createParser(json.toByteArray()));
+  }
+
+  /** Returns a binding that reads all that it can write. */
+  static <T> Binding<T> forStoredValues(
+      Class<T> type, ObjectMapper mapper, ObjectMapper legacyMapper) {
+    if (!(mapper.tokenStreamFactory() instanceof JsonFactory limited)) {
+      return forMessages(type, mapper, legacyMapper);
+    }
+    JsonFactory unlimited = limited.rebuild().streamReadConstraints(NO_LIMITS).build();
+    return new Binding<>(
+        type,
+        mapper,
+        legacyMapper,
+        json ->
+            unlimited.createParser(
+                mapper._deserializationContext(), unescapeSurrogates(json.decodeUtf8())));
+  }
+
+  byte[] writeValue(T value) {
+    return (LegacyReplay.isActive() ? legacyMapper.writerFor(type) : writer)
+        .writeValueAsBytes(value);
+  }
+
+  T readValue(Bytes json) {
+    try {
+      T value = readValueOrNull(json);
+      if (value == null) {
+        throw new DecodingException("expected " + type.getSimpleName() + ", but got null");
+      }
+      return value;
+    } catch (JacksonException e) {
+      throw new DecodingException("malformed " + type.getSimpleName() + ": " + e.getMessage());
+    }
+  }
+
+  /** Jackson escapes an unpaired surrogate in a name, but reads one only if it is not escaped. */
+  private static String unescapeSurrogates(String json) {
+    return json.contains("\\uD")
+        ? ESCAPED_SURROGATE
+            .matcher(json)
+            .replaceAll(
+                match ->
+                    match.group(1) == null
+                        ? "$0"
+                        : Character.toString(Integer.parseInt(match.group(1), 16)))
+        : json;
+  }
+
+  private @Nullable T readValueOrNull(Bytes json) {
+    if (LegacyReplay.isActive()) {
+      return legacyMapper.readValue(json.toByteArray(), type);
+    }
+    try (JsonParser parser = new ExactDecimalParser(parserFactory.apply(json))) {
+      return reader.readValue(parser);
+    }
+  }
+}

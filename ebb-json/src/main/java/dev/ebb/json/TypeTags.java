@@ -1,0 +1,222 @@
+package dev.ebb.json;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.type.WritableTypeId;
+import tools.jackson.databind.BeanDescription;
+import tools.jackson.databind.BeanProperty;
+import tools.jackson.databind.DatabindContext;
+import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.KeyDeserializer;
+import tools.jackson.databind.SerializationConfig;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.cfg.MapperBuilder;
+import tools.jackson.databind.deser.jdk.NumberDeserializers;
+import tools.jackson.databind.jsontype.NamedType;
+import tools.jackson.databind.jsontype.TypeDeserializer;
+import tools.jackson.databind.jsontype.TypeSerializer;
+import tools.jackson.databind.jsontype.impl.AsWrapperTypeSerializer;
+import tools.jackson.databind.jsontype.impl.StdTypeResolverBuilder;
+import tools.jackson.databind.module.SimpleModule;
+import tools.jackson.databind.ser.ValueSerializerModifier;
+import tools.jackson.databind.util.TokenBuffer;
+
+/**
+ * Keeps the class of a stored value that is declared as {@code Object} or {@code Number}. If JSON
+ * would read it back as another class, such as a small {@code Long} as an {@code Integer}, it is
+ * wrapped in an object whose one field names the class. Messages never have tags.
+ */
+final class TypeTags {
+  private static final String TAG_PREFIX = "\0class:";
+
+  private TypeTags() {}
+
+  static void register(MapperBuilder<?, ?> builder, ClassLoader classLoader) {
+    builder
+        .typeFactory(builder.typeFactory().withClassLoader(classLoader))
+        .setDefaultTyping(new Typing())
+        .addModule(
+            new SimpleModule(TypeTags.class.getName())
+                .setSerializerModifier(new KeyWriter())
+                .addKeyDeserializer(Object.class, new KeyReader())
+                .addDeserializer(Object.class, new TagReader<>(Object.class))
+                .addDeserializer(Number.class, new TagReader<>(Number.class)));
+  }
+
+  /** Returns null if {@code value} needs no tag. */
+  private static @Nullable String findTypeName(Object value, Class<?> serializedType) {
+    return switch (value) {
+      case String _, Boolean _, Integer _, List<?> _ -> null;
+      case Long number when number != number.intValue() -> null;
+      case Double number when Double.isFinite(number) -> null;
+      case BigInteger number when number.bitLength() >= Long.SIZE -> null;
+      case BigDecimal number when number.scale() != 0 && !ExactDecimalParser.fitsDouble(number) ->
+          null;
+      case Map<?, ?> map ->
+          map.keySet().stream().allMatch(TypeTags::isPlainKey) ? null : getMapTypeName(map);
+      case Set<?> _ -> LinkedHashSet.class.getName();
+      case Enum<?> _ -> getClassName(value);
+      default -> serializedType.getName();
+    };
+  }
+
+  /** A key that resembles a tag is tagged itself, as is its map, so no input can name a class. */
+  private static boolean isPlainKey(Object key) {
+    return key instanceof String name && !name.startsWith(TAG_PREFIX);
+  }
+
+  private static JavaType parseTag(String tag, DeserializationContext context) {
+    return context.getTypeFactory().constructFromCanonical(tag.substring(TAG_PREFIX.length()));
+  }
+
+  /** A subclass may fix the type of its keys, which then have no tags. */
+  private static String getMapTypeName(Map<?, ?> map) {
+    return (map.getClass().getTypeParameters().length == 2 ? Map.class : map.getClass()).getName();
+  }
+
+  private static String getClassName(Object value) {
+    return (value instanceof Enum<?> constant ? constant.getDeclaringClass() : value.getClass())
+        .getName();
+  }
+
+  /** Writes an untyped key that is no plain string as its tag, a space, and its usual form. */
+  private static final class KeyWriter extends ValueSerializerModifier {
+    @Override
+    public ValueSerializer<?> modifyKeySerializer(
+        SerializationConfig config,
+        JavaType type,
+        BeanDescription.Supplier description,
+        ValueSerializer<?> serializer) {
+      if (!type.isJavaLangObject() && !type.hasRawClass(Enum.class)) {
+        return serializer;
+      }
+      return new ValueSerializer<Object>() {
+        @Override
+        public void serialize(Object key, JsonGenerator generator, SerializationContext context) {
+          generator.writeName(
+              isPlainKey(key)
+                  ? (String) key
+                  : TAG_PREFIX + getClassName(key) + ' ' + formatKey(key, context));
+        }
+      };
+    }
+
+    private static String formatKey(Object key, SerializationContext context) {
+      try (TokenBuffer buffer = context.bufferForValueConversion()) {
+        buffer.writeStartObject();
+        context.findKeySerializer(key.getClass(), null).serialize(key, buffer, context);
+        try (JsonParser parser = buffer.asParser()) {
+          parser.nextToken();
+          return parser.nextName();
+        }
+      }
+    }
+  }
+
+  private static final class KeyReader extends KeyDeserializer {
+    @Override
+    public Object deserializeKey(String name, DeserializationContext context) {
+      if (isPlainKey(name)) {
+        return name;
+      }
+      int tagLength = name.indexOf(' ');
+      return context
+          .findKeyDeserializer(parseTag(name.substring(0, tagLength), context), null)
+          .deserializeKey(name.substring(tagLength + 1), context);
+    }
+  }
+
+  private static final class Typing extends StdTypeResolverBuilder {
+    @Override
+    public @Nullable TypeSerializer buildTypeSerializer(
+        SerializationContext context, JavaType type, Collection<NamedType> subtypes) {
+      return type.isJavaLangObject() || type.hasRawClass(Number.class) ? new TagWriter() : null;
+    }
+
+    @Override
+    public @Nullable TypeDeserializer buildTypeDeserializer(
+        DeserializationContext context, JavaType type, Collection<NamedType> subtypes) {
+      return null;
+    }
+  }
+
+  private static final class TagWriter extends AsWrapperTypeSerializer {
+    TagWriter() {
+      super(null, null, null);
+    }
+
+    @Override
+    public TagWriter forProperty(SerializationContext context, BeanProperty property) {
+      return this;
+    }
+
+    @Override
+    protected void _generateTypeId(DatabindContext context, WritableTypeId tag) {
+      Object value = tag.forValue;
+      String typeName =
+          findTypeName(value, tag.forValueType == null ? value.getClass() : tag.forValueType);
+      tag.id = typeName == null ? null : TAG_PREFIX + typeName;
+    }
+  }
+
+  private static final class TagReader<T> extends ValueDeserializer<T> {
+    private final Class<T> type;
+
+    TagReader(Class<T> type) {
+      this.type = type;
+    }
+
+    @Override
+    public @Nullable T deserialize(JsonParser parser, DeserializationContext context) {
+      return type.cast(readValue(parser, context));
+    }
+
+    private @Nullable Object readValue(JsonParser parser, DeserializationContext context) {
+      return switch (parser.currentToken()) {
+        case START_OBJECT -> readObject(parser, context);
+        case START_ARRAY -> readList(parser, context);
+        case VALUE_STRING ->
+            type == Number.class ? Double.valueOf(parser.getString()) : parser.getString();
+        case VALUE_TRUE, VALUE_FALSE -> parser.getBooleanValue();
+        case VALUE_NULL -> null;
+        default -> NumberDeserializers.NumberDeserializer.instance.deserialize(parser, context);
+      };
+    }
+
+    private List<@Nullable Object> readList(JsonParser parser, DeserializationContext context) {
+      var list = new ArrayList<@Nullable Object>();
+      while (parser.nextToken() != JsonToken.END_ARRAY) {
+        list.add(readValue(parser, context));
+      }
+      return list;
+    }
+
+    private Object readObject(JsonParser parser, DeserializationContext context) {
+      var map = new LinkedHashMap<String, @Nullable Object>();
+      for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+        parser.nextToken();
+        if (name.startsWith(TAG_PREFIX)) {
+          Object value = context.readValue(parser, parseTag(name, context));
+          parser.nextToken();
+          return value;
+        }
+        map.put(name, readValue(parser, context));
+      }
+      return map;
+    }
+  }
+}
