@@ -10,6 +10,7 @@ import dev.ebb.benchmarks.command.GenerateCommand;
 import dev.ebb.benchmarks.command.RecordsCommand;
 import dev.ebb.benchmarks.command.RunCommand;
 import dev.ebb.benchmarks.command.SearchCommand;
+import dev.ebb.benchmarks.generator.Rendezvous;
 import dev.ebb.benchmarks.search.Step;
 import dev.ebb.benchmarks.workload.PipelineKind;
 import dev.ebb.benchmarks.workload.RateProfile;
@@ -64,6 +65,7 @@ public final class Main {
         .registerConverter(Duration.class, createConverter(Main::parseDuration))
         .registerConverter(RateProfile.class, createConverter(RateProfile::parse))
         .registerConverter(PipelineKind.class, createConverter(PipelineKind::parse))
+        .registerConverter(Rendezvous.class, createConverter(Rendezvous::parse))
         .registerConverter(Step.class, createConverter(Step::parse))
         .registerConverter(CpuSet.class, createConverter(CpuSet::parse))
         .registerConverter(Fault.class, createConverter(Fault::parse))

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -29,26 +28,17 @@ public final class GenerateCommand implements Callable<Integer> {
   @Option(names = "--phase", description = "What to send: preload, load or both.")
   private Phase phase = Phase.BOTH;
 
-  @Option(
-      names = "--start-time",
-      paramLabel = "<epoch millis>",
-      description = "When the load starts. Default: after the preload.")
-  private @Nullable Long startTimeMillis;
-
   @Option(names = "--generator-index", description = "The index of this generator, from 0.")
   private int generatorIndex = 0;
 
-  @Option(
-      names = "--generator-count",
-      description = "The number of generators that share the workload.")
-  private int generatorCount = 1;
+  @Mixin private final StartOptions start = new StartOptions();
 
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     Workload workload = workloadOptions.createWorkload();
-    var slice = new Generator.Slice(generatorIndex, generatorCount);
-    if (generatorCount > 1 && phase != Phase.PRELOAD && startTimeMillis == null) {
-      throw new IllegalArgumentException("several generators need a shared --start-time");
+    var slice = new Generator.Slice(generatorIndex, start.generatorCount);
+    if (phase != Phase.PRELOAD) {
+      start.requireSharedStart();
     }
     Report.printLine("workload: %s", workload);
     try (Generator generator = clients.createGenerator(bootstrap.servers, workload, slice)) {
@@ -56,15 +46,14 @@ public final class GenerateCommand implements Callable<Integer> {
         Phases.runPreload(generator);
       }
       if (phase != Phase.PRELOAD) {
-        sendLoad(workload, generator);
+        sendLoad(workload, generator, start.awaitClock(slice));
       }
     }
     return CommandLine.ExitCode.OK;
   }
 
-  private void sendLoad(Workload workload, Generator generator)
+  private static void sendLoad(Workload workload, Generator generator, LoadClock clock)
       throws IOException, InterruptedException, ExecutionException {
-    LoadClock clock = Phases.createClock(startTimeMillis);
     Phases.runPhase(
         () -> {
           generator.sendLoad(clock);

@@ -15,6 +15,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
@@ -42,25 +43,21 @@ public final class RunCommand implements Callable<Integer> {
   private @Nullable Path traceFile;
 
   @Option(
-      names = "--start-time",
-      paramLabel = "<epoch millis>",
-      description = "When the load starts, if 'generate' has sent the preload.")
-  private @Nullable Long startTimeMillis;
+      names = "--machines",
+      split = ",",
+      paramLabel = "<host:port>",
+      description =
+          "Instances of serve-counters, whose machines are measured at each constant rate.")
+  private List<String> machineAddresses = new ArrayList<>();
 
-  @Option(
-      names = "--generator-count",
-      description = "The number of generators that share the load. This one has the index 0.")
-  private int generatorCount = 1;
-
+  @Mixin private final StartOptions start = new StartOptions();
   @Mixin private final WorkloadOptions workloadOptions = new WorkloadOptions();
   @Mixin private final ClientOptions clients = new ClientOptions();
 
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     Workload workload = workloadOptions.createWorkload();
-    if (generatorCount > 1 && startTimeMillis == null) {
-      throw new IllegalArgumentException("several generators need a shared --start-time");
-    }
+    start.requireSharedStart();
     Report.printLine("workload: %s", workload);
     if (adminUri == null) {
       return runWorkload(workload, null);
@@ -72,21 +69,21 @@ public final class RunCommand implements Callable<Integer> {
 
   private int runWorkload(Workload workload, @Nullable ClusterMonitor monitor)
       throws IOException, InterruptedException, ExecutionException {
+    var slice = new Generator.Slice(0, start.generatorCount);
     try (Writer trace = traceFile == null ? null : Files.newBufferedWriter(traceFile);
         Checker checker = clients.createChecker(bootstrap.servers, workload);
-        Generator generator =
-            clients.createGenerator(
-                bootstrap.servers, workload, new Generator.Slice(0, generatorCount))) {
-      if (startTimeMillis == null) {
+        Generator generator = clients.createGenerator(bootstrap.servers, workload, slice)) {
+      if (start.startTimeMillis == null) {
         Phases.runPreload(generator);
       }
-      LoadClock clock = Phases.createClock(startTimeMillis);
+      LoadClock clock = start.awaitClock(slice);
       LatencyRecorder latency = checker.recordLatency(workload, clock);
       if (trace != null) {
         checker.addListenerFactory(
             new LatencyTrace(trace, workload, clock, generator::getPartition)::stampReceipt);
       }
-      var probes = new ArrayList<Probe>();
+      var machines = new MachineProbe(machineAddresses, workload, clock);
+      var probes = new ArrayList<Probe>(List.of(machines));
       probes.add(Probe.ofSchedule(workload, clock));
       probes.add(Probe.ofGenerator(generator));
       probes.add(Probe.ofChecker(checker, latency));
@@ -103,6 +100,7 @@ public final class RunCommand implements Callable<Integer> {
           new UsageReport(workload, latency, monitor).printUsage();
         }
         Report.printGenerator(generator);
+        machines.printReport();
       }
       return exitCode;
     }
