@@ -41,8 +41,16 @@ public record Stage(
 
   /** See {@link Stream#trackEventTime}. */
   public record EventTime(
-      ToLongFunction<Object> timeSelector, Duration maxDisorder, Duration idleTimeout)
-      implements Operation {}
+      ToLongFunction<Object> timeSelector,
+      Duration maxDisorder,
+      Duration idleTimeout,
+      Duration maxSkew)
+      implements Operation {
+    /** Returns how far a correct event time can be behind another that arrives with it. */
+    public Duration getMaxLag() {
+      return maxDisorder.plus(maxSkew);
+    }
+  }
 
   /** See {@link Stream#sinkTo}. */
   public record Sink(Function<Object, Message> formatter) implements Operation {}

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * identifies its state, and a codec for the records that it emits.
  */
 public sealed class Stream<T> permits KeyedStream {
+  private static final Duration DEFAULT_MAX_SKEW = Duration.ofMinutes(5);
+
   final Pipeline pipeline;
   final List<Stage.Input> inputs;
 
@@ -70,22 +72,35 @@ public sealed class Stream<T> permits KeyedStream {
     return new Stream<>(pipeline, addStage(name, combine, getCodec()));
   }
 
+  /** Tracks event time with a {@code maxSkew} of five minutes. */
+  public Stream<T> trackEventTime(
+      String name, ToLongFunction<T> timeSelector, Duration maxDisorder, Duration idleTimeout) {
+    return trackEventTime(name, timeSelector, maxDisorder, idleTimeout, DEFAULT_MAX_SKEW);
+  }
+
   /**
    * Adds a stage that derives each partition's watermark, for the windows after it: the latest
    * event time so far, at most the task's time, less {@code maxDisorder}.
    *
    * @param timeSelector returns a record's event time, in milliseconds since 1970
    * @param idleTimeout how long a partition without records holds the watermark back
+   * @param maxSkew how wrong a producer's clock may be; event times of a clock that is further
+   *     ahead or behind neither advance nor hold the watermark
    */
   public Stream<T> trackEventTime(
-      String name, ToLongFunction<T> timeSelector, Duration maxDisorder, Duration idleTimeout) {
+      String name,
+      ToLongFunction<T> timeSelector,
+      Duration maxDisorder,
+      Duration idleTimeout,
+      Duration maxSkew) {
     requireArgument(name, "timeSelector", timeSelector);
-    if (maxDisorder.isNegative() || idleTimeout.toMillis() < 1) {
+    if (maxDisorder.isNegative() || idleTimeout.toMillis() < 1 || maxSkew.isNegative()) {
       throw new InvalidPipelineException(
-          "stage '%s' needs a maxDisorder from 0 and an idleTimeout from 1 ms, but has %s and %s"
-              .formatted(name, maxDisorder, idleTimeout));
+          "stage '%s' needs a maxDisorder from 0, an idleTimeout from 1 ms and a maxSkew from 0, but has %s, %s and %s"
+              .formatted(name, maxDisorder, idleTimeout, maxSkew));
     }
-    var eventTime = new Stage.EventTime(Stage.eraseType(timeSelector), maxDisorder, idleTimeout);
+    var eventTime =
+        new Stage.EventTime(Stage.eraseType(timeSelector), maxDisorder, idleTimeout, maxSkew);
     return new Stream<>(pipeline, addStage(name, eventTime, getCodec()));
   }
 

@@ -17,7 +17,6 @@ import dev.ebb.worker.operator.EventTimeTables;
 import dev.ebb.worker.output.OutputPartition;
 import dev.ebb.worker.ownership.Manifest;
 import java.io.IOException;
-import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -110,18 +109,11 @@ final class ChainResharder {
   }
 
   private void spillEventTime(int shard) {
-    // A key's old and new shards are congruent modulo this number.
-    int divisor = BigInteger.valueOf(shardCount).gcd(BigInteger.valueOf(tasks.size())).intValue();
     eventTimeValues.forEach(
         (tableName, valuesByShard) -> {
-          List<byte[]> values =
-              valuesByShard.entrySet().stream()
-                  .filter(old -> old.getKey() % divisor == shard % divisor)
-                  .map(Map.Entry::getValue)
-                  .toList();
           var key = new Encoder();
           key.writeVarLong(tableNames.indexOf(tableName));
-          EventTimeTables.mergeValues(tableName, values)
+          EventTimeTables.mergeValues(tableName, valuesByShard, tasks.size(), shard, shardCount)
               .ifPresent(value -> spill.addEntry(shard, key.asBytes(), Bytes.wrap(value)));
         });
   }

@@ -8,6 +8,7 @@ import dev.ebb.cluster.TaskId;
 import dev.ebb.worker.deploy.Chain;
 import dev.ebb.worker.deploy.Topology;
 import dev.ebb.worker.operator.ChainOutput;
+import dev.ebb.worker.topic.SourceReport;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** All tasks of a pipeline, with the handoffs between them and a log of their blocks. */
 final class TestCluster {
@@ -54,10 +56,10 @@ final class TestCluster {
     return tasks.values().stream().mapToInt(TestTask::getStateEntryCount).sum();
   }
 
-  /** Processes {@code message} and all that it causes at the current time. */
-  void sendMessage(TaskId source, Message message) {
+  /** Processes {@code messages} and all that they cause at the current time. */
+  void sendBatch(TaskId source, @Nullable SourceReport report, List<Message> messages) {
     stepNumber++;
-    runBlock(source, List.of(message), List.of());
+    runBlock(source, new TestTask.Block(timeMs, report, messages, List.of()));
     deliverHandoffs();
   }
 
@@ -75,7 +77,7 @@ final class TestCluster {
         return;
       }
       timeMs = Math.max(timeMs, wakeupTimeMs);
-      runBlock(next.getKey(), List.of(), List.of());
+      runHandoffs(next.getKey(), List.of());
       deliverHandoffs();
     }
   }
@@ -116,12 +118,15 @@ final class TestCluster {
   private void deliverHandoffs() {
     while (!pendingHandoffs.isEmpty()) {
       TaskId target = pendingHandoffs.keySet().iterator().next();
-      runBlock(target, List.of(), Objects.requireNonNull(pendingHandoffs.remove(target)));
+      runHandoffs(target, Objects.requireNonNull(pendingHandoffs.remove(target)));
     }
   }
 
-  private void runBlock(TaskId task, List<Message> messages, List<Bytes> handoffs) {
-    var block = new TestTask.Block(timeMs, messages, handoffs);
+  private void runHandoffs(TaskId task, List<Bytes> handoffs) {
+    runBlock(task, new TestTask.Block(timeMs, null, List.of(), handoffs));
+  }
+
+  private void runBlock(TaskId task, TestTask.Block block) {
     int[] checksums = Objects.requireNonNull(tasks.get(task)).runBlock(block);
     log.add(new LogEntry(stepNumber, task, block, checksums));
   }

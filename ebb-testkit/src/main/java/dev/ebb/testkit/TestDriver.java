@@ -13,6 +13,7 @@ import dev.ebb.worker.deploy.Edge;
 import dev.ebb.worker.deploy.RecordingParameters;
 import dev.ebb.worker.deploy.Topology;
 import dev.ebb.worker.keyed.ShardSelector;
+import dev.ebb.worker.topic.SourceReport;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -75,6 +76,7 @@ public final class TestDriver implements AutoCloseable {
   private final Topology topology;
   private final Map<String, List<Message>> outputs = new TreeMap<>();
   private final TestCluster cluster;
+  private long nextSourceId;
   private boolean hasFailed;
 
   private TestDriver(Builder builder) {
@@ -131,9 +133,14 @@ public final class TestDriver implements AutoCloseable {
 
   public void sendMessage(String topic, int partition, Message message) {
     var source = new TaskId(findSourceChain(topic), Objects.checkIndex(partition, shardCount));
-    long timestampMs = message.timestampMs() < 0 ? getTimeMs() : message.timestampMs();
-    var stamped = new Message(message.key(), message.value(), message.headers(), timestampMs);
-    runChecked(() -> cluster.sendMessage(source, stamped));
+    runChecked(() -> cluster.sendBatch(source, null, List.of(stampMessage(message))));
+  }
+
+  /** Connects a Kafka topic with {@code partitionCount} partitions to the input {@code topic}. */
+  public TestSource connectSource(String topic, int partitionCount) {
+    var source = new TestSource(this, topic, nextSourceId, partitionCount);
+    nextSourceId += partitionCount;
+    return source;
   }
 
   /** Moves the clock forward, and fires each timer on the way at its own time. */
@@ -192,6 +199,17 @@ public final class TestDriver implements AutoCloseable {
     // A function that reads the system clock must get another value in the replay.
     LockSupport.parkNanos(Duration.ofMillis(2).toNanos());
     runChecked(() -> cluster.verifyReplay(() -> defineTopology(/* forwardsCopies= */ true)));
+  }
+
+  Message stampMessage(Message message) {
+    long timestampMs = message.timestampMs() < 0 ? getTimeMs() : message.timestampMs();
+    return new Message(message.key(), message.value(), message.headers(), timestampMs);
+  }
+
+  void sendSourceBatch(
+      String topic, int upstreamPartition, SourceReport report, List<Message> messages) {
+    var source = new TaskId(findSourceChain(topic), upstreamPartition % shardCount);
+    runChecked(() -> cluster.sendBatch(source, report, messages));
   }
 
   private Topology defineTopology(boolean forwardsCopies) {

@@ -8,13 +8,19 @@ import dev.ebb.worker.deploy.Topology;
 import dev.ebb.worker.keyed.TaskState;
 import dev.ebb.worker.operator.ChainExecutor;
 import dev.ebb.worker.operator.ChainOutput;
+import dev.ebb.worker.topic.SourceReport;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** One task's production operators over an in-memory store. */
 final class TestTask {
   /** The inputs that a task processes at one time, as its log would hold them. */
-  record Block(long timeMs, List<Message> messages, List<Bytes> handoffs) {}
+  record Block(
+      long timeMs,
+      @Nullable SourceReport sourceReport,
+      List<Message> messages,
+      List<Bytes> handoffs) {}
 
   private final TaskId id;
   private final ChainOutput output;
@@ -48,6 +54,9 @@ final class TestTask {
   int[] runBlock(Block block) {
     executor.beginBlock(nextBlockNumber++, block.timeMs);
     drainExecutor();
+    if (block.sourceReport != null) {
+      executor.offerSourceReport(block.sourceReport);
+    }
     block.messages.forEach(executor::offerMessage);
     block.handoffs.forEach(
         handoff -> executor.offerHandoff(handoff, executor.getTopology().getVersion()));

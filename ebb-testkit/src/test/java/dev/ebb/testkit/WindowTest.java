@@ -16,9 +16,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WindowTest {
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(10);
+  private static final long HOUR_MS = Duration.ofHours(1).toMillis();
   private static final Duration BROADCAST_DELAY = Duration.ofSeconds(1);
   private static final Windows TUMBLING = Windows.tumbling(Duration.ofMillis(100));
   private static final OutputTag<Long> LATE = new OutputTag<>("late", Codecs.LONG);
@@ -88,6 +91,84 @@ class WindowTest {
             .start()) {
       sendTimes(driver, 0, 999_999, 1010);
       assertThat(driver.takeTexts("late")).isEmpty();
+    }
+  }
+
+  @Test
+  void ignoresEventTimeFromFuture() {
+    try (TestDriver driver = startDriver(TUMBLING, 1)) {
+      sendTimes(driver, 0, 10, driver.getTimeMs() + HOUR_MS, 20, 500);
+      assertThat(driver.takeTexts("out")).containsExactly("0..100=2");
+    }
+  }
+
+  /** The device's clock jumps back, is behind from its first record on, or stands still. */
+  @ParameterizedTest
+  @CsvSource({"0, 3600000, 1, 25", "3600000, 3600000, 1, 25", "0, 0, 0, 325"})
+  void closesWindowsDespiteWrongClock(
+      long firstLagMs, long lagMs, int clockRate, int maxDelaySeconds) {
+    try (TestDriver driver = startDriver(TUMBLING, 2)) {
+      long startMs = driver.getTimeMs();
+      sendTimes(driver, 1, startMs - firstLagMs);
+      long lastOutputMs = 0;
+      // Over an hour, so that the clock also passes its latest time before the jump.
+      for (long elapsedMs = 0; elapsedMs < HOUR_MS + 100_000; elapsedMs += 8000) {
+        sendTimes(driver, 0, startMs + elapsedMs);
+        sendTimes(driver, 1, startMs - lagMs + clockRate * elapsedMs);
+        driver.advanceTime(Duration.ofSeconds(8));
+        lastOutputMs = driver.takeTexts("out").isEmpty() ? lastOutputMs : elapsedMs;
+        assertThat(elapsedMs - lastOutputMs).isLessThan(maxDelaySeconds * 1000L);
+      }
+      long closedTimeMs = driver.getTimeMs() - 30_000;
+      sendTimes(driver, 0, closedTimeMs);
+      assertThat(driver.takeTexts("late")).contains(Long.toString(closedTimeMs));
+    }
+  }
+
+  @Test
+  void waitsForBacklogThatGainsOnClock() {
+    try (TestDriver driver = startDriver(TUMBLING, 2)) {
+      long startMs = driver.getTimeMs();
+      for (long elapsedMs = 0; elapsedMs < 100_000; elapsedMs += 5000) {
+        sendTimes(driver, 0, startMs + elapsedMs);
+        sendTimes(driver, 1, startMs - HOUR_MS + elapsedMs * 11 / 10);
+        driver.advanceTime(Duration.ofSeconds(5));
+      }
+      assertThat(driver.takeTexts("late")).isEmpty();
+    }
+  }
+
+  @Test
+  void followsEachPartitionOfSource() {
+    try (TestDriver driver = startDriver(TUMBLING, 1)) {
+      TestSource source = driver.connectSource("in", 3);
+      for (int partition = 0; partition < 3; partition++) {
+        driver.advanceTime(Duration.ofHours(1));
+        assertThat(driver.takeTexts("out")).isEmpty();
+        source.sendMessage(partition, Format.TEXT.toMessage("50"));
+        source.sendMessage(partition, Format.TEXT.toMessage("500"));
+      }
+      assertThat(driver.takeTexts("out")).containsExactly("0..100=3");
+    }
+  }
+
+  @Test
+  void passesIdleSourceOnlyWhileItsConnectorConfirmsIt() {
+    try (TestDriver driver = startDriver(TUMBLING, 2)) {
+      TestSource source = driver.connectSource("in", 1);
+      driver.advanceTime(IDLE_TIMEOUT);
+      source.reportCaughtUp();
+      sendTimes(driver, 1, 50, 150);
+      driver.advanceTime(Duration.ofHours(1));
+      assertThat(driver.takeTexts("out")).isEmpty();
+
+      source.reportCaughtUp();
+      sendTimes(driver, 1, 900);
+      driver.advanceTime(Duration.ofHours(1));
+      assertThat(driver.takeTexts("out")).containsExactly("0..100=1");
+
+      source.retire();
+      assertThat(driver.takeTexts("out")).containsExactly("100..200=1");
     }
   }
 

@@ -185,7 +185,7 @@ class KafkaConnectorsIT {
           .untilAsserted(
               () ->
                   assertThat(client.send(query, HttpResponse.BodyHandlers.ofString()).body())
-                      .isEqualToIgnoringWhitespace("{\"offset\":" + endOffset + "}"));
+                      .containsPattern("\"offset\" ?: ?" + endOffset + "\\b"));
     }
     admin.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(endOffset))).all().get();
   }

@@ -24,6 +24,9 @@ public final class SourceRoute {
   public static final int MAX_CONCURRENT_REQUESTS = 16;
 
   private static final int MAX_ELEMENT_COUNT = 250_000;
+  private static final int MAX_NAME_LENGTH = 249;
+  private static final Set<String> PARAMETER_NAMES =
+      Set.of("source", "name", "partition", "start", "end", "caught_up", "lag");
 
   private final TopicClient client;
   private final Semaphore requests = new Semaphore(MAX_CONCURRENT_REQUESTS, true);
@@ -37,19 +40,25 @@ public final class SourceRoute {
     try {
       List<Message> messages =
           decodeBatch(request.readBody(CONTENT_TYPE, SourceWriter.MAX_BATCH_BYTES));
-      var query = new QueryParameters(request, Set.of("source", "partition", "start", "end"));
+      var query = new QueryParameters(request, PARAMETER_NAMES);
       RelayMessage.Topic topic = TopicRoutes.getInputTopic(client, request.pathSuffix());
-      int partition =
-          (int) query.getNumber("partition", Integer.MAX_VALUE) % topic.partitions().size();
-      var writer = new SourceWriter(client, topic, partition, query.getRequired("source"));
+      boolean isQuery = query.find("end") == null;
+      String name = isQuery ? "" : query.getRequired("name");
+      if (name.length() > MAX_NAME_LENGTH) {
+        throw TopicRoutes.createInvalid("name has more than " + MAX_NAME_LENGTH + " characters");
+      }
+      int partition = (int) query.getNumber("partition", Integer.MAX_VALUE);
+      var writer = new SourceWriter(client, topic, query.getRequired("source"), name, partition);
       long offset =
-          query.find("end") == null
+          isQuery
               ? writer.readOffset()
               : writer.appendRecords(
                   query.getNumber("start", Long.MAX_VALUE),
                   query.getNumber("end", Long.MAX_VALUE),
-                  messages);
-      return Response.createJson(Map.of("offset", offset));
+                  messages,
+                  query.getNumber("caught_up", Long.MAX_VALUE),
+                  query.getNumber("lag", Long.MAX_VALUE));
+      return Response.createJson(Map.of("offset", offset, "time_ms", client.getWallTimeMs()));
     } finally {
       requests.release();
     }

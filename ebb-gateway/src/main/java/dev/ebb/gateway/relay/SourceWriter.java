@@ -7,6 +7,8 @@ import dev.ebb.gateway.relay.RelayException.Kind;
 import dev.ebb.gateway.relay.RelayMessage.Body;
 import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;
+import dev.ebb.worker.topic.SourceBatch;
+import dev.ebb.worker.topic.SourceReport;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.UUID;
@@ -19,17 +21,27 @@ public final class SourceWriter {
   public static final int MAX_BATCH_BYTES = 4 << 20;
   public static final long NO_OFFSET = -1;
 
+  private static final String OPERATOR_SOURCE_NAME = "operator";
+
   private final TopicClient client;
   private final RelayMessage.Topic topic;
   private final int partition;
   private final long producerId;
+  private final String upstreamTopic;
+  private final int upstreamPartition;
 
-  /** Creates a writer of the log {@code sourceName}, which must always get the same partition. */
+  /** Creates a writer of the log with the unique {@code sourceName}. */
   public SourceWriter(
-      TopicClient client, RelayMessage.Topic topic, int partition, String sourceName) {
+      TopicClient client,
+      RelayMessage.Topic topic,
+      String sourceName,
+      String upstreamTopic,
+      int upstreamPartition) {
     this.client = client;
     this.topic = topic;
-    this.partition = partition;
+    this.upstreamTopic = upstreamTopic;
+    this.upstreamPartition = upstreamPartition;
+    partition = upstreamPartition % topic.partitions().size();
     UUID hash = UUID.nameUUIDFromBytes(sourceName.getBytes(StandardCharsets.UTF_8));
     producerId = Long.MIN_VALUE + (hash.getLeastSignificantBits() & (Long.MAX_VALUE >> 1));
   }
@@ -44,18 +56,50 @@ public final class SourceWriter {
 
   /**
    * Appends {@code messages} if the source is at {@code startOffset}, and returns its offset then:
-   * {@code endOffset} after a success. Without messages, it only stores that offset.
+   * {@code endOffset} after a success. Without messages, it only stores that offset. {@link
+   * SourceReport} describes {@code caughtUpTimeMs} and {@code lagRecords}.
    *
    * @throws RelayException if it is unknown whether they were appended, in which case a retry is
    *     safe
    */
-  public long appendRecords(long startOffset, long endOffset, List<Message> messages) {
+  public long appendRecords(
+      long startOffset,
+      long endOffset,
+      List<Message> messages,
+      long caughtUpTimeMs,
+      long lagRecords) {
     int sizeBytes = messages.stream().mapToInt(BatchEncoder::estimateSize).sum();
     if (sizeBytes > MAX_BATCH_BYTES) {
       throw new RelayException(
           Kind.INVALID,
           "the records from offset " + startOffset + " exceed " + MAX_BATCH_BYTES + " bytes");
     }
+    long maxTimestampMs = messages.stream().mapToLong(Message::timestampMs).reduce(0, Math::max);
+    var report =
+        new SourceReport(
+            producerId,
+            upstreamTopic,
+            upstreamPartition,
+            caughtUpTimeMs,
+            lagRecords,
+            maxTimestampMs,
+            /* isRetired= */ false);
+    Bytes records =
+        messages.isEmpty() ? Bytes.EMPTY : BatchEncoder.encodePayload(messages, sizeBytes);
+    return appendBatch(startOffset, endOffset, messages.size(), new SourceBatch(report, records));
+  }
+
+  /**
+   * Makes a partition forget the source {@code sourceId} until its next batch. Its offset stays.
+   */
+  public static void retireSource(
+      TopicClient client, RelayMessage.Topic topic, long sourceId, int upstreamPartition) {
+    new SourceWriter(client, topic, OPERATOR_SOURCE_NAME, "", upstreamPartition)
+        .appendBatch(
+            0, 0, 0, new SourceBatch(SourceReport.createRetirement(sourceId), Bytes.EMPTY));
+  }
+
+  private long appendBatch(long startOffset, long endOffset, int recordCount, SourceBatch content) {
     ProduceResult.Position position = readPosition();
     if (position.lastFingerprint() != startOffset) {
       return position.lastFingerprint();
@@ -66,9 +110,9 @@ public final class SourceWriter {
             producerId,
             0,
             position.nextSequence(),
-            Math.max(1, messages.size()),
+            Math.max(1, recordCount),
             endOffset,
-            messages.isEmpty() ? Bytes.EMPTY : BatchEncoder.encodePayload(messages, sizeBytes));
+            content.encode());
     return sendBatch(batch) instanceof ProduceResult.Acknowledged(long baseOffset)
             && baseOffset >= 0
         ? endOffset

@@ -116,6 +116,10 @@ public final class TopicClient {
     LockSupport.parkNanos(RETRY_DELAY.toNanos());
   }
 
+  public long getWallTimeMs() {
+    return loop.getWallTimeMs();
+  }
+
   long getNanoTime() {
     return loop.getNanoTime();
   }

@@ -4,8 +4,10 @@ import dev.ebb.api.Stage;
 import dev.ebb.cluster.metadata.Layout;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -22,6 +24,7 @@ public final class StageGraph {
     this.stages = stages;
     chainIndexByStage = new int[stages.size()];
     var groups = new ArrayList<List<Stage>>();
+    Set<Integer> attachedIndexes = findStagesBeforeEventTime(stages, known);
     for (Stage stage : stages) {
       for (int index = 0; index < stage.inputs().size(); index++) {
         Stage.Input input = stage.inputs().get(index);
@@ -31,7 +34,8 @@ public final class StageGraph {
           stage.inputs().isEmpty()
               ? -1
               : chainIndexByStage[stage.inputs().getFirst().upstreamIndex()];
-      if (chainIndex < 0 || !canJoin(stage, groups.get(chainIndex), isChainingEnabled)) {
+      boolean mayChain = isChainingEnabled || attachedIndexes.contains(stage.index());
+      if (chainIndex < 0 || !canJoin(stage, groups.get(chainIndex), mayChain)) {
         chainIndex = groups.size();
         groups.add(new ArrayList<>());
       }
@@ -118,6 +122,25 @@ public final class StageGraph {
       case Stage.Combine _ -> Layout.Kind.COMBINING;
       case Stage.KeyedProcess _ -> Layout.Kind.KEYED;
     };
+  }
+
+  /**
+   * Returns the indexes of the stages that stay with their input topic even without chaining, since
+   * a handoff would mix its partitions' event times. A stage that starts a chain of {@code known}
+   * keeps doing so.
+   */
+  private static Set<Integer> findStagesBeforeEventTime(List<Stage> stages, Layout known) {
+    var indexes = new HashSet<Integer>();
+    for (Stage stage : stages.reversed()) {
+      if (stage.operation() instanceof Stage.EventTime || indexes.contains(stage.index())) {
+        stage.inputs().forEach(input -> indexes.add(input.upstreamIndex()));
+      }
+    }
+    indexes.removeIf(
+        index ->
+            known.chains().stream()
+                .anyMatch(chain -> chain.stageNames().indexOf(stages.get(index).name()) == 0));
+    return indexes;
   }
 
   private static <T> OptionalInt findIndex(List<T> list, Predicate<T> predicate) {

@@ -8,8 +8,11 @@ import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.operator.ChainExecutor;
 import dev.ebb.worker.topic.BatchDecoder;
+import dev.ebb.worker.topic.SourceBatch;
+import dev.ebb.worker.topic.SourceReport;
 import java.util.Collections;
 import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Offers the records of one block to a chain, in batches whose bounds depend on the block alone.
@@ -20,6 +23,10 @@ public final class BlockReader {
   private final BatchDecoder batchDecoder;
   private final Decoder handoffs = new Decoder(Bytes.EMPTY);
   private Iterator<Message> messages = Collections.emptyIterator();
+
+  /** Null unless {@link #messages} has further records of a source. */
+  private @Nullable SourceReport sourceReport;
+
   private int nextInputIndex;
   private int sliceVersion;
   private boolean isAtEnd;
@@ -52,7 +59,9 @@ public final class BlockReader {
     int count = 0;
     isAtEnd = false;
     while (count < maxCount) {
-      if (messages.hasNext()) {
+      if (sourceReport != null) {
+        return count > 0 ? count : offerSourceRecords(sourceReport, executor, maxCount);
+      } else if (messages.hasNext()) {
         executor.offerMessage(messages.next());
         count++;
       } else if (handoffs.getRemaining() > 0) {
@@ -75,12 +84,28 @@ public final class BlockReader {
     return count;
   }
 
+  /** A source's records share no batch with others, so their event times count for that source. */
+  private int offerSourceRecords(SourceReport report, ChainExecutor executor, int maxCount) {
+    executor.offerSourceReport(report);
+    int count = 0;
+    for (; count < maxCount && messages.hasNext(); count++) {
+      executor.offerMessage(messages.next());
+    }
+    sourceReport = messages.hasNext() ? report : null;
+    return count;
+  }
+
   private void openInput(Input input, ChainExecutor executor) {
     Bytes payload = input.payload();
     if (input instanceof Input.Slice slice) {
       sliceVersion = slice.version();
       handoffs.reset(payload.array(), payload.offset(), payload.length());
       return;
+    }
+    if (input instanceof Input.Produced produced
+        && SourceBatch.decode(produced.batch()) instanceof SourceBatch batch) {
+      sourceReport = batch.report();
+      payload = batch.records();
     }
     if (payload.length() == 0) {
       return;

@@ -14,6 +14,8 @@ import dev.ebb.worker.keyed.BatchKeys;
 import dev.ebb.worker.keyed.ShardSelector;
 import dev.ebb.worker.keyed.StateExpiry;
 import dev.ebb.worker.keyed.TaskState;
+import dev.ebb.worker.topic.SourceReport;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.zip.CRC32C;
@@ -30,6 +32,12 @@ final class ChainContext {
 
   /** Null if the chain is not keyed. */
   final @Nullable StateExpiry expiry;
+
+  /** Null unless the chain reads an input topic. */
+  final @Nullable SourceTable sources;
+
+  /** Null unless a connector has sent the current batch. */
+  @Nullable SourceReport sourceReport;
 
   /** Whether every call is undone, and only serves to find out which state it reads. */
   boolean isSpeculative;
@@ -59,9 +67,20 @@ final class ChainContext {
     this.state = state;
     this.output = output;
     state.getSchemas().setLayout(topology.layout());
+    sources = topology.getChain(task).isSource() ? new SourceTable(state) : null;
     KeyType<Object> keyType = topology.getChain(task).findKeyType();
     keys = keyType == null ? null : new BatchKeys(state, keyType.codec());
     expiry = keys == null ? null : new StateExpiry(state, keys, () -> timeMs);
+  }
+
+  List<SourceTable.Entry> listSources() {
+    return sources == null ? List.of() : sources.getEntries();
+  }
+
+  void storeSourceReport() {
+    if (sourceReport != null && sources != null && !isSpeculative) {
+      sources.applyReport(sourceReport, timeMs);
+    }
   }
 
   Edge getEdge(int id) {

@@ -11,6 +11,7 @@ import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.worker.deploy.Edge;
 import dev.ebb.worker.deploy.Topology;
 import dev.ebb.worker.keyed.TaskState;
+import dev.ebb.worker.topic.SourceReport;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -121,6 +122,14 @@ public final class ChainExecutor {
     }
   }
 
+  /** Starts a batch whose records, if it has any, all come from the source of {@code report}. */
+  public void offerSourceReport(SourceReport report) {
+    chain.sourceReport = report;
+    if (prefix != null) {
+      prefix.recordNextBatch();
+    }
+  }
+
   /** Offers a record of the input topic of a source chain. */
   public void offerMessage(Message message) {
     if (!isSource) {
@@ -187,6 +196,7 @@ public final class ChainExecutor {
   private boolean drainOperators(BooleanSupplier shouldYield) {
     unrestoredBuffers.forEach(this::restoreBuffer);
     unrestoredBuffers = List.of();
+    chain.storeSourceReport();
 
     while (true) {
       for (Operator operator : operators) {
@@ -196,6 +206,7 @@ public final class ChainExecutor {
       }
       if (chain.isSpeculative || !fireTimers(shouldYield)) {
         chain.clearKeys();
+        chain.sourceReport = null;
         return true;
       }
       if (shouldYield.getAsBoolean()) {

@@ -2,82 +2,171 @@ package dev.ebb.worker.operator;
 
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Codec;
-import dev.ebb.api.codec.Codecs;
 import dev.ebb.worker.keyed.TaskValue;
+import dev.ebb.worker.topic.SourceReport;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
-/** Passes records on, and derives their partition's watermark from the latest event time. */
+/**
+ * Passes records on, and derives their partition's watermark. Each source of a connector has its
+ * own {@link EventClock}, since it is read at its own pace. All ordinary producers share one.
+ */
 final class EventTimeOperator extends Operator implements WatermarkSource {
-  /** Idle time adds up in steps of limited length, so that the task's own outage hardly counts. */
-  private static final int IDLE_STEP_COUNT = 10;
-
-  private record Progress(long maxEventTimeMs, long idleMs, long lastStepTimeMs) {}
-
-  static final String TABLE_PREFIX = "event-time/";
-  private static final Codec<Progress> PROGRESS_CODEC = Codecs.ofRecord(Progress.class);
-
-  private final Stage.EventTime eventTime;
-  private final long idleTimeoutMs;
-  private final long idleStepMs;
-  private final TaskValue<Progress> progress;
-
-  /** Negative while there has been no record since the last update. */
-  private long batchMaxTimeMs = -1;
-
-  EventTimeOperator(ChainContext chain, Stage stage, Stage.EventTime eventTime) {
-    super(chain, stage);
-    this.eventTime = eventTime;
-    idleTimeoutMs = eventTime.idleTimeout().toMillis();
-    idleStepMs = Math.ceilDiv(idleTimeoutMs, IDLE_STEP_COUNT);
-    progress =
-        new TaskValue<>(
-            chain.state, TABLE_PREFIX + stage.name(), PROGRESS_CODEC, new Progress(0, 0, 0));
+  private record Progress(
+      EventClock producers,
+      IdleTimer idleTimer,
+      Map<Long, EventClock> clocksBySource,
+      MergedWatermark merged) {
+    static Progress create(EventClock producers, IdleTimer idleTimer) {
+      return new Progress(producers, idleTimer, Map.of(), MergedWatermark.INITIAL);
+    }
   }
 
-  /** Returns the stored value of a partition that takes keys from those with {@code values}. */
-  static byte[] mergeStoredValues(List<byte[]> values) {
-    long maxEventTimeMs =
+  private record LegacyProgress(long maxEventTimeMs, IdleTimer idleTimer) {
+    Progress upgrade() {
+      return Progress.create(
+          EventClock.restore(maxEventTimeMs, idleTimer.lastStepTimeMs()), idleTimer);
+    }
+  }
+
+  static final String TABLE_PREFIX = "event-time/";
+
+  private static final long NO_TIME = -1;
+  private static final Codec<Progress> PROGRESS_CODEC =
+      EventTimeCodec.of(Progress.class, LegacyProgress.class, LegacyProgress::upgrade);
+
+  private final Stage.EventTime settings;
+  private final long idleTimeoutMs;
+  private final long maxSkewMs;
+  private final MergedWatermark.Limits limits;
+  private final TaskValue<Progress> progress;
+
+  /** The batch's latest event time that is not ahead of the task's time. */
+  private long batchMaxTimeMs = NO_TIME;
+
+  /** The same for the time at which a source got the batch, which is earlier in a backlog. */
+  private long batchMaxSourceTimeMs = NO_TIME;
+
+  EventTimeOperator(ChainContext chain, Stage stage, Stage.EventTime settings) {
+    super(chain, stage);
+    this.settings = settings;
+    idleTimeoutMs = settings.idleTimeout().toMillis();
+    maxSkewMs = settings.maxSkew().toMillis();
+    limits = MergedWatermark.Limits.of(List.of(stage));
+    progress =
+        new TaskValue<>(
+            chain.state,
+            TABLE_PREFIX + stage.name(),
+            PROGRESS_CODEC,
+            Progress.create(EventClock.createEmpty(0), IdleTimer.UNSTARTED));
+  }
+
+  /**
+   * Returns the stored value of a partition that takes keys from those with {@code values}, and may
+   * take a source from any of those with {@code allValues}.
+   */
+  static byte[] mergeStoredValues(List<byte[]> values, Collection<byte[]> allValues) {
+    EventClock producers =
         values.stream()
-            .map(PROGRESS_CODEC::fromByteArray)
-            .mapToLong(Progress::maxEventTimeMs)
-            .max()
-            .orElse(0);
-    return PROGRESS_CODEC.toByteArray(new Progress(maxEventTimeMs, 0, 0));
+            .map(value -> PROGRESS_CODEC.fromByteArray(value).producers)
+            .max(Comparator.comparingLong(EventClock::maxEventTimeMs))
+            .orElse(EventClock.createEmpty(0));
+    var clocksBySource = new TreeMap<Long, EventClock>();
+    allValues.forEach(
+        value -> clocksBySource.putAll(PROGRESS_CODEC.fromByteArray(value).clocksBySource));
+    return PROGRESS_CODEC.toByteArray(
+        new Progress(producers, IdleTimer.UNSTARTED, clocksBySource, MergedWatermark.INITIAL));
   }
 
   @Override
   void process(Object record, int keyIndex) {
-    // One producer with a wrong clock must not make the records of all others late for years.
-    long timeMs = Math.clamp(eventTime.timeSelector().applyAsLong(record), 0, chain.timeMs);
-    batchMaxTimeMs = Math.max(batchMaxTimeMs, timeMs);
+    long timeMs = Math.max(0, settings.timeSelector().applyAsLong(record));
+    if (timeMs - chain.timeMs <= maxSkewMs || chain.isLegacyBlock) {
+      timeMs = Math.min(timeMs, chain.timeMs);
+      batchMaxTimeMs = Math.max(batchMaxTimeMs, timeMs);
+      SourceReport source = chain.sourceReport;
+      if (source != null && timeMs - source.maxTimestampMs() <= maxSkewMs) {
+        batchMaxSourceTimeMs = Math.max(batchMaxSourceTimeMs, timeMs);
+      }
+    }
     emit(record);
   }
 
   @Override
   public Watermark updateWatermark() {
     Progress previous = progress.get();
-    if (batchMaxTimeMs >= 0 || previous.lastStepTimeMs == 0) {
-      progress.set(
-          new Progress(Math.max(previous.maxEventTimeMs, batchMaxTimeMs), 0, chain.timeMs));
-      batchMaxTimeMs = -1;
-    } else if (chain.timeMs >= getUpdateTimeMs()) {
-      long stepMs = Math.min(chain.timeMs - previous.lastStepTimeMs, 2 * idleStepMs);
-      progress.set(new Progress(previous.maxEventTimeMs, previous.idleMs + stepMs, chain.timeMs));
+    EventClock producers = previous.producers;
+    IdleTimer idleTimer = previous.idleTimer.advanceTime(idleTimeoutMs, chain.timeMs);
+    if (chain.sourceReport == null && isBatchPlausible(producers)) {
+      producers = addBatch(producers, previous.idleTimer.hasExpired(idleTimeoutMs));
+      idleTimer = IdleTimer.start(chain.timeMs);
     }
-    Progress current = progress.get();
-    return new Watermark(
-        Math.max(0, current.maxEventTimeMs - eventTime.maxDisorder().toMillis()),
-        current.idleMs >= idleTimeoutMs);
+    Watermark producerWatermark =
+        producers.toWatermark(
+            settings, idleTimer.hasExpired(idleTimeoutMs), Watermark.ALWAYS_CAUGHT_UP);
+
+    var clocksBySource = new TreeMap<Long, EventClock>();
+    var inputs = new ArrayList<Watermark>();
+    for (SourceTable.Entry source : chain.listSources()) {
+      EventClock clock = updateSourceClock(source, previous);
+      clocksBySource.put(source.report().id(), clock);
+      inputs.add(clock.toWatermark(settings, isIdle(source, clock), source.caughtUpTimeMs()));
+    }
+    if (producers.hasRecords()) {
+      inputs.add(producerWatermark);
+    }
+    MergedWatermark merged =
+        clocksBySource.isEmpty()
+            ? new MergedWatermark(producerWatermark, 0)
+            : previous.merged.mergeInputs(inputs, limits, chain.timeMs);
+    progress.set(new Progress(producers, idleTimer, clocksBySource, merged));
+    batchMaxTimeMs = NO_TIME;
+    batchMaxSourceTimeMs = NO_TIME;
+    return merged.current();
   }
 
   @Override
   public long getUpdateTimeMs() {
     Progress current = progress.peek();
-    if (current == null) {
-      return 0;
-    }
-    return current.idleMs >= idleTimeoutMs
-        ? Long.MAX_VALUE
-        : current.lastStepTimeMs + Math.min(idleStepMs, idleTimeoutMs - current.idleMs);
+    return current == null
+        ? 0
+        : Math.min(
+            current.idleTimer.getNextStepTimeMs(idleTimeoutMs), current.merged.getUpdateTimeMs());
+  }
+
+  private EventClock updateSourceClock(SourceTable.Entry source, Progress previous) {
+    long id = source.report().id();
+    EventClock clock =
+        previous.clocksBySource.getOrDefault(id, EventClock.createEmpty(chain.timeMs));
+    return chain.sourceReport != null && chain.sourceReport.id() == id && isBatchPlausible(clock)
+        ? addBatch(clock, isIdle(source, clock))
+        : clock;
+  }
+
+  /** Only the time for which the source is known to have had no records counts. */
+  private boolean isIdle(SourceTable.Entry source, EventClock clock) {
+    return source.caughtUpTimeMs() - clock.activityTimeMs() >= idleTimeoutMs;
+  }
+
+  private boolean isBatchPlausible(EventClock clock) {
+    return batchMaxTimeMs != NO_TIME
+        && clock.isPlausible(getBatchTimeMs(), getMaxLagMs(), chain.timeMs);
+  }
+
+  private EventClock addBatch(EventClock clock, boolean wasIdle) {
+    return clock.addEventTime(getBatchTimeMs(), wasIdle, getMaxLagMs(), chain.timeMs);
+  }
+
+  /** A source's timestamps that precede all of the batch's event times are no clock readings. */
+  private long getBatchTimeMs() {
+    return batchMaxSourceTimeMs == NO_TIME ? batchMaxTimeMs : batchMaxSourceTimeMs;
+  }
+
+  private long getMaxLagMs() {
+    return chain.isLegacyBlock ? Long.MAX_VALUE : limits.maxLagMs();
   }
 }

@@ -5,6 +5,7 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.worker.deploy.Edge;
+import dev.ebb.worker.topic.SourceReport;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -53,12 +54,20 @@ public final class ParsePrefix {
     return countFailures() == failureCountAtStart ? batches : null;
   }
 
+  /** Makes a recording include the next batch even if that has no outputs. */
+  void recordNextBatch() {
+    last.routeAtNextDrain();
+  }
+
   /** Gives one recorded batch to the last stage, and returns its number of records. */
   int restoreBatch(Bytes batch) {
     var decoder = new Decoder(batch);
     int recordCount = 0;
     for (OutputPort port : last.listOutputs()) {
       recordCount += port.decodeBatch(decoder);
+    }
+    if (decoder.getRemaining() > 0) {
+      last.chain.sourceReport = SourceReport.CODEC.decode(decoder);
     }
     last.routeAtNextDrain();
     return recordCount;
@@ -75,6 +84,9 @@ public final class ParsePrefix {
     } catch (Exception | AssertionError _) {
       recordedBatches = null; // Only a handoff may fail for a codec.
       return;
+    }
+    if (last.chain.sourceReport != null) {
+      SourceReport.CODEC.encode(last.chain.sourceReport, encoder);
     }
     previousBatchBytes = encoder.getSize();
     batches.add(encoder.asBytes());

@@ -60,7 +60,7 @@ final class StageWatermark {
 
   /** Takes what a {@link WatermarkBroadcaster} wrote after the edge's id. */
   void offerHandoff(Edge edge, Decoder decoder) {
-    offerWatermark(edge, Math.toIntExact(decoder.readVarLong()), Watermark.CODEC.decode(decoder));
+    offerWatermark(edge, Math.toIntExact(decoder.readVarLong()), Watermark.decodeHandoff(decoder));
   }
 
   void updateTime() {
@@ -88,7 +88,6 @@ final class StageWatermark {
   private WatermarkMerger createMerger(Stage stage) {
     StageGraph graph = chain.topology.graph();
     int inputCount = 0;
-    long maxIdleTimeoutMs = 0;
     for (Edge edge : graph.getEdges()) {
       if (edge.target().index() == stage.index()) {
         firstInputIndexesByEdge.put(edge.id(), inputCount);
@@ -97,10 +96,7 @@ final class StageWatermark {
                 ? chain.topology.getShardCount(graph.getChainIndex(edge.upstream()))
                 : 1;
       }
-      if (edge.upstream().operation() instanceof Stage.EventTime eventTime) {
-        maxIdleTimeoutMs = Math.max(maxIdleTimeoutMs, eventTime.idleTimeout().toMillis());
-      }
     }
-    return new WatermarkMerger(chain, stage, inputCount, maxIdleTimeoutMs);
+    return new WatermarkMerger(chain, stage, inputCount);
   }
 }

@@ -2,14 +2,47 @@ package dev.ebb.worker.operator;
 
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.Encoder;
 
 /**
  * A stream's progress in event time.
  *
  * @param timeMs records with an earlier event time are no longer expected
- * @param isIdle whether the stream has had no records lately, so that others need not wait for it
+ * @param isIdle whether the stream has had no records lately
+ * @param isSkewed whether its event times stay far behind the clock, as those of a wrong clock do
+ * @param caughtUpTimeMs the stream has all that its connectors' sources held at this task time
  */
-record Watermark(long timeMs, boolean isIdle) {
-  static final Watermark INITIAL = new Watermark(0, false);
-  static final Codec<Watermark> CODEC = Codecs.ofRecord(Watermark.class);
+record Watermark(long timeMs, boolean isIdle, boolean isSkewed, long caughtUpTimeMs) {
+  /** The {@code caughtUpTimeMs} of a stream that no connector feeds. */
+  static final long ALWAYS_CAUGHT_UP = Long.MAX_VALUE;
+
+  static final Watermark INITIAL = new Basic(0, false).extend();
+
+  /** The fields that every handoff has, and all that release 0.1.0 stored. */
+  record Basic(long timeMs, boolean isIdle) {
+    private static final Codec<Basic> CODEC = Codecs.ofRecord(Basic.class);
+
+    Watermark extend() {
+      return new Watermark(timeMs, isIdle, /* isSkewed= */ false, ALWAYS_CAUGHT_UP);
+    }
+  }
+
+  /** Reads a watermark that ends its handoff. */
+  static Watermark decodeHandoff(Decoder decoder) {
+    Basic basic = Basic.CODEC.decode(decoder);
+    return decoder.getRemaining() == 0
+        ? basic.extend()
+        : new Watermark(
+            basic.timeMs, basic.isIdle, Codecs.BOOLEAN.decode(decoder), decoder.readVarLong());
+  }
+
+  void encodeHandoff(Encoder encoder) {
+    var basic = new Basic(timeMs, isIdle);
+    Basic.CODEC.encode(basic, encoder);
+    if (!equals(basic.extend())) {
+      Codecs.BOOLEAN.encode(isSkewed, encoder);
+      encoder.writeVarLong(caughtUpTimeMs);
+    }
+  }
 }

@@ -1,6 +1,6 @@
 package dev.ebb.worker.operator;
 
-import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.worker.deploy.Edge;
 import dev.ebb.worker.deploy.StageGraph;
@@ -16,6 +16,15 @@ final class WatermarkBroadcaster {
 
   private record Broadcast(Watermark watermark, long timeMs, int version) {}
 
+  private record LegacyBroadcast(Watermark.Basic watermark, long timeMs, int version) {
+    Broadcast upgrade() {
+      return new Broadcast(watermark.extend(), timeMs, version);
+    }
+  }
+
+  private static final Codec<Broadcast> CODEC =
+      EventTimeCodec.of(Broadcast.class, LegacyBroadcast.class, LegacyBroadcast::upgrade);
+
   private final ChainContext chain;
   private final Operator operator;
   private final List<Edge> edges;
@@ -30,7 +39,7 @@ final class WatermarkBroadcaster {
         new TaskValue<>(
             chain.state,
             TABLE_PREFIX + operator.stage.name(),
-            Codecs.ofRecord(Broadcast.class),
+            CODEC,
             new Broadcast(Watermark.INITIAL, 0, chain.topology.getVersion()));
   }
 
@@ -57,7 +66,7 @@ final class WatermarkBroadcaster {
     Encoder handoff = chain.beginRecord();
     handoff.writeVarLong(HandoffHeader.ofWatermark(chain.topology.getLinkIndex(edge)));
     handoff.writeVarLong(chain.task.shard());
-    Watermark.CODEC.encode(watermark, handoff);
+    watermark.encodeHandoff(handoff);
     for (int shard = 0; shard < chain.topology.getShardCount(targetChain); shard++) {
       if (targetChain != chain.task.chain() || shard != chain.task.shard()) {
         chain.sendHandoff(targetChain, shard, operator.checksum);

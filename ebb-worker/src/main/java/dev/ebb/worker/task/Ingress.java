@@ -1,5 +1,6 @@
 package dev.ebb.worker.task;
 
+import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.input.Inbox;
@@ -8,6 +9,7 @@ import dev.ebb.worker.input.ProducerTable;
 import dev.ebb.worker.output.Outbox;
 import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;
+import dev.ebb.worker.topic.SourceBatch;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -130,15 +132,25 @@ final class Ingress {
     }
     if (verdict == ProducerTable.Verdict.NEXT) {
       task.admit(request.input);
-      admittedRecords += batch.recordCount();
-      latestTimestampMs =
-          Math.max(latestTimestampMs, services.batchDecoder().peekTimestampMs(batch.payload()));
+      countRecords(batch);
     }
     // The other answers rest on earlier inputs, which may not be durable yet, so they wait too.
     unprocessed.add(new Unprocessed(request, result, inbox.getNextBlockNumber()));
     if (earlyRoundCount < EARLY_ROUND_COUNT && unprocessed.size() == 1) {
       earlyRoundCount++;
       services.loop().schedule(Duration.ZERO, this::startRoundIfRunning);
+    }
+  }
+
+  private void countRecords(ProducerBatch batch) {
+    Bytes records =
+        SourceBatch.decode(batch) instanceof SourceBatch source
+            ? source.records()
+            : batch.payload();
+    if (records.length() > 0) {
+      admittedRecords += batch.recordCount();
+      latestTimestampMs =
+          Math.max(latestTimestampMs, services.batchDecoder().peekTimestampMs(records));
     }
   }
 

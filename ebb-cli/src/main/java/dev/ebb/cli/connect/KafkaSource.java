@@ -1,0 +1,197 @@
+package dev.ebb.cli.connect;
+
+import dev.ebb.admin.topics.SourceRoute;
+import dev.ebb.cli.client.RetryingClient;
+import dev.ebb.gateway.relay.SourceWriter;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Copies a Kafka topic into an input topic. It stores nothing itself: the tasks hold its offsets.
+ */
+final class KafkaSource implements AutoCloseable {
+  /** While a partition is idle, windows close up to about three of these later. */
+  private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(500);
+
+  private static final int THREAD_COUNT = SourceRoute.MAX_CONCURRENT_REQUESTS / 2;
+
+  private interface PartitionAction {
+    void run(TopicPartition partition, PartitionCopier copier)
+        throws IOException, InterruptedException;
+  }
+
+  private final String inputTopic;
+  private final KafkaOptions kafka;
+  private final RetryingClient client;
+  private final Admin admin;
+  private final KafkaConsumer<byte[], byte[]> consumer;
+  private final Map<TopicPartition, PartitionCopier> copiers = new ConcurrentHashMap<>();
+  private final ExecutorService copyExecutor = Executors.newFixedThreadPool(THREAD_COUNT);
+  private final ExecutorService heartbeatExecutor = Executors.newFixedThreadPool(THREAD_COUNT + 1);
+
+  KafkaSource(
+      String inputTopic,
+      KafkaOptions kafka,
+      RetryingClient client,
+      Admin admin,
+      KafkaConsumer<byte[], byte[]> consumer) {
+    this.inputTopic = inputTopic;
+    this.kafka = kafka;
+    this.client = client;
+    this.admin = admin;
+    this.consumer = consumer;
+  }
+
+  /** Returns only by an exception. */
+  void copyTopic() throws IOException, InterruptedException {
+    TopicDescription description = KafkaClients.describeTopic(admin, kafka.getTopic());
+    addNewPartitions(description);
+    Future<?> heartbeats =
+        heartbeatExecutor.submit(
+            () -> {
+              while (true) {
+                sendHeartbeats(Map.copyOf(copiers));
+                Thread.sleep(HEARTBEAT_INTERVAL);
+              }
+            });
+    while (!heartbeats.isDone()) {
+      ConsumerRecords<byte[], byte[]> records = consumer.poll(KafkaClients.POLL_TIMEOUT);
+      // The consumer follows the name, and a new topic's records must not get the old one's id.
+      addNewPartitions(describeSameTopic(description));
+      copyRecords(records);
+      updatePositions(copiers);
+    }
+    awaitResult(heartbeats, "cannot report the progress of '" + description.name() + "'");
+  }
+
+  @Override
+  public void close() {
+    heartbeatExecutor.shutdownNow();
+    copyExecutor.shutdownNow();
+  }
+
+  private TopicDescription describeSameTopic(TopicDescription earlier)
+      throws IOException, InterruptedException {
+    TopicDescription latest = KafkaClients.describeTopic(admin, earlier.name());
+    if (!latest.topicId().equals(earlier.topicId())) {
+      throw new IOException(
+          "the Kafka topic '" + earlier.name() + "' was deleted and created again");
+    }
+    return latest;
+  }
+
+  /** Ebb must know all partitions before the records of any can advance a watermark. */
+  private void addNewPartitions(TopicDescription description)
+      throws IOException, InterruptedException {
+    List<TopicPartition> partitions = KafkaClients.listPartitions(description);
+    var added = new HashMap<TopicPartition, PartitionCopier>();
+    for (TopicPartition partition : partitions) {
+      if (!copiers.containsKey(partition)) {
+        added.put(
+            partition, new PartitionCopier(client, inputTopic, description.topicId(), partition));
+      }
+    }
+    if (added.isEmpty()) {
+      return;
+    }
+    consumer.assign(partitions);
+    var offsets = new ConcurrentHashMap<TopicPartition, Long>();
+    runForEach(
+        added, copyExecutor, (partition, copier) -> offsets.put(partition, copier.loadOffset()));
+    offsets.forEach(this::seekToStart);
+    updatePositions(added);
+    runForEach(added, copyExecutor, (_, copier) -> copier.sendHeartbeat());
+    copiers.putAll(added);
+  }
+
+  private void seekToStart(TopicPartition partition, long storedOffset) {
+    if (storedOffset == SourceWriter.NO_OFFSET) {
+      consumer.seekToBeginning(List.of(partition));
+    } else {
+      kafka.resumeAt(consumer, partition, storedOffset);
+    }
+  }
+
+  private void updatePositions(Map<TopicPartition, PartitionCopier> selected) {
+    selected.forEach(
+        (partition, copier) -> copier.setConsumerPosition(consumer.position(partition)));
+  }
+
+  private void copyRecords(ConsumerRecords<byte[], byte[]> records)
+      throws IOException, InterruptedException {
+    var selected = new HashMap<>(copiers);
+    selected.keySet().retainAll(records.partitions());
+    var seekOffsets = new ConcurrentHashMap<TopicPartition, Long>();
+    runForEach(
+        selected,
+        copyExecutor,
+        (partition, copier) ->
+            copier
+                .appendRecords(records.records(partition))
+                .ifPresent(offset -> seekOffsets.put(partition, offset)));
+    seekOffsets.forEach(consumer::seek);
+  }
+
+  private void sendHeartbeats(Map<TopicPartition, PartitionCopier> selected)
+      throws IOException, InterruptedException {
+    long timeMs =
+        selected.values().stream().mapToLong(PartitionCopier::getClusterTimeMs).max().orElse(0);
+    // These ends include open transactions, whose records may yet arrive.
+    Map<TopicPartition, OffsetSpec> query =
+        selected.keySet().stream()
+            .collect(Collectors.toMap(partition -> partition, _ -> OffsetSpec.latest()));
+    var ends = awaitResult(admin.listOffsets(query).all(), "cannot list the end offsets");
+    selected.forEach(
+        (partition, copier) ->
+            copier.setLatestEnd(
+                new PartitionCopier.EndOffset(
+                    Objects.requireNonNull(ends.get(partition)).offset(), timeMs)));
+    runForEach(selected, heartbeatExecutor, (_, copier) -> copier.sendHeartbeat());
+  }
+
+  private static void runForEach(
+      Map<TopicPartition, PartitionCopier> selected,
+      ExecutorService executor,
+      PartitionAction action)
+      throws IOException, InterruptedException {
+    var results = new HashMap<TopicPartition, Future<?>>();
+    selected.forEach(
+        (partition, copier) ->
+            results.put(
+                partition,
+                executor.submit(
+                    () -> {
+                      action.run(partition, copier);
+                      return partition;
+                    })));
+    for (var result : results.entrySet()) {
+      awaitResult(result.getValue(), "cannot copy " + result.getKey());
+    }
+  }
+
+  private static <T> T awaitResult(Future<T> future, String failureDescription)
+      throws IOException, InterruptedException {
+    try {
+      return future.get();
+    } catch (ExecutionException e) {
+      throw new IOException(
+          failureDescription + ": " + Objects.requireNonNull(e.getCause()).getMessage(), e);
+    }
+  }
+}
