@@ -11,6 +11,7 @@ import dev.ebb.cli.backup.BackupCommand;
 import dev.ebb.cli.backup.RestoreCommand;
 import dev.ebb.cli.config.ConfigFile;
 import dev.ebb.cli.connect.ConnectCommand;
+import dev.ebb.cli.connect.SourcesCommand;
 import dev.ebb.cli.credentials.CredentialsCommand;
 import dev.ebb.cli.local.LocalCommand;
 import dev.ebb.cli.node.JvmThreadPriority;
@@ -49,6 +50,7 @@ public final class Main {
           ProduceCommand.class,
           ConsumeCommand.class,
           ConnectCommand.class,
+          SourcesCommand.class,
           TopicsCommand.class,
           StateCommand.class,
           PlanCommand.class,

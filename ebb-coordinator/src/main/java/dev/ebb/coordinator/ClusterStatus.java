@@ -1,7 +1,9 @@
 package dev.ebb.coordinator;
 
+import dev.ebb.cluster.control.TaskProgress;
 import dev.ebb.planner.Explanation;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param latencyP99Ms of the latest second's outputs, since their ingress; null without outputs
  * @param throttledBatches the batches that were throttled since this leader's election
  * @param deadLetters the dead letters that the reporting tasks have written
+ * @param watermarksMs by stage
  * @param waits why tasks, seals, releases or this coordinator's votes are waiting
  */
 public record ClusterStatus(
@@ -34,6 +37,8 @@ public record ClusterStatus(
     long stateBytes,
     long deadLetters,
     Tasks tasks,
+    List<Source> sources,
+    Map<String, Long> watermarksMs,
     List<String> waits,
     @Nullable PlanSummary plan) {
 
@@ -73,6 +78,22 @@ public record ClusterStatus(
       String address,
       boolean isLeader,
       double load) {}
+
+  /**
+   * The upstream topic {@code name}, which a connector copies into the input {@code topic}.
+   *
+   * @param state "current", "behind" or "stopped"
+   * @param lagRecords as of the connector's last report
+   * @param lagMs the time since the cluster last had all its records, or null if it never had
+   */
+  public record Source(
+      String topic,
+      String name,
+      String state,
+      int partitions,
+      long lagRecords,
+      @Nullable Long lagMs,
+      List<TaskProgress.Source> stoppedPartitions) {}
 
   /** The number of tasks in each phase. */
   public record Tasks(

@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,7 @@ final class StatusBuilder {
   private final Map<Phase, Integer> phaseCounts = new EnumMap<>(Phase.class);
   private final Map<Incarnation, Integer> taskCounts = new HashMap<>();
   private final List<String> waits = new ArrayList<>();
+  private final ProgressSummary progressSummary = new ProgressSummary();
   private long stateBytes;
   private long deadLetters;
 
@@ -64,6 +66,7 @@ final class StatusBuilder {
     }
     ClusterStatus.Pipeline pipeline = summarizePipeline();
     ClusterStatus.Tasks tasks = summarizeTasks();
+    waits.addAll(progressSummary.describeWaits());
     Collection<WorkerReport> workerReports = reports.getWorkerReports();
     return new ClusterStatus(
         leader == null ? null : leader.value(),
@@ -87,6 +90,8 @@ final class StatusBuilder {
         stateBytes,
         deadLetters,
         tasks,
+        progressSummary.listSources(),
+        progressSummary.getWatermarksMs(),
         // A follower's waits decide its readiness, so they must concern only itself.
         view == null ? consensusWaits : waits.stream().limit(MAX_WAIT_COUNT).toList(),
         view == null ? null : summarizePlan(view.plan()));
@@ -119,6 +124,7 @@ final class StatusBuilder {
       if (report != null) {
         stateBytes += report.stateBytes();
         deadLetters += report.deadLetterCount();
+        progressSummary.addTask(report, Objects.requireNonNull(state.getDeployment()));
         if (!report.detail().isEmpty()) {
           waits.add(route.task() + " on " + route.owner().node() + ": " + report.detail());
         }

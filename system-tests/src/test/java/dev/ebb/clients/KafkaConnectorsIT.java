@@ -62,7 +62,9 @@ class KafkaConnectorsIT {
             List.of("--workers=1"),
             directory,
             false);
-    startBroker();
+    KafkaBroker kafka = KafkaBroker.start(directory);
+    programs.add(kafka.program());
+    broker = kafka.address();
     try (var cluster = new LocalCluster(config);
         var admin = Admin.create(Map.of("bootstrap.servers", broker));
         var producer =
@@ -101,7 +103,7 @@ class KafkaConnectorsIT {
       String sink = "sink rejects --kafka-topic out --bootstrap " + cluster.getBootstrapAddress();
       // Two sources compete throughout, and each round but the last ends by killing all connectors.
       for (int round = 0; round < 3; round++) {
-        programs.stream().skip(2).forEach(Program::close);
+        programs.stream().skip(1).forEach(Program::close);
         List.of(source, source, sink).forEach(this::startConnector);
         int expectedCount = countRecords(sentByKey) + 2000;
         pollUntil(
@@ -115,7 +117,7 @@ class KafkaConnectorsIT {
       waitUntilSinkHasCommitted(cluster);
       deleteCopiedRecords(admin, cluster);
       verifyRefusalAfterAnotherClustersSink(producer, cluster);
-      programs.stream().skip(2).forEach(Program::close);
+      programs.stream().skip(1).forEach(Program::close);
       int port = startRestoredCluster(cluster);
       sendTransaction(producer);
       startConnector("source telemetry --kafka-topic in --url http://127.0.0.1:" + (port + 1));
@@ -234,32 +236,6 @@ class KafkaConnectorsIT {
                               .add(record.value()));
               assertThat(condition.getAsBoolean()).as(programs::toString).isTrue();
             });
-  }
-
-  private void startBroker() throws IOException, InterruptedException {
-    int port = FreePorts.findRange(2);
-    broker = "127.0.0.1:" + port;
-    Path configFile = directory.resolve("broker.properties");
-    Files.writeString(
-        configFile,
-        """
-        process.roles=broker,controller
-        node.id=1
-        listeners=PLAINTEXT://%1$s,CONTROLLER://127.0.0.1:%2$d
-        controller.listener.names=CONTROLLER
-        controller.quorum.voters=1@127.0.0.1:%2$d
-        log.dirs=%3$s
-        transaction.state.log.replication.factor=1
-        transaction.state.log.min.isr=1
-        transaction.state.log.num.partitions=1
-        """
-            .formatted(broker, port + 1, directory.resolve("broker")));
-    startProgram(
-            Client.append(
-                Client.createKafkaCommand("kafka.tools.StorageTool"),
-                "format --cluster-id=" + Uuid.randomUuid() + " --config " + configFile))
-        .awaitExit(0);
-    startProgram(Client.append(Client.createKafkaCommand("kafka.Kafka"), configFile.toString()));
   }
 
   private void startConnector(String arguments) {

@@ -29,7 +29,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Runs {@code bin/ebb} in a directory: one local cluster at a time, and commands. */
-final class EbbProcesses {
+public final class EbbProcesses {
   static final Duration TIMEOUT = Duration.ofMinutes(3);
   private static final Path LAUNCHER = Path.of(System.getProperty("ebb.home"), "bin", "ebb");
 
@@ -38,15 +38,15 @@ final class EbbProcesses {
   private String bootstrapAddress;
   private String urlOption;
 
-  EbbProcesses(Path directory) {
+  public EbbProcesses(Path directory) {
     this.directory = directory;
   }
 
-  String getBootstrapAddress() {
+  public String getBootstrapAddress() {
     return bootstrapAddress;
   }
 
-  String getUrlOption() {
+  public String getUrlOption() {
     return urlOption;
   }
 
@@ -57,13 +57,13 @@ final class EbbProcesses {
     }
   }
 
-  void stopProcesses() {
+  public void stopProcesses() {
     processes.forEach(Process::destroy);
     processes.forEach(process -> process.onExit().join());
   }
 
   /** Starts {@code ebb local} on free ports, and returns its output once it is ready. */
-  String startCluster(int number, String... pipelineOptions) throws IOException {
+  public String startCluster(int number, String... pipelineOptions) throws IOException {
     int port = FreePorts.findRange(2);
     bootstrapAddress = "127.0.0.1:" + port;
     urlOption = "--url=http://127.0.0.1:" + (port + 1);
@@ -85,7 +85,7 @@ final class EbbProcesses {
   }
 
   /** Writes a jar with {@code definition}, which must need no other class of the tests. */
-  Path writePipelineJar(Class<? extends PipelineDefinition> definition) throws IOException {
+  public Path writePipelineJar(Class<? extends PipelineDefinition> definition) throws IOException {
     Path file = directory.resolve(definition.getSimpleName() + ".jar");
     String classFile = definition.getName().replace('.', '/') + ".class";
     try (var jar = new JarOutputStream(Files.newOutputStream(file));
@@ -98,11 +98,11 @@ final class EbbProcesses {
     return file;
   }
 
-  String runEbb(String... arguments) throws Exception {
+  public String runEbb(String... arguments) throws Exception {
     return runEbb(0, arguments);
   }
 
-  String runEbb(int expectedExitCode, String... arguments) throws Exception {
+  public String runEbb(int expectedExitCode, String... arguments) throws Exception {
     Path outputFile = startEbb(List.of(arguments));
     assertThat(processes.getLast().waitFor(TIMEOUT)).isTrue();
     String output = Files.readString(outputFile);
@@ -111,7 +111,7 @@ final class EbbProcesses {
   }
 
   /** Reads from the offsets of {@code group} to the present ends of the partitions, and commits. */
-  List<String> readLines(String topic, String group, IntPredicate isAssigned) {
+  public List<String> readLines(String topic, String group, IntPredicate isAssigned) {
     Map<String, Object> settings =
         Map.of(
             "bootstrap.servers",

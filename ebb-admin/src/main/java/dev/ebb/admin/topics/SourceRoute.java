@@ -28,6 +28,9 @@ public final class SourceRoute {
   private static final Set<String> PARAMETER_NAMES =
       Set.of("source", "name", "partition", "start", "end", "caught_up", "lag");
 
+  /** An upstream partition, as the status lists it among a source's stopped ones. */
+  public record Retirement(long id, int partition) {}
+
   private final TopicClient client;
   private final Semaphore requests = new Semaphore(MAX_CONCURRENT_REQUESTS, true);
 
@@ -62,6 +65,19 @@ public final class SourceRoute {
     } finally {
       requests.release();
     }
+  }
+
+  Response retireSource(Request request) throws IOException {
+    Retirement source = TopicRoutes.parseBody(request, Retirement.class);
+    if (source.partition < 0) {
+      throw TopicRoutes.createInvalid("partition must not be negative, but is " + source.partition);
+    }
+    SourceWriter.retireSource(
+        client,
+        TopicRoutes.getInputTopic(client, request.pathSuffix()),
+        source.id,
+        source.partition);
+    return Response.createJson(source);
   }
 
   private static List<Message> decodeBatch(byte[] body) {

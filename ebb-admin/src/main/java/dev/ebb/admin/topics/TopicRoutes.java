@@ -52,12 +52,14 @@ public final class TopicRoutes {
   public static List<Route> createRoutes(TopicClient client) {
     var topics = new TopicRoutes(client);
     var ingress = new IngressRoutes(client);
+    var sources = new SourceRoute(client);
     var reads = new ReadRoute(client);
     var backups = new BackupRoutes(client);
     return List.of(
         createRoute("POST", "/producers", Right.PRODUCE, _ -> ingress.createProducer()),
         createRoute("POST", "/topics/*", Right.PRODUCE, ingress::writeLines),
-        createRoute("POST", "/sources/*", Right.PRODUCE, new SourceRoute(client)::appendRecords),
+        createRoute("POST", "/sources/*", Right.PRODUCE, sources::appendRecords),
+        createRoute("POST", "/retired-sources/*", Right.ADMINISTER, sources::retireSource),
         createRoute("POST", "/reads/*", Right.CONSUME, reads::readRecords),
         createRoute("GET", "/topics", Right.MONITOR, _ -> topics.listTopics()),
         createRoute("POST", "/topic-settings/*", Right.ADMINISTER, topics::configureTopic),

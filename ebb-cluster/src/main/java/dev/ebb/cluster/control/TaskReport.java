@@ -34,7 +34,42 @@ public record TaskReport(
     long stateBytes,
     long cachedBytes,
     boolean isBackpressured,
-    long deadLetterCount) {
+    long deadLetterCount,
+    TaskProgress progress) {
+  /** Creates the report of a task that has no {@link TaskProgress}. */
+  public TaskReport(
+      TaskId task,
+      Phase phase,
+      String detail,
+      long ingressRecords,
+      long ingressTimestampMs,
+      long processedRecords,
+      long inputBytes,
+      long executionNanos,
+      List<Long> sentRecords,
+      long backlogRecords,
+      long stateBytes,
+      long cachedBytes,
+      boolean isBackpressured,
+      long deadLetterCount) {
+    this(
+        task,
+        phase,
+        detail,
+        ingressRecords,
+        ingressTimestampMs,
+        processedRecords,
+        inputBytes,
+        executionNanos,
+        sentRecords,
+        backlogRecords,
+        stateBytes,
+        cachedBytes,
+        isBackpressured,
+        deadLetterCount,
+        TaskProgress.EMPTY);
+  }
+
   public TaskReport withDetail(String newDetail) {
     return new TaskReport(
         task,
@@ -50,7 +85,8 @@ public record TaskReport(
         stateBytes,
         cachedBytes,
         isBackpressured,
-        deadLetterCount);
+        deadLetterCount,
+        progress);
   }
 
   /** What a task is doing. */

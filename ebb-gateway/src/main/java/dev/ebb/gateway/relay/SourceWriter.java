@@ -94,9 +94,12 @@ public final class SourceWriter {
    */
   public static void retireSource(
       TopicClient client, RelayMessage.Topic topic, long sourceId, int upstreamPartition) {
-    new SourceWriter(client, topic, OPERATOR_SOURCE_NAME, "", upstreamPartition)
-        .appendBatch(
-            0, 0, 0, new SourceBatch(SourceReport.createRetirement(sourceId), Bytes.EMPTY));
+    var operator = new SourceWriter(client, topic, OPERATOR_SOURCE_NAME, "", upstreamPartition);
+    long offset = Math.max(0, operator.readOffset());
+    var retirement = new SourceBatch(SourceReport.createRetirement(sourceId), Bytes.EMPTY);
+    if (operator.appendBatch(offset, offset + 1, 0, retirement) == offset) {
+      throw new RelayException(Kind.UNAVAILABLE, "the source is not retired: repeat the request");
+    }
   }
 
   private long appendBatch(long startOffset, long endOffset, int recordCount, SourceBatch content) {

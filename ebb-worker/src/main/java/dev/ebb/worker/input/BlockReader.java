@@ -102,8 +102,9 @@ public final class BlockReader {
       handoffs.reset(payload.array(), payload.offset(), payload.length());
       return;
     }
-    if (input instanceof Input.Produced produced
-        && SourceBatch.decode(produced.batch()) instanceof SourceBatch batch) {
+    SourceBatch batch =
+        input instanceof Input.Produced produced ? SourceBatch.decode(produced.batch()) : null;
+    if (batch != null) {
       sourceReport = batch.report();
       payload = batch.records();
     }

@@ -78,7 +78,7 @@ final class ChainContext {
   }
 
   void storeSourceReport() {
-    if (sourceReport != null && sources != null && !isSpeculative) {
+    if (sources != null && !isSpeculative) {
       sources.applyReport(sourceReport, timeMs);
     }
   }

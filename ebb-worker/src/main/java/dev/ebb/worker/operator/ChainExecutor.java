@@ -7,11 +7,13 @@ import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.LegacyReplay;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.control.TaskProgress;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.worker.deploy.Edge;
 import dev.ebb.worker.deploy.Topology;
 import dev.ebb.worker.keyed.TaskState;
 import dev.ebb.worker.topic.SourceReport;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -227,6 +229,17 @@ public final class ChainExecutor {
       }
     }
     return earliest;
+  }
+
+  public TaskProgress describeProgress(long nowMs) {
+    var watermarks = new ArrayList<TaskProgress.StageWatermark>();
+    for (Operator operator : operators) {
+      if (operator.watermark != null) {
+        watermarks.add(operator.watermark.describeProgress(operator.stage));
+      }
+    }
+    return new TaskProgress(
+        chain.sources == null ? List.of() : chain.sources.describeProgress(nowMs), watermarks);
   }
 
   /** Returns, for each of the chain's stages, a checksum of what it sent in the current block. */

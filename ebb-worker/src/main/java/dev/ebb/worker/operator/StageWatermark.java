@@ -2,6 +2,7 @@ package dev.ebb.worker.operator;
 
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Decoder;
+import dev.ebb.cluster.control.TaskProgress;
 import dev.ebb.worker.deploy.Edge;
 import dev.ebb.worker.deploy.StageGraph;
 import java.util.HashMap;
@@ -52,6 +53,14 @@ final class StageWatermark {
 
   long getTimeMs() {
     return current.timeMs();
+  }
+
+  TaskProgress.StageWatermark describeProgress(Stage stage) {
+    return new TaskProgress.StageWatermark(
+        stage.name(),
+        current.timeMs(),
+        stage.operation() instanceof Stage.EventTime,
+        !current.isIdle() && !current.isSkewed());
   }
 
   long getWakeupTimeMs() {

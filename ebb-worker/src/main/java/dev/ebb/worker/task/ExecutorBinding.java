@@ -1,6 +1,7 @@
 package dev.ebb.worker.task;
 
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.control.TaskProgress;
 import dev.ebb.worker.deploy.PipelineVersions;
 import dev.ebb.worker.deploy.Topology;
 import dev.ebb.worker.keyed.TaskState;
@@ -69,6 +70,10 @@ final class ExecutorBinding {
     combineBuffers = takeSnapshot();
     executor = null;
     coreIndex = index;
+  }
+
+  TaskProgress describeProgress(long nowMs) {
+    return executor == null ? TaskProgress.EMPTY : executor.describeProgress(nowMs);
   }
 
   List<CombineBuffer> takeSnapshot() {

@@ -143,10 +143,8 @@ final class Ingress {
   }
 
   private void countRecords(ProducerBatch batch) {
-    Bytes records =
-        SourceBatch.decode(batch) instanceof SourceBatch source
-            ? source.records()
-            : batch.payload();
+    SourceBatch source = SourceBatch.decode(batch);
+    Bytes records = source == null ? batch.payload() : source.records();
     if (records.length() > 0) {
       admittedRecords += batch.recordCount();
       latestTimestampMs =

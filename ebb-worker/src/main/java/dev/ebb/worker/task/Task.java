@@ -251,7 +251,8 @@ public final class Task {
             getStore().getStateBytes(),
             getStore().getCachedBytes(),
             outbox.blocksProcessing(),
-            outputs.countDeadLetters());
+            outputs.countDeadLetters(),
+            binding.describeProgress(services.loop().getWallTimeMs()));
     inbox.setNanosPerRecord(processedRecords == 0 ? 0 : report.executionNanos() / processedRecords);
     admittedBytes = 0;
     reportedExecutionNanos = executionNanos;

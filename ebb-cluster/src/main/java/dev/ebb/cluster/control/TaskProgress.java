@@ -1,0 +1,30 @@
+package dev.ebb.cluster.control;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far a task has come in its sources and in event time. It serves the status and the metrics.
+ */
+public record TaskProgress(List<Source> sources, List<StageWatermark> watermarks) {
+  public static final TaskProgress EMPTY = new TaskProgress(List.of(), List.of());
+
+  /**
+   * One upstream partition that a connector copies into the task.
+   *
+   * @param name the upstream topic
+   * @param silenceMs the time since the connector's last report
+   * @param lagMs the time since the task last had all of the partition's records, or null if it
+   *     never had
+   */
+  public record Source(
+      long id, String name, int partition, long lagRecords, long silenceMs, @Nullable Long lagMs) {}
+
+  /**
+   * The watermark of a stage that tracks or uses event time, or lies between two such stages.
+   *
+   * @param isTracker whether the stage derives the watermark of an input partition
+   * @param isAwaited false if the stage's input is idle, or seems to have a wrong clock
+   */
+  public record StageWatermark(String stage, long timeMs, boolean isTracker, boolean isAwaited) {}
+}

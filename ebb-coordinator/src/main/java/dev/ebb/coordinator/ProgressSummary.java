@@ -1,0 +1,134 @@
+package dev.ebb.coordinator;
+
+import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.control.TaskProgress;
+import dev.ebb.cluster.control.TaskReport;
+import dev.ebb.cluster.metadata.Deployment;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Combines the tasks' {@link TaskProgress}, and finds what holds windows back. */
+final class ProgressSummary {
+  /** A connector reports twice a second. The timeout affects the status only. */
+  private static final long SOURCE_TIMEOUT_MS = 5000;
+
+  private static final long MIN_REPORTED_LAG_MS = 60_000;
+
+  private record SourceName(String topic, String name) {}
+
+  private record PartitionWatermark(String topic, int partition, long timeMs) {}
+
+  private final Map<SourceName, List<TaskProgress.Source>> sources = new LinkedHashMap<>();
+  private final Map<String, List<TaskProgress.StageWatermark>> watermarksByStage = new TreeMap<>();
+  private final List<PartitionWatermark> awaitedPartitions = new ArrayList<>();
+  private final Set<String> eventTimeTopics = new HashSet<>();
+  private long latestWatermarkMs;
+
+  void addTask(TaskReport report, Deployment deployment) {
+    TaskId task = report.task();
+    TaskProgress progress = report.progress();
+    List<String> stageNames = deployment.chains().get(task.chain()).stageNames();
+    if (stageNames.isEmpty()) {
+      return; // A deploy has removed the chain.
+    }
+    String firstStageName = stageNames.getFirst();
+    for (TaskProgress.Source source : progress.sources()) {
+      sources
+          .computeIfAbsent(new SourceName(firstStageName, source.name()), _ -> new ArrayList<>())
+          .add(source);
+    }
+    for (TaskProgress.StageWatermark watermark : progress.watermarks()) {
+      watermarksByStage.computeIfAbsent(watermark.stage(), _ -> new ArrayList<>()).add(watermark);
+      if (watermark.isTracker()) {
+        eventTimeTopics.add(firstStageName);
+        latestWatermarkMs = Math.max(latestWatermarkMs, watermark.timeMs());
+        if (watermark.isAwaited()) {
+          awaitedPartitions.add(
+              new PartitionWatermark(firstStageName, task.shard(), watermark.timeMs()));
+        }
+      }
+    }
+  }
+
+  List<ClusterStatus.Source> listSources() {
+    return sources.entrySet().stream()
+        .map(entry -> summarizeSource(entry.getKey(), entry.getValue()))
+        .toList();
+  }
+
+  /** Returns each stage's earliest awaited watermark, or else its latest one, once it has any. */
+  Map<String, Long> getWatermarksMs() {
+    var timesMs = new TreeMap<String, Long>();
+    watermarksByStage.forEach(
+        (stage, watermarks) -> {
+          long latestMs =
+              watermarks.stream().mapToLong(TaskProgress.StageWatermark::timeMs).max().orElse(0);
+          timesMs.put(
+              stage,
+              watermarks.stream()
+                  .filter(TaskProgress.StageWatermark::isAwaited)
+                  .mapToLong(TaskProgress.StageWatermark::timeMs)
+                  .min()
+                  .orElse(latestMs));
+        });
+    timesMs.values().removeIf(timeMs -> timeMs == 0);
+    return timesMs;
+  }
+
+  List<String> describeWaits() {
+    var waits = new ArrayList<String>();
+    for (ClusterStatus.Source source : listSources()) {
+      if (eventTimeTopics.contains(source.topic()) && !source.state().equals("current")) {
+        waits.add(
+            "windows wait for source '%s' of topic '%s', which is %s"
+                .formatted(
+                    source.name(),
+                    source.topic(),
+                    source.stoppedPartitions().isEmpty()
+                        ? source.lagRecords() + " records behind"
+                        : "stopped; restart its connector, or run 'ebb sources retire %s %s'"
+                            .formatted(source.topic(), source.name())));
+      }
+    }
+    awaitedPartitions.stream()
+        .filter(each -> each.timeMs > 0 && latestWatermarkMs - each.timeMs >= MIN_REPORTED_LAG_MS)
+        .min(Comparator.comparingLong(PartitionWatermark::timeMs))
+        .map(
+            each ->
+                "windows wait for partition %d of topic '%s', whose watermark %s is %d s behind the latest"
+                    .formatted(
+                        each.partition,
+                        each.topic,
+                        Instant.ofEpochMilli(each.timeMs),
+                        (latestWatermarkMs - each.timeMs) / 1000))
+        .ifPresent(waits::add);
+    return waits;
+  }
+
+  private static ClusterStatus.Source summarizeSource(
+      SourceName source, List<TaskProgress.Source> partitions) {
+    List<TaskProgress.Source> stopped =
+        partitions.stream().filter(each -> each.silenceMs() > SOURCE_TIMEOUT_MS).toList();
+    List<Long> lagsMs =
+        partitions.stream().map(TaskProgress.Source::lagMs).filter(Objects::nonNull).toList();
+    Long lagMs = lagsMs.size() < partitions.size() ? null : Collections.max(lagsMs);
+    String runningState = lagMs == null || lagMs > SOURCE_TIMEOUT_MS ? "behind" : "current";
+    return new ClusterStatus.Source(
+        source.topic,
+        source.name,
+        stopped.isEmpty() ? runningState : "stopped",
+        partitions.size(),
+        partitions.stream().mapToLong(TaskProgress.Source::lagRecords).sum(),
+        lagMs,
+        stopped);
+  }
+}

@@ -1,0 +1,183 @@
+package dev.ebb.clients;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.ebb.process.EbbProcesses;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Checks which records a running cluster counts in windows, with a real broker and connector. */
+@EnabledIfEnvironmentVariable(named = "EBB_CLIENTS", matches = ".+")
+class EventTimeIT {
+  private static final long HOUR_MS = Duration.ofHours(1).toMillis();
+  private static final long START_MS = System.currentTimeMillis() / 1000 * 1000 - HOUR_MS;
+
+  @TempDir private static Path directory;
+  private static EbbProcesses ebb;
+  private static KafkaBroker broker;
+
+  @BeforeAll
+  static void startProcesses() throws Exception {
+    broker = KafkaBroker.start(directory);
+    ebb = new EbbProcesses(directory);
+    ebb.startCluster(
+        0,
+        "--pipeline=windowing",
+        "--shards=2",
+        "--no-chaining",
+        "--jar=" + ebb.writePipelineJar(WindowingPipeline.class));
+  }
+
+  @AfterAll
+  static void stopProcesses() {
+    broker.program().close();
+    ebb.stopProcesses();
+  }
+
+  @Test
+  void countsBacklogOfMorePartitionsThanShards() throws Exception {
+    int partitionCount = 12;
+    createKafkaTopic("backlog", partitionCount);
+    try (var producer = createProducer(broker.address())) {
+      for (int partition = 0; partition < partitionCount; partition++) {
+        sendTimes(producer, "backlog", partition, LongStream.rangeClosed(0, 20_000).toArray());
+      }
+    }
+    try (var _ = startConnector("backlog")) {
+      waitForCount("backlog", partitionCount * 20_000);
+    }
+  }
+
+  @Test
+  void waitsForStoppedConnectorUntilItIsRetired() throws Exception {
+    createKafkaTopic("outage", 1);
+    try (var upstream = createProducer(broker.address());
+        var direct = createProducer(ebb.getBootstrapAddress())) {
+      sendTimes(upstream, "outage", 0, 0, 1000);
+      try (var _ = startConnector("outage")) {
+        waitForCount("outage", 1);
+        sendTimes(direct, "outage-b", 0, 2000);
+        waitForCount("outage", 2); // The source is idle now.
+      }
+
+      sendTimes(upstream, "outage", 0, 3000, 4000);
+      sendTimes(direct, "outage-b", 0, 10_000);
+      waitUntilSourceIsStopped();
+      try (var _ = startConnector("outage")) {
+        waitForCount("outage", 5);
+      }
+
+      sendTimes(direct, "outage-b", 0, 20_000);
+      waitUntilSourceIsStopped();
+      assertThat(readCount("outage")).isEqualTo(5);
+      ebb.runEbb("sources", "retire", "outage-a", "outage", ebb.getUrlOption());
+      waitForCount("outage", 6);
+    }
+  }
+
+  @Test
+  void ignoresEventTimeYearsAhead() {
+    try (var producer = createProducer(ebb.getBootstrapAddress())) {
+      sendTimes(producer, "future-a", 0, 0, 1000, Duration.ofDays(1000).toMillis());
+      await().atMost(Program.TIMEOUT).until(() -> readCount("future") > 0);
+      sendTimes(producer, "future-a", 0, 2000, 3000);
+      waitForCount("future", 3);
+    }
+  }
+
+  @Test
+  void closesWindowsWhileClockThatJumpedBackKeepsSending() {
+    var offsetMs = new AtomicLong();
+    try (var producer = createProducer(ebb.getBootstrapAddress())) {
+      sendTimes(producer, "past-a", 1, 0);
+      await()
+          .atMost(Program.TIMEOUT)
+          .pollInSameThread()
+          .until(
+              () -> {
+                sendTimes(producer, "past-a", 0, offsetMs.addAndGet(100));
+                sendTimes(producer, "past-a", 1, offsetMs.get() - HOUR_MS);
+                return readCount("past") > 0;
+              });
+    }
+  }
+
+  private static void waitUntilSourceIsStopped() {
+    await()
+        .atMost(Program.TIMEOUT)
+        .pollInterval(Duration.ofSeconds(1))
+        .untilAsserted(
+            () ->
+                assertThat(ebb.runEbb("status", ebb.getUrlOption()))
+                    .contains("source 'outage' of topic 'outage-a', which is stopped"));
+  }
+
+  private static void waitForCount(String name, long expectedCount) {
+    await()
+        .atMost(Program.TIMEOUT)
+        .until(() -> readCount(name) >= expectedCount || !readTopic(name + "-late").isEmpty());
+    assertThat(readTopic(name + "-late").size()).as("late records").isZero();
+    assertThat(readCount(name)).isEqualTo(expectedCount);
+  }
+
+  private static long readCount(String name) {
+    return readTopic(name + "-counts").stream().mapToLong(Long::parseLong).sum();
+  }
+
+  private static List<String> readTopic(String topic) {
+    return ebb.readLines(topic, UUID.randomUUID().toString(), _ -> true);
+  }
+
+  private static void sendTimes(
+      KafkaProducer<String, String> producer, String topic, int partition, long... offsetsMs) {
+    for (long offsetMs : offsetsMs) {
+      producer.send(
+          new ProducerRecord<>(topic, partition, null, Long.toString(START_MS + offsetMs)));
+    }
+    producer.flush();
+  }
+
+  private static KafkaProducer<String, String> createProducer(String address) {
+    return new KafkaProducer<>(
+        Map.of("bootstrap.servers", address), new StringSerializer(), new StringSerializer());
+  }
+
+  private static void createKafkaTopic(String name, int partitionCount) throws Exception {
+    try (var admin = Admin.create(Map.of("bootstrap.servers", broker.address()))) {
+      admin.createTopics(List.of(new NewTopic(name, partitionCount, (short) 1))).all().get();
+      // The broker accepts any first sequence, so a batch that precedes the leader is overtaken.
+      for (int partition = 0; partition < partitionCount; partition++) {
+        admin
+            .listOffsets(Map.of(new TopicPartition(name, partition), OffsetSpec.latest()))
+            .all()
+            .get();
+      }
+    }
+  }
+
+  private static Program startConnector(String name) {
+    String arguments =
+        "connect source %s-a --kafka-topic %s --kafka %s %s"
+            .formatted(name, name, broker.address(), ebb.getUrlOption());
+    return new Program(
+        Client.append(List.of(Client.HOME.resolve("bin/ebb").toString()), arguments), directory);
+  }
+}
