@@ -1,4 +1,5 @@
-// Usage: produce BOOTSTRAP TOPIC, with "key<tab>value" lines as input; or consume BOOTSTRAP TOPIC GROUP.
+// Usage: produce BOOTSTRAP TOPIC, or consume BOOTSTRAP TOPIC GROUP. The producer sends each input line,
+// "key<tab>value<tab>key<tab>value...", in one call, and prints it once it is acknowledged.
 // It has the settings that docs/clients.md recommends.
 const readline = require('node:readline');
 const { Kafka, Partitioners } = require('kafkajs');
@@ -14,15 +15,14 @@ function printLogEntry({ log }) {
 async function produceLines() {
   const producer = kafka.producer({
     idempotent: true,
-    maxInFlightRequests: 1,
     createPartitioner: Partitioners.DefaultPartitioner,
     retry,
   });
   await producer.connect();
   for await (const line of readline.createInterface({ input: process.stdin })) {
-    const [key, value] = line.split('\t');
-    // One partition in each send, and one send at a time.
-    await producer.send({ topic, messages: [{ key, value }] });
+    const messages = Array.from(line.matchAll(/([^\t]+)\t([^\t]+)/g), ([, key, value]) => ({ key, value }));
+    await producer.send({ topic, messages });
+    console.log(line);
   }
   await producer.disconnect();
 }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param inputRate the records admitted per second
  * @param latencyP99Ms of the latest second's outputs, since their ingress; null without outputs
  * @param throttledBatches the batches that were throttled since this leader's election
+ * @param discardedRecords the records with {@code acks=0} that could not be stored since then
  * @param deadLetters the dead letters that the reporting tasks have written
  * @param watermarksMs by stage
  * @param waits why tasks, seals, releases or this coordinator's votes are waiting
@@ -34,6 +35,7 @@ public record ClusterStatus(
     double inputRate,
     @Nullable Integer latencyP99Ms,
     long throttledBatches,
+    long discardedRecords,
     long stateBytes,
     long deadLetters,
     Tasks tasks,

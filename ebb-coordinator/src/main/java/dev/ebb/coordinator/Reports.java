@@ -17,6 +17,7 @@ final class Reports {
   private final Map<Incarnation, WorkerReport> workers = new LinkedHashMap<>();
   private final Map<Placement, TaskReport> tasks = new HashMap<>();
   private long throttledBatches;
+  private long discardedRecords;
 
   private record Placement(TaskId task, Incarnation worker) {}
 
@@ -25,6 +26,7 @@ final class Reports {
     workers.put(worker, report);
     report.tasks().forEach(task -> tasks.put(new Placement(task.task(), worker), task));
     throttledBatches += report.throttledBatches();
+    discardedRecords += report.discardedRecords();
   }
 
   void removeIf(Predicate<Incarnation> isObsolete) {
@@ -42,6 +44,10 @@ final class Reports {
   /** Returns what the route's owner said about the task, or null if it has not reported it yet. */
   @Nullable TaskReport getTaskReport(Route route) {
     return tasks.get(new Placement(route.task(), route.owner()));
+  }
+
+  long getDiscardedRecords() {
+    return discardedRecords;
   }
 
   long getThrottledBatches() {

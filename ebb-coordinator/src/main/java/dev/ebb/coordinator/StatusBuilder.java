@@ -87,6 +87,7 @@ final class StatusBuilder {
         workerReports.stream().mapToDouble(StatusBuilder::computeInputRate).sum(),
         WorkerReport.computeLatencyP99Ms(workerReports),
         reports.getThrottledBatches(),
+        reports.getDiscardedRecords(),
         stateBytes,
         deadLetters,
         tasks,

@@ -177,6 +177,7 @@ final class FakeNode implements ControlPlane.Listener {
             10,
             0,
             0,
+            0,
             List.of(),
             List.copyOf(pausesMs),
             reports));

@@ -108,6 +108,7 @@ class MigrationSchedulerTest {
             0,
             0,
             0,
+            0,
             List.of(),
             List.of(),
             List.of(tasks)));

@@ -24,6 +24,7 @@ public final class Limits {
   public static final Duration MAX_FETCH_WAIT = Duration.ofSeconds(30);
 
   public static final int MAX_REQUESTS_IN_FLIGHT_PER_CONNECTION = 16;
+  public static final int MAX_ONE_WAY_REQUESTS_PER_CONNECTION = 1024;
   public static final int MAX_BYTES_IN_FLIGHT_PER_CONNECTION = 16 * MIB;
   public static final int MAX_REQUEST_BYTES_IN_FLIGHT = 64 * MIB;
   static final int MAX_PARSED_BYTES_IN_FLIGHT = 64 * MIB;

@@ -84,7 +84,21 @@ class PlannerTest {
             0);
     var report =
         new WorkerReport(
-            1, 1, 0, 0, CpuTime.ofLoop(0), 0, 0, 0, 0, 0, 0, List.of(), List.of(), List.of(task));
+            1,
+            1,
+            0,
+            0,
+            CpuTime.ofLoop(0),
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            List.of(),
+            List.of(),
+            List.of(task));
 
     assertThatThrownBy(() -> planner.observe(new NodeId(1), 0, report))
         .isInstanceOf(IllegalArgumentException.class)

@@ -121,6 +121,7 @@ final class SyntheticWorker {
         (long) work.messageCount(),
         isRelaying ? 0 : targetPeerCount,
         isThrottled && isSaturated ? 10 : 0,
+        0,
         tasks.isEmpty()
             ? List.of()
             : List.of(

@@ -80,7 +80,7 @@ public final class Worker implements AutoCloseable {
             control::isLeaderResponsive, () -> !table.isEmpty(), groupCommit::probeLog);
     isolationCheck =
         loop.schedulePeriodically(IsolationDetector.CHECK_INTERVAL, isolation::checkConnectivity);
-    topicService = new WorkerTopicService(loop, control, table, isolation);
+    topicService = new WorkerTopicService(loop, control, table, isolation, taskServices.metrics());
     reporting = new AlignedTimer(loop, REPORT_INTERVAL, this::publishReport);
     rollout = new Rollout(services, table, topicService::updateTopics);
     rollout.followDeployment();

@@ -16,6 +16,7 @@ import dev.ebb.state.StateUnavailableException;
 import dev.ebb.worker.output.OutputPartition;
 import dev.ebb.worker.ownership.TaskTable;
 import dev.ebb.worker.task.Task;
+import dev.ebb.worker.task.WorkerMetrics;
 import dev.ebb.worker.topic.FetchResult;
 import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;
@@ -43,6 +44,7 @@ final class WorkerTopicService implements TopicService, AutoCloseable {
   private final ControlPlane control;
   private final TaskTable table;
   private final IsolationDetector isolation;
+  private final WorkerMetrics metrics;
   private final List<TopicDescriptor> topics = new ArrayList<>();
   private final Map<String, List<TaskId>> partitionsByTopic = new LinkedHashMap<>();
   private final RetentionEnforcer retention;
@@ -50,12 +52,17 @@ final class WorkerTopicService implements TopicService, AutoCloseable {
   private long producerIdTimeMs;
 
   WorkerTopicService(
-      EventLoop loop, ControlPlane control, TaskTable table, IsolationDetector isolation) {
+      EventLoop loop,
+      ControlPlane control,
+      TaskTable table,
+      IsolationDetector isolation,
+      WorkerMetrics metrics) {
 
     this.loop = loop;
     this.control = control;
     this.table = table;
     this.isolation = isolation;
+    this.metrics = metrics;
     localRoutes = new LocalRoutes(control);
     updateTopics();
     retention = new RetentionEnforcer(loop, control, partitionsByTopic, table::getTask);
@@ -86,6 +93,11 @@ final class WorkerTopicService implements TopicService, AutoCloseable {
   @Override
   public boolean isIsolated() {
     return isolation.isIsolated();
+  }
+
+  @Override
+  public boolean isDraining() {
+    return control.getSelf().status() == Member.Status.DRAINING;
   }
 
   @Override
@@ -157,6 +169,11 @@ final class WorkerTopicService implements TopicService, AutoCloseable {
     } else {
       task.offerBatch(batch, callback);
     }
+  }
+
+  @Override
+  public void countDiscardedRecords(int recordCount) {
+    metrics.addDiscardedRecords(recordCount);
   }
 
   @Override
@@ -243,6 +260,8 @@ final class WorkerTopicService implements TopicService, AutoCloseable {
 
   private static Broker toBroker(Member worker) {
     return new Broker(
-        worker.getNodeId(), Objects.requireNonNull(worker.descriptor().kafkaAddress()));
+        worker.getNodeId(),
+        Objects.requireNonNull(worker.descriptor().kafkaAddress()),
+        worker.status() == Member.Status.DRAINING);
   }
 }

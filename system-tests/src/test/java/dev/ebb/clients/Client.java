@@ -1,8 +1,17 @@
 package dev.ebb.clients;
 
+import dev.ebb.benchmarks.cluster.CpuSet;
+import dev.ebb.benchmarks.cluster.LocalCluster;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * The commands of a real client. The producer reads lines from its input, and the consumer prints
@@ -48,18 +57,45 @@ record Client(String name, List<String> producerCommand, List<String> consumerCo
             append(
                 List.of("kcat"),
                 "-E -b BOOTSTRAP -u -X auto.offset.reset=earliest -G GROUP rejects")));
-    List<String> node =
-        List.of(
-            "env",
-            "NODE_PATH=" + INSTALL_DIRECTORY + "/node_modules",
-            "node",
-            HOME.resolve("system-tests/clients/kafkajs-client.js").toString());
+    List<String> node = createKafkaJsCommand();
     clients.add(
         new Client(
             "kafkajs",
             append(node, "produce BOOTSTRAP telemetry"),
             append(node, "consume BOOTSTRAP rejects GROUP")));
     return clients;
+  }
+
+  /** Starts the fleet pipeline, which copies the clients' records to the topic "rejects". */
+  static LocalCluster startCluster(Path directory, String... arguments)
+      throws IOException, InterruptedException {
+    var cluster =
+        new LocalCluster(
+            new LocalCluster.Config(
+                HOME.resolve("bin/ebb"),
+                CpuSet.readAllowed(),
+                List.of(arguments),
+                directory,
+                false));
+    Files.writeString(cluster.getFencesFile(), "{\"type\":\"FeatureCollection\",\"features\":[]}");
+    cluster.start();
+    return cluster;
+  }
+
+  static JsonNode getStatus(LocalCluster cluster) throws IOException, InterruptedException {
+    var request = HttpRequest.newBuilder(cluster.getAdminUri().resolve("/status")).build();
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      return JsonMapper.shared()
+          .readTree(http.send(request, HttpResponse.BodyHandlers.ofString()).body());
+    }
+  }
+
+  static List<String> createKafkaJsCommand() {
+    return List.of(
+        "env",
+        "NODE_PATH=" + INSTALL_DIRECTORY + "/node_modules",
+        "node",
+        HOME.resolve("system-tests/clients/kafkajs-client.js").toString());
   }
 
   /** Returns the command for a main class of Apache Kafka. */

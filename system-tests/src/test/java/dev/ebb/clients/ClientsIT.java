@@ -3,7 +3,6 @@ package dev.ebb.clients;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.ebb.benchmarks.cluster.CpuSet;
 import dev.ebb.benchmarks.cluster.LocalCluster;
 import java.io.IOException;
 import java.net.Socket;
@@ -11,7 +10,6 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -62,16 +60,7 @@ class ClientsIT {
 
   @BeforeAll
   static void startCluster() throws Exception {
-    cluster =
-        new LocalCluster(
-            new LocalCluster.Config(
-                Client.HOME.resolve("bin/ebb"),
-                CpuSet.readAllowed(),
-                List.of("--workers=3"),
-                directory,
-                false));
-    Files.writeString(cluster.getFencesFile(), "{\"type\":\"FeatureCollection\",\"features\":[]}");
-    cluster.start();
+    cluster = Client.startCluster(directory, "--workers=3");
     admin = Admin.create(Map.of("bootstrap.servers", cluster.getBootstrapAddress()));
   }
 
@@ -318,9 +307,7 @@ class ClientsIT {
   }
 
   private JsonNode getStatus() throws IOException, InterruptedException {
-    var request = HttpRequest.newBuilder(cluster.getAdminUri().resolve("/status")).build();
-    return JsonMapper.shared()
-        .readTree(http.send(request, HttpResponse.BodyHandlers.ofString()).body());
+    return Client.getStatus(cluster);
   }
 
   /** Repeats the request while the cluster says so, as a user's program must. */

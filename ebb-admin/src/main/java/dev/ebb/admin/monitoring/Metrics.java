@@ -47,6 +47,10 @@ final class Metrics {
         "throttled_batches_total",
         "The producer batches delayed or refused.",
         (double) status.throttledBatches());
+    text.add(
+        "discarded_records_total",
+        "The records with acks=0 that could not be stored.",
+        (double) status.discardedRecords());
     Integer latencyP99Ms = status.latencyP99Ms();
     text.add(
         "latency_p99_seconds",

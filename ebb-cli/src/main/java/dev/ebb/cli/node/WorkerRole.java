@@ -13,6 +13,7 @@ import dev.ebb.cluster.system.NettyEventLoop;
 import dev.ebb.coordinator.consensus.ClusterIdentity;
 import dev.ebb.coordinator.history.PositionStore;
 import dev.ebb.gateway.kafka.KafkaGateway;
+import dev.ebb.gateway.relay.RelayedPartitions;
 import dev.ebb.gateway.relay.TopicServer;
 import dev.ebb.worker.Worker;
 import dev.ebb.worker.WorkerEnvironment;
@@ -106,7 +107,10 @@ final class WorkerRole {
   /** Starts the worker of one incarnation, and serves its topics. Call it on the loop. */
   Worker startWorker(ControlPlane controlPlane) {
     var worker = new Worker(environment, controlPlane, Objects.requireNonNull(versions));
-    gateway.serve(worker.getTopicService(), options.getNodeId());
+    gateway.serve(
+        worker.getTopicService(),
+        options.getNodeId(),
+        new RelayedPartitions(loop, environment.network(), controlPlane));
     TopicServer.serve(loop, environment.network(), controlPlane, worker);
     return worker;
   }

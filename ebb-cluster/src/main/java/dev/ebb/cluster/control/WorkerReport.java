@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param messageCount messages sent and received, for clients, handoffs and log replication
  * @param peerCount the workers that this one sent handoffs to, without relays
  * @param throttledBatches the producer batches that were delayed or refused for lack of capacity
+ * @param discardedRecords the records that were sent with {@code acks=0}, and could not be stored
  * @param outputLatencies from ingress until consumers could first fetch a record, ascending
  * @param migrationPausesMs the pause of each migration from this worker that ended
  */
@@ -33,6 +34,7 @@ public record WorkerReport(
     long messageCount,
     int peerCount,
     long throttledBatches,
+    long discardedRecords,
     List<LatencyCount> outputLatencies,
     List<Integer> migrationPausesMs,
     List<TaskReport> tasks) {
@@ -63,6 +65,6 @@ public record WorkerReport(
   public static WorkerReport createEmpty(int coreCount) {
     CpuTime cpuTime = CpuTime.ofLoop(0);
     return new WorkerReport(
-        0, coreCount, 0, 0, cpuTime, 0, 0, 0, 0, 0, 0, List.of(), List.of(), List.of());
+        0, coreCount, 0, 0, cpuTime, 0, 0, 0, 0, 0, 0, 0, List.of(), List.of(), List.of());
   }
 }

@@ -4,8 +4,11 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.DecodingException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
+import org.apache.kafka.common.record.internal.BaseRecords;
 import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.jspecify.annotations.Nullable;
 
 /** The fixed-size header of a version 2 record batch. */
 public record BatchHeader(
@@ -58,6 +61,13 @@ public record BatchHeader(
         input.getShort(),
         input.getInt(),
         input.getInt());
+  }
+
+  /** Returns the record count of a batch that may be malformed, and at least 1. */
+  public static int peekRecordCount(@Nullable BaseRecords records) {
+    return records instanceof MemoryRecords batch && batch.sizeInBytes() >= SIZE_BYTES
+        ? Math.max(1, batch.buffer().slice().getInt(SIZE_BYTES - Integer.BYTES))
+        : 1;
   }
 
   /** Returns the value that the checksum field of {@code batch} must have. */

@@ -20,8 +20,10 @@ public record DecodedBatch(Bytes payload, List<Message> messages, long heapBytes
     return Math.max(0, heapBytes - (long) ORDINARY_EXPANSION_FACTOR * payload.length());
   }
 
-  /** Returns whether the worker's limits on sent bytes are too weak for this batch. */
-  boolean isLarge() {
-    return heapBytes > MAX_SMALL_BYTES || getExcessBytes() > 0;
+  /**
+   * Returns {@link #heapBytes} if the worker's limits on sent bytes are too weak for it, else 0.
+   */
+  public long getLargeBytes() {
+    return heapBytes > MAX_SMALL_BYTES || getExcessBytes() > 0 ? heapBytes : 0;
   }
 }

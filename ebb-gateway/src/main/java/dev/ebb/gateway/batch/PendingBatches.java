@@ -41,25 +41,28 @@ public final class PendingBatches implements BatchDecoder {
     return payload.length() == 0 ? 0 : BatchHeader.parse(payload).maxTimestampMs();
   }
 
-  /** Returns false if processing {@code batch} and the pending ones could exhaust the heap. */
-  public boolean hasCapacity(DecodedBatch batch) {
-    return !batch.isLarge() || largeBatchBytes < Limits.MAX_LARGE_BATCH_BYTES_IN_FLIGHT;
+  /** Reserves {@link DecodedBatch#getLargeBytes}, unless processing them could exhaust the heap. */
+  public boolean tryReserve(long largeBytes) {
+    if (largeBytes > 0 && largeBatchBytes >= Limits.MAX_LARGE_BATCH_BYTES_IN_FLIGHT) {
+      return false;
+    }
+    largeBatchBytes += largeBytes;
+    return true;
   }
 
-  /** Adds {@code batch} until the result is cancelled, once. */
-  public Cancellable add(DecodedBatch batch) {
+  public void release(long largeBytes) {
+    largeBatchBytes -= largeBytes;
+  }
+
+  /** Keeps the records of {@code batch} until the worker takes them, or the result is cancelled. */
+  public Cancellable cacheRecords(DecodedBatch batch) {
     if (cachedBytes < MAX_CACHED_BYTES) {
       cache.put(batch.payload().array(), batch);
       cachedBytes += batch.heapBytes();
     }
     // The action must not refer to the batch, which would keep its records reachable.
     Bytes payload = batch.payload();
-    long largeBytes = batch.isLarge() ? batch.heapBytes() : 0;
-    largeBatchBytes += largeBytes;
-    return () -> {
-      largeBatchBytes -= largeBytes;
-      removeCached(payload);
-    };
+    return () -> removeCached(payload);
   }
 
   /** The worker's cores call this concurrently, but only while the loop waits for them. */

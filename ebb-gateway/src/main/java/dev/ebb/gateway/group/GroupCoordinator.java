@@ -6,10 +6,8 @@ import dev.ebb.cluster.catalog.GroupRecord;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.worker.topic.TopicService;
 import dev.ebb.worker.topic.TopicService.Broker;
-import it.unimi.dsi.fastutil.HashCommon;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,13 +34,8 @@ public final class GroupCoordinator {
     this.localNode = localNode;
   }
 
-  /** Chooses by rendezvous hashing, so that a worker's arrival or departure moves few groups. */
   public Optional<Broker> findCoordinator(String groupId) {
-    long groupHash = (long) groupId.hashCode() << Integer.SIZE;
-    return service.getBrokers().stream()
-        .max(
-            Comparator.comparingLong(
-                broker -> HashCommon.murmurHash3(groupHash + broker.node().value())));
+    return Broker.chooseByKey(service.getBrokers(), groupId);
   }
 
   public boolean isLocal(String groupId) {

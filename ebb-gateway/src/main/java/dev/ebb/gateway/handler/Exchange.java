@@ -16,6 +16,9 @@ public interface Exchange {
 
   String getClientHost();
 
+  /** Returns whether the client has named its software, as Java and librdkafka do (KIP-511). */
+  boolean hasSoftwareName();
+
   /** Describes the client, for log messages. */
   String describeClient();
 
@@ -27,6 +30,12 @@ public interface Exchange {
 
   /** Completes the exchange. A handler calls it once, even if the connection has closed. */
   void sendResponse(ApiMessage response);
+
+  /** Replaces {@link #sendResponse} for a request whose client expects none. */
+  void completeWithoutResponse();
+
+  /** Makes the client disconnect and refresh its metadata. What it has sent is still read. */
+  void shutdownOutput();
 
   /**
    * Sets an action that runs if, before the response, the connection closes or another request

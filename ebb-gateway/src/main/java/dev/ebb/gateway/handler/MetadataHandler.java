@@ -20,6 +20,9 @@ import org.apache.kafka.common.requests.MetadataResponse;
 public final class MetadataHandler {
   private static final short FIRST_VERSION_WITH_LOOKUP_BY_ID = 12;
 
+  /** The highest version of KafkaJS. The Java client and librdkafka use others. */
+  private static final short KAFKAJS_VERSION = 6;
+
   private final TopicService service;
   private final TopicDirectory directory;
 
@@ -43,7 +46,31 @@ public final class MetadataHandler {
         .mapToInt(MetadataResponseBroker::nodeId)
         .min()
         .ifPresent(response::setControllerId);
+    if (exchange.getVersion() == KAFKAJS_VERSION) {
+      assignInputsToOneBroker(response, exchange);
+    }
     exchange.sendResponse(response);
+  }
+
+  /**
+   * KafkaJS tracks a send by broker. If its partitions are spread differently in a retry, it skips
+   * some and repeats others. With one broker, which forwards, it retries a send as a whole.
+   */
+  private void assignInputsToOneBroker(MetadataResponseData response, Exchange exchange) {
+    List<Broker> brokers =
+        service.getBrokers().stream().filter(broker -> !broker.isDraining()).toList();
+    int leaderId =
+        Broker.chooseByKey(brokers, exchange.getClientId() + exchange.getClientHost())
+            .map(broker -> broker.node().value())
+            .orElse(response.controllerId());
+    for (TopicDescriptor topic : service.getTopics()) {
+      MetadataResponseTopic description = response.topics().find(topic.name());
+      if (topic.isInput() && description != null) {
+        for (MetadataResponsePartition partition : description.partitions()) {
+          setLeader(partition.setErrorCode(Errors.NONE.code()), leaderId);
+        }
+      }
+    }
   }
 
   private void addRequestedTopic(
@@ -87,17 +114,16 @@ public final class MetadataHandler {
             .setErrorCode(Errors.LEADER_NOT_AVAILABLE.code())
             .setLeaderId(MetadataResponse.NO_LEADER_ID);
       } else {
-        int nodeId = leader.broker().node().value();
-        partition
-            .setLeaderId(nodeId)
-            .setLeaderEpoch(leader.epoch())
-            .setReplicaNodes(List.of(nodeId))
-            .setIsrNodes(List.of(nodeId));
+        setLeader(partition.setLeaderEpoch(leader.epoch()), leader.broker().node().value());
         addBroker(leader.broker(), response); // A draining worker may be a leader and unlisted.
       }
       description.partitions().add(partition);
     }
     response.topics().add(description);
+  }
+
+  private static void setLeader(MetadataResponsePartition partition, int nodeId) {
+    partition.setLeaderId(nodeId).setReplicaNodes(List.of(nodeId)).setIsrNodes(List.of(nodeId));
   }
 
   private static void addBroker(Broker broker, MetadataResponseData response) {

@@ -30,17 +30,24 @@ final class PendingProduce {
   private final TopicDirectory directory;
   private final SequenceGaps gaps;
   private final Exchange exchange;
+  private final Consumer<ProduceResponseData> onComplete;
   private final ProduceResponseData response = new ProduceResponseData();
   private final List<Redirect> unresolvedRedirects = new ArrayList<>();
 
   /** One step per awaited result, and one for the handler's pass over the request. */
   private int pendingStepCount = 1;
 
-  PendingProduce(EventLoop loop, TopicDirectory directory, SequenceGaps gaps, Exchange exchange) {
+  PendingProduce(
+      EventLoop loop,
+      TopicDirectory directory,
+      SequenceGaps gaps,
+      Exchange exchange,
+      Consumer<ProduceResponseData> onComplete) {
     this.loop = loop;
     this.directory = directory;
     this.gaps = gaps;
     this.exchange = exchange;
+    this.onComplete = onComplete;
   }
 
   /** Adds a topic to the response, and returns the list for its partitions. */
@@ -108,7 +115,7 @@ final class PendingProduce {
         return;
       }
     }
-    exchange.sendResponse(response);
+    onComplete.accept(response);
   }
 
   private boolean tryAddLeaderHint(Redirect redirect) {

@@ -1,28 +1,32 @@
 package dev.ebb.gateway.handler;
 
 import dev.ebb.cluster.catalog.TopicSettings;
-import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.gateway.Limits;
 import dev.ebb.gateway.batch.AnonymousBatches;
+import dev.ebb.gateway.batch.BatchHeader;
 import dev.ebb.gateway.batch.BatchValidator;
-import dev.ebb.gateway.batch.PendingBatches;
+import dev.ebb.gateway.batch.BatchValidator.ValidBatch;
 import dev.ebb.worker.topic.ProduceResult;
+import dev.ebb.worker.topic.ProducerBatch;
 import dev.ebb.worker.topic.RecordFingerprint;
 import dev.ebb.worker.topic.TopicService;
 import dev.ebb.worker.topic.TopicService.TopicDescriptor;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.function.Consumer;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ApiException;
-import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.BaseRecords;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -30,7 +34,11 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Validates the batches of a request, and offers them to the worker. */
+/**
+ * Validates the batches of a request, and passes them on. A client is redirected to a partition's
+ * leader, except where that would lose records: one with {@code acks=0} reads no response, and
+ * KafkaJS mishandles it. Their batches are forwarded.
+ */
 public final class ProduceHandler {
   private static final Logger LOG = LoggerFactory.getLogger(ProduceHandler.class);
   private static final Duration WARNING_INTERVAL = Duration.ofSeconds(10);
@@ -40,11 +48,19 @@ public final class ProduceHandler {
    */
   private static final Duration PAUSE_PER_EXCESS_MIB = Duration.ofMillis(10);
 
+  private static final short KAFKAJS_VERSION = 7;
+
+  @FunctionalInterface
+  private interface BatchSink {
+    void writeBatch(
+        TopicDescriptor topic, int partition, ValidBatch batch, Consumer<ProduceResult> callback);
+  }
+
   private final EventLoop loop;
   private final TopicService service;
   private final TopicDirectory directory;
   private final BatchValidator validator;
-  private final PendingBatches pendingBatches;
+  private final PartitionWriter writer;
   private final SequenceGaps gaps = new SequenceGaps();
   private long nextWarningNanos;
 
@@ -52,18 +68,26 @@ public final class ProduceHandler {
       EventLoop loop,
       TopicService service,
       TopicDirectory directory,
-      PendingBatches pendingBatches) {
+      BatchValidator validator,
+      PartitionWriter writer) {
     this.loop = loop;
-    this.pendingBatches = pendingBatches;
-    this.validator = new BatchValidator(pendingBatches.getDecoder());
+    this.validator = validator;
+    this.writer = writer;
     this.service = service;
     this.directory = directory;
     this.nextWarningNanos = loop.getNanoTime();
   }
 
   public void handleRequest(ProduceRequestData request, Exchange exchange) {
-    checkRequest(request);
-    var pending = new PendingProduce(loop, directory, gaps, exchange);
+    boolean isAcknowledged = request.acks() != 0;
+    BatchSink sink = chooseSink(request, exchange);
+    var pending =
+        new PendingProduce(
+            loop,
+            directory,
+            gaps,
+            exchange,
+            isAcknowledged ? exchange::sendResponse : createDiscardCounter(request, exchange));
     long initialExcessBytes = validator.getExcessBytes();
     for (TopicProduceData topicData : request.topicData()) {
       TopicDescriptor topic = directory.findTopic(topicData.name());
@@ -74,17 +98,17 @@ public final class ProduceHandler {
         try {
           TopicDescriptor input = checkWritable(topic, data.index());
           if (validator.getExcessBytes() - initialExcessBytes < Limits.MAX_EXPANDED_BATCH_BYTES) {
-            offerBatch(
+            sink.writeBatch(
                 input,
                 data.index(),
-                validateBatch(input, data.records(), exchange.getConnectionId()),
+                validateBatch(input, data.records(), isAcknowledged, exchange.getConnectionId()),
                 pending.expectResult(input, response));
           } else {
             pending.expectResult(input, response).accept(new ProduceResult.Refused());
           }
         } catch (ApiException e) {
           response.setErrorCode(Errors.forException(e).code()).setErrorMessage(e.getMessage());
-          logRejection(exchange, e);
+          logRejection(exchange, e.getMessage());
         }
       }
     }
@@ -95,19 +119,77 @@ public final class ProduceHandler {
     pending.completeStep();
   }
 
-  private BatchValidator.ValidBatch validateBatch(
-      TopicDescriptor topic, @Nullable BaseRecords records, long connectionId) {
+  private BatchSink chooseSink(ProduceRequestData request, Exchange exchange) {
+    boolean mayBeKafkaJs = exchange.getVersion() <= KAFKAJS_VERSION && !exchange.hasSoftwareName();
+    if (request.acks() != 0 && !mayBeKafkaJs) {
+      return writer::offerBatch;
+    }
+    // Forwarding hides migrations, so the client must refresh its metadata before this worker
+    // exits.
+    if (service.isDraining() && hasRemotePartition(request)) {
+      if (request.acks() != 0) {
+        return (_, _, _, callback) -> callback.accept(new ProduceResult.NotLeader());
+      }
+      exchange.shutdownOutput();
+    }
+    return writer::forwardBatch;
+  }
+
+  private boolean hasRemotePartition(ProduceRequestData request) {
+    for (TopicProduceData topicData : request.topicData()) {
+      TopicDescriptor topic = directory.findTopic(topicData.name());
+      for (PartitionProduceData data : topicData.partitionData()) {
+        if (topic != null
+            && TopicDirectory.hasPartition(topic, data.index())
+            && directory.findRemoteLeader(topic, data.index()) != null) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Returns the recipient of the response to a request with {@code acks=0}. */
+  private Consumer<ProduceResponseData> createDiscardCounter(
+      ProduceRequestData request, Exchange exchange) {
+    var recordCounts = new HashMap<TopicPartition, Integer>();
+    for (TopicProduceData topic : request.topicData()) {
+      for (PartitionProduceData data : topic.partitionData()) {
+        recordCounts.put(
+            new TopicPartition(topic.name(), data.index()),
+            BatchHeader.peekRecordCount(data.records()));
+      }
+    }
+    return response -> {
+      for (TopicProduceResponse topic : response.responses()) {
+        for (PartitionProduceResponse partition : topic.partitionResponses()) {
+          if (partition.errorCode() != Errors.NONE.code()) {
+            service.countDiscardedRecords(
+                recordCounts.getOrDefault(new TopicPartition(topic.name(), partition.index()), 0));
+            logRejection(exchange, Errors.forCode(partition.errorCode()) + ", with acks=0");
+          }
+        }
+      }
+      exchange.completeWithoutResponse();
+    };
+  }
+
+  private ValidBatch validateBatch(
+      TopicDescriptor topic,
+      @Nullable BaseRecords records,
+      boolean isAcknowledged,
+      long connectionId) {
     if (records instanceof MemoryRecords batch
         && AnonymousBatches.isAnonymous(batch)
-        && allowsDuplicates(topic)) {
+        && (!isAcknowledged || allowsDuplicates(topic))) {
       AnonymousBatches.clearProducerFields(batch);
-      BatchValidator.ValidBatch valid = validator.validateBatch(batch);
-      return new BatchValidator.ValidBatch(valid.logged().removeProducerId(), valid.decoded());
+      ValidBatch valid = validator.validateBatch(batch);
+      return new ValidBatch(
+          valid.logged().withProducer(ProducerBatch.NO_PRODUCER_ID, 0), valid.decoded());
     }
-    BatchValidator.ValidBatch valid = validator.validateBatch(records);
+    ValidBatch valid = validator.validateBatch(records);
     var lastRecord = RecordFingerprint.of(valid.decoded().messages().getLast());
-    return new BatchValidator.ValidBatch(
-        valid.logged().withSession(connectionId, lastRecord), valid.decoded());
+    return new ValidBatch(valid.logged().withSession(connectionId, lastRecord), valid.decoded());
   }
 
   private boolean allowsDuplicates(TopicDescriptor topic) {
@@ -116,33 +198,6 @@ public final class ProduceHandler {
       throw new NotEnoughReplicasException("the worker has not yet read the topic's settings");
     }
     return settings.allowsDuplicates();
-  }
-
-  private void offerBatch(
-      TopicDescriptor topic,
-      int partition,
-      BatchValidator.ValidBatch batch,
-      Consumer<ProduceResult> callback) {
-    if (!pendingBatches.hasCapacity(batch.decoded())) {
-      callback.accept(new ProduceResult.Refused());
-      return;
-    }
-    Cancellable registration = pendingBatches.add(batch.decoded());
-    service.produce(
-        topic,
-        partition,
-        batch.logged(),
-        result -> {
-          registration.cancel();
-          callback.accept(result);
-        });
-  }
-
-  private static void checkRequest(ProduceRequestData request) {
-    if (request.acks() == 0) { // The client reads no response, so only a disconnect can tell it.
-      throw new InvalidRequestException(
-          "acks=0 is not supported: set enable.idempotence=true and acks=all");
-    }
   }
 
   private static TopicDescriptor checkWritable(@Nullable TopicDescriptor topic, int partition) {
@@ -157,11 +212,11 @@ public final class ProduceHandler {
   }
 
   /** Responses before version 8 have no message, so their clients' users need the log. */
-  private void logRejection(Exchange exchange, ApiException rejection) {
+  private void logRejection(Exchange exchange, @Nullable String reason) {
     long nowNanos = loop.getNanoTime();
     if (nowNanos - nextWarningNanos >= 0) {
       nextWarningNanos = nowNanos + WARNING_INTERVAL.toNanos();
-      LOG.warn("Rejected a batch from {}: {}", exchange.describeClient(), rejection.getMessage());
+      LOG.warn("Rejected a batch from {}: {}", exchange.describeClient(), reason);
     }
   }
 }

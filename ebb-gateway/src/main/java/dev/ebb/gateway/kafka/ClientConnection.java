@@ -10,6 +10,8 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
@@ -34,6 +36,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
   private static final int SIZE_AND_API_KEY_BYTES = Integer.BYTES + Short.BYTES;
 
+  private static final short FIRST_VERSION_WITH_SOFTWARE_NAME = 3;
+
   private final EventLoop loop;
   private final Channel channel;
   private final ClientSession session;
@@ -56,6 +60,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   private long unsentBytes;
 
+  /** The requests with {@code acks=0} whose records are not yet durable. */
+  private int oneWayRequestCount;
+
+  private boolean hasSentOneWayRequest;
+  private boolean hasSoftwareName;
+  private boolean hasInputEnded;
   private boolean isSuspended;
   private boolean isResumeScheduled;
   private boolean isClosed;
@@ -81,6 +91,17 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     input =
         ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), input, (ByteBuf) message);
     readRequests();
+  }
+
+  /**
+   * A client with {@code acks=0} disconnects without waiting, so its requests must outlive that.
+   */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      hasInputEnded = true;
+      readRequests();
+    }
   }
 
   @Override
@@ -163,15 +184,22 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     } else {
       input.discardSomeReadBytes();
     }
-    channel
-        .config()
-        .setAutoRead(nextReservation == null ? !isAtLimit() : nextReservation.isGranted());
+    boolean needsInput = nextReservation == null ? !isAtLimit() : nextReservation.isGranted();
+    channel.config().setAutoRead(needsInput);
+    if (hasInputEnded && (needsInput || !hasSentOneWayRequest)) {
+      close();
+    }
+  }
+
+  private boolean isIdle() {
+    return requestsInFlight + oneWayRequestCount == 0;
   }
 
   private boolean isAtLimit() {
     return isSuspended
-        || (requestsInFlight > 0 && budget.isParsedMemoryExhausted())
+        || (!isIdle() && budget.isParsedMemoryExhausted())
         || requestsInFlight >= Limits.MAX_REQUESTS_IN_FLIGHT_PER_CONNECTION
+        || oneWayRequestCount >= Limits.MAX_ONE_WAY_REQUESTS_PER_CONNECTION
         || bytesInFlight >= Limits.MAX_BYTES_IN_FLIGHT_PER_CONNECTION;
   }
 
@@ -188,8 +216,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         return false;
       }
       input.skipBytes(Integer.BYTES);
-      nextReservation =
-          budget.reserveRequest(declaredSize, requestsInFlight == 0, this::scheduleResume);
+      nextReservation = budget.reserveRequest(declaredSize, isIdle(), this::scheduleResume);
     }
     MemoryBudget.Reservation reservation = nextReservation;
     int size = reservation.getSize();
@@ -205,8 +232,16 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       exchanges.getLast().interrupt();
     }
     var exchange = new PendingExchange(request.header(), request.version(), reservation);
-    exchanges.add(exchange);
-    requestsInFlight++;
+    if (request.hasResponse()) {
+      exchanges.add(exchange);
+      requestsInFlight++;
+    } else {
+      oneWayRequestCount++;
+      hasSentOneWayRequest = true;
+    }
+    hasSoftwareName |=
+        request.header().apiKey() == ApiKeys.API_VERSIONS
+            && request.header().apiVersion() >= FIRST_VERSION_WITH_SOFTWARE_NAME;
     bytesInFlight += size;
     request.handler().accept(exchange);
     nextReservation = null; // If the handler throws, close() releases it.
@@ -320,6 +355,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
 
     @Override
+    public boolean hasSoftwareName() {
+      return hasSoftwareName;
+    }
+
+    @Override
     public boolean isOpen() {
       return !isClosed;
     }
@@ -348,6 +388,19 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       } catch (RuntimeException e) { // The caller may be the worker, which must not fail with it.
         closeAfterFailure(e);
       }
+    }
+
+    @Override
+    public void completeWithoutResponse() {
+      reservation.release();
+      oneWayRequestCount--;
+      bytesInFlight -= reservation.getSize();
+      scheduleResume();
+    }
+
+    @Override
+    public void shutdownOutput() {
+      var _ = ((DuplexChannel) channel).shutdownOutput();
     }
 
     @Override

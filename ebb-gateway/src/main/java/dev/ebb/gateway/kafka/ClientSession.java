@@ -68,11 +68,15 @@ final class ClientSession implements Authenticator {
     if (user == null || ApiRights.isAllowed(request.header().apiKey(), user)) {
       return request;
     }
+    if (!request.hasResponse()) {
+      throw new InvalidRequestException("the user may not write, and acks=0 allows no response");
+    }
     ApiMessage denial = ApiRights.createDenial(frame);
     return new Request(
         request.header(),
         request.version(),
         request.heapBytes(),
+        /* hasResponse= */ true,
         exchange -> exchange.sendResponse(denial));
   }
 

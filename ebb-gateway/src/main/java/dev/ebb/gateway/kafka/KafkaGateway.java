@@ -9,6 +9,7 @@ import dev.ebb.cluster.system.NettyEventLoop;
 import dev.ebb.gateway.Limits;
 import dev.ebb.gateway.MemoryBudget;
 import dev.ebb.gateway.batch.PendingBatches;
+import dev.ebb.gateway.handler.RemotePartitions;
 import dev.ebb.worker.topic.BatchDecoder;
 import dev.ebb.worker.topic.TopicService;
 import io.netty.bootstrap.ServerBootstrap;
@@ -65,6 +66,7 @@ public final class KafkaGateway implements AutoCloseable {
             .channel(NettyEventLoop.SERVER_CHANNEL_CLASS)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.TCP_NODELAY, true)
+            .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override
@@ -115,14 +117,15 @@ public final class KafkaGateway implements AutoCloseable {
    *
    * @param localNode the id under which {@code service} lists this gateway as a broker
    */
-  public void serve(TopicService service, NodeId localNode) {
+  public void serve(TopicService service, NodeId localNode, RemotePartitions remotePartitions) {
     runOnLoop(
         () -> {
           forEachConnection(ClientConnection::close);
           isIsolated = service::isIsolated;
           // A new budget, because the previous worker may never complete its requests.
           var budget = new MemoryBudget(this::closeSlowestReader);
-          var parser = new RequestParser(loop, service, localNode, budget, pendingBatches);
+          var parser =
+              new RequestParser(loop, service, localNode, budget, pendingBatches, remotePartitions);
           connectionFactory =
               channel ->
                   new ClientConnection(

@@ -4,6 +4,7 @@ import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.gateway.Limits;
 import dev.ebb.gateway.MemoryBudget;
+import dev.ebb.gateway.batch.BatchValidator;
 import dev.ebb.gateway.batch.PendingBatches;
 import dev.ebb.gateway.group.GroupCoordinator;
 import dev.ebb.gateway.handler.AdminHandler;
@@ -16,7 +17,9 @@ import dev.ebb.gateway.handler.ListOffsetsHandler;
 import dev.ebb.gateway.handler.MembershipHandler;
 import dev.ebb.gateway.handler.MetadataHandler;
 import dev.ebb.gateway.handler.OffsetHandler;
+import dev.ebb.gateway.handler.PartitionWriter;
 import dev.ebb.gateway.handler.ProduceHandler;
+import dev.ebb.gateway.handler.RemotePartitions;
 import dev.ebb.gateway.handler.TopicDirectory;
 import dev.ebb.worker.topic.TopicService;
 import java.nio.ByteBuffer;
@@ -24,7 +27,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
@@ -59,11 +61,18 @@ final class RequestParser {
       TopicService service,
       NodeId localNode,
       MemoryBudget budget,
-      PendingBatches pendingBatches) {
+      PendingBatches pendingBatches,
+      RemotePartitions remotePartitions) {
     var directory = new TopicDirectory(service, localNode);
     var metadata = new MetadataHandler(service, directory);
     var initProducerId = new InitProducerIdHandler(service);
-    var produce = new ProduceHandler(loop, service, directory, pendingBatches);
+    var produce =
+        new ProduceHandler(
+            loop,
+            service,
+            directory,
+            new BatchValidator(pendingBatches.getDecoder()),
+            new PartitionWriter(loop, service, directory, pendingBatches, remotePartitions));
     var fetch = new FetchHandler(loop, service, directory, budget);
     var listOffsets = new ListOffsetsHandler(service, directory);
     var groups = new GroupCoordinator(loop, service, localNode);
@@ -122,11 +131,11 @@ final class RequestParser {
     if (api != null && version >= api.minVersion() && version <= api.maxVersion()) {
       var body =
           new RequestReader(frame.position(frame.position() + prefix.position()), header.apiKey());
-      Consumer<Exchange> handler = api.parseBody(body, version);
-      return new Request(header, version, body.estimateHeapBytes(), handler);
+      return api.parseBody(header, body);
     }
     if (header.apiKey() == ApiKeys.API_VERSIONS) {
-      return new Request(header, (short) 0, 0, apiVersions::handleUnsupportedVersion);
+      return new Request(
+          header, (short) 0, 0, /* hasResponse= */ true, apiVersions::handleUnsupportedVersion);
     }
     throw new InvalidRequestException(
         "version " + version + " of API " + header.apiKey().name + " is not supported");
@@ -164,10 +173,16 @@ final class RequestParser {
       int maxVersion,
       BiFunction<ByteBufferAccessor, Short, T> parser,
       BiConsumer<T, Exchange> handler) {
-    Consumer<Exchange> parseBody(RequestReader reader, short version) {
+    Request parseBody(RequestHeader header, RequestReader reader) {
       try {
-        T body = parser.apply(reader, version);
-        return exchange -> handler.accept(body, exchange);
+        T body = parser.apply(reader, header.apiVersion());
+        boolean hasResponse = !(body instanceof ProduceRequestData produce && produce.acks() == 0);
+        return new Request(
+            header,
+            header.apiVersion(),
+            reader.estimateHeapBytes(),
+            hasResponse,
+            exchange -> handler.accept(body, exchange));
       } catch (RuntimeException e) { // The generated parsers throw no more specific type.
         throw new InvalidRequestException("the request body is malformed: " + e, e);
       }

@@ -14,7 +14,7 @@ class PendingBatchesTest {
   @Test
   void workerTakesTheGatewaysRecordsOnce() {
     DecodedBatch batch = decodeValue("value");
-    batches.add(batch);
+    batches.cacheRecords(batch);
 
     assertThat(batches.decodeBatch(batch.payload())).isSameAs(batch.messages());
     assertThat(batches.decodeBatch(batch.payload()))
@@ -26,14 +26,14 @@ class PendingBatchesTest {
   void cachesNothingPastItsLimitUntilBatchesAreAnswered() {
     var registrations = new ArrayList<Cancellable>();
     for (int count = 0; count < 16; count++) {
-      registrations.add(batches.add(decodeValue("x".repeat(2 << 20))));
+      registrations.add(batches.cacheRecords(decodeValue("x".repeat(2 << 20))));
     }
     DecodedBatch batch = decodeValue("value");
-    registrations.add(batches.add(batch));
+    registrations.add(batches.cacheRecords(batch));
     assertThat(batches.decodeBatch(batch.payload())).isNotSameAs(batch.messages());
 
     registrations.forEach(Cancellable::cancel);
-    batches.add(batch);
+    batches.cacheRecords(batch);
     assertThat(batches.decodeBatch(batch.payload())).isSameAs(batch.messages());
   }
 

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -49,13 +50,14 @@ public final class FakeCluster implements AfterEachCallback {
   private final List<Broker> brokers = new ArrayList<>();
   private final List<FakePartition> partitions = new ArrayList<>();
   private final FakeCatalog catalog = new FakeCatalog();
+  private final AtomicLong discardedCount = new AtomicLong();
   private long nextProducerId;
   private boolean isIsolated;
 
   FakeCluster() {
     for (int node = 0; node < 2; node++) {
       gateways.add(KafkaGateway.bind(loop, "127.0.0.1", 0, NodeCredentials.NONE));
-      brokers.add(new Broker(new NodeId(node), new Address("127.0.0.1", getPort(node))));
+      brokers.add(new Broker(new NodeId(node), new Address("127.0.0.1", getPort(node)), false));
     }
     for (int partition = 0; partition < PARTITION_COUNT; partition++) {
       partitions.add(new FakePartition(loop, node -> gateways.get(node).getBatchDecoder()));
@@ -84,7 +86,25 @@ public final class FakeCluster implements AfterEachCallback {
   }
 
   void restartWorker(int node) {
-    runOnLoop(() -> gateways.get(node).serve(new Worker(node), new NodeId(node)));
+    runOnLoop(
+        () ->
+            gateways
+                .get(node)
+                .serve(
+                    new Worker(node),
+                    new NodeId(node),
+                    (worker, _, index, batch, callback) ->
+                        loop.execute(
+                            () -> partitions.get(index).produce(worker.value(), batch, callback))));
+  }
+
+  long getDiscardedCount() {
+    return discardedCount.get();
+  }
+
+  void startDrain(int node) {
+    runOnLoop(
+        () -> brokers.set(node, new Broker(new NodeId(node), brokers.get(node).address(), true)));
   }
 
   /** Closes the node's gateway, and moves all partitions to the other node. */
@@ -175,6 +195,17 @@ public final class FakeCluster implements AfterEachCallback {
     @Override
     public boolean isIsolated() {
       return isIsolated;
+    }
+
+    @Override
+    public boolean isDraining() {
+      return brokers.stream()
+          .anyMatch(broker -> broker.node().value() == node && broker.isDraining());
+    }
+
+    @Override
+    public void countDiscardedRecords(int recordCount) {
+      discardedCount.addAndGet(recordCount);
     }
 
     @Override

@@ -5,13 +5,19 @@ import static dev.ebb.gateway.batch.Batches.editBatch;
 import static dev.ebb.gateway.batch.Batches.encodeValue;
 import static dev.ebb.gateway.batch.Batches.getOnlyPartition;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import dev.ebb.gateway.Limits;
 import dev.ebb.gateway.batch.BatchHeader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
@@ -50,6 +56,7 @@ class ProduceProtocolTest {
   @ParameterizedTest
   @ValueSource(ints = {3, 7, 9, 10, 11})
   void redirectsWithHintInVersionsThatCarryIt(int version) throws IOException {
+    client.call(new ApiVersionsRequestData(), 3, ApiVersionsResponseData.class);
     cluster.updatePartition(0, partition -> partition.resumeOn(1));
     var response =
         client.call(
@@ -132,10 +139,59 @@ class ProduceProtocolTest {
   }
 
   @Test
-  void disconnectsProducerWithoutAcknowledgements() throws IOException {
-    client.sendRequest(createProduceRequest(0, encodeValue(0, "value")).setAcks((short) 0), 11);
+  void storesRequestsWithoutAcknowledgementsThatOutliveTheirConnection() throws IOException {
+    cluster.updatePartition(0, FakePartition::pause);
+    List<String> values =
+        IntStream.range(0, Limits.MAX_ONE_WAY_REQUESTS_PER_CONNECTION + 100)
+            .mapToObj(String::valueOf)
+            .toList();
+    for (String value : values) {
+      sendWithoutAcknowledgement(0, value);
+    }
+    client.close();
+    cluster.migratePartition(0, Duration.ofMillis(300));
+
+    await().untilAsserted(() -> assertThat(cluster.getValues(0)).isEqualTo(values));
+    assertThat(cluster.getDiscardedCount()).isZero();
+  }
+
+  @Test
+  void countsDiscardedRecordsWithoutAcknowledgements() throws IOException {
+    sendWithoutAcknowledgement(FakeCluster.PARTITION_COUNT, "value");
+    await().until(() -> cluster.getDiscardedCount() == 1);
+  }
+
+  @Test
+  void drainingWorkerDisconnectsProducerWithoutAcknowledgementsAndLosesNothing()
+      throws IOException {
+    cluster.updatePartition(0, partition -> partition.resumeOn(1));
+    cluster.startDrain(0);
+    sendWithoutAcknowledgement(0, "first");
     client.assertDisconnected();
-    assertThat(cluster.getValues(0)).isEmpty();
+    sendWithoutAcknowledgement(0, "second");
+    await()
+        .untilAsserted(() -> assertThat(cluster.getValues(0)).containsExactly("first", "second"));
+  }
+
+  @Test
+  void forwardsForKafkaJsUntilTheWorkerDrains() throws IOException {
+    cluster.migratePartition(0, Duration.ofMillis(200));
+    var response =
+        client.call(createProduceRequest(0, encodeValue(0, "first")), 7, ProduceResponseData.class);
+    assertThat(getOnlyPartition(response).errorCode()).isZero();
+
+    cluster.startDrain(0);
+    response =
+        client.call(
+            createProduceRequest(0, encodeValue(1, "second")), 7, ProduceResponseData.class);
+    assertThat(getOnlyPartition(response).errorCode())
+        .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+    assertThat(cluster.getValues(0)).containsExactly("first");
+  }
+
+  private void sendWithoutAcknowledgement(int partition, String value) throws IOException {
+    byte[] anonymous = editBatch(encodeValue(0, value), buffer -> buffer.putLong(43, -1));
+    client.sendRequest(createProduceRequest(partition, anonymous).setAcks((short) 0), 11);
   }
 
   private ProduceResponseData produceBatch(int partition, byte[] batch) throws IOException {

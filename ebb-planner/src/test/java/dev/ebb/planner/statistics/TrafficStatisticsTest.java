@@ -56,6 +56,7 @@ class TrafficStatisticsTest {
             MESSAGE_COUNT,
             directPeerCount,
             0,
+            0,
             List.of(),
             List.of(),
             List.of(task));

@@ -70,8 +70,8 @@ public record ProducerPosition(
             batch.sessionId(),
             batch.lastRecord(),
             baseOffset));
-    int sequence = (batch.baseSequence() + batch.recordCount()) & Integer.MAX_VALUE;
-    return new ProducerPosition(producerId, batch.producerEpoch(), sequence, batches, timestampMs);
+    return new ProducerPosition(
+        producerId, batch.producerEpoch(), batch.getEndSequence(), batches, timestampMs);
   }
 
   /**

@@ -35,6 +35,7 @@ public final class WorkerMetrics {
   private long remoteRecords;
   private long clientBytes;
   private long throttledBatches;
+  private long discardedRecords;
 
   public WorkerMetrics(EventLoop loop, Network network, Supplier<CpuTime> cpuTime, int coreCount) {
     this.loop = loop;
@@ -80,6 +81,7 @@ public final class WorkerMetrics {
             current.traffic.messageCount() - previous.traffic.messageCount(),
             peers.size(),
             throttledBatches,
+            discardedRecords,
             listOutputLatencies(),
             List.copyOf(migrationPausesMs),
             tasks);
@@ -90,6 +92,7 @@ public final class WorkerMetrics {
     remoteRecords = 0;
     clientBytes = 0;
     throttledBatches = 0;
+    discardedRecords = 0;
     peers.clear();
     outputLatenciesMs.reset();
     migrationPausesMs.clear();
@@ -107,6 +110,10 @@ public final class WorkerMetrics {
 
   void addClientBytes(long count) {
     clientBytes += count;
+  }
+
+  public void addDiscardedRecords(int count) {
+    discardedRecords += count;
   }
 
   void addThrottledBatch() {

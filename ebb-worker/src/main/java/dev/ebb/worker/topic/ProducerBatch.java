@@ -55,8 +55,13 @@ public record ProducerBatch(
         lastRecord);
   }
 
-  public ProducerBatch removeProducerId() {
-    return new ProducerBatch(NO_PRODUCER_ID, 0, 0, recordCount, fingerprint, payload);
+  public ProducerBatch withProducer(long producerId, int baseSequence) {
+    return new ProducerBatch(producerId, 0, baseSequence, recordCount, fingerprint, payload);
+  }
+
+  /** Returns the number after the last record's. */
+  public int getEndSequence() {
+    return (baseSequence + recordCount) & Integer.MAX_VALUE;
   }
 
   public ProducerBatch withSession(long sessionId, RecordFingerprint lastRecord) {

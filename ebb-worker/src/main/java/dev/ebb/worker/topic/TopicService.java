@@ -5,7 +5,10 @@ import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.catalog.CatalogClient;
 import dev.ebb.cluster.catalog.TopicSettings;
 import dev.ebb.cluster.io.Cancellable;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +18,9 @@ public interface TopicService {
 
   /** Returns whether the worker has lost contact with the cluster, so clients should leave it. */
   boolean isIsolated();
+
+  /** Returns whether the worker is giving up its tasks, and will then exit. */
+  boolean isDraining();
 
   List<TopicDescriptor> getTopics();
 
@@ -45,6 +51,9 @@ public interface TopicService {
   void produce(
       TopicDescriptor topic, int partition, ProducerBatch batch, Consumer<ProduceResult> callback);
 
+  /** Counts records that were sent with {@code acks=0}, and could not be stored. */
+  void countDiscardedRecords(int recordCount);
+
   /**
    * Reads a partition of an output topic from {@code offset}: about {@code maxBytes}, but at least
    * one record if there is any. If {@code offset} is in a gap, the records are those after it. It
@@ -71,7 +80,16 @@ public interface TopicService {
   record TopicDescriptor(String name, boolean isInput, int partitionCount) {}
 
   /** A worker's Kafka endpoint. */
-  record Broker(NodeId node, Address address) {}
+  record Broker(NodeId node, Address address, boolean isDraining) {
+    /** Chooses by rendezvous hashing, so that a broker's arrival or departure moves few keys. */
+    public static Optional<Broker> chooseByKey(List<Broker> brokers, String key) {
+      long keyHash = (long) key.hashCode() << Integer.SIZE;
+      return brokers.stream()
+          .max(
+              Comparator.comparingLong(
+                  broker -> HashCommon.murmurHash3(keyHash + broker.node().value())));
+    }
+  }
 
   /** The worker that serves a partition. The epoch rises at every change. */
   record Leader(Broker broker, int epoch) {}

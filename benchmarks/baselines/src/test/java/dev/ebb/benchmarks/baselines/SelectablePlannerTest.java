@@ -157,6 +157,7 @@ class SelectablePlannerTest {
         0,
         0,
         0,
+        0,
         List.of(),
         List.of(),
         tasks);

@@ -1,0 +1,109 @@
+package dev.ebb.gateway.handler;
+
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.worker.topic.ProduceResult;
+import dev.ebb.worker.topic.ProducerBatch;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/**
+ * Delivers batches to one partition in order, wherever it is, and retries in place of their
+ * clients. It numbers the batches that have no producer id, so that its own retries are idempotent.
+ */
+final class ForwardingQueue {
+  /** Longer than a failover, and shorter than the clients' default request timeout. */
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(20);
+
+  private static final Duration RETRY_DELAY = Duration.ofMillis(20);
+
+  /** Makes one attempt at the partition's present leader. */
+  @FunctionalInterface
+  interface Sender {
+    void sendBatch(ProducerBatch batch, Consumer<ProduceResult> callback);
+  }
+
+  private record Entry(ProducerBatch batch, Sender sender, Consumer<ProduceResult> callback) {}
+
+  private final EventLoop loop;
+  private final LongSupplier producerIds;
+  private final Deque<Entry> entries = new ArrayDeque<>();
+  private long producerId;
+  private int nextSequence;
+  private int inFlightCount;
+  private boolean isRetryPending;
+  private long progressNanos;
+
+  ForwardingQueue(EventLoop loop, LongSupplier producerIds) {
+    this.loop = loop;
+    this.producerIds = producerIds;
+    producerId = producerIds.getAsLong();
+  }
+
+  /** {@code callback} gets a retriable result only after {@link #PROGRESS_TIMEOUT}. */
+  void addBatch(ProducerBatch batch, Sender sender, Consumer<ProduceResult> callback) {
+    if (entries.isEmpty()) {
+      progressNanos = loop.getNanoTime();
+    }
+    var entry = new Entry(numberIfAnonymous(batch), sender, callback);
+    entries.add(entry);
+    if (!isRetryPending) {
+      sendEntry(entry);
+    }
+  }
+
+  private ProducerBatch numberIfAnonymous(ProducerBatch batch) {
+    if (batch.producerId() != ProducerBatch.NO_PRODUCER_ID) {
+      return batch;
+    }
+    ProducerBatch numbered = batch.withProducer(producerId, nextSequence);
+    nextSequence = numbered.getEndSequence();
+    return numbered;
+  }
+
+  private void sendEntry(Entry entry) {
+    boolean hasPredecessor = inFlightCount > 0;
+    inFlightCount++;
+    entry.sender.sendBatch(entry.batch, result -> handleResult(entry, hasPredecessor, result));
+  }
+
+  private void handleResult(Entry entry, boolean hasPredecessor, ProduceResult result) {
+    inFlightCount--;
+    if (result instanceof ProduceResult.NotLeader
+        || result instanceof ProduceResult.Refused
+        || (result instanceof ProduceResult.AfterGap && hasPredecessor)) {
+      isRetryPending = true;
+    } else {
+      progressNanos = loop.getNanoTime();
+      completeEntry(entry, result);
+    }
+    if (isRetryPending && inFlightCount == 0) {
+      loop.schedule(RETRY_DELAY, this::retryEntries);
+    }
+  }
+
+  private void retryEntries() {
+    boolean hasTimedOut = loop.getNanoTime() - progressNanos > PROGRESS_TIMEOUT.toNanos();
+    isRetryPending = false;
+    for (Entry entry : List.copyOf(entries)) {
+      if (hasTimedOut) {
+        completeEntry(entry, new ProduceResult.Refused());
+      } else if (!isRetryPending) {
+        sendEntry(entry);
+      }
+    }
+  }
+
+  private void completeEntry(Entry entry, ProduceResult result) {
+    entries.remove(entry);
+    if (entry.batch.producerId() == producerId && !(result instanceof ProduceResult.Acknowledged)) {
+      // The partition may wait for this batch's sequence numbers, which will never arrive.
+      producerId = producerIds.getAsLong();
+      nextSequence = 0;
+    }
+    entry.callback.accept(result);
+  }
+}

@@ -1,0 +1,93 @@
+package dev.ebb.gateway.handler;
+
+import dev.ebb.cluster.io.Cancellable;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.gateway.batch.BatchValidator.ValidBatch;
+import dev.ebb.gateway.batch.PendingBatches;
+import dev.ebb.worker.topic.ProduceResult;
+import dev.ebb.worker.topic.ProducerBatch;
+import dev.ebb.worker.topic.TopicService;
+import dev.ebb.worker.topic.TopicService.Leader;
+import dev.ebb.worker.topic.TopicService.TopicDescriptor;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.apache.kafka.common.TopicPartition;
+
+/** Passes valid batches to their partitions. */
+public final class PartitionWriter {
+  private final EventLoop loop;
+  private final TopicService service;
+  private final TopicDirectory directory;
+  private final PendingBatches pendingBatches;
+  private final RemotePartitions remotePartitions;
+  private final Map<TopicPartition, ForwardingQueue> queues = new HashMap<>();
+
+  public PartitionWriter(
+      EventLoop loop,
+      TopicService service,
+      TopicDirectory directory,
+      PendingBatches pendingBatches,
+      RemotePartitions remotePartitions) {
+    this.loop = loop;
+    this.service = service;
+    this.directory = directory;
+    this.pendingBatches = pendingBatches;
+    this.remotePartitions = remotePartitions;
+  }
+
+  /** Makes one attempt on this worker. The client follows redirects and retries. */
+  void offerBatch(
+      TopicDescriptor topic, int partition, ValidBatch batch, Consumer<ProduceResult> callback) {
+    Cancellable cacheEntry = pendingBatches.cacheRecords(batch.decoded());
+    produceLocally(
+        topic,
+        partition,
+        batch.logged(),
+        batch.decoded().getLargeBytes(),
+        result -> {
+          cacheEntry.cancel();
+          callback.accept(result);
+        });
+  }
+
+  /** Follows the partition through migrations, failovers and backpressure. */
+  void forwardBatch(
+      TopicDescriptor topic, int partition, ValidBatch batch, Consumer<ProduceResult> callback) {
+    long largeBytes = batch.decoded().getLargeBytes();
+    ForwardingQueue.Sender sender =
+        (numbered, onResult) -> {
+          Leader leader = directory.findRemoteLeader(topic, partition);
+          if (leader == null) {
+            produceLocally(topic, partition, numbered, largeBytes, onResult);
+          } else {
+            remotePartitions.produce(leader.broker().node(), topic, partition, numbered, onResult);
+          }
+        };
+    queues
+        .computeIfAbsent(
+            new TopicPartition(topic.name(), partition),
+            _ -> new ForwardingQueue(loop, service::allocateProducerId))
+        .addBatch(batch.logged(), sender, callback);
+  }
+
+  private void produceLocally(
+      TopicDescriptor topic,
+      int partition,
+      ProducerBatch batch,
+      long largeBytes,
+      Consumer<ProduceResult> callback) {
+    if (!pendingBatches.tryReserve(largeBytes)) {
+      callback.accept(new ProduceResult.Refused());
+      return;
+    }
+    service.produce(
+        topic,
+        partition,
+        batch,
+        result -> {
+          pendingBatches.release(largeBytes);
+          callback.accept(result);
+        });
+  }
+}

@@ -1,0 +1,22 @@
+package dev.ebb.gateway.handler;
+
+import dev.ebb.cluster.NodeId;
+import dev.ebb.worker.topic.ProduceResult;
+import dev.ebb.worker.topic.ProducerBatch;
+import dev.ebb.worker.topic.TopicService.TopicDescriptor;
+import java.util.function.Consumer;
+
+/** The input partitions of other workers. */
+@FunctionalInterface
+public interface RemotePartitions {
+  /**
+   * Like {@link dev.ebb.worker.topic.TopicService#produce} on {@code worker}. If that does not
+   * answer, the result is {@link ProduceResult.NotLeader}.
+   */
+  void produce(
+      NodeId worker,
+      TopicDescriptor topic,
+      int partition,
+      ProducerBatch batch,
+      Consumer<ProduceResult> callback);
+}

@@ -1,0 +1,43 @@
+package dev.ebb.gateway.relay;
+
+import dev.ebb.cluster.Address;
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.control.ControlPlane;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.io.Network;
+import dev.ebb.gateway.handler.RemotePartitions;
+import dev.ebb.worker.topic.ProduceResult;
+import dev.ebb.worker.topic.ProducerBatch;
+import dev.ebb.worker.topic.TopicService.TopicDescriptor;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/** Writes to other workers through their {@link TopicServer}s. It belongs to the worker's loop. */
+public final class RelayedPartitions implements RemotePartitions {
+  private final EventLoop loop;
+  private final ControlPlane control;
+  private final WorkerConnections connections;
+
+  public RelayedPartitions(EventLoop loop, Network network, ControlPlane control) {
+    this.loop = loop;
+    this.control = control;
+    connections = new WorkerConnections(loop, network);
+  }
+
+  @Override
+  public void produce(
+      NodeId worker,
+      TopicDescriptor topic,
+      int partition,
+      ProducerBatch batch,
+      Consumer<ProduceResult> callback) {
+    Address address = Objects.requireNonNull(control.getMember(worker)).descriptor().address();
+    loop.whenSucceeded(
+        connections.send(address, new RelayMessage.Produce(topic.name(), partition, batch)),
+        answer ->
+            callback.accept(
+                answer instanceof RelayMessage.Produced(ProduceResult result)
+                    ? result
+                    : new ProduceResult.NotLeader()));
+  }
+}
