@@ -52,6 +52,7 @@ final class AdminRoutes {
             request -> proposeDeployment(request, /* mayChangeKeys= */ true)),
         createOperatorRoute("/drain", RequestParser::parseDrain),
         createOperatorRoute("/resume", RequestParser::parseResume),
+        createOperatorRoute("/skip", RequestParser::parseSkip),
         createOperatorRoute("/accept-loss", RequestParser::parseAcceptLoss));
   }
 

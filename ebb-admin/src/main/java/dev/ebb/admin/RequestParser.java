@@ -43,6 +43,10 @@ final class RequestParser {
         "\"accept\" must be \"none\", \"divergence\" or \"loss\", but is \"" + accepted + "\"");
   }
 
+  static OperatorRequest parseSkip(JsonNode body) {
+    return new OperatorRequest.SkipRecord(getString(body, "task"));
+  }
+
   static OperatorRequest parseAcceptLoss(JsonNode body) {
     return new OperatorRequest.AcceptLoss(getString(body, "log"));
   }

@@ -6,6 +6,7 @@ import dev.ebb.cli.admin.DrainCommand;
 import dev.ebb.cli.admin.PlanCommand;
 import dev.ebb.cli.admin.ResumeCommand;
 import dev.ebb.cli.admin.ScaleCommand;
+import dev.ebb.cli.admin.SkipCommand;
 import dev.ebb.cli.admin.StatusCommand;
 import dev.ebb.cli.backup.BackupCommand;
 import dev.ebb.cli.backup.RestoreCommand;
@@ -60,6 +61,7 @@ public final class Main {
           RestoreCommand.class,
           CompletionCommand.class,
           ResumeCommand.class,
+          SkipCommand.class,
           AcceptLossCommand.class);
 
   private Main() {}

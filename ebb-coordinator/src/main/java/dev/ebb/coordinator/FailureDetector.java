@@ -10,6 +10,7 @@ import dev.ebb.cluster.metadata.Member;
 import dev.ebb.coordinator.state.Membership;
 import dev.ebb.log.recovery.ReplicaProbe;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ import org.slf4j.LoggerFactory;
 final class FailureDetector implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
   private static final long TICK_MS = 100;
+  private static final long BLOCKED_REPORT_TIMEOUT_MS = 2000;
   private static final long DISCONNECTION_TIMEOUT_MS = 300;
   private static final long SILENCE_TIMEOUT_MS = 3000;
 
@@ -49,6 +51,8 @@ final class FailureDetector implements AutoCloseable {
     long deadlineMs;
     long lastMessageMs;
     boolean isDisconnected;
+    String blockingCall = "";
+    long blockedUntilMs;
     Cancellable probe = () -> {};
 
     Liveness(long warmUpEndMs, long deadlineMs) {
@@ -89,6 +93,13 @@ final class FailureDetector implements AutoCloseable {
         clockMs + (clockMs < node.warmUpEndMs ? WARM_UP_TIMEOUT_MS : SILENCE_TIMEOUT_MS);
   }
 
+  /** A worker whose loop is blocked answers no peer, which is no sign of a partition. */
+  void recordBlockingCall(Incarnation incarnation, String call) {
+    Liveness node = getLiveness(incarnation);
+    node.blockingCall = call;
+    node.blockedUntilMs = clockMs + BLOCKED_REPORT_TIMEOUT_MS;
+  }
+
   void recordDisconnection(Incarnation incarnation) {
     Liveness node = getLiveness(incarnation);
     node.isDisconnected = true;
@@ -105,7 +116,14 @@ final class FailureDetector implements AutoCloseable {
   }
 
   List<String> describeWaits() {
-    return partitions.describeWaits();
+    var waits = new ArrayList<>(partitions.describeWaits());
+    nodes.forEach(
+        (incarnation, node) -> {
+          if (clockMs < node.blockedUntilMs) {
+            waits.addFirst(incarnation.node() + " is blocked: " + node.blockingCall);
+          }
+        });
+    return waits;
   }
 
   /** Watches a member even if its join was committed after its last message had expired. */
@@ -149,7 +167,9 @@ final class FailureDetector implements AutoCloseable {
 
   private boolean isResponsive(Incarnation incarnation) {
     Liveness node = nodes.get(incarnation);
-    return node != null && clockMs - node.lastMessageMs < SILENCE_TIMEOUT_MS / 2;
+    return node != null
+        && clockMs >= node.blockedUntilMs
+        && clockMs - node.lastMessageMs < SILENCE_TIMEOUT_MS / 2;
   }
 
   private void fenceExpiredNodes() {

@@ -31,4 +31,7 @@ public sealed interface OperatorRequest {
 
   /** Starts to roll out the pipeline's next version, whose content must be in the object store. */
   record Deploy(Deployment deployment, boolean mayChangeKeys) implements OperatorRequest {}
+
+  /** Resumes a stopped task, and turns the record that stopped it into a dead letter. */
+  record SkipRecord(String task) implements OperatorRequest {}
 }

@@ -83,6 +83,7 @@ final class OperatorService implements AutoCloseable {
     return switch (request) {
       case OperatorRequest.Scale(Integer workerCount) -> createScale(workerCount);
       case OperatorRequest.ResumeTask(String task, Waiver waiver) -> createResume(task, waiver);
+      case OperatorRequest.SkipRecord(String task) -> createSkip(task);
       case OperatorRequest.AcceptLoss(String log) -> createAcceptLoss(log);
       case OperatorRequest.Drain(NodeId node, boolean isCancelled) ->
           createDrain(node, isCancelled);
@@ -120,12 +121,23 @@ final class OperatorService implements AutoCloseable {
     return new Command.DrainMember(member.getIncarnation(), false);
   }
 
+  private Ownership getRecord(String taskName) {
+    return state.getOwnerships().getRecords().stream()
+        .filter(candidate -> candidate.task().toString().equals(taskName))
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("no task is named '" + taskName + "'"));
+  }
+
+  private Command createSkip(String taskName) {
+    Ownership record = getRecord(taskName);
+    if (!record.faults().isCrashLimitReached() || record.faults().failedRecord() == null) {
+      throw new IllegalArgumentException("no record has stopped " + taskName);
+    }
+    return new Command.SkipRecord(record.task());
+  }
+
   private Command createResume(String taskName, Waiver waiver) {
-    Ownership record =
-        state.getOwnerships().getRecords().stream()
-            .filter(candidate -> candidate.task().toString().equals(taskName))
-            .findFirst()
-            .orElseThrow(() -> new IllegalArgumentException("no task is named '" + taskName + "'"));
+    Ownership record = getRecord(taskName);
     Phase phase = findPhase(record);
     if (phase != Phase.STOPPED && !(phase == Phase.RECOVERING && waiver == Waiver.LOSS)) {
       throw new IllegalArgumentException(taskName + " is not stopped");

@@ -193,6 +193,8 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
           onReport.accept(session.incarnation, report);
       case ControlMessage.Unreachable(Incarnation peer) when session.incarnation != null ->
           detector.recordUnreachable(session.incarnation, peer);
+      case ControlMessage.Blocked(String call) when session.incarnation != null ->
+          detector.recordBlockingCall(session.incarnation, call);
       // Only the leader begins a term. After any other, it would never serve again.
       case Submit(_, Command.BeginTerm _) -> refuseRequest(session, message);
       case Submit submit when proposer.getQueueLength() < MAX_QUEUED_COMMANDS ->

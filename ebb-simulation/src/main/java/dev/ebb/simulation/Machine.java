@@ -68,6 +68,22 @@ public final class Machine {
     failureHandler = handler;
   }
 
+  /**
+   * Runs {@code handler} in place of the present one for each failure whose message has {@code
+   * text}.
+   */
+  public void handleFailuresContaining(String text, Runnable handler) {
+    Consumer<RuntimeException> previous = failureHandler;
+    failureHandler =
+        failure -> {
+          if (String.valueOf(failure.getMessage()).contains(text)) {
+            handler.run();
+          } else {
+            previous.accept(failure);
+          }
+        };
+  }
+
   /** Stops the loops, resets the connections, and starts a new process. Unsynced writes remain. */
   public void kill() {
     loops.forEach(SimulatedLoop::stop);
@@ -118,6 +134,14 @@ public final class Machine {
   /** Suspends the process. Its connections stay open, and its clock keeps running. */
   public void pause() {
     setPaused(true);
+  }
+
+  /**
+   * Runs all other loops for {@code duration}, within an action of the first. Never returns if the
+   * process ends meanwhile.
+   */
+  public void blockLoop(Duration duration) {
+    loops.getFirst().block(duration);
   }
 
   public boolean isPaused() {

@@ -27,6 +27,7 @@ final class SimulatedLoop implements EventLoop {
   private final Queue<Runnable> readyActions = new ArrayDeque<>();
   private boolean isPaused;
   private boolean isStopped;
+  private boolean isBlocked;
   private long busyNanos;
 
   SimulatedLoop(Scheduler scheduler, Machine machine) {
@@ -109,6 +110,20 @@ final class SimulatedLoop implements EventLoop {
     readyActions.forEach(_ -> scheduler.schedule(0, this::runNext));
   }
 
+  /** See {@link Machine#blockLoop}. */
+  void block(Duration duration) {
+    long endNanos = scheduler.getNowNanos() + duration.toNanos();
+    isBlocked = true;
+    while (isBlocked && !isStopped) {
+      isBlocked = scheduler.runNext(endNanos);
+    }
+    if (isStopped) {
+      SimulatedLoop.<RuntimeException>throwUnchecked(new ProcessEnd());
+    }
+    scheduler.setRunningHost(machine.getHost());
+    setPaused(isPaused);
+  }
+
   void stop() {
     isStopped = true;
     readyActions.clear();
@@ -129,18 +144,30 @@ final class SimulatedLoop implements EventLoop {
   }
 
   private void runNext() {
-    if (isPaused || readyActions.isEmpty()) {
+    if (isPaused || isBlocked || readyActions.isEmpty()) {
       return;
     }
     scheduler.setRunningHost(machine.getHost());
     try {
-      readyActions.remove().run();
-    } catch (PowerLossError _) {
+      runAction(readyActions.remove());
+    } catch (PowerLossError | ProcessEnd _) {
       // The machine has already stopped this loop.
     } catch (RuntimeException failure) {
       machine.handleFailure(failure);
     }
   }
+
+  private static void runAction(Runnable action) throws ProcessEnd {
+    action.run();
+  }
+
+  @SuppressWarnings("unchecked")
+  private static <T extends Throwable> void throwUnchecked(Throwable throwable) throws T {
+    throw (T) throwable;
+  }
+
+  /** Unwinds a blocked action of a process that has ended. No handler of errors catches it. */
+  private static final class ProcessEnd extends Throwable {}
 
   private final class Timer implements Cancellable {
     private boolean isCancelled;

@@ -10,7 +10,6 @@ import dev.ebb.cluster.io.AlignedTimer;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
-import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.state.engine.StateEngine;
 import dev.ebb.worker.deploy.PipelineVersions;
@@ -18,6 +17,7 @@ import dev.ebb.worker.format.LogCompression;
 import dev.ebb.worker.handoff.Handoffs;
 import dev.ebb.worker.migration.Migrations;
 import dev.ebb.worker.migration.WorkerLoad;
+import dev.ebb.worker.operator.OutputLimit;
 import dev.ebb.worker.output.Channel;
 import dev.ebb.worker.ownership.CheckpointStore;
 import dev.ebb.worker.ownership.CutService;
@@ -32,6 +32,7 @@ import dev.ebb.worker.task.WorkerMetrics;
 import dev.ebb.worker.topic.TopicService;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,7 @@ public final class Worker implements AutoCloseable {
   private final CutService cutService;
   private final WorkerTopicService topicService;
   private final Rollout rollout;
+  private final Watchdog watchdog;
   private final Cancellable reporting;
   private final Cancellable isolationCheck;
   private @Nullable Cancellable nextTick;
@@ -84,6 +86,8 @@ public final class Worker implements AutoCloseable {
     reporting = new AlignedTimer(loop, REPORT_INTERVAL, this::publishReport);
     rollout = new Rollout(services, table, topicService::updateTopics);
     rollout.followDeployment();
+    watchdog =
+        new Watchdog(environment, control, taskServices.scheduler().getCores().getRunningTasks());
     startTicksUnlessStandby();
     control.addListener(new ControlListener());
     control.getDeployment().listTasks().forEach(table::reconcile);
@@ -113,6 +117,7 @@ public final class Worker implements AutoCloseable {
     }
     reporting.cancel();
     isolationCheck.cancel();
+    watchdog.close();
     rollout.close();
     topicService.close();
     table.close();
@@ -171,6 +176,7 @@ public final class Worker implements AutoCloseable {
   /** A standby has no tasks, and an incarnation never becomes one again. */
   private void startTicksUnlessStandby() {
     if (nextTick == null && control.getSelf().status() != Member.Status.STANDBY) {
+      watchdog.recordTick();
       nextTick = loop.schedule(control.getFlushInterval(), this::tick);
     }
   }
@@ -187,6 +193,7 @@ public final class Worker implements AutoCloseable {
 
   private void tick() {
     nextTick = loop.schedule(control.getFlushInterval(), this::tick);
+    watchdog.recordTick();
     table.tick();
     services.taskServices().startRound();
     handoffs.tick();
@@ -210,13 +217,15 @@ public final class Worker implements AutoCloseable {
 
   /** The error may have interrupted any update, so nothing but the report follows it. */
   private void reportCrash(TaskId task, Error error) {
-    crash = new IllegalStateException(task + " failed with " + error, error);
-    // The command fences this worker, and that ends the process.
-    var _ =
-        control.submit(
-            new Command.RecordCrash(
-                task, control.getSelf().getIncarnation(), error.getClass().getName()));
-    loop.schedule(CRASH_REPORT_TIMEOUT, this::throwIfCrashed);
+    var failure =
+        CallFailure.ofError(
+            task, Objects.requireNonNull(table.getTask(task)).getCallGuard(), error);
+    // The command fences this worker. That ends the process, unless the JVM has had no error.
+    var _ = control.submit(failure.createCommand(control.getSelf().getIncarnation()));
+    if (!(error instanceof OutputLimit.ExceededError)) {
+      crash = new IllegalStateException(task + " failed with " + error, error);
+      loop.schedule(CRASH_REPORT_TIMEOUT, this::throwIfCrashed);
+    }
     close();
   }
 

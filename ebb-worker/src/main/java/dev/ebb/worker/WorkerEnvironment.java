@@ -6,6 +6,7 @@ import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.worker.topic.BatchDecoder;
+import java.time.Duration;
 import java.util.function.Supplier;
 
 /**
@@ -15,6 +16,8 @@ import java.util.function.Supplier;
  * @param cpuTime the CPU time so far; called only on the loop
  * @param relayThresholdScale multiplies the worker count from which handoffs are relayed; it is 1
  *     except in simulations, which lower it to use relays in small clusters
+ * @param watchdogLoop another loop than {@code loop}, which runs no user code
+ * @param recordTimeout the longest call of user code
  */
 public record WorkerEnvironment(
     EventLoop loop,
@@ -24,4 +27,6 @@ public record WorkerEnvironment(
     BatchDecoder batchDecoder,
     long cacheBytes,
     Supplier<CpuTime> cpuTime,
-    double relayThresholdScale) {}
+    double relayThresholdScale,
+    EventLoop watchdogLoop,
+    Duration recordTimeout) {}

@@ -57,6 +57,11 @@ final class CampaignCommand implements Callable<Integer> {
       description = "Take backups among the faults, and restore and check each at the end.")
   private boolean hasBackups;
 
+  @Option(
+      names = "--failing-records",
+      description = "Make some records slow, endless, or exhaust the stack or the heap.")
+  private boolean hasFailingRecords;
+
   @Option(names = "--min-workers", paramLabel = "N", description = "The fewest workers.")
   private int minWorkerCount = 3;
 
@@ -97,12 +102,16 @@ final class CampaignCommand implements Callable<Integer> {
     if (Files.exists(directory)) {
       throw new IllegalArgumentException("--data " + directory + " already exists");
     }
+    if (hasFailingRecords && hasBackups) {
+      throw new IllegalArgumentException("--failing-records excludes --backups");
+    }
     var cluster =
         new Cluster(
             Path.of(System.getProperty("ebb.home", ".")),
             Files.createDirectories(directory).toAbsolutePath(),
             new ClusterSize(
-                minWorkerCount, maxWorkerCount, hasDedicatedCoordinators || hasCoordinatorOutage));
+                minWorkerCount, maxWorkerCount, hasDedicatedCoordinators || hasCoordinatorOutage),
+            hasFailingRecords);
     Path historyFile = directory.resolve("history.jsonl");
     try (var history = new History(historyFile)) {
       cluster.startNodes();

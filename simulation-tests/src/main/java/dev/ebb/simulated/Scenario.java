@@ -62,6 +62,10 @@ final class Scenario {
       new DivergenceScenario(simulation, config).runWithDivergenceBeforeHandover();
       return;
     }
+    if (kind == 2) {
+      new FailingRecordScenario(simulation, config).runAndVerify();
+      return;
+    }
     Workload workload = drawWorkload(random);
     var scenario = new Scenario(simulation, config, workload);
     scenario.runSchedules();
@@ -99,6 +103,16 @@ final class Scenario {
 
   SimulatedCluster getCluster() {
     return cluster;
+  }
+
+  Faults getFaults() {
+    return faults;
+  }
+
+  /** Runs one schedule, after a random time without new faults. */
+  void runSchedule(Schedules.Kind kind) {
+    simulation.runFor(chooser.drawDuration(200, 5000));
+    schedules.runSchedule(kind);
   }
 
   /** Ends the faults and the input. All outputs must then arrive, and read the same again. */
@@ -161,8 +175,7 @@ final class Scenario {
     slowDownEnvironment();
     // The longer runs reach merges, repairs and the reuse of segment files.
     for (int count = simulation.getRandom().nextInt(10) == 0 ? 12 : 4; count > 0; count--) {
-      simulation.runFor(chooser.drawDuration(200, 5000));
-      schedules.runSchedule(schedules.drawKind());
+      runSchedule(schedules.drawKind());
     }
     simulation.runFor(chooser.drawDuration(1000, 6000));
   }

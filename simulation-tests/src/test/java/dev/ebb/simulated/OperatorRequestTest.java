@@ -128,16 +128,13 @@ class OperatorRequestTest {
     impureFilter =
         number -> {
           if (number == fatalNumber) {
-            throw new StackOverflowError();
+            throw new OutOfMemoryError();
           }
           return true;
         };
 
-    List<String> tasks =
-        waitForNames("(task-[-\\d]+) on .*crashed its worker 2 times.*StackOverflow");
-    assertThat(crashes)
-        .hasSize(2)
-        .allMatch(crash -> crash.getCause() instanceof StackOverflowError);
+    List<String> tasks = waitForNames("(task-[-\\d]+) on .*stage 'impure'.*OutOfMemory");
+    assertThat(crashes).hasSize(2).allMatch(crash -> crash.getCause() instanceof OutOfMemoryError);
     ClusterStatus.Tasks counts = cluster.findStatus().orElseThrow().tasks();
     assertThat(counts.running()).isEqualTo(counts.total() - 1);
 

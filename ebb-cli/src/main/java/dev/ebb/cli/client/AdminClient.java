@@ -77,6 +77,10 @@ public final class AdminClient implements AutoCloseable {
     post("/resume", Map.of("task", task, "accept", waiver.name()));
   }
 
+  public void skipRecord(String task) throws IOException, InterruptedException {
+    post("/skip", Map.of("task", task));
+  }
+
   public void acceptLoss(String log) throws IOException, InterruptedException {
     post("/accept-loss", Map.of("log", log));
   }

@@ -12,6 +12,7 @@ import dev.ebb.cli.options.Failures;
 import dev.ebb.cli.options.MemoryOptions;
 import dev.ebb.cli.options.PipelineOptions;
 import dev.ebb.cli.options.Ports;
+import dev.ebb.cli.options.RecordTimeoutOption;
 import dev.ebb.cli.options.ScalingOptions;
 import dev.ebb.cli.options.ScalingOptions.WorkerRange;
 import dev.ebb.cli.options.StoreOptions;
@@ -93,6 +94,11 @@ public final class LocalCommand implements Callable<Integer> {
   private @Nullable CpuSet cpuSet;
 
   @Mixin private MemoryOptions memoryOptions;
+
+  @Mixin
+  @SuppressWarnings("UnusedVariable") // The nodes get it as given.
+  private RecordTimeoutOption recordTimeout;
+
   @Mixin private StoreOptions storeOptions;
   @Mixin private CredentialsOption security;
 

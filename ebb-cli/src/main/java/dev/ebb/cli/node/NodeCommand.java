@@ -9,6 +9,7 @@ import dev.ebb.cli.options.DataDirectoryLock;
 import dev.ebb.cli.options.Failures;
 import dev.ebb.cli.options.MemoryOptions;
 import dev.ebb.cli.options.PipelineOptions;
+import dev.ebb.cli.options.RecordTimeoutOption;
 import dev.ebb.cli.options.ScalingOptions;
 import dev.ebb.cli.options.ScalingOptions.WorkerRange;
 import dev.ebb.cli.options.StoreOptions;
@@ -46,6 +47,7 @@ public final class NodeCommand implements Callable<Integer> {
   private static final int DEFAULT_MAX_WORKERS = 16;
 
   @Mixin private NodeOptions options = new NodeOptions();
+  @Mixin private RecordTimeoutOption recordTimeout = new RecordTimeoutOption();
   @Mixin private MemoryOptions memoryOptions = new MemoryOptions();
   @Mixin private StoreOptions storeOptions = new StoreOptions();
   @Mixin private PipelineOptions pipelineOptions = new PipelineOptions();
@@ -90,7 +92,13 @@ public final class NodeCommand implements Callable<Integer> {
       startHttpServer(replicaLoop, network, store);
       WorkerRole workerRole =
           options.hasRole(Role.WORKER)
-              ? new WorkerRole(options, network, store, memoryOptions.getCacheBytes(1))
+              ? new WorkerRole(
+                  options,
+                  network,
+                  store,
+                  memoryOptions.getCacheBytes(1),
+                  replicaLoop,
+                  recordTimeout.getTimeout())
               : null;
       Coordinator coordinator =
           options.hasRole(Role.COORDINATOR)

@@ -5,6 +5,7 @@ import dev.ebb.cluster.Address;
 import dev.ebb.cluster.control.ControlMessage;
 import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.control.CoordinatorClient;
+import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.system.ConfigurationException;
@@ -40,7 +41,13 @@ final class WorkerRole {
   private final WorkerEnvironment environment;
   private @Nullable PipelineVersions versions;
 
-  WorkerRole(NodeOptions options, Network network, ObjectStore store, long cacheBytes)
+  WorkerRole(
+      NodeOptions options,
+      Network network,
+      ObjectStore store,
+      long cacheBytes,
+      EventLoop watchdogLoop,
+      Duration recordTimeout)
       throws IOException {
     this.options = options;
     gateway =
@@ -55,7 +62,9 @@ final class WorkerRole {
             gateway.getBatchDecoder(),
             cacheBytes,
             new ServingCpuClock()::getCpuTime,
-            /* relayThresholdScale= */ 1);
+            /* relayThresholdScale= */ 1,
+            watchdogLoop,
+            recordTimeout);
   }
 
   WorkerEnvironment getEnvironment() {

@@ -84,4 +84,7 @@ public sealed interface ControlMessage {
 
   /** Asks the owner of {@code task} in {@code epoch} to migrate it. */
   record Migrate(TaskId task, int epoch, Incarnation target) implements ControlMessage {}
+
+  /** Replaces the heartbeat while a worker's loop is blocked in the user code of {@code call}. */
+  record Blocked(String call) implements ControlMessage {}
 }

@@ -5,6 +5,7 @@ import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.catalog.CatalogAnswer;
 import dev.ebb.cluster.catalog.CatalogClient;
 import dev.ebb.cluster.catalog.CatalogQuery;
+import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.metadata.Candidate;
 import dev.ebb.cluster.metadata.ClusterDescription;
 import dev.ebb.cluster.metadata.Deployment;
@@ -53,6 +54,9 @@ public interface ControlPlane extends MetadataClient, CatalogClient {
 
   /** Probes {@code peer}, and tells the leader for as long as it does not answer. */
   void suspectPeer(Incarnation peer);
+
+  /** Opens another session of this incarnation. Call it on {@code otherLoop}. */
+  WatchdogSession openWatchdogSession(EventLoop otherLoop);
 
   void addListener(Listener listener);
 

@@ -50,6 +50,8 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
   private static final int MAX_SAMPLED_WORKERS = 16;
 
   private final NodeDescriptor descriptor;
+  private final Network network;
+  private final List<Address> coordinators;
   private final LeaderConnection leader;
   private final PeerProber prober;
   private final SortedMap<NodeId, Member> members = new TreeMap<>();
@@ -69,6 +71,8 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
   private CoordinatorClient(
       EventLoop loop, Network network, List<Address> coordinators, NodeDescriptor descriptor) {
     this.descriptor = descriptor;
+    this.network = network;
+    this.coordinators = coordinators;
     this.leader =
         new LeaderConnection(
             loop, network, coordinators, descriptor.incarnation(), this::handleMessage);
@@ -212,6 +216,11 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
   @Override
   public void suspectPeer(Incarnation peer) {
     prober.probe(peer);
+  }
+
+  @Override
+  public WatchdogSession openWatchdogSession(EventLoop otherLoop) {
+    return new WatchdogSession(otherLoop, network, coordinators, descriptor.incarnation());
   }
 
   @Override

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,16 @@ public interface EventLoop extends Executor {
    */
   default void runInParallel(List<? extends Runnable> actions) {
     actions.forEach(Runnable::run);
+  }
+
+  /** Runs {@code action} on a stack that is many times the usual size, and waits for it. */
+  default void runOnLargeStack(Runnable action) {
+    action.run();
+  }
+
+  /** Returns a function, for any thread, that gives the calling thread's stack at that time. */
+  default Supplier<StackTraceElement[]> getStackSampler() {
+    return () -> new StackTraceElement[0];
   }
 
   /** Blocks the caller, which must be offloaded work, for up to {@code duration}. */

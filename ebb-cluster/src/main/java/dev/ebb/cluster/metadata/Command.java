@@ -4,6 +4,7 @@ import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.catalog.CatalogChange;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,4 +130,31 @@ public sealed interface Command {
 
   /** Grants {@link Waiver#LOSS} to each task whose recovery would read {@code writer}'s log. */
   record AcceptLoss(Incarnation writer) implements Command {}
+
+  /**
+   * Like {@link RecordCrash}, for a failure within a call of user code. It also counts if {@code
+   * owner} is fenced already, since a full heap or an endless call may have silenced it.
+   *
+   * @param recordsToSkip the skips that {@code owner} had not completed for the task
+   */
+  record RecordFailedCall(
+      TaskId task,
+      Incarnation owner,
+      String error,
+      FailedRecord record,
+      Action action,
+      List<FailedRecord> recordsToSkip)
+      implements Command {
+    /** What becomes of the task. */
+    public enum Action {
+      /** It recovers, unless it has crashed before. */
+      RETRY,
+      STOP,
+      /** It recovers, and the record becomes a dead letter. */
+      SKIP
+    }
+  }
+
+  /** Resumes a stopped task, and turns the record that stopped it into a dead letter. */
+  record SkipRecord(TaskId task) implements Command {}
 }

@@ -1,35 +1,74 @@
 package dev.ebb.cluster.metadata;
 
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What has gone wrong with a task lately, and what the operator has accepted.
  *
  * @param crashCount the workers that ended with a JVM error while they ran the task
  * @param lastError the latest of those errors, or an empty string
+ * @param failedRecord the record that caused {@code lastError}, if it is known
+ * @param recordsToSkip the records that the next recovery turns into dead letters
  */
-public record TaskFaults(int crashCount, String lastError, Waiver waiver) {
+public record TaskFaults(
+    int crashCount,
+    String lastError,
+    Waiver waiver,
+    @Nullable FailedRecord failedRecord,
+    List<FailedRecord> recordsToSkip) {
   public static final TaskFaults NONE = new TaskFaults(0, "", Waiver.NONE);
 
   /** The first crash may have had another cause. The second is a replay on a new JVM. */
   private static final int MAX_CRASH_COUNT = 2;
+
+  public TaskFaults(int crashCount, String lastError, Waiver waiver) {
+    this(crashCount, lastError, waiver, null, List.of());
+  }
 
   /** Returns whether the task must not run until an operator resumes it. */
   public boolean isCrashLimitReached() {
     return crashCount >= MAX_CRASH_COUNT;
   }
 
-  public TaskFaults addCrash(String error) {
-    return new TaskFaults(crashCount + 1, error, waiver);
+  public TaskFaults addCrash(String error, @Nullable FailedRecord cause) {
+    return new TaskFaults(crashCount + 1, error, waiver, cause, recordsToSkip);
+  }
+
+  /** Returns the faults of a task that gets no second attempt. */
+  public TaskFaults reachCrashLimit() {
+    return new TaskFaults(MAX_CRASH_COUNT, lastError, waiver, failedRecord, recordsToSkip);
   }
 
   public TaskFaults clearCrashes() {
-    return new TaskFaults(0, "", waiver);
+    return new TaskFaults(0, "", waiver, null, recordsToSkip);
   }
 
-  public TaskFaults clearWaiver() {
-    return new TaskFaults(crashCount, lastError, Waiver.NONE);
+  public TaskFaults skipFailedRecord() {
+    return failedRecord == null
+        ? this
+        : new TaskFaults(0, lastError, waiver, null, recordsToSkip)
+            .addRecordsToSkip(List.of(failedRecord));
+  }
+
+  public TaskFaults addRecordsToSkip(List<FailedRecord> records) {
+    return new TaskFaults(
+        crashCount,
+        lastError,
+        waiver,
+        failedRecord,
+        Stream.concat(recordsToSkip.stream(), records.stream()).toList());
+  }
+
+  /** Drops the operator's decisions, which apply to one recovery. */
+  public TaskFaults clearDecisions() {
+    return new TaskFaults(crashCount, lastError, Waiver.NONE, failedRecord, List.of());
   }
 
   public TaskFaults addWaiver(Waiver granted) {
-    return waiver.includes(granted) ? this : new TaskFaults(crashCount, lastError, granted);
+    return waiver.includes(granted)
+        ? this
+        : new TaskFaults(crashCount, lastError, granted, failedRecord, recordsToSkip);
   }
 }

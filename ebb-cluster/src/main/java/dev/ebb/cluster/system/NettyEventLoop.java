@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -36,6 +37,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   /** The class of the connecting channels that {@link #getNettyLoop} can serve. */
   public static final Class<? extends SocketChannel> CHANNEL_CLASS = EpollSocketChannel.class;
 
+  private static final long LARGE_STACK_BYTES = 256 << 20;
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
 
   private final MeteredIoLoop nettyLoop;
@@ -153,6 +155,25 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     }
     actions.getFirst().run();
     CompletableFuture.allOf(others).join();
+  }
+
+  @Override
+  public void runOnLargeStack(Runnable action) {
+    try {
+      CompletableFuture.runAsync(
+              action, Thread.ofPlatform().daemon().stackSize(LARGE_STACK_BYTES)::start)
+          .join();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof Error error) {
+        throw error;
+      }
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+
+  @Override
+  public Supplier<StackTraceElement[]> getStackSampler() {
+    return Thread.currentThread()::getStackTrace;
   }
 
   @Override

@@ -23,13 +23,18 @@ import dev.ebb.cluster.metadata.Member;
 import dev.ebb.log.LogDirectory;
 import dev.ebb.planner.RateHistory;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster's metadata. The same commands in the same order give the same state. */
 public final class ClusterState {
   private static final VersionedCodec<Snapshot> SNAPSHOT_CODEC =
-      new VersionedCodec<>("coordinator snapshot", 7, Codecs.ofRecord(Snapshot.class));
+      new VersionedCodec<>(
+          "coordinator snapshot",
+          8,
+          Codecs.ofRecord(Snapshot.class),
+          Map.of(7, Version7Snapshot::decode));
 
   private final Membership membership;
   private final LogDirectory logs;
@@ -148,6 +153,8 @@ public final class ClusterState {
       case Command.ReleaseWorker release -> releaseWorker(release.node());
       case Command.SetWorkerCount change -> setWorkerCount(change.workerCount());
       case Command.RecordCrash crash -> ownerships.recordCrash(crash);
+      case Command.RecordFailedCall call -> ownerships.recordFailedCall(call);
+      case Command.SkipRecord skip -> ownerships.skipRecord(skip.task());
       case Command.ResumeTask resume -> ownerships.resume(resume);
       case Command.AcceptLoss accept -> ownerships.acceptLoss(accept.writer());
       case RecordUsage totals -> recordUsage(totals);

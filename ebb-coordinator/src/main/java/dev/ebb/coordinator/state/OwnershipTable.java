@@ -186,16 +186,45 @@ public final class OwnershipTable {
     // An input that crashed a worker may not be logged. Its retry can follow the first checkpoint.
     boolean isFirstOnOwner = record.ranges().size() > 1;
     replace(
-        record, isFirstOnOwner ? committed.withFaults(record.faults().clearWaiver()) : committed);
+        record,
+        isFirstOnOwner ? committed.withFaults(record.faults().clearDecisions()) : committed);
     return ACCEPTED;
   }
 
   Outcome recordCrash(Command.RecordCrash command) {
     Ownership record = records.get(command.task());
     if (record != null && !membership.isFenced(command.owner())) {
-      insert(record.withFaults(record.faults().addCrash(command.error())));
+      insert(record.withFaults(record.faults().addCrash(command.error(), null)));
     }
     return membership.setStatus(command.owner(), Member.Status.FENCED);
+  }
+
+  Outcome recordFailedCall(Command.RecordFailedCall command) {
+    Ownership record = records.get(command.task());
+    // The error names the incarnation, so an equal one is a repeat of this command.
+    if (record != null && !record.faults().lastError().equals(command.error())) {
+      TaskFaults faults = record.faults().addCrash(command.error(), command.record());
+      if (faults.recordsToSkip().isEmpty()) {
+        faults = faults.addRecordsToSkip(command.recordsToSkip());
+      }
+      insert(
+          record.withFaults(
+              switch (command.action()) {
+                case RETRY -> faults;
+                case STOP -> faults.reachCrashLimit();
+                case SKIP -> faults.skipFailedRecord();
+              }));
+    }
+    return membership.setStatus(command.owner(), Member.Status.FENCED);
+  }
+
+  Outcome skipRecord(TaskId task) {
+    Ownership record = records.get(task);
+    if (record == null) {
+      return reject(task + " is not in the deployment");
+    }
+    insert(record.withFaults(record.faults().skipFailedRecord()));
+    return ACCEPTED;
   }
 
   Outcome resume(Command.ResumeTask command) {

@@ -7,6 +7,7 @@ import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.worker.operator.SkippedCall;
 import java.util.List;
 
 /**
@@ -23,15 +24,20 @@ public record LogRecord(List<Block> blocks, List<Checksums> checksums) {
    *
    * @param isLegacy whether release 0.1.0 ran the block, so that a replay must follow its semantics
    */
-  public record Checksums(long blockNumber, int version, int[] values, boolean isLegacy) {
-    public Checksums(long blockNumber, int version, int[] values) {
-      this(blockNumber, version, values, /* isLegacy= */ false);
+  public record Checksums(
+      long blockNumber,
+      int version,
+      int[] values,
+      List<SkippedCall> skippedCalls,
+      boolean isLegacy) {
+    public Checksums(long blockNumber, int version, int[] values, List<SkippedCall> skippedCalls) {
+      this(blockNumber, version, values, skippedCalls, /* isLegacy= */ false);
     }
   }
 
   private record LegacyChecksums(long blockNumber, int version, int[] values) {
     Checksums upgrade() {
-      return new Checksums(blockNumber, version, values, /* isLegacy= */ true);
+      return new Checksums(blockNumber, version, values, List.of(), /* isLegacy= */ true);
     }
   }
 

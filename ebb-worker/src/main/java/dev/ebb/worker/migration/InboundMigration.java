@@ -114,6 +114,7 @@ final class InboundMigration {
           filledStore.activate();
           var task =
               new Task(offer.task(), worker.taskServices(), filledStore, handover.snapshot());
+          task.getCallGuard().addRecordsToSkip(handover.recordsToSkip());
           table.add(new OwnedTask(task, offer.epoch() + 1, handover.checkpoint()));
           task.resume();
           connection.send(new MigrationMessage.Resumed());

@@ -6,6 +6,7 @@ import dev.ebb.cluster.Address;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.Protocol;
+import dev.ebb.cluster.metadata.FailedRecord;
 import dev.ebb.state.RunFile;
 import dev.ebb.worker.format.TaskSnapshot;
 import dev.ebb.worker.task.WarmUp;
@@ -40,7 +41,11 @@ sealed interface MigrationMessage {
   /**
    * The rest of the frozen task. The source's log holds all its blocks below {@code logEndIndex}.
    */
-  record Handover(TaskSnapshot snapshot, @Nullable String checkpoint, long logEndIndex)
+  record Handover(
+      TaskSnapshot snapshot,
+      @Nullable String checkpoint,
+      long logEndIndex,
+      List<FailedRecord> recordsToSkip)
       implements MigrationMessage {}
 
   /** Lets an idle target compile the task's code during the copy. It is not answered. */

@@ -305,7 +305,12 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
           if (step == Step.FROZEN) {
             step = Step.HANDED_OVER;
             handoverNanos = worker.loop().getNanoTime();
-            send(new MigrationMessage.Handover(snapshot, owned.getCheckpoint(), logEndIndex));
+            send(
+                new MigrationMessage.Handover(
+                    snapshot,
+                    owned.getCheckpoint(),
+                    logEndIndex,
+                    task.getCallGuard().listRecordsToSkip()));
           }
         });
   }

@@ -4,9 +4,9 @@ import dev.ebb.api.KeyType;
 import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.Stage;
-import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.codec.LegacyReplay;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.worker.deploy.Edge;
 import dev.ebb.worker.deploy.Topology;
@@ -18,6 +18,7 @@ import dev.ebb.worker.topic.SourceReport;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,7 @@ final class ChainContext {
   /** Receives each key that a selector returns, with the selector's edge. */
   @Nullable BiConsumer<Edge, Object> keyObserver;
 
+  CallGuard guard = new CallGuard(Runnable::run);
   final ShardSelector shardSelector = new ShardSelector();
   long blockNumber;
   long timeMs;
@@ -81,6 +83,41 @@ final class ChainContext {
     if (sources != null && !isSpeculative) {
       sources.applyReport(sourceReport, timeMs);
     }
+  }
+
+  /** Throws an exception if the call that {@code site} is about to make must be skipped. */
+  void checkCall(CallSite site) {
+    if (guard.hasSkips()) {
+      guard.checkCall(site, isSpeculative);
+    }
+  }
+
+  /**
+   * Undoes the call of {@code site}, and makes it again through {@code retry} unless it has no
+   * effect.
+   */
+  void handleOverflow(CallSite site, StackOverflowError overflow, Runnable retry) {
+    if (CallGuard.hasInterruptedEngine(overflow)) {
+      throw overflow;
+    }
+    site.abortCall();
+    if (!isSpeculative) {
+      // The retry may run on another thread, which lacks this one's scoped values.
+      guard.retryCall(
+          site,
+          overflow,
+          () ->
+              callInBlockScope(
+                  () -> {
+                    retry.run();
+                    return true;
+                  }));
+    }
+  }
+
+  /** Runs {@code step} with the semantics of the release that first ran the current block. */
+  <T> T callInBlockScope(Supplier<T> step) {
+    return isLegacyBlock ? LegacyReplay.call(step) : step.get();
   }
 
   Edge getEdge(int id) {
@@ -141,13 +178,7 @@ final class ChainContext {
       Codec<Object> codec,
       Throwable cause,
       CRC32C checksum) {
-    Message original =
-        record instanceof Message message
-            ? message
-            : new Message(
-                key == null ? null : Bytes.encodeUtf8(key.toString()),
-                encodeOrDescribe(record, codec));
-    sendDeadLetter(stage, original, cause, checksum);
+    sendDeadLetter(stage, new Call(stage.name(), key, record, codec).toMessage(), cause, checksum);
   }
 
   /** Writes a record whose stage or link this version lacks to the dead-letter topic. */
@@ -166,15 +197,6 @@ final class ChainContext {
             null,
             null);
     output.appendMessage(Pipeline.DEAD_LETTER_TOPIC, timestampMs, scratch);
-  }
-
-  private static Bytes encodeOrDescribe(Object record, Codec<Object> codec) {
-    try {
-      return Bytes.wrap(codec.toByteArray(record));
-    } catch (RuntimeException e) {
-      // The codec may be what failed, and the record must still be kept.
-      return Bytes.encodeUtf8(record.toString());
-    }
   }
 
   private long encodeMessage(

@@ -5,7 +5,6 @@ import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
-import dev.ebb.api.codec.LegacyReplay;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.TaskProgress;
 import dev.ebb.cluster.metadata.Layout;
@@ -39,6 +38,7 @@ public final class ChainExecutor {
   private final Operator[] operators;
   private final Map<Integer, Operator> operatorsByStage = new HashMap<>();
   private final @Nullable HandoffReader[] readersByLink;
+  private final List<Router> routers = new ArrayList<>();
   private final boolean isSource;
   private final @Nullable ParsePrefix prefix;
   private final Decoder decoder = new Decoder(Bytes.EMPTY);
@@ -87,7 +87,8 @@ public final class ChainExecutor {
             new HandoffReader(chain, edge, target, links.get(linkIndex).records());
       }
       if (upstream != null) {
-        upstream.addRouter(edge.input().tag(), new Router(chain, edge, target, upstream.checksum));
+        routers.add(new Router(chain, edge, target, upstream.checksum));
+        upstream.addRouter(edge.input().tag(), routers.getLast());
       }
     }
     isSource = topology.getChain(chain.task).isSource();
@@ -97,6 +98,11 @@ public final class ChainExecutor {
 
   public Topology getTopology() {
     return chain.topology;
+  }
+
+  /** Sets the task's guard, which outlives its executors. */
+  public void setCallGuard(CallGuard guard) {
+    chain.guard = guard;
   }
 
   /** Passes each key that a selector returns to {@code observer}, with the selector's edge. */
@@ -111,7 +117,7 @@ public final class ChainExecutor {
 
   /** Calls {@code step} with the codecs and formats of the release that first ran the block. */
   public <T> T callInBlock(Supplier<T> step) {
-    return chain.isLegacyBlock ? LegacyReplay.call(step) : step.get();
+    return chain.callInBlockScope(step);
   }
 
   /** Starts a block. A {@link #drain} must precede its first input, so that time passes first. */
@@ -121,6 +127,13 @@ public final class ChainExecutor {
     chain.timerClockMs = timeMs;
     for (Operator operator : operators) {
       operator.beginBlock();
+    }
+
+    routers.forEach(Router::beginBlock);
+    for (HandoffReader reader : readersByLink) {
+      if (reader != null) {
+        reader.beginBlock();
+      }
     }
   }
 
@@ -138,8 +151,7 @@ public final class ChainExecutor {
       chain.rejectOrphanedRecord(REMOVED_SOURCE_NAME, message);
       return;
     }
-    operators[0].emit(message);
-    operators[0].routeAtNextDrain();
+    operators[0].addMessage(message);
   }
 
   /** Returns null unless the chain starts with stages whose outputs can replace its inputs. */
@@ -169,7 +181,11 @@ public final class ChainExecutor {
       if (HandoffHeader.isWatermark(header)) {
         reader.readWatermark(decoder);
       } else {
-        reader.readRecord(decoder, senderVersion);
+        reader.readRecord(
+            encoded.array(),
+            encoded.offset() + encoded.length() - decoder.getRemaining(),
+            decoder.getRemaining(),
+            senderVersion);
       }
     } catch (Exception | AssertionError e) {
       reader.getTarget().rejectInput(encoded, e);

@@ -1,7 +1,9 @@
 package dev.ebb.worker.operator;
 
 import dev.ebb.api.KeyType;
+import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.cluster.metadata.SchemaHistory;
 import dev.ebb.worker.deploy.Edge;
@@ -12,7 +14,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the handoffs of one link, and gives them to the stage that reads it. */
-final class HandoffReader {
+final class HandoffReader implements CallSite {
   private final ChainContext chain;
   private final Edge edge;
   private final Operator target;
@@ -21,6 +23,13 @@ final class HandoffReader {
   private final Codec<Object> codec;
   private final int version;
   private final HistoryDecoder<Object> earlierRecords;
+  private final Decoder decoder = new Decoder(Bytes.EMPTY);
+  private long callNumber;
+
+  // The current record.
+  private byte[] array = new byte[0];
+  private int offset;
+  private int length;
 
   HandoffReader(ChainContext chain, Edge edge, Operator target, SchemaHistory history) {
     this.chain = chain;
@@ -37,7 +46,45 @@ final class HandoffReader {
     return target;
   }
 
-  void readRecord(Decoder decoder, int senderVersion) {
+  @Override
+  public int getSiteId() {
+    return Kind.HANDOFF_READER.getSiteId(edge.id());
+  }
+
+  @Override
+  public long getCallNumber() {
+    return callNumber;
+  }
+
+  @Override
+  public Call describeCall() {
+    return new Call(edge.target().name(), null, new Bytes(array, offset, length), Codecs.BYTES);
+  }
+
+  void beginBlock() {
+    callNumber = 0;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  void readRecord(byte[] source, int sourceOffset, int sourceLength, int senderVersion) {
+    if (array != source) {
+      array = source; // The store costs a write barrier.
+    }
+    offset = sourceOffset;
+    length = sourceLength;
+    chain.guard.enterSite(this);
+    try {
+      decodeRecord(senderVersion);
+    } catch (StackOverflowError e) {
+      chain.handleOverflow(this, e, () -> decodeRecord(senderVersion));
+    } finally {
+      callNumber++;
+    }
+  }
+
+  private void decodeRecord(int senderVersion) {
+    chain.checkCall(this);
+    decoder.reset(array, offset, length);
     // Selecting a key again costs less than sending and logging it.
     Object key = keyType == null || keySelector != null ? null : keyType.codec().decode(decoder);
     Object record =
@@ -55,10 +102,10 @@ final class HandoffReader {
     target.getInputs().add(record, key == null ? BatchKeys.NO_KEY : chain.getKeys().add(key), edge);
   }
 
-  void readWatermark(Decoder decoder) {
+  void readWatermark(Decoder handoff) {
     // An earlier version may have used event time where this one does not.
     if (target.watermark != null) {
-      target.watermark.offerHandoff(edge, decoder);
+      target.watermark.offerHandoff(edge, handoff);
     }
   }
 

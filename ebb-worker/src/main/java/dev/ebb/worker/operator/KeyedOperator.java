@@ -6,6 +6,7 @@ import dev.ebb.api.Message;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link KeyedProcessFunction} on records and timers. */
 sealed class KeyedOperator extends Operator implements KeyedContext<Object, Object>
@@ -33,6 +35,7 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
   private final StageTimers timers;
   private List<StageTimers.Wakeup> wakeups = List.of();
   private int nextWakeupIndex;
+  private int prefetchIndex = -1;
 
   KeyedOperator(ChainContext chain, Stage stage, Stage.KeyedProcess process) {
     super(chain, stage);
@@ -61,15 +64,27 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
       boolean hasOwnEntries = state.hasOwnEntries();
       for (int index = 0; index < batch.size(); index++) {
         keys.select(batch.getKeyIndex(index));
+        prefetchIndex = index;
         function.prefetchState(batch.getRecord(index), state);
         if (hasOwnEntries) {
           state.prefetchOwnEntries();
         }
       }
-    } catch (Exception | AssertionError ignored) {
+    } catch (Exception | AssertionError | StackOverflowError ignored) {
       // A hint must not change the outcome. If the record is at fault, its call fails too.
     }
+    prefetchIndex = -1;
     store.runPrefetches();
+  }
+
+  @Override
+  public @Nullable Call describeCall() {
+    if (nextWakeupIndex
+        < wakeups.size()) { // Without the time, which differs if the record that set the timer is
+      // retried.
+      return new Call(stage.name(), keys.get(nextWakeupIndex), "timer", Codecs.STRING);
+    }
+    return prefetchIndex < 0 ? super.describeCall() : describeInput(prefetchIndex);
   }
 
   @Override
@@ -83,8 +98,13 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
       if (wakeups.isEmpty() && !takeDueWakeups()) {
         return false;
       }
+      chain.guard.enterSite(this);
       while (nextWakeupIndex < wakeups.size()) {
-        fireNextTimer();
+        try {
+          fireNextTimer();
+        } catch (StackOverflowError e) {
+          chain.handleOverflow(this, e, this::fireNextTimer);
+        }
         if (shouldYield.getAsBoolean()) {
           return true;
         }
@@ -176,6 +196,7 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
 
   private void runTimer(long timeMs) {
     try {
+      chain.checkCall(this);
       function.onTimer(timeMs, this);
     } catch (Exception | AssertionError e) {
       abortCall();

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * One stage in one task. It calls user code on each record of a batch as a transaction, so that a
  * failed call leaves no trace, and then routes the outputs of the whole batch.
  */
-abstract class Operator implements Context<Object> {
+abstract class Operator implements Context<Object>, CallSite {
   private static final int RECORDS_PER_CLOCK_READ = 32;
 
   final ChainContext chain;
@@ -36,6 +36,7 @@ abstract class Operator implements Context<Object> {
   /** Null unless this stage or a later one uses event time. */
   @Nullable StageWatermark watermark;
 
+  private final OutputLimit outputLimit;
   private final OutputPort mainOutput = new OutputPort();
   private final Map<String, OutputPort> sideOutputs = new LinkedHashMap<>();
   private @Nullable RecordBatch inputs;
@@ -51,6 +52,7 @@ abstract class Operator implements Context<Object> {
   Operator(ChainContext chain, Stage stage) {
     this.chain = chain;
     this.stage = stage;
+    outputLimit = new OutputLimit(chain);
   }
 
   /** Calls the user's function, which may throw anything, and commits what it wrote. */
@@ -115,7 +117,8 @@ abstract class Operator implements Context<Object> {
       }
       return true;
     }
-    if (nextInputIndex == 0) {
+    chain.guard.enterSite(this);
+    if (nextInputIndex == 0 && !chain.guard.hasSkips()) {
       prepareBatch(batch);
     }
     while (nextInputIndex < batch.size()) {
@@ -135,9 +138,32 @@ abstract class Operator implements Context<Object> {
   /** Starts a call whose outputs carry the key at {@code newKeyIndex}. */
   final void beginCall(int newKeyIndex) {
     keyIndex = newKeyIndex;
+    outputLimit.beginCall();
   }
 
-  final long getCallNumber() {
+  @Override
+  public final int getSiteId() {
+    return Kind.STAGE.getSiteId(stage.index());
+  }
+
+  @Override
+  public @Nullable Call describeCall() {
+    return describeInput(nextInputIndex);
+  }
+
+  final @Nullable Call describeInput(int index) {
+    RecordBatch batch = inputs;
+    return batch == null || index >= batch.size()
+        ? null
+        : new Call(
+            stage.name(),
+            chain.findKey(batch.getKeyIndex(index)),
+            batch.getRecord(index),
+            chain.getEdge(batch.getEdgeId(index)).input().codec());
+  }
+
+  @Override
+  public final long getCallNumber() {
     return callNumber;
   }
 
@@ -146,11 +172,18 @@ abstract class Operator implements Context<Object> {
     dropRandom();
   }
 
-  final void abortCall() {
+  @Override
+  public final void abortCall() {
     chain.state.getStore().rollback();
     mainOutput.undoCall(callNumber);
     sideOutputs.values().forEach(port -> port.undoCall(callNumber));
     dropRandom();
+  }
+
+  /** Adds a record of the input topic to the outputs of its source stage. */
+  final void addMessage(Message message) {
+    mainOutput.add(message, BatchKeys.NO_KEY, callNumber);
+    routeAtNextDrain();
   }
 
   /** Has outputs that came from outside a call routed when it is this stage's turn. */
@@ -197,6 +230,7 @@ abstract class Operator implements Context<Object> {
   @Override
   public final void emit(Object record) {
     mainOutput.add(requireRecord(record), keyIndex, callNumber);
+    outputLimit.addRecord(record, mainOutput);
   }
 
   @Override
@@ -205,6 +239,7 @@ abstract class Operator implements Context<Object> {
     Object checked = requireRecord(record);
     if (port != null) {
       port.add(checked, keyIndex, callNumber);
+      outputLimit.addRecord(checked, port);
     }
   }
 
@@ -232,6 +267,7 @@ abstract class Operator implements Context<Object> {
   private void call(RecordBatch batch, int index) {
     beginCall(batch.getKeyIndex(index));
     try {
+      chain.checkCall(this);
       process(batch.getRecord(index), keyIndex);
     } catch (StateUnavailableException e) {
       abortCall();
@@ -243,6 +279,12 @@ abstract class Operator implements Context<Object> {
       abortCall();
       Codec<Object> codec = chain.getEdge(batch.getEdgeId(index)).input().codec();
       rejectInput(chain.findKey(keyIndex), batch.getRecord(index), codec, e);
+    } catch (StackOverflowError e) {
+      chain.handleOverflow(this, e, () -> call(batch, index));
+    } catch (OutOfMemoryError e) {
+      mainOutput.discardBatch(); // The report of the crash needs memory.
+      sideOutputs.clear();
+      throw e;
     }
   }
 

@@ -35,6 +35,15 @@ final class OutputPort {
     target.add(record, keyIndex);
   }
 
+  /** Returns null if no stage reads this output. */
+  @Nullable Codec<Object> findCodec() {
+    return routers.isEmpty() ? null : routers.getFirst().getCodec();
+  }
+
+  void discardBatch() {
+    batch = null;
+  }
+
   /** Drops what the call in progress has added. */
   void undoCall(long callNumber) {
     if (batch != null && callNumber == lastCallNumber) {

@@ -10,7 +10,7 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** Carries one task's records along one edge: by a queue within the task, or else by a handoff. */
-final class Router {
+final class Router implements CallSite {
   private final ChainContext chain;
   private final Edge edge;
   private final @Nullable Operator localTarget;
@@ -21,6 +21,9 @@ final class Router {
   private final int header;
   private final int targetChain;
   private final int shardCount;
+  private @Nullable RecordBatch currentBatch;
+  private int currentIndex;
+  private long firstCallNumber;
 
   /** {@code localTarget} is the edge's target in this task, or null if it is in another chain. */
   Router(ChainContext chain, Edge edge, @Nullable Operator localTarget, CRC32C checksum) {
@@ -40,18 +43,55 @@ final class Router {
     return codec;
   }
 
+  @Override
+  public int getSiteId() {
+    return Kind.ROUTER.getSiteId(edge.id());
+  }
+
+  @Override
+  public long getCallNumber() {
+    return firstCallNumber + currentIndex;
+  }
+
+  @Override
+  public @Nullable Call describeCall() {
+    RecordBatch batch = currentBatch;
+    return batch == null
+        ? null
+        : new Call(
+            edge.target().name(),
+            chain.findKey(batch.getKeyIndex(currentIndex)),
+            batch.getRecord(currentIndex),
+            codec);
+  }
+
+  void beginBlock() {
+    firstCallNumber = 0;
+  }
+
   void route(RecordBatch batch, boolean isLastReader) {
     if (localTarget != null && keySelector == null) {
       localTarget.addInputs(batch, edge, isLastReader);
       return;
     }
+    chain.guard.enterSite(this);
+    currentBatch = batch;
     for (int index = 0; index < batch.size(); index++) {
-      Object record = batch.getRecord(index);
-      try {
-        routeRecord(record, batch.getKeyIndex(index));
-      } catch (Exception | AssertionError e) {
-        chain.sendDeadLetter(edge.target(), null, record, codec, e, checksum);
-      }
+      currentIndex = index;
+      tryRouteRecord(batch.getRecord(index), batch.getKeyIndex(index));
+    }
+    currentBatch = null;
+    firstCallNumber += batch.size();
+  }
+
+  private void tryRouteRecord(Object record, int keyIndex) {
+    try {
+      chain.checkCall(this);
+      routeRecord(record, keyIndex);
+    } catch (Exception | AssertionError e) {
+      chain.sendDeadLetter(edge.target(), null, record, codec, e, checksum);
+    } catch (StackOverflowError e) {
+      chain.handleOverflow(this, e, () -> tryRouteRecord(record, keyIndex));
     }
   }
 

@@ -78,8 +78,10 @@ final class TaskRecovery implements AutoCloseable {
 
   String describeProgress() {
     if (isStoppedByCrashes()) {
-      return "it crashed its worker %d times, the last time with %s"
-          .formatted(faults.crashCount(), faults.lastError());
+      return "stopped until "
+          + (faults.failedRecord() == null ? "" : "'ebb skip', ")
+          + "'ebb resume' or a deploy: "
+          + faults.lastError();
     }
     if (manifestFailure != null) {
       return manifestFailure;
@@ -167,6 +169,7 @@ final class TaskRecovery implements AutoCloseable {
         store -> {
           store.activate();
           var task = new Task(route.task(), worker.taskServices(), store, manifest.snapshot());
+          task.getCallGuard().addRecordsToSkip(faults.recordsToSkip());
           loadedTask = task;
           loadMs = getElapsedMs();
           applyWaiver();

@@ -46,6 +46,7 @@ final class BlockRunner {
   private boolean isDrained;
   private boolean isWaitingForStore;
   private long recordCount;
+  private long blockStartNanos;
 
   /**
    * Creates a runner that needs {@link #setExecutor} before its first step.
@@ -70,13 +71,20 @@ final class BlockRunner {
   /** Call it between blocks. */
   void setExecutor(ChainExecutor replacement) {
     executor = replacement;
-    lookahead = new Lookahead(task.getId(), services, replacement.getTopology(), state);
+    lookahead =
+        new Lookahead(
+            task.getId(), services, replacement.getTopology(), state, task.getCallGuard());
     ParsePrefix prefix = replacement.findParsePrefix();
     compactor = prefix == null ? null : new BlockCompactor(prefix, inbox);
   }
 
   boolean isBetweenBlocks() {
     return reader == null;
+  }
+
+  /** Returns the time since the current block began. */
+  long getBlockAgeNanos() {
+    return services.loop().getNanoTime() - blockStartNanos;
   }
 
   boolean hasWork() {
@@ -178,8 +186,10 @@ final class BlockRunner {
     Block block = Objects.requireNonNull(inbox.peekUnprocessed());
     var created = new BlockReader(block, services.batchDecoder());
     reader = created;
+    blockStartNanos = services.loop().getNanoTime();
     isDrained = false;
     executor.setLegacyBlock(task.getReplay().isLegacyBlock(block));
+    task.getCallGuard().beginBlock(task.getReplay().findSkippedCalls(block));
     executor.beginBlock(block.number(), block.timeMs());
     if (compactor != null) {
       compactor.beginBlock(block);

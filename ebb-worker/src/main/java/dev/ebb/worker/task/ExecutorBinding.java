@@ -5,6 +5,7 @@ import dev.ebb.cluster.control.TaskProgress;
 import dev.ebb.worker.deploy.PipelineVersions;
 import dev.ebb.worker.deploy.Topology;
 import dev.ebb.worker.keyed.TaskState;
+import dev.ebb.worker.operator.CallGuard;
 import dev.ebb.worker.operator.ChainExecutor;
 import dev.ebb.worker.operator.ChainOutput;
 import dev.ebb.worker.operator.CombineBuffer;
@@ -20,6 +21,7 @@ final class ExecutorBinding {
   private final TaskId task;
   private final PipelineVersions versions;
   private final TaskState state;
+  private final CallGuard callGuard;
   private final ChainOutput output;
   private int coreIndex;
   private @Nullable ChainExecutor executor;
@@ -31,10 +33,12 @@ final class ExecutorBinding {
       TaskId task,
       TaskServices services,
       TaskState state,
+      CallGuard callGuard,
       ChainOutput output,
       List<CombineBuffer> combineBuffers) {
     this.task = task;
     this.state = state;
+    this.callGuard = callGuard;
     this.output = output;
     this.combineBuffers = combineBuffers;
     versions = services.versions();
@@ -62,6 +66,7 @@ final class ExecutorBinding {
   ChainExecutor bindVersion(int version) {
     Topology topology = Objects.requireNonNull(versions.findTopology(version, coreIndex));
     executor = new ChainExecutor(task, topology, state, output, takeSnapshot());
+    executor.setCallGuard(callGuard);
     combineBuffers = List.of();
     return executor;
   }

@@ -6,6 +6,7 @@ import dev.ebb.worker.deploy.LoadedPipeline;
 import dev.ebb.worker.deploy.PipelineVersions;
 import dev.ebb.worker.deploy.Topology;
 import dev.ebb.worker.format.Block;
+import dev.ebb.worker.operator.OutputLimit;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -113,7 +114,7 @@ public final class KeyComparison {
           .traceRecord()
           .forEach((link, keys) -> compareKeys(link, keys, nextKeys.getOrDefault(link, Set.of())));
       jobs.add(job);
-    } catch (LinkageError e) {
+    } catch (LinkageError | OutputLimit.ExceededError e) {
       job.task.getStore().rollback();
       result.completeExceptionally(e);
     }

@@ -5,6 +5,7 @@ import dev.ebb.worker.deploy.Topology;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.input.BlockReader;
 import dev.ebb.worker.keyed.TaskState;
+import dev.ebb.worker.operator.CallGuard;
 import dev.ebb.worker.operator.ChainExecutor;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -35,16 +36,19 @@ final class Lookahead {
   private final TaskServices services;
   private final Topology topology;
   private final TaskState state;
+  private final CallGuard callGuard;
   private final ArrayDeque<BlockReader> blocks = new ArrayDeque<>();
   private @Nullable ChainExecutor executor;
   private long endBlockNumber;
   private long creditNanos;
 
-  Lookahead(TaskId task, TaskServices services, Topology topology, TaskState state) {
+  Lookahead(
+      TaskId task, TaskServices services, Topology topology, TaskState state, CallGuard callGuard) {
     this.task = task;
     this.services = services;
     this.topology = topology;
     this.state = state;
+    this.callGuard = callGuard;
   }
 
   /** Takes the blocks that it has not seen from {@code queued}, of which the first is stalled. */
@@ -100,6 +104,7 @@ final class Lookahead {
   void runBatch(BooleanSupplier shouldYield) {
     if (executor == null) {
       executor = ChainExecutor.createSpeculative(task, topology, state);
+      executor.setCallGuard(callGuard);
     }
     if (executor.drain(shouldYield)) {
       BlockReader reader = blocks.getFirst();

@@ -26,6 +26,7 @@ public final class ParallelExecutor {
   private final StateEngine stateEngine;
   private final WorkerMetrics metrics;
   private final CoreBalancer<TaskExecution> balancer;
+  private final RunningTasks runningTasks;
   private int nextCoreIndex;
 
   public ParallelExecutor(
@@ -34,8 +35,13 @@ public final class ParallelExecutor {
     this.coreCount = coreCount;
     this.stateEngine = stateEngine;
     this.metrics = metrics;
+    runningTasks = new RunningTasks(loop, coreCount);
     balancer =
         new CoreBalancer<>(coreCount, TaskExecution::getCoreIndex, TaskExecution::moveToCore);
+  }
+
+  public RunningTasks getRunningTasks() {
+    return runningTasks;
   }
 
   int getCoreCount() {
@@ -104,6 +110,7 @@ public final class ParallelExecutor {
     public void run() {
       endNanos = loop.getNanoTime();
       for (TaskExecution task : tasks) {
+        int coreIndex = runningTasks.beginTurn(task);
         try {
           BlockRunner.Outcome outcome = task.runOffLoop(shouldYield);
           long startNanos = endNanos;
@@ -112,6 +119,8 @@ public final class ParallelExecutor {
         } catch (Error error) {
           crash = new Crash(task, error);
           return;
+        } finally {
+          runningTasks.endTurn(coreIndex);
         }
         if (shouldYield.getAsBoolean()) {
           return;

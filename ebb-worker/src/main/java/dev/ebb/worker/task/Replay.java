@@ -7,6 +7,8 @@ import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.LogRecord;
 import dev.ebb.worker.input.Inbox;
 import dev.ebb.worker.input.InputPositions;
+import dev.ebb.worker.operator.CallGuard;
+import dev.ebb.worker.operator.SkippedCall;
 import dev.ebb.worker.task.TaskLifecycle.Phase;
 import java.util.Arrays;
 import java.util.List;
@@ -25,6 +27,7 @@ public final class Replay {
   private final Inbox inbox;
   private final InputPositions positions;
   private final TaskOutputs outputs;
+  private final CallGuard callGuard;
   private final Runnable scheduleTask;
   private final NavigableMap<Long, LogRecord.Checksums> checksumsByBlock = new TreeMap<>();
   private Waiver waiver = Waiver.NONE;
@@ -36,20 +39,20 @@ public final class Replay {
       Inbox inbox,
       InputPositions positions,
       TaskOutputs outputs,
+      CallGuard callGuard,
       Runnable scheduleTask) {
     this.task = task;
     this.lifecycle = lifecycle;
     this.inbox = inbox;
     this.positions = positions;
     this.outputs = outputs;
+    this.callGuard = callGuard;
     this.scheduleTask = scheduleTask;
   }
 
   /** Adds records from an earlier owner's log, and runs {@code readMore} when it needs more. */
   public void addRecords(List<LogRecord> records, Runnable readMore) {
-    records.stream()
-        .flatMap(record -> record.checksums().stream())
-        .forEach(checksums -> checksumsByBlock.put(checksums.blockNumber(), checksums));
+    records.stream().flatMap(record -> record.checksums().stream()).forEach(this::addChecksums);
     for (Block block : records.stream().flatMap(record -> record.blocks().stream()).toList()) {
       if (block.number() > inbox.getNextBlockNumber() && waiver != Waiver.LOSS) {
         lifecycle.stop(
@@ -78,6 +81,9 @@ public final class Replay {
   /** Relaxes the replay of a task that does not serve yet, and continues it if it had stopped. */
   public void grantWaiver(Waiver granted) {
     waiver = granted;
+    if (granted != Waiver.NONE) {
+      callGuard.allowDivergence();
+    }
     if (lifecycle.tryContinue(granted)) {
       scheduleTask.run();
     }
@@ -101,6 +107,12 @@ public final class Replay {
   boolean isLegacyBlock(Block block) {
     LogRecord.Checksums checksums = findChecksums(block);
     return checksums != null && checksums.isLegacy();
+  }
+
+  /** Returns null unless an earlier owner has logged the block's checksums. */
+  @Nullable List<SkippedCall> findSkippedCalls(Block block) {
+    LogRecord.Checksums checksums = findChecksums(block);
+    return checksums == null ? null : checksums.skippedCalls();
   }
 
   /** Returns the block's checksums from an earlier owner's log, or null if it has none. */
@@ -147,6 +159,13 @@ public final class Replay {
 
   private LogRecord.@Nullable Checksums findChecksums(Block block) {
     return checksumsByBlock.isEmpty() ? null : checksumsByBlock.get(block.number());
+  }
+
+  private void addChecksums(LogRecord.Checksums checksums) {
+    checksumsByBlock.put(checksums.blockNumber(), checksums);
+    if (!checksums.skippedCalls().isEmpty()) {
+      callGuard.expectLoggedSkips();
+    }
   }
 
   private void finish() {

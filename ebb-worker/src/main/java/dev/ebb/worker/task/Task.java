@@ -11,6 +11,7 @@ import dev.ebb.worker.format.TaskSnapshot;
 import dev.ebb.worker.input.Inbox;
 import dev.ebb.worker.input.InputPositions;
 import dev.ebb.worker.keyed.TaskState;
+import dev.ebb.worker.operator.CallGuard;
 import dev.ebb.worker.operator.ChainExecutor;
 import dev.ebb.worker.output.Outbox;
 import dev.ebb.worker.output.OutputPartition;
@@ -37,6 +38,7 @@ public final class Task {
   private final Outbox outbox;
   private final TaskOutputs outputs;
   private final Ingress ingress;
+  private final CallGuard callGuard;
   private final Replay replay;
   private final ExecutorBinding binding;
   private final TaskExecution execution;
@@ -62,9 +64,12 @@ public final class Task {
             this::advance);
     outputs = new TaskOutputs(services, state, outbox, snapshot);
     ingress = new Ingress(this, services, positions, inbox, outbox);
-    binding = new ExecutorBinding(id, services, state, outputs, snapshot.combineBuffers());
+    callGuard = new CallGuard(services.loop()::runOnLargeStack);
+    binding =
+        new ExecutorBinding(id, services, state, callGuard, outputs, snapshot.combineBuffers());
 
-    replay = new Replay(id, lifecycle, inbox, positions, outputs, this::scheduleExecution);
+    replay =
+        new Replay(id, lifecycle, inbox, positions, outputs, callGuard, this::scheduleExecution);
     execution = new TaskExecution(this, services, state, inbox, outbox, binding);
   }
 
@@ -74,6 +79,10 @@ public final class Task {
 
   public TaskStore getStore() {
     return state.getStore();
+  }
+
+  public CallGuard getCallGuard() {
+    return callGuard;
   }
 
   public Replay getReplay() {
@@ -322,7 +331,9 @@ public final class Task {
     ChainExecutor executor = binding.getExecutor();
     int[] actual = executor.getChecksums();
     if (expected == null) {
-      unloggedChecksums.add(new LogRecord.Checksums(block.number(), binding.getVersion(), actual));
+      unloggedChecksums.add(
+          new LogRecord.Checksums(
+              block.number(), binding.getVersion(), actual, callGuard.listSkippedCalls()));
       services.groupCommit().onProcessed(this);
       finishBlock(block, /* isDurable= */ false);
     } else {
@@ -337,6 +348,7 @@ public final class Task {
 
   private void finishBlock(Block block, boolean isDurable) {
     outputs.finishBlock(block, binding.getVersion(), /* isReplayed= */ isDurable);
+    callGuard.finishBlock();
     inbox.removeProcessed();
     if (isDurable) {
       releaseOutputs(block.number() + 1);

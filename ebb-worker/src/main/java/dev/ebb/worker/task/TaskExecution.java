@@ -4,7 +4,9 @@ import dev.ebb.cluster.TaskId;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.input.Inbox;
 import dev.ebb.worker.keyed.TaskState;
+import dev.ebb.worker.operator.CallGuard;
 import dev.ebb.worker.output.Outbox;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * version of the pipeline.
  */
 final class TaskExecution {
+  /** A sample is run many times, so it must not hold a slow record. */
+  private static final long MAX_SAMPLE_NANOS = Duration.ofSeconds(1).toNanos();
+
   private final Task task;
   private final TaskScheduler scheduler;
   private final TaskState state;
@@ -46,6 +51,10 @@ final class TaskExecution {
 
   TaskId getId() {
     return task.getId();
+  }
+
+  CallGuard getCallGuard() {
+    return task.getCallGuard();
   }
 
   boolean isServing() {
@@ -84,7 +93,10 @@ final class TaskExecution {
 
   void finishBlock(Block block) {
     // Only the version that parsed them can read the parsed records of a replay.
-    if (!block.inputs().isEmpty() && !block.isParsed()) {
+    if (!block.inputs().isEmpty()
+        && !block.isParsed()
+        && getCallGuard().listSkippedCalls().isEmpty()
+        && runner.getBlockAgeNanos() < MAX_SAMPLE_NANOS) {
       sampleBlock = block;
     }
     runner.finishBlock();

@@ -56,7 +56,7 @@ public final class TaskScheduler {
     return urgentTasks.stream().anyMatch(TaskExecution::isServing);
   }
 
-  ParallelExecutor getCores() {
+  public ParallelExecutor getCores() {
     return cores;
   }
 
@@ -125,10 +125,13 @@ public final class TaskScheduler {
   private void runOnLoop(TaskExecution task, Runnable steps) {
     dequeueTask(task);
     long startNanos = loop.getNanoTime();
+    int coreIndex = cores.getRunningTasks().beginTurn(task);
     try {
       steps.run();
     } catch (Error error) {
       reportCrash(task, error);
+    } finally {
+      cores.getRunningTasks().endTurn(coreIndex);
     }
     task.addExecutionNanos(loop.getNanoTime() - startNanos);
   }

@@ -9,6 +9,8 @@ import dev.ebb.worker.deploy.PipelineVersions;
 import dev.ebb.worker.deploy.Topology;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.keyed.TaskState;
+import dev.ebb.worker.operator.CallGuard;
+import dev.ebb.worker.operator.OutputLimit;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -106,7 +108,7 @@ public final class WarmUp {
       Sample sample,
       BooleanSupplier isCancelled) {
     var state = new TaskState(store, sample.tableNames, sample.stateSchemas);
-    var lookahead = new Lookahead(task, services, topology, state);
+    var lookahead = new Lookahead(task, services, topology, state, new CallGuard(Runnable::run));
     jobs.add(
         new Job(new Code(task.chain(), coreIndex), store, lookahead, sample.block, isCancelled));
     if (jobs.size() == 1) {
@@ -134,7 +136,7 @@ public final class WarmUp {
       while (job.lookahead.hasWork() && !shouldYield.getAsBoolean()) {
         job.lookahead.runBatch(shouldYield);
       }
-    } catch (LinkageError e) {
+    } catch (LinkageError | OutputLimit.ExceededError e) {
       job.store.rollback();
       jobs.clear();
       completion.completeExceptionally(e);

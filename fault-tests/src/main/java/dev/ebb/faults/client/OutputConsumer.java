@@ -46,9 +46,9 @@ final class OutputConsumer implements AutoCloseable {
   void pollRecords(BiConsumer<Entry.Position, String> handler) {
     for (ConsumerRecord<String, String> record : consumer.poll(POLL_TIMEOUT)) {
       var position = new Entry.Position(record.topic(), record.partition(), record.offset());
-      if (record.topic().equals(Pipeline.DEAD_LETTER_TOPIC)) {
-        var error =
-            new String(record.headers().lastHeader("error").value(), StandardCharsets.UTF_8);
+      if (record.topic().equals(Pipeline.DEAD_LETTER_TOPIC)
+          && !readHeader(record, "stage").equals(HashChainPipeline.PARSING_STAGE)) {
+        String error = readHeader(record, "error");
         handler.accept(position, error.substring(error.lastIndexOf(' ') + 1));
       } else {
         handler.accept(position, record.value());
@@ -81,5 +81,9 @@ final class OutputConsumer implements AutoCloseable {
   @Override
   public void close() {
     consumer.close();
+  }
+
+  private static String readHeader(ConsumerRecord<String, String> record, String name) {
+    return new String(record.headers().lastHeader(name).value(), StandardCharsets.UTF_8);
   }
 }

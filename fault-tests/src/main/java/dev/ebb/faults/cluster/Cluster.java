@@ -1,6 +1,7 @@
 package dev.ebb.faults.cluster;
 
 import dev.ebb.faults.pipeline.HashChainPipeline;
+import dev.ebb.faults.pipeline.RecordFailures;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -18,15 +19,18 @@ public final class Cluster {
   private final Path ebbHome;
   private final Path directory;
   private final ClusterSize size;
+  private final boolean hasFailingRecords;
   private final VirtualNetwork network = new VirtualNetwork();
   private final AdminClient admin;
   private final List<NodeProcess> nodes = new ArrayList<>();
 
   /** Prepares the nodes, without starting them. */
-  public Cluster(Path ebbHome, Path directory, ClusterSize size) throws IOException {
+  public Cluster(Path ebbHome, Path directory, ClusterSize size, boolean hasFailingRecords)
+      throws IOException {
     this.ebbHome = ebbHome;
     this.directory = directory;
     this.size = size;
+    this.hasFailingRecords = hasFailingRecords;
     Path credentials = directory.resolve("credentials");
     runEbb("credentials", List.of("create", "--no-tls", credentials.toString()));
     admin = new AdminClient(Files.readString(getAdminCredentials().resolve("token")).strip());
@@ -43,6 +47,7 @@ public final class Cluster {
                   "--coordinators=" + coordinators,
                   "--credentials=" + credentials.resolve("node"),
                   "--store=" + getStore(),
+                  "--record-timeout=" + RecordFailures.RECORD_TIMEOUT.toSeconds() + "s",
                   // Small, so that state is evicted and read from files.
                   "--memory=8m"));
       if (id <= COORDINATOR_COUNT) {
@@ -78,7 +83,12 @@ public final class Cluster {
   public List<String> listPipelineOptions() {
     return List.of(
         "--pipeline=" + HashChainPipeline.NAME,
+        "--param=" + RecordFailures.PARAMETER + "=" + (hasFailingRecords ? 1 : 0),
         "--jar=" + ebbHome.resolve("fault-tests/target/hash-chain-pipeline.jar"));
+  }
+
+  public boolean hasFailingRecords() {
+    return hasFailingRecords;
   }
 
   public ClusterSize getSize() {

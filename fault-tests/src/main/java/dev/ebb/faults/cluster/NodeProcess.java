@@ -50,7 +50,7 @@ public final class NodeProcess {
   }
 
   /** Starts the process, unless it is running. */
-  public void startProcess() {
+  public synchronized void startProcess() {
     if (process == null || !process.isAlive()) {
       try {
         process = builder.start();
@@ -60,7 +60,14 @@ public final class NodeProcess {
     }
   }
 
-  public void killProcess() {
+  /** Restarts a process that has ended with an error, as a supervisor would. */
+  public synchronized void restartIfFailed() {
+    if (findExitCode().orElse(0) == 1) {
+      startProcess();
+    }
+  }
+
+  public synchronized void killProcess() {
     if (process != null) {
       process.destroyForcibly().onExit().join();
       process = null;
@@ -85,7 +92,7 @@ public final class NodeProcess {
   }
 
   /** Returns the exit code of a process that has exited without {@link #killProcess}. */
-  public OptionalInt findExitCode() {
+  public synchronized OptionalInt findExitCode() {
     return process == null || process.isAlive()
         ? OptionalInt.empty()
         : OptionalInt.of(process.exitValue());

@@ -199,7 +199,9 @@ public final class Nemesis {
     for (NodeProcess node : cluster.getNodes()) {
       OptionalInt exitCode = node.findExitCode();
       if (exitCode.isPresent()) {
-        history.appendError(node + " exited by itself, with code " + exitCode.getAsInt());
+        if (!cluster.hasFailingRecords()) {
+          history.appendError(node + " exited by itself, with code " + exitCode.getAsInt());
+        }
         node.startProcess();
       }
     }

@@ -14,8 +14,9 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
 /**
- * Repeats {@code ebb deploy} and {@code ebb backup}, each on its own thread, whatever fails
- * meanwhile. A command may fail, as its node may be down. One that succeeds makes a promise.
+ * Repeats {@code ebb deploy}, {@code ebb backup} and {@code ebb skip}, each on its own thread,
+ * whatever fails meanwhile. A command may fail, as its node may be down. One that succeeds makes a
+ * promise.
  */
 public final class Operator {
   private static final Duration MAX_DEPLOY_INTERVAL = Duration.ofSeconds(20);
@@ -44,6 +45,11 @@ public final class Operator {
 
   public void startDeploys() {
     startThread(MAX_DEPLOY_INTERVAL, this::deployRevision);
+  }
+
+  /** Also restarts the nodes that such records have ended. */
+  public void startSkippingRecords() {
+    startThread(Duration.ofSeconds(2), (_, node) -> skipRecords(node));
   }
 
   public void startBackups() {
@@ -80,6 +86,14 @@ public final class Operator {
     if (runCommand("deploy", node, options)) {
       history.append(new Entry.Deploy(System.currentTimeMillis(), revision));
     }
+  }
+
+  private void skipRecords(NodeProcess node) {
+    cluster.getNodes().forEach(NodeProcess::restartIfFailed);
+    cluster.getAdmin().fetchStatus().stream()
+        .flatMap(status -> status.waits().stream())
+        .filter(wait -> wait.contains("'ebb skip'"))
+        .forEach(wait -> runCommand("skip", node, List.of(wait.split(" ", 2)[0])));
   }
 
   private void createBackup(int number, NodeProcess node) {

@@ -5,6 +5,9 @@ import org.jspecify.annotations.Nullable;
 /** An input event. A key's events are sent in the order of {@code sequence}, which starts at 1. */
 public record EventId(int key, int sequence) {
   public static EventId parse(String text) {
+    if (text.startsWith("{")) {
+      return parseJson(text);
+    }
     int separator = text.indexOf(':');
     return new EventId(
         Integer.parseInt(text.substring(0, separator)),
@@ -12,7 +15,7 @@ public record EventId(int key, int sequence) {
   }
 
   /** Parses the result of {@link #toJson}. The pipeline's jar has no JSON library. */
-  static EventId parseJson(String json) {
+  private static EventId parseJson(String json) {
     String[] numbers = json.split("\\D+", -1);
     return new EventId(Integer.parseInt(numbers[1]), Integer.parseInt(numbers[2]));
   }

@@ -24,6 +24,7 @@ public final class HashChainPipeline implements PipelineDefinition {
   public static final String INPUT_TOPIC = "events";
   public static final String OUTPUT_TOPIC = "traces";
   public static final int STAGE_COUNT = 3;
+  public static final String PARSING_STAGE = "parse";
   public static final String LAST_STAGE = "third";
   public static final int LAST_STAGE_KEY_COUNT = 61;
 
@@ -44,6 +45,7 @@ public final class HashChainPipeline implements PipelineDefinition {
   @Override
   public void define(Pipeline pipeline, Parameters parameters) {
     int revision = parameters.getInt("revision", 0);
+    boolean hasFailingRecords = parameters.getInt(RecordFailures.PARAMETER, 0) != 0;
     boolean isAlternate = revision % 2 == 1;
     Codec<Trace> codec = isAlternate ? AlternateCodecs.TRACE : Codecs.ofRecord(Trace.class);
     var chainFunction =
@@ -52,7 +54,16 @@ public final class HashChainPipeline implements PipelineDefinition {
             isAlternate ? AlternateCodecs.CHAIN_STATE : Codecs.ofRecord(ChainState.class));
     pipeline
         .readFrom(INPUT_TOPIC)
-        .map("parse", HashChainPipeline::parseMessage, codec)
+        .<Trace>flatMap(
+            PARSING_STAGE,
+            (message, context) -> {
+              Trace trace = parseMessage(message);
+              context.emit(trace);
+              if (hasFailingRecords) {
+                RecordFailures.disturbCall(trace, context);
+              }
+            },
+            codec)
         .keyBy(trace -> getStageKey(0, trace.event()), KeyType.INT)
         .process("first", chainFunction, codec)
         .keyBy(trace -> getStageKey(1, trace.event()), KeyType.INT)
@@ -65,8 +76,7 @@ public final class HashChainPipeline implements PipelineDefinition {
 
   private static Trace parseMessage(Message message) {
     String text = Objects.requireNonNull(message.value()).decodeUtf8();
-    return new Trace(
-        text.startsWith("{") ? EventId.parseJson(text) : EventId.parse(text), 0, List.of());
+    return new Trace(EventId.parse(text), 0, List.of());
   }
 
   /** Holds records in state until a timer fires, so that a lost timer shows as a lost record. */

@@ -124,9 +124,14 @@ public final class SimulatedCluster {
   /** Asks the leader for {@code workerCount} workers. The request is lost if there is no leader. */
   public void scale(int workerCount) {
     LOG.info("Scaling to {} workers", workerCount);
-    Coordinator coordinator = getLeader().getCoordinator();
-    if (coordinator != null) {
-      var _ = coordinator.submit(new OperatorRequest.Scale(workerCount));
+    trySubmit(new OperatorRequest.Scale(workerCount));
+  }
+
+  /** Sends {@code request} to the leader, if there is one, and ignores the outcome. */
+  public void trySubmit(OperatorRequest request) {
+    Coordinator leader = getLeader().getCoordinator();
+    if (leader != null) {
+      var _ = leader.submit(request);
     }
   }
 
@@ -155,10 +160,7 @@ public final class SimulatedCluster {
     } catch (IOException _) {
       return;
     }
-    Coordinator coordinator = getLeader().getCoordinator();
-    if (coordinator != null) {
-      var _ = coordinator.submit(new OperatorRequest.Deploy(next, mayChangeKeys));
-    }
+    trySubmit(new OperatorRequest.Deploy(next, mayChangeKeys));
   }
 
   /** Runs until the leader has stored {@code request}, and throws if it refuses. */

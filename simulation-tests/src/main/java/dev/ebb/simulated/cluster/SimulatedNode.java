@@ -35,6 +35,8 @@ public final class SimulatedNode {
   /** Batches are lists of messages, since the simulation has no Kafka clients. */
   public static final Codec<List<Message>> BATCH_CODEC = Codecs.ofList(Message.CODEC);
 
+  public static final Duration RECORD_TIMEOUT = Duration.ofSeconds(10);
+
   private static final Duration REJOIN_DELAY = Duration.ofMillis(10);
 
   private final SimulatedCluster cluster;
@@ -188,12 +190,13 @@ public final class SimulatedNode {
             !isCoordinator),
         control -> {
           replica.startCollection(loop, control);
-          serveUntilFenced(control, rejoin);
+          serveUntilFenced(control, replicaLoop, rejoin);
         },
         _ -> rejoin.run());
   }
 
-  private void serveUntilFenced(CoordinatorClient control, Runnable onStopped) {
+  private void serveUntilFenced(
+      CoordinatorClient control, EventLoop replicaLoop, Runnable onStopped) {
     var listener =
         new ControlPlane.Listener() {
           @Override
@@ -211,12 +214,12 @@ public final class SimulatedNode {
       return;
     }
     if (versions != null) {
-      worker = new Worker(createEnvironment(), control, versions);
+      worker = new Worker(createEnvironment(replicaLoop), control, versions);
     }
     control.addListener(listener);
   }
 
-  private WorkerEnvironment createEnvironment() {
+  private WorkerEnvironment createEnvironment(EventLoop replicaLoop) {
     EventLoop loop = machine.getLoop();
     return new WorkerEnvironment(
         loop,
@@ -226,7 +229,9 @@ public final class SimulatedNode {
         payload -> BATCH_CODEC.decode(new Decoder(payload)),
         cluster.getConfig().cacheBytes(),
         () -> CpuTime.ofLoop(loop.getBusyNanos()),
-        cluster.getConfig().relayThresholdScale());
+        cluster.getConfig().relayThresholdScale(),
+        replicaLoop,
+        RECORD_TIMEOUT);
   }
 
   private NodeDescriptor createDescriptor(Incarnation incarnation) {

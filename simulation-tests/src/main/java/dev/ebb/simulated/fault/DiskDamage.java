@@ -71,11 +71,9 @@ final class DiskDamage {
     LOG.info("Corrupting the state files of {}", node);
     node.getStateDisk().corruptFiles(drawBitCount(), random);
     node.getMachine()
-        .setFailureHandler(
-            failure -> {
-              if (!String.valueOf(failure.getMessage()).contains("no other copy exists")) {
-                throw failure;
-              }
+        .handleFailuresContaining(
+            "no other copy exists",
+            () -> {
               lastHaltTime = cluster.getSimulation().getElapsedTime();
               faults.crashNode(node, Duration.ofMillis(500));
             });

@@ -2,6 +2,7 @@ package dev.ebb.simulated.workload;
 
 import static dev.ebb.simulated.cluster.Checks.require;
 
+import dev.ebb.api.Context;
 import dev.ebb.api.KeyType;
 import dev.ebb.api.KeyedContext;
 import dev.ebb.api.Message;
@@ -11,6 +12,7 @@ import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.state.MapState;
 import dev.ebb.api.state.ValueState;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 
 /**
  * A hash chain for each key, through three re-keyings. Some events throw in the first stage, which
@@ -28,17 +30,28 @@ public final class HashChainWorkload implements Workload {
   private final SequenceChecker deadLetters = new SequenceChecker(HashChainWorkload::isPoison);
   private final long[][] expectedHashes = new long[Event.KEY_COUNT][STAGE_COUNT];
 
+  private final BiConsumer<Event, Context<Event>> afterCall;
+
+  public HashChainWorkload() {
+    this((_, _) -> {});
+  }
+
+  /** {@code afterCall} runs within each call, once that has had its effects. */
+  HashChainWorkload(BiConsumer<Event, Context<Event>> afterCall) {
+    this.afterCall = afterCall;
+  }
+
   @Override
   public void defineStages(Stream<Event> events) {
     events
         .keyBy(Event::key, KeyType.INT)
-        .process("by-key", HashChainWorkload::extendChain, Event.CODEC)
+        .process("by-key", this::extendChain, Event.CODEC)
         .keyBy(event -> event.key() % 7, KeyType.INT)
-        .process("by-remainder", HashChainWorkload::extendChain, Event.CODEC)
+        .process("by-remainder", this::extendChain, Event.CODEC)
         .keyBy(event -> event.key() / 3L, KeyType.LONG)
-        .process("by-quotient", HashChainWorkload::extendChain, Event.CODEC)
+        .process("by-quotient", this::extendChain, Event.CODEC)
         .keyBy(event -> "key-" + event.key(), KeyType.STRING)
-        .process("by-name", HashChainWorkload::extendChain, Event.CODEC)
+        .process("by-name", this::extendChain, Event.CODEC)
         .sinkTo("results", Event::toMessage);
   }
 
@@ -64,7 +77,7 @@ public final class HashChainWorkload implements Workload {
     return results.isComplete(sentCounts) && deadLetters.isComplete(sentCounts);
   }
 
-  private static <K> void extendChain(Event event, KeyedContext<K, Event> context) {
+  private <K> void extendChain(Event event, KeyedContext<K, Event> context) {
     MapState<Integer, Long> hashes = context.getState(HASHES);
     long previous = Objects.requireNonNullElse(hashes.get(event.key()), 0L);
     long hash = Event.mixHash(previous, event.hash() + event.sequence());
@@ -72,12 +85,13 @@ public final class HashChainWorkload implements Workload {
     ValueState<Long> arrivals = context.getState(ARRIVALS);
     arrivals.set(Event.mixHash(arrivals.get(), event.witness() + event.key()));
     context.emit(event.withValues(hash, arrivals.get()));
+    afterCall.accept(event, context);
     if (isPoison(event)) {
       throw new IllegalStateException("poison event");
     }
   }
 
-  private static boolean isPoison(Event event) {
+  static boolean isPoison(Event event) {
     return (event.key() + event.sequence()) % POISON_PERIOD == 0;
   }
 }

@@ -1,0 +1,192 @@
+package dev.ebb.worker;
+
+import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.control.ControlPlane;
+import dev.ebb.cluster.control.WatchdogSession;
+import dev.ebb.cluster.io.Cancellable;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.metadata.Candidate;
+import dev.ebb.cluster.metadata.Command;
+import dev.ebb.worker.operator.CallGuard;
+import dev.ebb.worker.task.RunningTasks;
+import dev.ebb.worker.task.RunningTasks.Turn;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Watches a worker's loop from another loop. While one call of user code blocks the worker, it
+ * keeps the leader from fencing it. At the record timeout it reports the call and ends the process,
+ * since a JVM cannot stop a thread.
+ *
+ * <p>It measures time in its own checks, so a pause of the whole process does not count.
+ */
+final class Watchdog implements AutoCloseable {
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
+  private static final Duration FINGERPRINT_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(15);
+
+  /** Lets the worker replace its own session, which the leader may have closed as idle. */
+  private static final Duration SESSION_CLOSE_DELAY = Duration.ofSeconds(3);
+
+  /**
+   * A replayed call is known to return, but its machine may be slower and its code not compiled.
+   */
+  private static final int REPLAY_TIMEOUT_FACTOR = 10;
+
+  /** For a loop that is blocked outside the tasks, and so has long been fenced. */
+  private static final Duration LOOP_TIMEOUT = Duration.ofMinutes(1);
+
+  private record Progress(
+      long tickCount, @Nullable Turn turn, CallGuard.@Nullable Position position) {}
+
+  private final EventLoop loop;
+  private final Duration recordTimeout;
+  private final ControlPlane control;
+  private final Incarnation worker;
+  private final RunningTasks runningTasks;
+  private final AtomicLong tickCount = new AtomicLong();
+  private final Cancellable checks;
+  private volatile @Nullable Candidate candidate;
+  private @Nullable Progress progress;
+  private Duration blockedTime = Duration.ZERO;
+  private @Nullable WatchdogSession session;
+
+  Watchdog(WorkerEnvironment environment, ControlPlane control, RunningTasks runningTasks) {
+    this.control = control;
+    this.runningTasks = runningTasks;
+    loop = environment.watchdogLoop();
+    recordTimeout = environment.recordTimeout();
+    worker = control.getSelf().getIncarnation();
+    checks = loop.schedulePeriodically(CHECK_INTERVAL, this::checkProgress);
+  }
+
+  /** Shows that the worker's loop, which must be the caller, is not blocked. */
+  void recordTick() {
+    tickCount.incrementAndGet();
+    candidate = control.getCandidate();
+  }
+
+  @Override
+  public void close() {
+    checks.cancel();
+    loop.execute(this::releaseSession);
+  }
+
+  private void checkProgress() {
+    Turn turn = runningTasks.findTurn();
+    var current =
+        new Progress(tickCount.get(), turn, turn == null ? null : turn.guard().getPosition());
+    // A standby has no ticks.
+    boolean hasTicked =
+        progress == null || current.tickCount != progress.tickCount || current.tickCount == 0;
+    blockedTime =
+        !hasTicked && current.equals(progress) ? blockedTime.plus(CHECK_INTERVAL) : Duration.ZERO;
+    progress = current;
+    Candidate next = candidate;
+    if (hasTicked) {
+      releaseSession();
+    } else if (turn != null) {
+      checkTurn(turn);
+    } else if (next != null) {
+      checkCandidate(next);
+    } else if (blockedTime.compareTo(LOOP_TIMEOUT) > 0) {
+      throw new IllegalStateException(
+          "the worker's loop has been blocked for " + LOOP_TIMEOUT.toSeconds() + " s");
+    }
+  }
+
+  private void checkTurn(Turn turn) {
+    CallGuard guard = turn.guard();
+    Duration timeout =
+        recordTimeout.multipliedBy(guard.isRepeatingBlock() ? REPLAY_TIMEOUT_FACTOR : 1);
+    if (blockedTime.compareTo(timeout) < 0) {
+      openSession()
+          .reportBlockingCall(
+              "%s has been in %s for %d s"
+                  .formatted(turn.task(), describeCall(guard), blockedTime.toSeconds()));
+      return;
+    }
+    var failure =
+        new CallFailure(
+            turn.task(),
+            guard.findCall(),
+            describeTimeout(timeout),
+            turn.stackSampler().get(),
+            Command.RecordFailedCall.Action.STOP,
+            guard.listRecordsToSkip());
+    var exit = new Exit(turn.task() + " failed " + failure.describeError(worker));
+    // The codec is user code too, and may be what does not return.
+    Runnable reportWithoutRecord =
+        () -> exit.submitReport(failure.createCommandWithoutRecord(worker));
+    loop.schedule(FINGERPRINT_TIMEOUT, reportWithoutRecord);
+    loop.whenComplete(
+        loop.offload(() -> failure.createCommand(worker)),
+        exit::submitReport,
+        _ -> reportWithoutRecord.run());
+  }
+
+  /** A deploy runs recent records through the candidate, outside the tasks' turns. */
+  private void checkCandidate(Candidate next) {
+    String subject = "version " + next.deployment().getVersion();
+    if (blockedTime.compareTo(recordTimeout) < 0) {
+      openSession()
+          .reportBlockingCall(
+              "it has been testing %s for %d s".formatted(subject, blockedTime.toSeconds()));
+    } else {
+      String error = "refuses " + subject + ": a recent record " + describeTimeout(recordTimeout);
+      new Exit("this node " + error).submitReport(new Command.RecordLoad(next.id(), worker, error));
+    }
+  }
+
+  private String describeCall(CallGuard guard) {
+    try {
+      return Objects.toString(blockedTime.isZero() ? null : guard.findCall(), "a call");
+    } catch (RuntimeException _) {
+      return "a call"; // It has just returned, and its task has replaced the batch.
+    }
+  }
+
+  private static String describeTimeout(Duration timeout) {
+    return "exceeded the record timeout of " + timeout.toSeconds() + " s";
+  }
+
+  private WatchdogSession openSession() {
+    if (session == null) {
+      session = control.openWatchdogSession(loop);
+    }
+    return session;
+  }
+
+  private void releaseSession() {
+    if (session != null) {
+      loop.schedule(SESSION_CLOSE_DELAY, session::close);
+      session = null;
+    }
+  }
+
+  /** Ends the process once the leader has stored a report, or has failed to do so in time. */
+  private final class Exit {
+    private final String message;
+    private final WatchdogSession reportSession = control.openWatchdogSession(loop);
+    private boolean hasReport;
+
+    Exit(String message) {
+      this.message = message;
+      checks.cancel();
+      loop.schedule(REPORT_TIMEOUT, this::endProcess);
+    }
+
+    void submitReport(Command report) {
+      if (!hasReport) {
+        hasReport = true;
+        reportSession.submit(report, this::endProcess);
+      }
+    }
+
+    private void endProcess() {
+      throw new IllegalStateException(message);
+    }
+  }
+}

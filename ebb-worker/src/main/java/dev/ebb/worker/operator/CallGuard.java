@@ -1,0 +1,198 @@
+package dev.ebb.worker.operator;
+
+import dev.ebb.cluster.metadata.FailedRecord;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tracks a task's call of user code, and decides which calls are skipped: those that overflow the
+ * stack, and those that an operator has named. Neither follows from the inputs, so the decisions
+ * are logged with the block's checksums. A replay repeats them, and makes no others.
+ */
+public final class CallGuard {
+  /** Identifies a call among all of the task. */
+  public record Position(long blockCount, int siteId, long callNumber) {}
+
+  private static final class SkipException extends RuntimeException {
+    SkipException(String reason) {
+      super(reason, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
+    }
+
+    @Override
+    @SuppressWarnings(
+        "OverrideThrowableToString") // A dead letter names the reason, not this class.
+    public String toString() {
+      return String.valueOf(getMessage());
+    }
+  }
+
+  private final Executor largeStack;
+  private final List<FailedRecord> recordsToSkip = new ArrayList<>();
+  private final List<FailedRecord> recordsSkippedInBlock = new ArrayList<>();
+  private final List<SkippedCall> skippedCalls = new ArrayList<>();
+  private @Nullable CallSite site;
+  private long blockCount;
+  private boolean isReplay;
+  private boolean mayDiverge;
+  private boolean hasLoggedSkips;
+  private boolean hasSkips;
+  private boolean isRetrying;
+
+  /** {@code largeStack} runs a call with more stack than usual, and returns after it. */
+  public CallGuard(Executor largeStack) {
+    this.largeStack = largeStack;
+  }
+
+  /** Skips the next new call on each of {@code records}. */
+  public void addRecordsToSkip(List<FailedRecord> records) {
+    recordsToSkip.addAll(records);
+    hasSkips |= !records.isEmpty();
+  }
+
+  /** Returns the requests that no finished block has met. */
+  public List<FailedRecord> listRecordsToSkip() {
+    return Stream.concat(recordsSkippedInBlock.stream(), recordsToSkip.stream()).toList();
+  }
+
+  /** Announces that the replay will reach a skipped call, which no speculation may run earlier. */
+  public void expectLoggedSkips() {
+    hasLoggedSkips = true;
+    hasSkips = true;
+  }
+
+  /** Lets a replay skip further calls, as an operator has accepted its divergence. */
+  public void allowDivergence() {
+    mayDiverge = true;
+  }
+
+  /** {@code loggedSkips} is null unless an earlier owner has logged the block's outcome. */
+  public void beginBlock(@Nullable List<SkippedCall> loggedSkips) {
+    blockCount++;
+    isReplay = loggedSkips != null;
+    hasLoggedSkips &= isReplay;
+    skippedCalls.clear();
+    if (loggedSkips != null) {
+      skippedCalls.addAll(loggedSkips);
+    }
+    hasSkips = hasLoggedSkips || !skippedCalls.isEmpty() || !recordsToSkip.isEmpty();
+  }
+
+  public void finishBlock() {
+    recordsSkippedInBlock.clear();
+    site = null;
+  }
+
+  /** Returns the decisions of the latest block. */
+  public List<SkippedCall> listSkippedCalls() {
+    return List.copyOf(skippedCalls);
+  }
+
+  /** See {@link CallSite#describeCall}. */
+  public @Nullable Call findCall() {
+    CallSite current = site;
+    return current == null ? null : current.describeCall();
+  }
+
+  /** Any thread may ask, to see whether the task makes progress. */
+  public Position getPosition() {
+    CallSite current = site;
+    return current == null
+        ? new Position(blockCount, -1, 0)
+        : new Position(blockCount, current.getSiteId(), current.getCallNumber());
+  }
+
+  /** Returns whether the current block must repeat the decisions of an earlier owner. */
+  public boolean isRepeatingBlock() {
+    return isReplay && !mayDiverge;
+  }
+
+  /** Returns whether the error may have left the engine's own data half updated. */
+  static boolean hasInterruptedEngine(StackOverflowError overflow) {
+    return Arrays.stream(overflow.getStackTrace())
+        .filter(frame -> frame.getModuleName() == null)
+        .map(StackTraceElement::getClassName)
+        .filter(name -> !name.startsWith("dev.ebb.api.") && !name.startsWith("it.unimi."))
+        .limit(1)
+        .anyMatch(name -> name.matches("dev\\.ebb\\.(cluster|state|worker)\\..*|io\\.netty\\..*"));
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  void enterSite(CallSite next) {
+    if (site != next) {
+      site = next; // The store costs a write barrier.
+    }
+  }
+
+  boolean hasSkips() {
+    return hasSkips;
+  }
+
+  void checkCall(CallSite caller, boolean isSpeculative) {
+    if (isSpeculative) {
+      throw new SkipException("speculation could run a record that must be skipped");
+    }
+    SkippedCall decision =
+        skippedCalls.stream()
+            .filter(
+                call ->
+                    call.siteId() == caller.getSiteId()
+                        && call.callNumber() == caller.getCallNumber())
+            .findFirst()
+            .orElse(null);
+    if (decision != null || !isRepeatingBlock()) {
+      FailedRecord requested = takeRecordToSkip(caller);
+      if (decision == null && requested != null) {
+        decision = addDecision(caller, requested.reason());
+      }
+    }
+    if (decision != null) {
+      throw new SkipException(decision.reason());
+    }
+  }
+
+  /**
+   * A call that succeeded before can overflow in its replay, since code that is not compiled yet
+   * needs more stack. Any other call is skipped when it is retried.
+   */
+  void retryCall(CallSite caller, StackOverflowError overflow, Runnable retry) {
+    if (isRetrying) {
+      throw overflow;
+    }
+    isRetrying = true;
+    try {
+      if (isRepeatingBlock()) {
+        largeStack.execute(retry);
+      } else {
+        addDecision(caller, overflow.toString());
+        retry.run();
+      }
+    } finally {
+      isRetrying = false;
+    }
+  }
+
+  private SkippedCall addDecision(CallSite caller, String reason) {
+    hasSkips = true;
+    skippedCalls.add(new SkippedCall(caller.getSiteId(), caller.getCallNumber(), reason));
+    return skippedCalls.getLast();
+  }
+
+  private @Nullable FailedRecord takeRecordToSkip(CallSite caller) {
+    if (recordsToSkip.isEmpty()) {
+      return null;
+    }
+    long fingerprint = Objects.requireNonNull(caller.describeCall()).computeFingerprint();
+    for (int index = 0; index < recordsToSkip.size(); index++) {
+      if (recordsToSkip.get(index).fingerprint() == fingerprint) {
+        recordsSkippedInBlock.add(recordsToSkip.remove(index));
+        return recordsSkippedInBlock.getLast();
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,57 @@
+package dev.ebb.worker.operator;
+
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Encoder;
+import org.jspecify.annotations.Nullable;
+
+/** Ends a call that emits without bound, while the heap still has room for the other threads. */
+public final class OutputLimit {
+  private static final long MAX_CALL_BYTES = 128 << 20;
+
+  /** Most calls emit fewer records, and then none is encoded to measure it. */
+  private static final int UNMEASURED_RECORD_COUNT = 256;
+
+  /** An object's header, and its slot in a batch. */
+  private static final int RECORD_OVERHEAD_BYTES = 32;
+
+  /** Not an exception, which would make the record a dead letter without an operator's decision. */
+  public static final class ExceededError extends Error {
+    private ExceededError() {
+      super("emitted more than " + (MAX_CALL_BYTES >> 20) + " MiB in one call");
+    }
+  }
+
+  private final ChainContext chain;
+  private int recordCount;
+  private long byteCount;
+
+  OutputLimit(ChainContext chain) {
+    this.chain = chain;
+  }
+
+  void beginCall() {
+    recordCount = 0;
+    byteCount = 0;
+  }
+
+  void addRecord(Object record, OutputPort port) {
+    if (++recordCount > UNMEASURED_RECORD_COUNT && !chain.guard.isRepeatingBlock()) {
+      byteCount += RECORD_OVERHEAD_BYTES + measureRecord(record, port.findCodec());
+      if (byteCount > MAX_CALL_BYTES) {
+        throw new ExceededError();
+      }
+    }
+  }
+
+  private int measureRecord(Object record, @Nullable Codec<Object> codec) {
+    Encoder encoder = chain.beginRecord();
+    try {
+      if (codec != null) {
+        codec.encode(record, encoder);
+      }
+    } catch (Exception | AssertionError _) {
+      // Only a handoff may fail for a codec.
+    }
+    return encoder.getSize();
+  }
+}

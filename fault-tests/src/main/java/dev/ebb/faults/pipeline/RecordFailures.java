@@ -1,0 +1,47 @@
+package dev.ebb.faults.pipeline;
+
+import dev.ebb.api.Context;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.SplittableRandom;
+import java.util.concurrent.locks.LockSupport;
+
+/** Makes some of the events that become dead letters block or exhaust their worker first. */
+public final class RecordFailures {
+  public static final String PARAMETER = "failing-records";
+  public static final Duration RECORD_TIMEOUT = Duration.ofSeconds(10);
+
+  private RecordFailures() {}
+
+  static void disturbCall(Trace trace, Context<Trace> context) {
+    if (!trace.event().causesException()) {
+      return;
+    }
+    switch (new SplittableRandom(trace.event().hashCode()).nextInt(200)) {
+      case 0 -> blockThread(RECORD_TIMEOUT.dividedBy(2));
+      case 1 -> blockThread(Duration.ofDays(1));
+      case 2 -> {
+        while (true) {
+          context.emit(trace);
+        }
+      }
+      case 3 -> {
+        var arrays = new ArrayList<byte[]>();
+        while (arrays.size() < Integer.MAX_VALUE) {
+          arrays.add(new byte[16 << 20]);
+        }
+      }
+      case 4, 5, 6, 7, 8, 9, 10, 11 -> {
+        var _ = "ab".repeat(500_000).matches("(a|b)*");
+      }
+      default -> {}
+    }
+  }
+
+  private static void blockThread(Duration duration) {
+    long endNanos = System.nanoTime() + duration.toNanos();
+    while (endNanos - System.nanoTime() > 0) {
+      LockSupport.parkNanos(endNanos - System.nanoTime());
+    }
+  }
+}

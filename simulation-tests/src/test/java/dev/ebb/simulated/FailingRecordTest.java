@@ -1,0 +1,16 @@
+package dev.ebb.simulated;
+
+import dev.ebb.simulated.cluster.ClusterConfig;
+import dev.ebb.simulation.Simulation;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FailingRecordTest {
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2, 3, 4})
+  void keepsAllOtherResultsExact(long seed) {
+    var simulation = new Simulation(seed);
+    new FailingRecordScenario(simulation, ClusterConfig.draw(simulation.getRandom()))
+        .runAndVerify();
+  }
+}
