@@ -50,7 +50,7 @@ public final class Backup {
 
   /** Returns the size of the copied runs in bytes, once the backup is complete. */
   public long writeBackup() throws IOException, InterruptedException {
-    RestoredStore.requireEmpty(destination);
+    RestoredStore.initializeEmpty(destination);
     long deadlineNanos = cluster.getNanoTime() + RETRY_TIMEOUT.toNanos();
     int copyAttemptCount = 0;
     while (true) {

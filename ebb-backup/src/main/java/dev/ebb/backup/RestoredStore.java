@@ -36,7 +36,8 @@ public record RestoredStore(ObjectStore store) {
     return Optional.of(FORMAT.decode(store.get(SEED)));
   }
 
-  static void requireEmpty(ObjectStore destination) throws IOException {
+  static void initializeEmpty(ObjectStore destination) throws IOException {
+    destination.initialize();
     List<String> names = destination.listObjects("");
     if (!names.isEmpty()) {
       throw new IOException("the destination must be empty, but has " + names.getFirst());
@@ -55,7 +56,7 @@ public record RestoredStore(ObjectStore store) {
   }
 
   void beginRestore() throws IOException {
-    requireEmpty(store);
+    initializeEmpty(store);
     store.put(START_MARKER, new byte[0]);
   }
 

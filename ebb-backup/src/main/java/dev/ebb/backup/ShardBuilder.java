@@ -33,11 +33,14 @@ final class ShardBuilder {
   private final Encoder encodedKey = new Encoder();
 
   /** Creates a builder that keeps its runs in {@code directory}, since timer queues read them. */
-  ShardBuilder(TaskId task, List<String> tableNames, Path directory, ObjectStore destination) {
+  ShardBuilder(TaskId task, List<String> tableNames, Path directory, ObjectStore destination)
+      throws IOException {
     this.task = task;
     this.directory = directory;
     this.destination = destination;
-    store = new OfflineTaskStore(new DirectoryObjectStore(directory), List.of());
+    var runs = new DirectoryObjectStore(directory);
+    runs.initialize();
+    store = new OfflineTaskStore(runs, List.of());
     state = new TaskState(store, tableNames, Map.of());
     wakeups = new EntryResharder.WakeupWriter(state);
   }

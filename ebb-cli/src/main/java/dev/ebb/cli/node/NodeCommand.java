@@ -161,8 +161,7 @@ public final class NodeCommand implements Callable<Integer> {
                 + ", but --store and --coordinators have no cluster");
       };
     }
-    ClusterSeed seed = pipelineOptions.createSeed(store, maxWorkers);
-    return () -> seed;
+    return pipelineOptions.prepareSeed(store, maxWorkers);
   }
 
   private static Coordinator awaitStart(CompletableFuture<Coordinator> start) throws IOException {

@@ -9,6 +9,8 @@ import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.system.ConfigurationException;
 import dev.ebb.worker.deploy.PipelineSource;
 import java.io.IOException;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,12 +33,22 @@ public final class PipelineOptions {
   private @Nullable Integer shardCount;
 
   /** Returns what a new cluster starts with: a restore in {@code store}, or else this pipeline. */
-  public ClusterSeed createSeed(ObjectStore store, int maxWorkers) throws IOException {
-    ClusterSeed restored = new RestoredStore(store).findSeed().orElse(null);
-    if (restored == null) {
-      return new ClusterSeed(draftFirstVersion(maxWorkers).storeContents(store));
+  public Supplier<ClusterSeed> prepareSeed(ObjectStore store, int maxWorkers) throws IOException {
+    Optional<ClusterSeed> restored =
+        store.isInitialized() ? new RestoredStore(store).findSeed() : Optional.empty();
+    if (restored.isPresent()) {
+      return restored::get;
     }
-    return restored;
+    var draft = draftFirstVersion(maxWorkers);
+    // A coordinator with an empty disk may yet join a cluster whose store is not mounted.
+    return () -> {
+      try {
+        store.initialize();
+        return new ClusterSeed(draft.storeContents(store));
+      } catch (IOException failure) {
+        throw new ConfigurationException("cannot write to --store: " + failure, failure);
+      }
+    };
   }
 
   /**

@@ -54,7 +54,9 @@ class AdminServerTest {
         (connection, request) -> connection.send(AdminMessage.Reply.createSuccess(request)));
     var coordinators = List.of(unresponsive.getAddress(), leader.getAddress());
     server = new AdminServer(ANY_PORT, loop, leader, coordinators, POLICY);
-    server.addRoutes(UploadRoutes.createRoutes(new DirectoryObjectStore(storeDirectory)));
+    var store = new DirectoryObjectStore(storeDirectory);
+    store.initialize();
+    server.addRoutes(UploadRoutes.createRoutes(store));
   }
 
   @AfterEach

@@ -10,6 +10,16 @@ import java.util.List;
  * java.nio.file.NoSuchFileException}.
  */
 public interface ObjectStore {
+  /**
+   * Creates the store unless it exists. Only the first writer of a new cluster or backup may call
+   * it: to all others, an absent store is an outage.
+   */
+  default void initialize() throws IOException {}
+
+  default boolean isInitialized() {
+    return true;
+  }
+
   /** Stores {@code content} durably under {@code name}, whose parts are separated by slashes. */
   void put(String name, byte[] content) throws IOException;
 

@@ -129,7 +129,13 @@ public final class HistoryVerifier implements AutoCloseable {
         storePosition(lostPosition, List.of());
       }
     } else if (!isStoreVerified) {
-      callStore(store::listPositions, this::verifyStore);
+      boolean isNewCluster = state.getDeployment() == null;
+      callStore(
+          () ->
+              isNewCluster && !store.objectStore().isInitialized()
+                  ? List.of()
+                  : store.listPositions(),
+          this::verifyStore);
     } else if (isTermBegun() && state.getDeployment() != null) {
       storeCurrentPosition();
     }

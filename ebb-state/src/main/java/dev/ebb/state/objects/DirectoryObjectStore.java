@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryIteratorException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -19,17 +20,42 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 
-/** An object store in a directory, which several processes may share. */
+/**
+ * An object store in a directory, which several processes may share.
+ *
+ * <p>An unmounted file system leaves an empty, writable mount point. A marker distinguishes the
+ * store from that, and every operation fails while the marker is absent.
+ */
 public final class DirectoryObjectStore implements ObjectStore {
   /** Holds objects that are being written. No object name starts with a dot. */
   private static final String STAGING_DIRECTORY = ".staging";
 
+  /** Holds a pipeline's jar, so the stores and backups of all releases have it. */
+  private static final String MARKER_DIRECTORY = "content";
+
   private static final int COPY_BUFFER_BYTES = 1 << 20;
 
   private final Path root;
+  private final Path marker;
 
   public DirectoryObjectStore(Path root) {
     this.root = root.toAbsolutePath().normalize();
+    marker = this.root.resolve(MARKER_DIRECTORY);
+  }
+
+  @Override
+  public void initialize() throws IOException {
+    if (!Files.isDirectory(root)) {
+      FileOperations.createPrivateDirectory(root);
+      FileOperations.syncFile(Objects.requireNonNull(root.getParent()));
+    }
+    Files.createDirectories(marker);
+    FileOperations.syncFile(root);
+  }
+
+  @Override
+  public boolean isInitialized() {
+    return Files.isDirectory(marker);
   }
 
   @Override
@@ -54,7 +80,12 @@ public final class DirectoryObjectStore implements ObjectStore {
 
   @Override
   public byte[] get(String name) throws IOException {
-    return Files.readAllBytes(resolvePath(name));
+    try {
+      return Files.readAllBytes(resolvePath(name));
+    } catch (NoSuchFileException failure) {
+      checkMounted();
+      throw failure;
+    }
   }
 
   @Override
@@ -66,13 +97,18 @@ public final class DirectoryObjectStore implements ObjectStore {
           throw new EOFException("object " + name + " ends before position " + end);
         }
       }
+    } catch (NoSuchFileException failure) {
+      checkMounted();
+      throw failure;
     }
   }
 
   @Override
   public List<String> listObjects(String prefix) throws IOException {
+    checkMounted();
     var names = new ArrayList<String>();
     collectNames(prefix.isEmpty() ? root : resolvePath(prefix), prefix, names);
+    checkMounted();
     Collections.sort(names);
     return names;
   }
@@ -80,6 +116,15 @@ public final class DirectoryObjectStore implements ObjectStore {
   @Override
   public void delete(String name) throws IOException {
     Files.deleteIfExists(resolvePath(name));
+    checkMounted();
+  }
+
+  private void checkMounted() throws IOException {
+    if (!isInitialized()) {
+      throw new IOException(
+          "%s has no directory '%s': it is not an object store, or its file system is not mounted"
+              .formatted(root, MARKER_DIRECTORY));
+    }
   }
 
   /** Unlike {@link Files#walk}, tolerates objects that are deleted meanwhile. */
@@ -104,10 +149,11 @@ public final class DirectoryObjectStore implements ObjectStore {
   private void writeObject(String name, ContentWriter writer) throws IOException {
     Path target = resolvePath(name);
     Path directory = Objects.requireNonNull(target.getParent());
+    Path stagingDirectory = root.resolve(STAGING_DIRECTORY);
+    checkMounted();
     createDirectoryDurably(directory);
-    Path staged =
-        Files.createDirectories(root.resolve(STAGING_DIRECTORY))
-            .resolve(UUID.randomUUID().toString());
+    createDirectoryDurably(stagingDirectory);
+    Path staged = stagingDirectory.resolve(UUID.randomUUID().toString());
     try {
       try (var channel =
           FileChannel.open(staged, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
@@ -119,16 +165,23 @@ public final class DirectoryObjectStore implements ObjectStore {
     } finally {
       Files.deleteIfExists(staged);
     }
+    // The file system may have been unmounted after the first check, and even mounted again.
+    checkMounted();
+    if (!Files.exists(target)) {
+      throw new IOException(
+          "object " + name + " has disappeared from " + root + " after its write");
+    }
   }
 
+  /** Never creates the root or the marker, which would turn a mount point into a store. */
   private void createDirectoryDurably(Path directory) throws IOException {
-    Path parent = directory.getParent();
-    if (parent != null && !Files.isDirectory(directory)) {
+    if (!marker.startsWith(directory) && !Files.isDirectory(directory)) {
+      Path parent = Objects.requireNonNull(directory.getParent());
       createDirectoryDurably(parent);
-      if (directory.equals(root)) {
-        FileOperations.createPrivateDirectory(root);
-      } else {
-        Files.createDirectories(directory);
+      try {
+        Files.createDirectory(directory);
+      } catch (FileAlreadyExistsException _) {
+        // A concurrent write has created it.
       }
       FileOperations.syncFile(parent);
     }

@@ -1,6 +1,5 @@
 package dev.ebb.state.objects;
 
-import dev.ebb.cluster.io.DiskFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -71,7 +70,7 @@ final class S3DirectClient {
     }
   }
 
-  boolean tryPut(String key, byte[] content) {
+  boolean tryPut(String key, byte[] content, String contentMd5) {
     var exchange = new CompletableFuture<Void>();
     try {
       HttpURLConnection connection = openConnection(SdkHttpMethod.PUT, key, content);
@@ -86,6 +85,7 @@ final class S3DirectClient {
                     }
                   });
       connection.setRequestProperty("Content-Type", S3ObjectStore.CONTENT_TYPE);
+      connection.setRequestProperty("Content-MD5", contentMd5);
       connection.setDoOutput(true);
       connection.setFixedLengthStreamingMode(content.length);
       try (OutputStream body = connection.getOutputStream()) {
@@ -96,15 +96,6 @@ final class S3DirectClient {
       return false;
     } finally {
       exchange.complete(null);
-    }
-  }
-
-  /** Uploads a file that fits in memory. */
-  boolean tryUpload(String key, DiskFile file) {
-    try (var content = new DiskFileInputStream(file, file.getSize())) {
-      return tryPut(key, content.readAllBytes());
-    } catch (IOException _) {
-      return false;
     }
   }
 
@@ -130,8 +121,9 @@ final class S3DirectClient {
       connection.disconnect();
       return false;
     }
-    connection.getInputStream().close();
-    return true;
+    try (InputStream body = connection.getInputStream()) {
+      return !S3HttpClient.isErrorBody(body.readAllBytes());
+    }
   }
 
   private synchronized SignedRequest getSignedRequest(String key) throws IOException {

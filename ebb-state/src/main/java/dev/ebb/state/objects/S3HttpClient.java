@@ -1,12 +1,14 @@
 package dev.ebb.state.objects;
 
 import java.io.BufferedOutputStream;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.net.URL;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +19,7 @@ import software.amazon.awssdk.http.ExecutableHttpRequest;
 import software.amazon.awssdk.http.HttpExecuteRequest;
 import software.amazon.awssdk.http.HttpExecuteResponse;
 import software.amazon.awssdk.http.SdkHttpClient;
+import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpRequest;
 import software.amazon.awssdk.http.SdkHttpResponse;
 
@@ -38,6 +41,14 @@ final class S3HttpClient implements SdkHttpClient {
 
   static Duration getUploadTimeout(long sizeBytes) {
     return SOCKET_TIMEOUT.plusSeconds(sizeBytes / MIN_UPLOAD_BYTES_PER_SECOND);
+  }
+
+  /**
+   * S3 may send status 200 before a write has failed, and then reports the error in the body. The
+   * body of a successful PUT or DELETE has at most the whitespace that keeps the connection alive.
+   */
+  static boolean isErrorBody(byte[] writeResponseBody) {
+    return !new String(writeResponseBody, StandardCharsets.UTF_8).isBlank();
   }
 
   /** Returns a connection that has yet to send its request. */
@@ -123,6 +134,15 @@ final class S3HttpClient implements SdkHttpClient {
           status < HttpURLConnection.HTTP_BAD_REQUEST
               ? connection.getInputStream()
               : connection.getErrorStream();
+      if (status == HttpURLConnection.HTTP_OK
+          && request.httpRequest().method() != SdkHttpMethod.GET) {
+        byte[] content = body.readAllBytes();
+        body.close();
+        body = new ByteArrayInputStream(content);
+        if (isErrorBody(content)) {
+          head.statusCode(HttpURLConnection.HTTP_INTERNAL_ERROR);
+        }
+      }
       return HttpExecuteResponse.builder()
           .response(head.build())
           .responseBody(body == null ? null : AbortableInputStream.create(body, this))

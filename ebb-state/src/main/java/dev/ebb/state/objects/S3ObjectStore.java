@@ -24,6 +24,7 @@ import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.ContentStreamProvider;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
@@ -32,10 +33,12 @@ import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /**
  * An object store under a key prefix of an S3 bucket. An upload is one request, which S3 limits to
- * 5 GB. The SDK retries failed requests with backoff.
+ * 5 GB, and has a Content-MD5 header, the only checksum that all S3-compatible servers verify. The
+ * SDK retries failed requests with backoff.
  */
 public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
@@ -91,23 +94,14 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
   @Override
   public void put(String name, byte[] content) throws IOException {
-    if (content.length > MAX_DIRECT_PUT_BYTES || !directClient.tryPut(keyPrefix + name, content)) {
-      putObject(name, RequestBody.fromBytes(content), content.length);
-    }
+    putObject(name, ContentStreamProvider.fromByteArrayUnsafe(content), content.length);
   }
 
   @Override
   public void upload(String name, DiskFile file) throws IOException {
     long size = file.getSize();
-    if (size <= MAX_DIRECT_PUT_BYTES && directClient.tryUpload(keyPrefix + name, file)) {
-      return;
-    }
     // Each attempt gets a new stream, so that a retry starts at position 0.
-    putObject(
-        name,
-        RequestBody.fromContentProvider(
-            () -> new DiskFileInputStream(file, size), size, CONTENT_TYPE),
-        size);
+    putObject(name, () -> new DiskFileInputStream(file, size), size);
   }
 
   @Override
@@ -233,7 +227,12 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     }
   }
 
-  private void putObject(String name, RequestBody body, long size) throws IOException {
+  private void putObject(String name, ContentStreamProvider content, long size) throws IOException {
+    String contentMd5 = Md5Utils.md5AsBase64(content.newStream());
+    if (size <= MAX_DIRECT_PUT_BYTES
+        && directClient.tryPut(keyPrefix + name, content.newStream().readAllBytes(), contentMd5)) {
+      return;
+    }
     // The socket timeout covers only reads, so a stalled write needs a timeout of its own.
     var timeout =
         AwsRequestOverrideConfiguration.builder()
@@ -241,8 +240,13 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
             .build();
     try {
       client.putObject(
-          request -> request.bucket(bucket).key(keyPrefix + name).overrideConfiguration(timeout),
-          body);
+          request ->
+              request
+                  .bucket(bucket)
+                  .key(keyPrefix + name)
+                  .contentMD5(contentMd5)
+                  .overrideConfiguration(timeout),
+          RequestBody.fromContentProvider(content, size, CONTENT_TYPE));
     } catch (SdkException | UncheckedIOException e) {
       throw translateException("put", name, e);
     }

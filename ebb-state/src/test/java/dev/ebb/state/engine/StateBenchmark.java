@@ -49,6 +49,7 @@ final class StateBenchmark {
     Path directory = Path.of(arguments[0]);
     var disk = new LocalDisk(directory.resolve("disk"));
     var objects = new DirectoryObjectStore(directory.resolve("objects"));
+    objects.initialize();
     try (var loop = new NettyEventLoop("benchmark", Throwable::printStackTrace);
         var network =
             new NettyNetwork(

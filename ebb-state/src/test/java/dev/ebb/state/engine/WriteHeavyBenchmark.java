@@ -49,6 +49,7 @@ final class WriteHeavyBenchmark {
     Path directory = Path.of(arguments[0]);
     var disk = new LocalDisk(directory.resolve("disk"));
     var objects = new DirectoryObjectStore(directory.resolve("objects"));
+    objects.initialize();
     try (var loop = new NettyEventLoop("benchmark", WriteHeavyBenchmark::exitWithFailure);
         var network =
             new NettyNetwork(

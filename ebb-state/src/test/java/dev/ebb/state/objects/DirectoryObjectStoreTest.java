@@ -14,7 +14,9 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,8 +26,9 @@ final class DirectoryObjectStoreTest {
   private ObjectStore store;
 
   @BeforeEach
-  void createStore() {
+  void createStore() throws IOException {
     store = new DirectoryObjectStore(directory.resolve("objects"));
+    store.initialize();
   }
 
   @Test
@@ -63,9 +66,33 @@ final class DirectoryObjectStoreTest {
 
   @Test
   void listingFailsIfTheDirectoryIsInaccessible() throws IOException {
-    Files.createSymbolicLink(directory.resolve("objects"), Path.of("objects"));
+    Files.createSymbolicLink(directory.resolve("objects/a"), Path.of("a"));
 
     assertThatThrownBy(() -> store.listObjects("a/")).isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void everyOperationFailsWhileTheFileSystemIsUnmounted() throws IOException {
+    store.put("a/1", new byte[] {1});
+    Path mountPoint = directory.resolve("objects");
+    Path fileSystem = Files.move(mountPoint, directory.resolve("unmounted"));
+    Files.createDirectory(mountPoint);
+
+    for (ThrowingCallable operation :
+        List.<ThrowingCallable>of(
+            () -> store.put("a/2", new byte[1]),
+            () -> store.put("content/2", new byte[1]),
+            () -> store.get("a/1"),
+            () -> store.read("a/1", ByteBuffer.allocate(1), 0),
+            () -> store.listObjects("a/"),
+            () -> store.delete("a/1"))) {
+      assertThatThrownBy(operation).hasMessageContaining("not mounted");
+    }
+
+    assertThat(mountPoint).isEmptyDirectory();
+    Files.delete(mountPoint);
+    Files.move(fileSystem, mountPoint);
+    assertThat(store.listObjects("")).containsExactly("a/1");
   }
 
   @Test
@@ -76,7 +103,7 @@ final class DirectoryObjectStoreTest {
 
   @Test
   void createsItsDirectoryForTheOwnerAlone(@TempDir Path parent) throws IOException {
-    new DirectoryObjectStore(parent.resolve("backup")).put("tasks/run", new byte[1]);
+    new DirectoryObjectStore(parent.resolve("backup")).initialize();
     assertThat(Files.getPosixFilePermissions(parent.resolve("backup")))
         .isEqualTo(PosixFilePermissions.fromString("rwx------"));
   }

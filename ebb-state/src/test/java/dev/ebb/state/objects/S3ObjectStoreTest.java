@@ -25,6 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.utils.Md5Utils;
 
 class S3ObjectStoreTest {
   private static SeaweedServer server;
@@ -50,8 +51,10 @@ class S3ObjectStoreTest {
   void directRequestsSucceedWithoutTheSdk() {
     var client = new S3DirectClient(server.endpoint() + "/" + BUCKET + "/", REGION, CREDENTIALS);
     var range = ByteBuffer.allocate(2);
+    byte[] content = {1, 2, 3};
 
-    assertThat(client.tryPut("direct/a b", new byte[] {1, 2, 3})).isTrue();
+    assertThat(client.tryPut("direct/a b", content, Md5Utils.md5AsBase64(new byte[3]))).isFalse();
+    assertThat(client.tryPut("direct/a b", content, Md5Utils.md5AsBase64(content))).isTrue();
     assertThat(client.tryRead("direct/a b", "bytes=1-2", range)).isTrue();
     assertThat(range.array()).containsExactly(2, 3);
     assertThat(client.tryDelete("direct/a b")).isTrue();
@@ -153,9 +156,12 @@ class S3ObjectStoreTest {
     return S3ObjectStore.open(URI.create(location), server.endpoint(), REGION, CREDENTIALS);
   }
 
-  /** A read-only file whose first reads in its second half fail. */
+  /**
+   * A read-only file whose first reads in its second half fail, after the pass for its checksum.
+   */
   private static final class FailingFile implements DiskFile {
     private final byte[] content;
+    private boolean isChecksumComputed;
     private int remainingFailureCount;
 
     FailingFile(byte[] content, int failureCount) {
@@ -165,9 +171,10 @@ class S3ObjectStoreTest {
 
     @Override
     public void read(ByteBuffer target, long position) throws IOException {
-      if (position > content.length / 2 && remainingFailureCount-- > 0) {
+      if (isChecksumComputed && position > content.length / 2 && remainingFailureCount-- > 0) {
         throw new IOException("injected read failure");
       }
+      isChecksumComputed |= position + target.remaining() == content.length;
       target.put(content, (int) position, target.remaining());
     }
 

@@ -85,6 +85,15 @@ class S3ResponsesTest {
     assertThat(nextResponses).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"<Error><Code>InternalError</Code></Error>", "<html>Sign in</html>"})
+  void failsWritesWithStatus200AndAnErrorBody(String body) {
+    defaultResponse = new Response(200, body);
+    assertThatThrownBy(() -> store.put("small", new byte[1])).isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> store.put("large", new byte[2 << 20])).isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> store.delete("small")).isInstanceOf(IOException.class);
+  }
+
   @Test
   void reportsAFailedRenewalOfCredentialsLikeAnOutage() {
     hasCredentials = false;

@@ -1,0 +1,125 @@
+package dev.ebb.process;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Collectors;
+import software.amazon.awssdk.utils.Md5Utils;
+
+/** One S3 bucket in memory, on a loopback port, whose uploads can fail without an error status. */
+final class FaultyS3Server implements AutoCloseable {
+  enum Fault {
+    /** One bit of the content changes in transit. */
+    CORRUPTION,
+    /** The object is not stored, and the response has status 200 and an error body. */
+    ERROR_BODY
+  }
+
+  private final Map<String, byte[]> objects = new ConcurrentSkipListMap<>();
+  private final HttpServer server;
+  private Fault fault;
+  private int faultCount;
+
+  FaultyS3Server() throws IOException {
+    var address = new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0);
+    server = HttpServer.create(address, 0, "/", this::handleRequest);
+    server.start();
+  }
+
+  String getEndpoint() {
+    return "http://127.0.0.1:" + server.getAddress().getPort();
+  }
+
+  /** Applies {@code newFault}, which may be null, to all further uploads that are not empty. */
+  synchronized void setFault(Fault newFault) {
+    fault = newFault;
+    faultCount = 0;
+  }
+
+  synchronized int getFaultCount() {
+    return faultCount;
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+  }
+
+  private synchronized void handleRequest(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      String key = exchange.getRequestURI().getPath().replaceFirst("^/bucket/?", "");
+      switch (exchange.getRequestMethod()) {
+        case "PUT" -> putObject(exchange, key);
+        case "DELETE" -> {
+          objects.remove(key);
+          sendResponse(exchange, 204, "");
+        }
+        case String _ when key.isEmpty() -> listObjects(exchange);
+        default -> getObject(exchange, key);
+      }
+    }
+  }
+
+  private void putObject(HttpExchange exchange, String key) throws IOException {
+    byte[] content = exchange.getRequestBody().readAllBytes();
+    if (fault != null && content.length > 0) {
+      faultCount++;
+      if (fault == Fault.ERROR_BODY) {
+        sendResponse(exchange, 200, "<Error><Code>InternalError</Code></Error>");
+        return;
+      }
+      content[content.length - 1] ^= 1;
+    }
+    String checksum = exchange.getRequestHeaders().getFirst("Content-MD5");
+    if (checksum != null && !checksum.equals(Md5Utils.md5AsBase64(content))) {
+      sendResponse(exchange, 400, "<Error><Code>BadDigest</Code></Error>");
+    } else {
+      objects.put(key, content);
+      sendResponse(exchange, 200, "");
+    }
+  }
+
+  private void getObject(HttpExchange exchange, String key) throws IOException {
+    byte[] content = objects.get(key);
+    String range = exchange.getRequestHeaders().getFirst("Range");
+    if (content == null) {
+      sendResponse(exchange, 404, "<Error><Code>NoSuchKey</Code></Error>");
+    } else if (range == null) {
+      sendResponse(exchange, 200, content);
+    } else {
+      String[] bounds = range.split("[=-]", 3);
+      int end = Math.min(Integer.parseInt(bounds[2]) + 1, content.length);
+      sendResponse(exchange, 206, Arrays.copyOfRange(content, Integer.parseInt(bounds[1]), end));
+    }
+  }
+
+  private void listObjects(HttpExchange exchange) throws IOException {
+    String prefix = exchange.getRequestURI().getQuery().replaceFirst(".*prefix=([^&]*).*", "$1");
+    String contents =
+        objects.keySet().stream()
+            .filter(key -> key.startsWith(prefix))
+            .map("<Contents><Key>%s</Key></Contents>"::formatted)
+            .collect(Collectors.joining());
+    sendResponse(
+        exchange,
+        200,
+        "<ListBucketResult><IsTruncated>false</IsTruncated>" + contents + "</ListBucketResult>");
+  }
+
+  private static void sendResponse(HttpExchange exchange, int status, String body)
+      throws IOException {
+    sendResponse(exchange, status, body.getBytes(StandardCharsets.UTF_8));
+  }
+
+  private static void sendResponse(HttpExchange exchange, int status, byte[] body)
+      throws IOException {
+    exchange.sendResponseHeaders(status, body.length == 0 ? -1 : body.length);
+    exchange.getResponseBody().write(body);
+  }
+}
