@@ -1,6 +1,7 @@
 package dev.ebb.coordinator;
 
 import dev.ebb.cluster.control.TaskProgress;
+import dev.ebb.coordinator.latency.LateWindow;
 import dev.ebb.planner.Explanation;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param fixedWorkerCount the operator's worker count, or null if the planner chooses it
  * @param inputRate the records admitted per second
  * @param latencyP99Ms of the latest second's outputs, since their ingress; null without outputs
+ * @param lateWindows the latest ones since this leader's election, oldest first
  * @param throttledBatches the batches that were throttled since this leader's election
  * @param discardedRecords the records with {@code acks=0} that could not be stored since then
  * @param deadLetters the dead letters that the reporting tasks have written
@@ -34,6 +36,7 @@ public record ClusterStatus(
     List<Node> nodes,
     double inputRate,
     @Nullable Integer latencyP99Ms,
+    List<LateWindow> lateWindows,
     long throttledBatches,
     long discardedRecords,
     long stateBytes,

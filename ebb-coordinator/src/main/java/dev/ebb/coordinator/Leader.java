@@ -122,6 +122,7 @@ final class Leader implements AutoCloseable {
     boolean haveMembersChanged = !changes.members().isEmpty();
     if (haveMembersChanged) {
       changes.members().forEach(detector::watch);
+      changes.members().forEach(monitor::recordMemberChange);
       reports.removeIf(state.getMembership()::isFenced);
       logMaintenance.reconcile();
     }
@@ -139,7 +140,8 @@ final class Leader implements AutoCloseable {
     waits.addAll(logMaintenance.describeWaits());
     waits.addAll(detector.describeWaits());
     waits.addAll(scaler.describeWaits());
-    return new StatusBuilder.LeaderView(reports, migrations.getMigrationCount(), waits, plan);
+    return new StatusBuilder.LeaderView(
+        reports, migrations.getMigrationCount(), waits, monitor.listLateWindows(), plan);
   }
 
   @Override
@@ -190,7 +192,7 @@ final class Leader implements AutoCloseable {
       try {
         planner.observe(worker.node(), loop.getNanoTime(), report);
         reports.add(worker, report);
-        monitor.recordReport(report);
+        monitor.recordReport(worker.node(), report);
       } catch (IllegalArgumentException e) {
         LOG.warn("Ignoring a report: {}", e.getMessage());
       }

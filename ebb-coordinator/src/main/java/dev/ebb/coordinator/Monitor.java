@@ -9,6 +9,9 @@ import dev.ebb.cluster.control.WorkerReport;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.Deployment.ChainDescriptor;
+import dev.ebb.cluster.metadata.Member;
+import dev.ebb.coordinator.latency.LateWindow;
+import dev.ebb.coordinator.latency.LateWindows;
 import dev.ebb.coordinator.state.ClusterState;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,6 +33,7 @@ final class Monitor {
   private final Reports reports;
   private final MigrationScheduler migrations;
   private final Duration latencyLimit;
+  private final LateWindows lateWindows;
   private final SampleHistory history = new SampleHistory();
 
   /** Kept while a task has no report, so that a chain's count does not fall in a migration. */
@@ -50,9 +54,23 @@ final class Monitor {
     this.reports = reports;
     this.migrations = migrations;
     this.latencyLimit = latencyLimit;
+    lateWindows = new LateWindows(latencyLimit, loop.getWallTimeMs());
   }
 
-  void recordReport(WorkerReport report) {
+  List<LateWindow> listLateWindows() {
+    return lateWindows.listWindows();
+  }
+
+  /** Call it before the report of a fenced {@code member} is removed. */
+  void recordMemberChange(Member member) {
+    WorkerReport report = reports.getWorkerReport(member.getIncarnation());
+    if (member.status() == Member.Status.FENCED && report != null && !report.tasks().isEmpty()) {
+      lateWindows.addFailure(member.getNodeId());
+    }
+  }
+
+  void recordReport(NodeId node, WorkerReport report) {
+    lateWindows.addReport(node, report);
     for (TaskReport task : report.tasks()) {
       inputRecords += task.ingressRecords();
       if (task.phase() == Phase.RUNNING) {
@@ -62,6 +80,7 @@ final class Monitor {
   }
 
   void takeSample() {
+    lateWindows.advanceTime(loop.getWallTimeMs());
     int workerCount = state.getMembership().getAllocatedNodes().size();
     Collection<WorkerReport> latest = reports.getWorkerReports();
     history.add(

@@ -10,6 +10,7 @@ import dev.ebb.cluster.metadata.Command.RecordUsage;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.cluster.metadata.NodeDescriptor;
+import dev.ebb.coordinator.latency.LateWindow;
 import dev.ebb.coordinator.state.ClusterState;
 import dev.ebb.coordinator.state.DeploymentState;
 import dev.ebb.planner.Plan;
@@ -40,7 +41,12 @@ final class StatusBuilder {
   private long deadLetters;
 
   /** What only the leader knows. */
-  record LeaderView(Reports reports, int migrationCount, List<String> waits, Plan plan) {}
+  record LeaderView(
+      Reports reports,
+      int migrationCount,
+      List<String> waits,
+      List<LateWindow> lateWindows,
+      Plan plan) {}
 
   private StatusBuilder(ClusterState state, @Nullable NodeId leader, @Nullable LeaderView view) {
     this.state = state;
@@ -86,6 +92,7 @@ final class StatusBuilder {
             .toList(),
         workerReports.stream().mapToDouble(StatusBuilder::computeInputRate).sum(),
         WorkerReport.computeLatencyP99Ms(workerReports),
+        view == null ? List.of() : view.lateWindows(),
         reports.getThrottledBatches(),
         reports.getDiscardedRecords(),
         stateBytes,

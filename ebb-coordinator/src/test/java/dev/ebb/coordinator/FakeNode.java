@@ -13,6 +13,7 @@ import dev.ebb.cluster.control.WorkerReport;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.metadata.Command;
+import dev.ebb.cluster.trace.TraceReport;
 import dev.ebb.log.LogPart;
 import dev.ebb.log.replica.LogReplica;
 import dev.ebb.log.writer.LogWriter;
@@ -180,7 +181,8 @@ final class FakeNode implements ControlPlane.Listener {
             0,
             List.of(),
             List.copyOf(pausesMs),
-            reports));
+            reports,
+            TraceReport.EMPTY));
     pausesMs.clear();
   }
 }

@@ -12,6 +12,7 @@ import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.control.WorkerReport;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Member;
+import dev.ebb.cluster.trace.TraceReport;
 import dev.ebb.coordinator.state.ClusterState;
 import dev.ebb.simulation.Simulation;
 import java.util.ArrayList;
@@ -111,7 +112,8 @@ class MigrationSchedulerTest {
             0,
             List.of(),
             List.of(),
-            List.of(tasks)));
+            List.of(tasks),
+            TraceReport.EMPTY));
   }
 
   private static TaskReport reportTask(int shard, double load, long cachedBytes) {

@@ -8,6 +8,7 @@ import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.CpuTime;
 import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.control.WorkerReport;
+import dev.ebb.cluster.trace.TraceReport;
 import dev.ebb.planner.control.CostBasedPlanner;
 import java.time.Duration;
 import java.util.List;
@@ -98,7 +99,8 @@ class PlannerTest {
             0,
             List.of(),
             List.of(),
-            List.of(task));
+            List.of(task),
+            TraceReport.EMPTY);
 
     assertThatThrownBy(() -> planner.observe(new NodeId(1), 0, report))
         .isInstanceOf(IllegalArgumentException.class)

@@ -4,6 +4,7 @@ import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.CpuTime;
 import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.control.WorkerReport;
+import dev.ebb.cluster.trace.TraceReport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -128,7 +129,8 @@ final class SyntheticWorker {
                 new WorkerReport.LatencyCount(computeLatencyMs(0, flushInterval), 91),
                 new WorkerReport.LatencyCount(latencyMs, 9)),
         List.of(),
-        taskReports);
+        taskReports,
+        TraceReport.EMPTY);
   }
 
   /** Returns the p99 of a queue at {@code load}, behind four flush intervals. */

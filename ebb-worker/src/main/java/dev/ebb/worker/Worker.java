@@ -30,6 +30,7 @@ import dev.ebb.worker.task.TaskScheduler;
 import dev.ebb.worker.task.TaskServices;
 import dev.ebb.worker.task.WorkerMetrics;
 import dev.ebb.worker.topic.TopicService;
+import dev.ebb.worker.trace.Tracer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -82,7 +83,9 @@ public final class Worker implements AutoCloseable {
             control::isLeaderResponsive, () -> !table.isEmpty(), groupCommit::probeLog);
     isolationCheck =
         loop.schedulePeriodically(IsolationDetector.CHECK_INTERVAL, isolation::checkConnectivity);
-    topicService = new WorkerTopicService(loop, control, table, isolation, taskServices.metrics());
+    topicService =
+        new WorkerTopicService(
+            loop, control, table, isolation, taskServices.metrics(), taskServices.tracer());
     reporting = new AlignedTimer(loop, REPORT_INTERVAL, this::publishReport);
     rollout = new Rollout(services, table, topicService::updateTopics);
     rollout.followDeployment();
@@ -164,6 +167,11 @@ public final class Worker implements AutoCloseable {
             scheduler,
             new BufferLimits(),
             metrics,
+            new Tracer(
+                loop,
+                control.getSelf().getNodeId(),
+                environment.stallsMs(),
+                groupCommit::getSlowestReplica),
             this::addReadyChannel);
     return new WorkerServices(
         taskServices,
@@ -208,7 +216,9 @@ public final class Worker implements AutoCloseable {
   }
 
   private void publishReport() {
-    WorkerReport report = services.taskServices().metrics().takeReport(table.takeReports());
+    TaskServices taskServices = services.taskServices();
+    WorkerReport report =
+        taskServices.metrics().takeReport(table.takeReports(), taskServices.tracer().takeReport());
     control.sendReport(report);
     WorkerLoad load = WorkerLoad.of(report);
     services.stateEngine().setWorkerLoad(load.servingShare());

@@ -5,8 +5,10 @@ import dev.ebb.cluster.io.Disk;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.io.ObjectStore;
+import dev.ebb.cluster.trace.Stall;
 import dev.ebb.worker.topic.BatchDecoder;
 import java.time.Duration;
+import java.util.Map;
 import java.util.function.Supplier;
 
 /**
@@ -14,6 +16,7 @@ import java.util.function.Supplier;
  *
  * @param cacheBytes the off-heap memory for the state of all tasks
  * @param cpuTime the CPU time so far; called only on the loop
+ * @param stallsMs the stalls of the process since the previous call; called only on the loop
  * @param relayThresholdScale multiplies the worker count from which handoffs are relayed; it is 1
  *     except in simulations, which lower it to use relays in small clusters
  * @param watchdogLoop another loop than {@code loop}, which runs no user code
@@ -27,6 +30,7 @@ public record WorkerEnvironment(
     BatchDecoder batchDecoder,
     long cacheBytes,
     Supplier<CpuTime> cpuTime,
+    Supplier<Map<Stall, Long>> stallsMs,
     double relayThresholdScale,
     EventLoop watchdogLoop,
     Duration recordTimeout) {}

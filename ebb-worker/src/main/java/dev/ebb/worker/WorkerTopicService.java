@@ -21,6 +21,7 @@ import dev.ebb.worker.topic.FetchResult;
 import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;
 import dev.ebb.worker.topic.TopicService;
+import dev.ebb.worker.trace.Tracer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -45,6 +46,7 @@ final class WorkerTopicService implements TopicService, AutoCloseable {
   private final TaskTable table;
   private final IsolationDetector isolation;
   private final WorkerMetrics metrics;
+  private final Tracer tracer;
   private final List<TopicDescriptor> topics = new ArrayList<>();
   private final Map<String, List<TaskId>> partitionsByTopic = new LinkedHashMap<>();
   private final RetentionEnforcer retention;
@@ -56,13 +58,14 @@ final class WorkerTopicService implements TopicService, AutoCloseable {
       ControlPlane control,
       TaskTable table,
       IsolationDetector isolation,
-      WorkerMetrics metrics) {
-
+      WorkerMetrics metrics,
+      Tracer tracer) {
     this.loop = loop;
     this.control = control;
     this.table = table;
     this.isolation = isolation;
     this.metrics = metrics;
+    this.tracer = tracer;
     localRoutes = new LocalRoutes(control);
     updateTopics();
     retention = new RetentionEnforcer(loop, control, partitionsByTopic, table::getTask);
@@ -183,7 +186,20 @@ final class WorkerTopicService implements TopicService, AutoCloseable {
       long offset,
       int maxBytes,
       Consumer<FetchResult> callback) {
-    readPartition(topic, partition, callback, output -> readRecords(output, offset, maxBytes));
+    readPartition(
+        topic,
+        partition,
+        callback,
+        output -> {
+          FetchResult result = readRecords(output, offset, maxBytes);
+          if (result instanceof FetchResult.Records records) {
+            tracer.onFetch(
+                topic.name(),
+                getTaskId(topic, partition),
+                records.baseOffset() + records.messages().size());
+          }
+          return result;
+        });
   }
 
   @Override

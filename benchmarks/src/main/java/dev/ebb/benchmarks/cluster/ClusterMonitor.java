@@ -3,6 +3,10 @@ package dev.ebb.benchmarks.cluster;
 import dev.ebb.benchmarks.workload.LoadClock;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.DoubleSupplier;
 
 /** Samples a cluster's status and CPU time. */
@@ -15,7 +19,9 @@ public final class ClusterMonitor {
   private final AdminClient admin;
   private final DoubleSupplier clusterCpuSeconds;
   private final UsageHistory history = new UsageHistory();
+  private final Set<ClusterStatus.LateWindow> lateWindows = new LinkedHashSet<>();
   private ClusterStatus status;
+  private long loadStartTimeMillis;
   private long nextSampleMillis = Long.MIN_VALUE;
   private long migrationCount;
   private double maxPauseMillis;
@@ -43,6 +49,7 @@ public final class ClusterMonitor {
       return;
     }
     nextSampleMillis = clock.getMillis() + SAMPLE_INTERVAL_MILLIS;
+    loadStartTimeMillis = System.currentTimeMillis() - clock.getMillis();
     admin.fetchStatus().ifPresent(this::applyStatus);
     history.addSample(
         new UsageHistory.Sample(
@@ -54,6 +61,14 @@ public final class ClusterMonitor {
 
   public UsageHistory getHistory() {
     return history;
+  }
+
+  /** Returns the cluster's diagnoses of late windows, by their ends on the load's clock. */
+  public NavigableMap<Long, String> getDiagnoses() {
+    var diagnoses = new TreeMap<Long, String>();
+    lateWindows.forEach(
+        window -> diagnoses.put(window.endTimeMillis() - loadStartTimeMillis, window.diagnosis()));
+    return diagnoses;
   }
 
   public int getWorkerCount() {
@@ -72,6 +87,7 @@ public final class ClusterMonitor {
   private void applyStatus(ClusterStatus newStatus) {
     migrationCount += Math.max(0, newStatus.migrationCount() - status.migrationCount());
     maxPauseMillis = Math.max(maxPauseMillis, newStatus.maxPauseMillis());
+    lateWindows.addAll(newStatus.lateWindows());
     status = newStatus;
   }
 }

@@ -14,7 +14,11 @@ public record ClusterStatus(
     int migrationsInProgress,
     double maxPauseMillis,
     String planReason,
-    List<Node> nodes) {
+    List<Node> nodes,
+    List<LateWindow> lateWindows) {
+  /** The cluster's diagnosis of ten seconds with late outputs. */
+  public record LateWindow(long endTimeMillis, String diagnosis) {}
+
   /** One process of the cluster. */
   public record Node(
       String id, long pid, boolean isWorker, boolean isLeader, int taskCount, double load) {}
@@ -29,7 +33,8 @@ public record ClusterStatus(
         migrations.required("in_progress").asInt(),
         migrations.required("max_pause_ms").asDouble(),
         status.path("plan").path("reason").asString(""),
-        status.required("nodes").valueStream().map(ClusterStatus::parseNode).toList());
+        status.required("nodes").valueStream().map(ClusterStatus::parseNode).toList(),
+        status.path("late_windows").valueStream().map(ClusterStatus::parseLateWindow).toList());
   }
 
   /** Returns one line with the workers' number and loads, the migrations and the plan's reason. */
@@ -48,6 +53,19 @@ public record ClusterStatus(
         loads.getAverage(),
         migrationCount,
         planReason);
+  }
+
+  private static LateWindow parseLateWindow(JsonNode window) {
+    return new LateWindow(
+        window.required("end_time_ms").asLong(),
+        "p99 %s ms: %s on node-%s, cause %s; waits in ms %s; stalls in ms %s"
+            .formatted(
+                window.required("latency_p99_ms"),
+                window.required("longest_wait").asString(),
+                window.required("node"),
+                window.required("cause").asString(),
+                window.required("waits_ms"),
+                window.required("stalls_ms")));
   }
 
   private static Node parseNode(JsonNode node) {

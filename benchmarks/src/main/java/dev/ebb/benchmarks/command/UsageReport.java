@@ -19,6 +19,7 @@ record UsageReport(Workload workload, LatencyRecorder latency, ClusterMonitor mo
   /** Prints each window's latency with its rate and its workers, and then the totals. */
   void printUsage() {
     Report.printLatency(latency, this::describeWindow);
+    monitor.getDiagnoses().tailMap(workload.getWarmUpMillis()).forEach(this::printDiagnosis);
     UsageHistory.Usage usage = getUsage();
     Report.printLine(
         "migrations: %d, longest pause %.0f ms",
@@ -29,6 +30,11 @@ record UsageReport(Workload workload, LatencyRecorder latency, ClusterMonitor mo
         usage.workerSeconds(),
         100 * usage.workerSeconds() / usage.staticWorkerSeconds(),
         usage.staticWorkerSeconds());
+  }
+
+  private void printDiagnosis(long endMillis, String diagnosis) {
+    Report.printLine(
+        "  late until %4d s, %s", (endMillis - workload.getWarmUpMillis()) / 1_000, diagnosis);
   }
 
   private String describeWindow(LatencyRecorder.Window window) {

@@ -4,7 +4,9 @@ import dev.ebb.admin.http.Json;
 import dev.ebb.cli.client.AdminClient;
 import dev.ebb.cli.client.UrlOption;
 import dev.ebb.coordinator.ClusterStatus;
+import dev.ebb.coordinator.latency.LateWindow;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -30,6 +32,7 @@ public final class StatusCommand implements Callable<Integer> {
       } else {
         printSummary(status);
         printNodes(status.nodes());
+        status.lateWindows().forEach(StatusCommand::printLateWindow);
         status.waits().forEach(wait -> System.out.println("waiting: " + wait));
       }
     }
@@ -82,6 +85,12 @@ public final class StatusCommand implements Callable<Integer> {
       System.out.printf(
           "plan        %d workers: %s%n", status.plan().workerCount(), status.plan().reason());
     }
+  }
+
+  private static void printLateWindow(LateWindow window) {
+    System.out.printf(
+        "late until %s, %s%n",
+        Instant.ofEpochMilli(window.endTimeMs()), window.describeDiagnosis());
   }
 
   private static void printNodes(List<ClusterStatus.Node> nodes) {

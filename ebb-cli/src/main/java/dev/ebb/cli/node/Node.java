@@ -57,7 +57,10 @@ final class Node {
     this.clusterIdFile = clusterIdFile;
     this.workerRole = workerRole;
     controlLoop = workerRole != null ? workerRole.getEnvironment().loop() : replicaLoop;
-    logDisk = new LocalDisk(options.dataDirectory.resolve("log"));
+    logDisk =
+        new LocalDisk(
+            options.dataDirectory.resolve("log"),
+            workerRole != null ? workerRole.getStallMeter()::recordDiskOperation : _ -> {});
   }
 
   /** Joins the cluster as a new incarnation, and returns once it is fenced and has stopped. */

@@ -49,8 +49,13 @@ final class ServingCpuClock {
     return new CpuTime(
         (isOnlyCpu ? readMachineTicks() - normalCompilerTicks : servingTicks) * NANOS_PER_TICK,
         ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime(),
-        compilerTicks * NANOS_PER_TICK,
+        getCompilerNanos(),
         backgroundTicks * NANOS_PER_TICK);
+  }
+
+  /** Returns the compiler's time as of the latest {@link #getCpuTime}. */
+  long getCompilerNanos() {
+    return compilerTicks * NANOS_PER_TICK;
   }
 
   private void sampleThreads() {

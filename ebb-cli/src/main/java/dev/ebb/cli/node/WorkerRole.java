@@ -36,6 +36,8 @@ final class WorkerRole {
   private static final Duration LOAD_RETRY_DELAY = Duration.ofSeconds(10);
 
   private final NettyEventLoop loop = new NettyEventLoop("worker", Failures::halt);
+  private final ServingCpuClock cpuClock = new ServingCpuClock();
+  private final StallMeter stallMeter = new StallMeter(cpuClock::getCompilerNanos);
   private final NodeOptions options;
   private final KafkaGateway gateway;
   private final WorkerEnvironment environment;
@@ -61,7 +63,8 @@ final class WorkerRole {
             store,
             gateway.getBatchDecoder(),
             cacheBytes,
-            new ServingCpuClock()::getCpuTime,
+            cpuClock::getCpuTime,
+            stallMeter::takeStallsMs,
             /* relayThresholdScale= */ 1,
             watchdogLoop,
             recordTimeout);
@@ -69,6 +72,10 @@ final class WorkerRole {
 
   WorkerEnvironment getEnvironment() {
     return environment;
+  }
+
+  StallMeter getStallMeter() {
+    return stallMeter;
   }
 
   Address getKafkaAddress() {

@@ -1,5 +1,6 @@
 package dev.ebb.cluster.control;
 
+import dev.ebb.cluster.trace.TraceReport;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -37,7 +38,8 @@ public record WorkerReport(
     long discardedRecords,
     List<LatencyCount> outputLatencies,
     List<Integer> migrationPausesMs,
-    List<TaskReport> tasks) {
+    List<TaskReport> tasks,
+    TraceReport traces) {
   /** One bucket of a histogram. */
   public record LatencyCount(int latencyMs, long recordCount) {
     /** Returns a quantile of the records in {@code counts}, or null if there are none. */
@@ -65,6 +67,21 @@ public record WorkerReport(
   public static WorkerReport createEmpty(int coreCount) {
     CpuTime cpuTime = CpuTime.ofLoop(0);
     return new WorkerReport(
-        0, coreCount, 0, 0, cpuTime, 0, 0, 0, 0, 0, 0, 0, List.of(), List.of(), List.of());
+        0,
+        coreCount,
+        0,
+        0,
+        cpuTime,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        List.of(),
+        List.of(),
+        List.of(),
+        TraceReport.EMPTY);
   }
 }

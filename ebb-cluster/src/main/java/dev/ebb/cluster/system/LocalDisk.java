@@ -12,6 +12,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /**
  * A directory of the local file system. Never interrupt a thread that uses it: an interrupt closes
@@ -21,9 +22,16 @@ public final class LocalDisk implements Disk {
   private static final OpenOption DIRECT = loadDirectOption();
 
   private final Path directory;
+  private final LongConsumer writeObserver;
 
   /** Creates {@code directory} durably if it is absent. */
   public LocalDisk(Path directory) throws IOException {
+    this(directory, _ -> {});
+  }
+
+  /** Also passes the nanoseconds of each write and sync to {@code writeObserver}, on its thread. */
+  public LocalDisk(Path directory, LongConsumer writeObserver) throws IOException {
+    this.writeObserver = writeObserver;
     this.directory = directory.toAbsolutePath();
     createDurably(this.directory);
   }
@@ -70,7 +78,7 @@ public final class LocalDisk implements Disk {
     Collections.addAll(
         options, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
     Path file = resolve(name);
-    return new LocalFile(file, FileChannel.open(file, options));
+    return new LocalFile(file, FileChannel.open(file, options), writeObserver);
   }
 
   private Path resolve(String name) {

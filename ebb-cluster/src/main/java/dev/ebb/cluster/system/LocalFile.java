@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** An open file of a {@link LocalDisk}. */
@@ -18,11 +19,13 @@ final class LocalFile implements DiskFile {
 
   private final Path path;
   private final FileChannel channel;
+  private final LongConsumer writeObserver;
   private @Nullable PageCacheReader pageCacheReader;
 
-  LocalFile(Path path, FileChannel channel) {
+  LocalFile(Path path, FileChannel channel, LongConsumer writeObserver) {
     this.path = path;
     this.channel = channel;
+    this.writeObserver = writeObserver;
   }
 
   @Override
@@ -56,16 +59,20 @@ final class LocalFile implements DiskFile {
 
   @Override
   public void write(ByteBuffer source, long position) throws IOException {
+    long startNanos = System.nanoTime();
     long end = position + source.remaining();
     while (source.hasRemaining()) {
       int byteCount = channel.write(sliceForTransfer(source), end - source.remaining());
       source.position(source.position() + byteCount);
     }
+    writeObserver.accept(System.nanoTime() - startNanos);
   }
 
   @Override
   public void sync() throws IOException {
+    long startNanos = System.nanoTime();
     channel.force(false);
+    writeObserver.accept(System.nanoTime() - startNanos);
   }
 
   @Override

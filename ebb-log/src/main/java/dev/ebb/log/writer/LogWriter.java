@@ -1,6 +1,7 @@
 package dev.ebb.log.writer;
 
 import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.control.MetadataClient;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
@@ -44,6 +45,7 @@ public final class LogWriter implements AutoCloseable {
   private Cancellable ticker;
   private @Nullable OpenSegment segment;
   private @Nullable Placement placement;
+  private NodeId slowestReplica;
   private long nextIndex;
   private long durableEndIndex;
   private long unacknowledgedBytes;
@@ -66,6 +68,7 @@ public final class LogWriter implements AutoCloseable {
     this.metadata = metadata;
     this.self = self;
     this.onDurable = onDurable;
+    slowestReplica = self.node();
     newMembers = new NewMembers(self);
     peers = new Peers(loop, network, metadata, new PeerListener());
     spares = new Spares(loop, metadata, self, peers, this::advance);
@@ -105,6 +108,11 @@ public final class LogWriter implements AutoCloseable {
 
   public long getDurableEndIndex() {
     return durableEndIndex;
+  }
+
+  /** Returns the node whose acknowledgement made the latest entry durable. */
+  public NodeId getSlowestReplica() {
+    return slowestReplica;
   }
 
   /** Returns the size of the entries that are not yet durable. */
@@ -240,6 +248,7 @@ public final class LogWriter implements AutoCloseable {
     long newEndIndex = segment.getDurableExtent().endIndex();
     if (newEndIndex > durableEndIndex) {
       durableEndIndex = newEndIndex;
+      slowestReplica = replica.node();
       advance();
       onDurable.accept(newEndIndex);
     }

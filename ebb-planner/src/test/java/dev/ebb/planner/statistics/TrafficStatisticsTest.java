@@ -6,6 +6,7 @@ import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.CpuTime;
 import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.control.WorkerReport;
+import dev.ebb.cluster.trace.TraceReport;
 import dev.ebb.planner.model.Traffic;
 import java.time.Duration;
 import java.util.List;
@@ -59,7 +60,8 @@ class TrafficStatisticsTest {
             0,
             List.of(),
             List.of(),
-            List.of(task));
+            List.of(task),
+            TraceReport.EMPTY);
     var statistics = new TrafficStatistics(1, Integer.MAX_VALUE);
     statistics.recordReport(report, new WorkerStatistics());
     return statistics.projectTraffic(1000, Duration.ofMillis(50), 20);

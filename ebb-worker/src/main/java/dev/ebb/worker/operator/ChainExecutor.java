@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,7 @@ public final class ChainExecutor {
   private final @Nullable ParsePrefix prefix;
   private final Decoder decoder = new Decoder(Bytes.EMPTY);
   private List<CombineBuffer> unrestoredBuffers;
+  private Consumer<String> stageObserver = _ -> {};
 
   public ChainExecutor(
       TaskId task,
@@ -108,6 +110,11 @@ public final class ChainExecutor {
   /** Passes each key that a selector returns to {@code observer}, with the selector's edge. */
   public void observeKeys(BiConsumer<Edge, Object> observer) {
     chain.keyObserver = observer;
+  }
+
+  /** Passes a stage's name to {@code observer} whenever {@link #drain} has run it. */
+  public void observeStages(Consumer<String> observer) {
+    stageObserver = observer;
   }
 
   /** Sets whether the following blocks run with the semantics of release 0.1.0. */
@@ -218,7 +225,9 @@ public final class ChainExecutor {
 
     while (true) {
       for (Operator operator : operators) {
-        if (!operator.drainInputs(shouldYield)) {
+        boolean isDrained = operator.drainInputs(shouldYield);
+        stageObserver.accept(operator.stage.name());
+        if (!isDrained) {
           return false;
         }
       }
@@ -316,6 +325,7 @@ public final class ChainExecutor {
         watermark.updateTime();
       }
       if (operator.fireTimers(shouldYield)) {
+        stageObserver.accept(operator.stage.name());
         return true;
       }
       if (watermark != null) {

@@ -2,6 +2,7 @@ package dev.ebb.worker.output;
 
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.trace.Trace;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.Discontinuity;
 import dev.ebb.worker.format.Input;
@@ -9,6 +10,8 @@ import dev.ebb.worker.format.TaskSnapshot;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +33,7 @@ public final class Channel {
   private final TaskId target;
   private final ArrayDeque<Input.Slice> sent = new ArrayDeque<>(4);
   private final ArrayDeque<Input.Slice> unsent = new ArrayDeque<>(2);
+  private final NavigableMap<Long, Trace> tracesBySequence = new TreeMap<>();
   private long nextSequence;
   private long releasedEndSequence;
   private boolean isQueued;
@@ -99,6 +103,9 @@ public final class Channel {
       outbox.deferAcknowledgement(new Outbox.Mark(this, sequence + 1));
       return;
     }
+    if (!tracesBySequence.isEmpty()) {
+      tracesBySequence.headMap(sequence, true).clear();
+    }
     long freedBytes = removeThrough(sent, sequence) + removeThrough(unsent, sequence);
 
     outbox.onSlicesFreed(target.chain(), freedBytes);
@@ -114,6 +121,15 @@ public final class Channel {
       refusalNanos = nowNanos;
       rewindTo(sequence);
     }
+  }
+
+  /** Returns the trace that travels with the slice {@code sequence}, or null. */
+  public @Nullable Trace findTrace(long sequence) {
+    return tracesBySequence.isEmpty() ? null : tracesBySequence.get(sequence);
+  }
+
+  void attachTrace(long sequence, Trace trace) {
+    tracesBySequence.put(sequence, trace);
   }
 
   /** Lets the slices before {@code endSequence} be sent. */

@@ -3,14 +3,19 @@ package dev.ebb.worker.output;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.cluster.trace.Trace;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.format.TaskSnapshot;
+import dev.ebb.worker.trace.Reservoir;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,6 +94,27 @@ public final class Outbox {
     }
     channel.openRecords.append(record);
     recordCountsByChain[targetChain]++;
+  }
+
+  /**
+   * Returns, for each chain to which the unfinished block has sent records, an action that attaches
+   * a trace to the slice with a random one of them.
+   */
+  public List<Consumer<Trace>> sampleTraceTargets(RandomGenerator random) {
+    var reservoirsByChain = new TreeMap<Integer, Reservoir<Channel>>();
+    for (Channel channel : openChannels) {
+      reservoirsByChain
+          .computeIfAbsent(channel.getTarget().chain(), _ -> new Reservoir<>(random))
+          .offer(channel.openRecords.getRecordCount(), () -> channel);
+    }
+    var targets = new ArrayList<Consumer<Trace>>();
+    for (Reservoir<Channel> reservoir : reservoirsByChain.values()) {
+      Channel channel = Objects.requireNonNull(reservoir.getItem());
+      long sequence = channel.getNextSequence();
+      targets.add(
+          trace -> channel.attachTrace(sequence, trace.withWeight(reservoir.getTotalWeight())));
+    }
+    return targets;
   }
 
   /** Turns the finished block's records into slices, and returns the action that lets them go. */

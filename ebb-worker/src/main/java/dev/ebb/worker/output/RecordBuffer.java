@@ -26,6 +26,10 @@ public final class RecordBuffer {
     recordCount++;
   }
 
+  int getRecordCount() {
+    return recordCount;
+  }
+
   boolean isEmpty() {
     return recordCount == 0;
   }

@@ -71,6 +71,7 @@ final class BlockRunner {
   /** Call it between blocks. */
   void setExecutor(ChainExecutor replacement) {
     executor = replacement;
+    executor.observeStages(task.getTracer()::onStageEnded);
     lookahead =
         new Lookahead(
             task.getId(), services, replacement.getTopology(), state, task.getCallGuard());
@@ -169,6 +170,7 @@ final class BlockRunner {
     BlockReader current = reader != null ? reader : beginBlock();
     if (!isDrained) {
       try {
+        task.getTracer().onStagesStarted();
         isDrained = executor.drain(shouldYield);
         return Outcome.IN_PROGRESS;
       } catch (StateUnavailableException e) {
@@ -205,9 +207,11 @@ final class BlockRunner {
 
   private void waitForStore(Consumer<Runnable> registration) {
     isWaitingForStore = true;
+    task.getTracer().setReadingState(true);
     registration.accept(
         () -> {
           isWaitingForStore = false;
+          task.getTracer().setReadingState(false);
           task.advance();
         });
   }

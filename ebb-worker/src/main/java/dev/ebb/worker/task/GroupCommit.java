@@ -2,6 +2,7 @@ package dev.ebb.worker.task;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.control.MetadataClient;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
@@ -61,6 +62,11 @@ public final class GroupCommit implements AutoCloseable {
   /** Returns the index of the first entry that may hold the next admitted input. */
   public long getNextIndex() {
     return log.getNextIndex();
+  }
+
+  /** See {@link LogWriter#getSlowestReplica}. */
+  public NodeId getSlowestReplica() {
+    return log.getSlowestReplica();
   }
 
   /** Runs {@code callback} after the next round, once all inputs admitted so far are durable. */

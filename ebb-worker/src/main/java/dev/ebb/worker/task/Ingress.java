@@ -132,6 +132,11 @@ final class Ingress {
     }
     if (verdict == ProducerTable.Verdict.NEXT) {
       task.admit(request.input);
+      task.getTracer()
+          .onBatchAdmitted(
+              inbox.getNextBlockNumber() - 1,
+              request.input,
+              services.batchDecoder().peekTimestampMs(batch.payload()));
       countRecords(batch);
     }
     // The other answers rest on earlier inputs, which may not be durable yet, so they wait too.

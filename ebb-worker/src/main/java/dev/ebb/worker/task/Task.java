@@ -18,6 +18,7 @@ import dev.ebb.worker.output.OutputPartition;
 import dev.ebb.worker.task.TaskLifecycle.Phase;
 import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;
+import dev.ebb.worker.trace.TaskTracer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -34,6 +35,7 @@ public final class Task {
   private final TaskState state;
   private final InputPositions positions;
   private final TaskLifecycle lifecycle;
+  private final TaskTracer tracer;
   private final Inbox inbox;
   private final Outbox outbox;
   private final TaskOutputs outputs;
@@ -53,6 +55,7 @@ public final class Task {
     lifecycle = new TaskLifecycle(id);
     state = new TaskState(store, snapshot.tableNames(), snapshot.stateSchemas());
     positions = new InputPositions(snapshot);
+    tracer = services.tracer().createTaskTracer(id);
     inbox = new Inbox(snapshot);
     outbox =
         new Outbox(
@@ -62,7 +65,7 @@ public final class Task {
             services.limits()::getOutboxBytes,
             services.onChannelReady(),
             this::advance);
-    outputs = new TaskOutputs(services, state, outbox, snapshot);
+    outputs = new TaskOutputs(id, services, tracer, state, outbox, snapshot);
     ingress = new Ingress(this, services, positions, inbox, outbox);
     callGuard = new CallGuard(services.loop()::runOnLargeStack);
     binding =
@@ -171,6 +174,7 @@ public final class Task {
         upgradeVersion(); // A version can read only its own and earlier records.
       }
       admit(slice);
+
       return true;
     }
     return verdict == InputPositions.Verdict.DUPLICATE;
@@ -241,6 +245,7 @@ public final class Task {
 
   /** Returns the measurements since the last call. */
   public TaskReport takeReport() {
+    tracer.publishTimes();
     long processedRecords = execution.takeRecordCount();
     long executionNanos = execution.getExecutionNanos();
     var report =
@@ -289,11 +294,13 @@ public final class Task {
   }
 
   void sealBlock() {
+    tracer.onBlocksSealed();
     inbox.sealIfOpen();
     execution.scheduleIfRunnable();
   }
 
   LogRecord takeLogRecord() {
+    tracer.onBlocksLogged();
     var record = new LogRecord(inbox.takeUnlogged(), unloggedChecksums);
     unloggedChecksums = new ArrayList<>();
     return record;
@@ -304,6 +311,10 @@ public final class Task {
     inbox.markReleased(endBlockNumber);
     outputs.release(endBlockNumber);
     ingress.advance();
+  }
+
+  TaskTracer getTracer() {
+    return tracer;
   }
 
   int getCoreIndex() {
@@ -347,6 +358,7 @@ public final class Task {
   }
 
   private void finishBlock(Block block, boolean isDurable) {
+    tracer.onBlockProcessed(block.number());
     outputs.finishBlock(block, binding.getVersion(), /* isReplayed= */ isDurable);
     callGuard.finishBlock();
     inbox.removeProcessed();

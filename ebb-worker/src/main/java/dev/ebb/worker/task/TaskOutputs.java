@@ -2,7 +2,9 @@ package dev.ebb.worker.task;
 
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.cluster.trace.Trace;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.Discontinuity;
 import dev.ebb.worker.format.TaskSnapshot;
@@ -10,25 +12,39 @@ import dev.ebb.worker.keyed.TaskState;
 import dev.ebb.worker.operator.ChainOutput;
 import dev.ebb.worker.output.Outbox;
 import dev.ebb.worker.output.OutputPartition;
+import dev.ebb.worker.trace.TaskTracer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Holds what each block has sent, until the block and its checksums are durable. */
 final class TaskOutputs implements ChainOutput {
-  private record HeldBlock(Block block, List<Runnable> releases) {}
+  /** Each of {@code traceTargets} continues the block's trace along some of its outputs. */
+  private record HeldBlock(
+      Block block, List<Consumer<Trace>> traceTargets, List<Runnable> releases) {}
 
+  private final TaskId task;
   private final TaskServices services;
+  private final TaskTracer tracer;
   private final TaskState state;
   private final Outbox outbox;
   private final Map<String, OutputPartition> partitions = new LinkedHashMap<>();
   private final ArrayDeque<HeldBlock> heldBlocks = new ArrayDeque<>();
 
-  TaskOutputs(TaskServices services, TaskState state, Outbox outbox, TaskSnapshot snapshot) {
+  TaskOutputs(
+      TaskId task,
+      TaskServices services,
+      TaskTracer tracer,
+      TaskState state,
+      Outbox outbox,
+      TaskSnapshot snapshot) {
+    this.task = task;
     this.services = services;
+    this.tracer = tracer;
     this.state = state;
     this.outbox = outbox;
     snapshot
@@ -72,26 +88,38 @@ final class TaskOutputs implements ChainOutput {
    *     count
    */
   void finishBlock(Block block, int version, boolean isReplayed) {
+    var traceTargets = new ArrayList<>(outbox.sampleTraceTargets(tracer.getRandom()));
     var releases = new ArrayList<Runnable>();
     releases.add(outbox.finishBlock(block, version));
     for (OutputPartition partition : partitions.values()) {
       if (partition.hasOpenRecords()) {
-        long startOffset = partition.takeSnapshot().endOffset();
+        TaskSnapshot.OutputPosition start = partition.takeSnapshot();
         releases.add(partition.finishBlock(block.timeMs()));
-        long recordCount = partition.takeSnapshot().endOffset() - startOffset;
+        long recordCount = partition.takeSnapshot().endOffset() - start.endOffset();
+        traceTargets.add(
+            trace ->
+                services
+                    .tracer()
+                    .onOutput(
+                        start.topic(), task, start.endOffset(), trace.withWeight(recordCount)));
         if (!isReplayed) {
           releases.add(() -> services.metrics().addOutputs(block, recordCount));
         }
         releases.add(() -> notifyWatchers(partition));
       }
     }
-    heldBlocks.add(new HeldBlock(block, releases));
+    heldBlocks.add(new HeldBlock(block, traceTargets, releases));
   }
 
   /** Lets the records of the blocks before {@code endBlockNumber} leave the task. */
   void release(long endBlockNumber) {
     while (!heldBlocks.isEmpty() && heldBlocks.getFirst().block.number() < endBlockNumber) {
-      heldBlocks.removeFirst().releases.forEach(Runnable::run);
+      HeldBlock held = heldBlocks.removeFirst();
+      Trace trace = tracer.takeTrace(held.block.number());
+      if (trace != null) {
+        held.traceTargets.forEach(target -> target.accept(trace));
+      }
+      held.releases.forEach(Runnable::run);
     }
   }
 

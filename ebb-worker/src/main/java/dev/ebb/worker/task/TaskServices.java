@@ -4,6 +4,7 @@ import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.worker.deploy.PipelineVersions;
 import dev.ebb.worker.output.Channel;
 import dev.ebb.worker.topic.BatchDecoder;
+import dev.ebb.worker.trace.Tracer;
 import java.util.function.Consumer;
 
 /**
@@ -19,6 +20,7 @@ public record TaskServices(
     TaskScheduler scheduler,
     BufferLimits limits,
     WorkerMetrics metrics,
+    Tracer tracer,
     Consumer<Channel> onChannelReady) {
   /** Seals the admitted inputs, which are committed as soon as they have been processed. */
   public void startRound() {

@@ -6,6 +6,7 @@ import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.control.WorkerReport;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
+import dev.ebb.cluster.trace.TraceReport;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.Input;
 import java.time.Duration;
@@ -64,7 +65,7 @@ public final class WorkerMetrics {
   }
 
   /** Returns the report, and starts the next interval. */
-  public WorkerReport takeReport(List<TaskReport> tasks) {
+  public WorkerReport takeReport(List<TaskReport> tasks, TraceReport traces) {
     Totals current = totals.get();
     CpuTime cpuTime = current.cpuTime.subtract(previous.cpuTime);
     // Tasks can use no core while the loop does anything else, so its times count for every core.
@@ -84,7 +85,8 @@ public final class WorkerMetrics {
             discardedRecords,
             listOutputLatencies(),
             List.copyOf(migrationPausesMs),
-            tasks);
+            tasks,
+            traces);
     previous = current;
     saturatedNanos = 0;
     joinNanos = 0;

@@ -48,7 +48,7 @@ class InboundMigrationTest {
     Address source = simulation.addMachine("source").getNetwork().getAddress();
     var worker =
         new WorkerServices(
-            new TaskServices(loop, null, null, null, null, null, null, null),
+            new TaskServices(loop, null, null, null, null, null, null, null, null),
             network,
             null,
             new StateEngine(loop, network, target.getDisk("state"), createEmptyStore(), 64 << 20),

@@ -27,6 +27,7 @@ import dev.ebb.worker.deploy.PipelineVersions;
 import dev.ebb.worker.topic.TopicService;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -229,6 +230,7 @@ public final class SimulatedNode {
         payload -> BATCH_CODEC.decode(new Decoder(payload)),
         cluster.getConfig().cacheBytes(),
         () -> CpuTime.ofLoop(loop.getBusyNanos()),
+        Map::of,
         cluster.getConfig().relayThresholdScale(),
         replicaLoop,
         RECORD_TIMEOUT);

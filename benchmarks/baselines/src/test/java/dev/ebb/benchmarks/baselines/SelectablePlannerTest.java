@@ -8,6 +8,7 @@ import dev.ebb.cluster.control.CpuTime;
 import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.control.WorkerReport;
 import dev.ebb.cluster.metadata.Deployment;
+import dev.ebb.cluster.trace.TraceReport;
 import dev.ebb.planner.ClusterSnapshot;
 import dev.ebb.planner.Plan;
 import dev.ebb.planner.Planner;
@@ -160,7 +161,8 @@ class SelectablePlannerTest {
         0,
         List.of(),
         List.of(),
-        tasks);
+        tasks,
+        TraceReport.EMPTY);
   }
 
   private static TaskReport createTaskReport(TaskId task, int slowdown) {

@@ -1,0 +1,30 @@
+package dev.ebb.coordinator.latency;
+
+import dev.ebb.cluster.trace.Stall;
+import dev.ebb.cluster.trace.WaitKind;
+import java.util.Map;
+
+/**
+ * Ten seconds in which the outputs' p99 latency exceeded the limit.
+ *
+ * @param latencyP99Ms includes the waits in producers and for consumers
+ * @param longestWait the label of the {@link WaitKind} that delayed the late outputs most
+ * @param node the node that caused most of that wait
+ * @param cause the label of a {@link Stall}, or another cause that docs/monitoring.md lists
+ * @param waitsMs the late outputs' mean time in each wait
+ * @param stallsMs the highest value of each stall in the reports of {@code node}
+ */
+public record LateWindow(
+    long endTimeMs,
+    long latencyP99Ms,
+    String longestWait,
+    int node,
+    String cause,
+    Map<String, Long> waitsMs,
+    Map<String, Long> stallsMs) {
+  /** Returns one line with everything but the time. */
+  public String describeDiagnosis() {
+    return "p99 %d ms: %s on node-%d, cause %s; waits in ms %s; stalls in ms %s"
+        .formatted(latencyP99Ms, longestWait, node, cause, waitsMs, stallsMs);
+  }
+}

@@ -1,0 +1,164 @@
+package dev.ebb.coordinator.latency;
+
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.control.WorkerReport;
+import dev.ebb.cluster.control.WorkerReport.LatencyCount;
+import dev.ebb.cluster.trace.Trace;
+import dev.ebb.cluster.trace.WaitKind;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Divides the workers' reports into windows of wall-clock time, and diagnoses the late ones. */
+public final class LateWindows {
+  private static final Logger LOG = LoggerFactory.getLogger(LateWindows.class);
+  private static final long WINDOW_MS = 10_000;
+  private static final int MAX_RETAINED_COUNT = 12;
+
+  /** The waits of a record whose task has no owner that serves it. */
+  private static final Set<WaitKind> WAITS_FOR_OWNER =
+      EnumSet.of(WaitKind.PRODUCER, WaitKind.HANDOFF, WaitKind.CONSUMER);
+
+  private record Cause(NodeId node, String label) {}
+
+  private final long limitMs;
+  private final ArrayDeque<LateWindow> lateWindows = new ArrayDeque<>();
+  private final Map<Integer, Long> outputCountsByLatency = new HashMap<>();
+  private final List<Trace> traces = new ArrayList<>();
+  private final Map<NodeId, NodeStalls> stallsByNode = new TreeMap<>();
+
+  /** A trace ends after its waits, so a window also considers the reports just before it. */
+  private final Map<NodeId, WorkerReport> latestReports = new HashMap<>();
+
+  private long windowIndex;
+  private @Nullable NodeId failedNode;
+  private long failureWindowIndex;
+
+  public LateWindows(Duration latencyLimit, long nowMs) {
+    limitMs = latencyLimit.toMillis();
+    windowIndex = nowMs / WINDOW_MS;
+  }
+
+  public void addReport(NodeId node, WorkerReport report) {
+    report
+        .outputLatencies()
+        .forEach(
+            count ->
+                outputCountsByLatency.merge(count.latencyMs(), count.recordCount(), Long::sum));
+    traces.addAll(report.traces().traces());
+    getStalls(node).addReport(report);
+    latestReports.put(node, report);
+  }
+
+  /** Reports that {@code node} was fenced while it had tasks. */
+  public void addFailure(NodeId node) {
+    failedNode = node;
+    failureWindowIndex = windowIndex;
+  }
+
+  /** Ends the window if {@code nowMs} is outside it, and returns it if it was late. */
+  public Optional<LateWindow> advanceTime(long nowMs) {
+    if (nowMs / WINDOW_MS == windowIndex) {
+      return Optional.empty();
+    }
+    Optional<LateWindow> window = diagnoseWindow();
+    window.ifPresent(this::retainWindow);
+    windowIndex = nowMs / WINDOW_MS;
+    outputCountsByLatency.clear();
+    traces.clear();
+    stallsByNode.clear();
+    latestReports.forEach((node, report) -> getStalls(node).addReport(report));
+    latestReports.clear();
+    return window;
+  }
+
+  /** Returns the latest late windows, oldest first. */
+  public List<LateWindow> listWindows() {
+    return List.copyOf(lateWindows);
+  }
+
+  private void retainWindow(LateWindow window) {
+    LOG.info("Outputs were late, {}", window.describeDiagnosis());
+    lateWindows.add(window);
+    if (lateWindows.size() > MAX_RETAINED_COUNT) {
+      lateWindows.removeFirst();
+    }
+  }
+
+  private Optional<LateWindow> diagnoseWindow() {
+    long internalP99Ms =
+        computeP99Ms(
+            outputCountsByLatency.entrySet().stream()
+                .map(entry -> new LatencyCount(entry.getKey(), entry.getValue())));
+    long tracedP99Ms =
+        computeP99Ms(
+            traces.stream()
+                .map(
+                    trace ->
+                        new LatencyCount(
+                            Math.clamp(trace.getDurationMs(), 0, Integer.MAX_VALUE),
+                            trace.weight())));
+    long p99Ms = Math.max(internalP99Ms, tracedP99Ms);
+    if (p99Ms <= limitMs || tracedP99Ms == 0) {
+      return Optional.empty();
+    }
+    var waits =
+        new WaitBreakdown(
+            traces.stream()
+                .filter(trace -> trace.getDurationMs() >= Math.min(limitMs, tracedP99Ms))
+                .toList());
+    // A cluster that is late by itself throttles its producers, whose wait is then only an effect.
+    WaitKind kind =
+        waits.findLongestWait(each -> each != WaitKind.PRODUCER || internalP99Ms <= limitMs);
+    Cause cause = findCause(kind, waits);
+    return Optional.of(
+        new LateWindow(
+            (windowIndex + 1) * WINDOW_MS,
+            p99Ms,
+            kind.getLabel(),
+            cause.node.value(),
+            cause.label,
+            waits.getWaitsByLabel(),
+            getStalls(cause.node).getMaximaByLabel()));
+  }
+
+  private Cause findCause(WaitKind kind, WaitBreakdown waits) {
+    long waitMs = waits.getWaitMs(kind);
+    if (WAITS_FOR_OWNER.contains(kind)) {
+      if (failedNode != null && windowIndex - failureWindowIndex <= 1) {
+        return new Cause(failedNode, "failover");
+      }
+      NodeId source =
+          Collections.max(
+              stallsByNode.keySet(),
+              Comparator.comparingLong(node -> getStalls(node).getMigrationPauseMs()));
+      if (NodeStalls.explainsWait(getStalls(source).getMigrationPauseMs(), waitMs)) {
+        return new Cause(source, "migration");
+      }
+    }
+    NodeId node = waits.findNode(kind);
+    return new Cause(node, getStalls(node).findCause(kind, waitMs));
+  }
+
+  private NodeStalls getStalls(NodeId node) {
+    return stallsByNode.computeIfAbsent(node, _ -> new NodeStalls());
+  }
+
+  private static long computeP99Ms(Stream<LatencyCount> counts) {
+    return Objects.requireNonNullElse(LatencyCount.computeQuantileMs(counts.toList(), 0.99), 0);
+  }
+}

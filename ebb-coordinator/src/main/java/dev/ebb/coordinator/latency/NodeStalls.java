@@ -1,0 +1,110 @@
+package dev.ebb.coordinator.latency;
+
+import dev.ebb.cluster.control.WorkerReport;
+import dev.ebb.cluster.trace.Stall;
+import dev.ebb.cluster.trace.TraceReport;
+import dev.ebb.cluster.trace.WaitKind;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Optional;
+
+/** The stalls in one node's reports during a window. */
+final class NodeStalls {
+  /** A stall explains a wait if it exceeds this share of it. */
+  private static final double MIN_SHARE = 0.4;
+
+  /** A report's stalls cover this long, however long a wait is. */
+  private static final long REPORT_INTERVAL_MS = 1000;
+
+  private final Map<Stall, LongSummaryStatistics> stallsMs = new EnumMap<>(Stall.class);
+  private final LongSummaryStatistics busiestStageMs = new LongSummaryStatistics();
+  private String busiestStage = "";
+  private long migrationPauseMs;
+  private long saturatedMs;
+
+  static boolean explainsWait(long stallMs, long waitMs) {
+    return stallMs > MIN_SHARE * (double) Math.min(waitMs, REPORT_INTERVAL_MS);
+  }
+
+  void addReport(WorkerReport report) {
+    TraceReport traces = report.traces();
+    traces
+        .stallsMs()
+        .forEach(
+            (stall, durationMs) ->
+                stallsMs
+                    .computeIfAbsent(stall, _ -> new LongSummaryStatistics())
+                    .accept(durationMs));
+    if (traces.busiestStageMs() > busiestStageMs.getMax()) {
+      busiestStage = traces.busiestStage();
+    }
+    busiestStageMs.accept(traces.busiestStageMs());
+    for (int pauseMs : report.migrationPausesMs()) {
+      migrationPauseMs = Math.max(migrationPauseMs, pauseMs);
+    }
+    saturatedMs = Math.max(saturatedMs, report.saturatedNanos() / 1_000_000);
+  }
+
+  long getMigrationPauseMs() {
+    return migrationPauseMs;
+  }
+
+  Map<String, Long> getMaximaByLabel() {
+    var maximaMs = new LinkedHashMap<String, Long>();
+    stallsMs.forEach((stall, durationsMs) -> maximaMs.put(stall.getLabel(), durationsMs.getMax()));
+    return maximaMs;
+  }
+
+  /** Returns what explains a wait of {@code waitMs} for this node best. */
+  String findCause(WaitKind kind, long waitMs) {
+    return switch (kind) {
+      case PRODUCER -> "slow_producer";
+      case CONSUMER -> "slow_consumer";
+      case STATE_READ -> Stall.COLD_STATE.getLabel();
+      case FLUSH -> findStall(kind, waitMs).orElse("flush_interval");
+      case QUEUE -> findStall(kind, waitMs).orElse("backlog");
+      case EXECUTION -> findStall(kind, waitMs).orElse(describeStage());
+      case COMMIT, HANDOFF -> findStall(kind, waitMs).orElse("network");
+    };
+  }
+
+  private Optional<String> findStall(WaitKind kind, long waitMs) {
+    var effectsMs = new LinkedHashMap<String, Long>();
+    stallsMs.forEach(
+        (stall, durationsMs) ->
+            effectsMs.put(stall.getLabel(), estimateEffectMs(stall, kind, durationsMs)));
+    effectsMs.put(describeStage(), computeExcessMs(busiestStageMs));
+    return effectsMs.entrySet().stream()
+        .filter(effect -> explainsWait(effect.getValue(), waitMs))
+        .max(Map.Entry.comparingByValue())
+        .map(Map.Entry::getKey)
+        .or(() -> Optional.of("overload").filter(_ -> explainsWait(saturatedMs, waitMs)));
+  }
+
+  private String describeStage() {
+    return "stage '" + busiestStage + "'";
+  }
+
+  private static long estimateEffectMs(
+      Stall stall, WaitKind kind, LongSummaryStatistics durationsMs) {
+    return switch (stall) {
+      case GARBAGE_COLLECTION, STOLEN_TIME, COMPILATION, CPU_CONTENTION ->
+          computeExcessMs(durationsMs);
+      // A commit takes a write and a sync.
+      case DISK -> kind == WaitKind.COMMIT ? 2 * durationsMs.getMax() : 0;
+      case COLD_STATE ->
+          kind == WaitKind.HANDOFF || kind == WaitKind.QUEUE ? computeExcessMs(durationsMs) : 0;
+    };
+  }
+
+  /** A small total that every report has consists of short stalls, which make nothing late. */
+  private static long computeExcessMs(LongSummaryStatistics totalsMs) {
+    if (totalsMs.getCount() == 0) {
+      return 0;
+    }
+    return totalsMs.getMax()
+        - (explainsWait(totalsMs.getMin(), REPORT_INTERVAL_MS) ? 0 : totalsMs.getMin());
+  }
+}

@@ -1,0 +1,110 @@
+package dev.ebb.coordinator.latency;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.control.CpuTime;
+import dev.ebb.cluster.control.WorkerReport;
+import dev.ebb.cluster.trace.Stall;
+import dev.ebb.cluster.trace.Trace;
+import dev.ebb.cluster.trace.Trace.Span;
+import dev.ebb.cluster.trace.TraceReport;
+import dev.ebb.cluster.trace.WaitKind;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class LateWindowsTest {
+  private static final NodeId HEALTHY = new NodeId(1);
+  private static final NodeId OTHER = new NodeId(2);
+  private static final NodeId FAULTY = new NodeId(3);
+
+  private final LateWindows windows = new LateWindows(Duration.ofMillis(300), 0);
+
+  @BeforeEach
+  void reportTimelyOutputs() {
+    reportTrace(1000, new Span(WaitKind.FLUSH, HEALTHY, HEALTHY, 200));
+  }
+
+  @Test
+  void ignoresAWindowWithLessThanOnePercentOfLateOutputs() {
+    reportTrace(5, new Span(WaitKind.QUEUE, FAULTY, FAULTY, 5000));
+
+    assertThat(windows.advanceTime(10_000)).isEmpty();
+  }
+
+  @Test
+  void namesTheDiskOfTheReplicaThatWritersWaitFor() {
+    reportTrace(50, new Span(WaitKind.COMMIT, FAULTY, HEALTHY, 400));
+    reportStalls(Map.of(Stall.DISK, 150L, Stall.GARBAGE_COLLECTION, 20L));
+
+    assertThat(endWindow()).startsWith("p99 400 ms: commit on node-3, cause disk;");
+    assertThat(windows.advanceTime(20_000)).isEmpty();
+    assertThat(windows.listWindows()).hasSize(1);
+  }
+
+  @Test
+  void namesTheSenderOfAllSlowHandoffsAndIgnoresItsSteadyStalls() {
+    reportTrace(50, new Span(WaitKind.HANDOFF, HEALTHY, FAULTY, 400));
+    reportTrace(50, new Span(WaitKind.HANDOFF, OTHER, FAULTY, 400));
+    reportStalls(Map.of(Stall.CPU_CONTENTION, 200L));
+    reportStalls(Map.of(Stall.CPU_CONTENTION, 220L));
+
+    assertThat(endWindow()).contains("handoff on node-3, cause network;");
+  }
+
+  @Test
+  void namesAStallThatWasReportedJustBeforeTheWindow() {
+    reportStalls(Map.of(Stall.GARBAGE_COLLECTION, 350L));
+    assertThat(windows.advanceTime(20_000)).isEmpty();
+    reportStalls(Map.of(Stall.GARBAGE_COLLECTION, 0L));
+    reportTrace(50, new Span(WaitKind.QUEUE, FAULTY, FAULTY, 400));
+
+    assertThat(endWindow()).contains("queue on node-3, cause garbage_collection;");
+  }
+
+  @Test
+  void namesTheFailedWorkerAndNotItsSuccessor() {
+    windows.addFailure(FAULTY);
+    reportTrace(50, new Span(WaitKind.PRODUCER, HEALTHY, HEALTHY, 3000));
+
+    assertThat(endWindow()).contains("producer on node-3, cause failover;");
+  }
+
+  private String endWindow() {
+    return windows.advanceTime(10_000).orElseThrow().describeDiagnosis();
+  }
+
+  private void reportTrace(long weight, Span span) {
+    addReport(
+        HEALTHY, new TraceReport(List.of(new Trace(weight, 0, List.of(span))), Map.of(), "", 0));
+  }
+
+  private void reportStalls(Map<Stall, Long> stallsMs) {
+    addReport(FAULTY, new TraceReport(List.of(), stallsMs, "parse", 100));
+  }
+
+  private void addReport(NodeId node, TraceReport traces) {
+    windows.addReport(
+        node,
+        new WorkerReport(
+            0,
+            1,
+            0,
+            0,
+            CpuTime.ofLoop(0),
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            List.of(),
+            List.of(),
+            List.of(),
+            traces));
+  }
+}

@@ -1,0 +1,136 @@
+package dev.ebb.worker.trace;
+
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.trace.Stall;
+import dev.ebb.cluster.trace.Trace;
+import dev.ebb.cluster.trace.TraceReport;
+import dev.ebb.cluster.trace.WaitKind;
+import dev.ebb.worker.format.Input;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** Collects the traces that end on one worker, and its stalls, for its next report. */
+public final class Tracer {
+  /** A report has one trace for the records up to each of these quantiles of the latency. */
+  private static final List<Double> STRATUM_ENDS = List.of(0.5, 0.9, 0.99, 1.0);
+
+  private final EventLoop loop;
+  private final NodeId self;
+  private final Supplier<Map<Stall, Long>> processStalls;
+  private final Supplier<NodeId> slowestReplica;
+  private final ProducerDelays producerDelays = new ProducerDelays();
+  private final Map<String, UnfetchedTraces> unfetchedByTopic = new HashMap<>();
+  private final List<Trace> finishedTraces = new ArrayList<>();
+  private final Map<String, Long> stageNanos = new HashMap<>();
+  private long maxStateReadMs;
+
+  /**
+   * Creates the tracer of the worker {@code self}.
+   *
+   * @param processStalls gives the stalls since its previous call, in milliseconds
+   * @param slowestReplica gives the node that acknowledged the latest durable log entry last
+   */
+  public Tracer(
+      EventLoop loop,
+      NodeId self,
+      Supplier<Map<Stall, Long>> processStalls,
+      Supplier<NodeId> slowestReplica) {
+    this.loop = loop;
+    this.self = self;
+    this.processStalls = processStalls;
+    this.slowestReplica = slowestReplica;
+  }
+
+  public TaskTracer createTaskTracer(TaskId task) {
+    return new TaskTracer(this, loop, self, task);
+  }
+
+  /** Reports that the traced record at {@code offset} has become readable. */
+  public void onOutput(String topic, TaskId task, long offset, Trace trace) {
+    UnfetchedTraces unfetched = unfetchedByTopic.get(topic);
+    if (unfetched == null) {
+      finishedTraces.add(trace);
+    } else {
+      unfetched.add(task, offset, trace);
+    }
+  }
+
+  /** Reports that a consumer has fetched the records before {@code endOffset}. */
+  public void onFetch(String topic, TaskId task, long endOffset) {
+    long nowMs = loop.getWallTimeMs();
+    unfetchedByTopic
+        .computeIfAbsent(topic, _ -> new UnfetchedTraces())
+        .removeFetched(
+            task,
+            endOffset,
+            nowMs,
+            trace -> finishedTraces.add(trace.extendUntil(nowMs, WaitKind.CONSUMER, self, self)));
+  }
+
+  /** Returns the report, and starts the next interval. */
+  public TraceReport takeReport() {
+    var stallsMs = new EnumMap<Stall, Long>(Stall.class);
+    stallsMs.putAll(processStalls.get());
+    stallsMs.put(Stall.COLD_STATE, maxStateReadMs);
+    Map.Entry<String, Long> busiestStage =
+        stageNanos.entrySet().stream().max(Map.Entry.comparingByValue()).orElse(Map.entry("", 0L));
+    var report =
+        new TraceReport(
+            sampleTraces(), stallsMs, busiestStage.getKey(), busiestStage.getValue() / 1_000_000);
+    unfetchedByTopic.values().removeIf(unfetched -> unfetched.removeExpired(loop.getWallTimeMs()));
+    finishedTraces.clear();
+    stageNanos.clear();
+    maxStateReadMs = 0;
+    return report;
+  }
+
+  /** Starts the trace of a producer's batch that is admitted now. */
+  Trace startTrace(Input.Produced input, long timestampMs) {
+    long arrivalTimeMs = input.originTimeMs();
+    long waitMs =
+        producerDelays.estimateWaitMs(input.batch().producerId(), arrivalTimeMs - timestampMs);
+    return new Trace(input.recordCount(), arrivalTimeMs - waitMs, List.of())
+        .extendUntil(arrivalTimeMs, WaitKind.PRODUCER, self, self)
+        .extendUntil(loop.getWallTimeMs(), WaitKind.QUEUE, self, self);
+  }
+
+  Trace appendCommit(Trace trace) {
+    return trace.extendUntil(loop.getWallTimeMs(), WaitKind.COMMIT, slowestReplica.get(), self);
+  }
+
+  void addTaskTimes(Map<String, Long> taskStageNanos, long stateReadMs) {
+    taskStageNanos.forEach((stage, nanos) -> stageNanos.merge(stage, nanos, Long::sum));
+    maxStateReadMs = Math.max(maxStateReadMs, stateReadMs);
+  }
+
+  /** Returns the median trace of each stratum, with the weight of the whole stratum. */
+  private List<Trace> sampleTraces() {
+    finishedTraces.sort(Comparator.comparingLong(Trace::getDurationMs));
+    long totalWeight = finishedTraces.stream().mapToLong(Trace::weight).sum();
+    var samples = new ArrayList<Trace>();
+    long startRank = 0;
+    for (double quantile : STRATUM_ENDS) {
+      long endRank = (long) (quantile * (double) totalWeight);
+      if (endRank > startRank) {
+        samples.add(findTraceAtRank((startRank + endRank) / 2).withWeight(endRank - startRank));
+      }
+      startRank = endRank;
+    }
+    return samples;
+  }
+
+  private Trace findTraceAtRank(long rank) {
+    int index = 0;
+    for (long remaining = rank; remaining >= finishedTraces.get(index).weight(); index++) {
+      remaining -= finishedTraces.get(index).weight();
+    }
+    return finishedTraces.get(index);
+  }
+}
