@@ -47,6 +47,17 @@ class ConfigFileTest {
   }
 
   @Test
+  void namesAnotherEncodingAsTheCause() throws IOException {
+    Path file = Files.write(directory.resolve("ebb.yaml"), "zone: Zürich".getBytes("windows-1252"));
+
+    assertThatThrownBy(
+            () ->
+                ConfigFile.expandArguments(
+                    List.of("node", "--config=" + file), Main::createCommandLine))
+        .hasMessageEndingWith("ebb.yaml: its encoding is not UTF-8; save it as UTF-8");
+  }
+
+  @Test
   void letsTheCommandLineOverrideAKeyOrOneEntryOfAMap() throws IOException {
     List<String> arguments = expandArguments(CONTENT, "--id=5", "--param=version=2");
     ParseResult node =

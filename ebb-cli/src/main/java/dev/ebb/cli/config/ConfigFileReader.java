@@ -1,5 +1,6 @@
 package dev.ebb.cli.config;
 
+import dev.ebb.cluster.io.ReadFailures;
 import dev.ebb.cluster.system.ConfigurationException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -37,7 +38,8 @@ record ConfigFileReader(Path file) {
       throw new ConfigurationException(
           locate(failure.getProblemMark()) + ": invalid YAML: " + failure.getProblem());
     } catch (IOException | YamlEngineException failure) {
-      throw new ConfigurationException("cannot read --config " + file + ": " + failure, failure);
+      throw new ConfigurationException(
+          "cannot read --config " + file + ": " + ReadFailures.describeCause(failure), failure);
     }
   }
 

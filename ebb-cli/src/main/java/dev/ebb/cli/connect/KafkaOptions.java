@@ -1,5 +1,6 @@
 package dev.ebb.cli.connect;
 
+import dev.ebb.cluster.io.ReadFailures;
 import dev.ebb.cluster.system.ConfigurationException;
 import java.io.IOException;
 import java.io.StringReader;
@@ -66,7 +67,8 @@ final class KafkaOptions {
       try {
         properties.load(new StringReader(Files.readString(file).replaceFirst("^\uFEFF", "")));
       } catch (IOException | IllegalArgumentException e) {
-        throw new ConfigurationException("cannot read the properties in " + file + ": " + e, e);
+        throw new ConfigurationException(
+            "cannot read the properties in " + file + ": " + ReadFailures.describeCause(e), e);
       }
     }
     var config = new HashMap<String, Object>();

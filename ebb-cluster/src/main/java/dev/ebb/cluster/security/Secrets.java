@@ -1,5 +1,6 @@
 package dev.ebb.cluster.security;
 
+import dev.ebb.cluster.io.ReadFailures;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,7 +37,7 @@ public final class Secrets {
       return Files.readString(file).replaceFirst("^\uFEFF", "");
     } catch (IOException failure) {
       throw new IOException(
-          "cannot read " + file + " (" + failure.getClass().getSimpleName() + ")", failure);
+          "cannot read " + file + ": " + ReadFailures.describeCause(failure), failure);
     }
   }
 

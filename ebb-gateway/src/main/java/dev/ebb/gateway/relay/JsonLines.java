@@ -19,7 +19,7 @@ public final class JsonLines {
   public static final int MAX_RECORD_COUNT = 250_000;
 
   private static final int MAX_KEY_BYTES = 1024;
-  private static final String SOURCE_LOCATION_PATTERN = " \\([^(]* at \\[Source: .*";
+
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
   private static final JsonFactory FACTORY =
       JsonFactory.builder().disable(TokenStreamFactory.Feature.CHARSET_DETECTION).build();
@@ -59,9 +59,7 @@ public final class JsonLines {
         }
         consumer.accept(new Message(parseKey(line), line, List.of(), timestampMs));
       } catch (JacksonException e) {
-        throw createLineError(
-            lineNumber,
-            "invalid JSON: " + e.getOriginalMessage().replaceFirst(SOURCE_LOCATION_PATTERN, ""));
+        throw createLineError(lineNumber, "invalid JSON: " + JsonErrors.describeCause(line, e));
       } catch (IllegalArgumentException e) {
         throw createLineError(lineNumber, String.valueOf(e.getMessage()));
       }
@@ -72,7 +70,11 @@ public final class JsonLines {
   /** Checks the whole line, and returns its key. */
   private @Nullable Bytes parseKey(Bytes line) {
     if (line.length() > MAX_LINE_BYTES) {
-      throw new IllegalArgumentException("the line has more than " + MAX_LINE_BYTES + " bytes");
+      throw new IllegalArgumentException(
+          "the line has more than "
+              + MAX_LINE_BYTES
+              + " bytes"
+              + (JsonErrors.isArray(line) ? "; " + JsonErrors.ARRAY_ADVICE : ""));
     }
     Bytes key = null;
     try (JsonParser parser =
@@ -84,6 +86,13 @@ public final class JsonLines {
           key = name.equals(keyField) ? readKey(parser) : key;
           parser.skipChildren();
         }
+      } else if (parser.currentToken() == JsonToken.START_ARRAY && keyField != null) {
+        parser.skipChildren();
+        throw new IllegalArgumentException(
+            "the key field '"
+                + keyField
+                + "' is missing, as the line is an array; "
+                + JsonErrors.ARRAY_ADVICE);
       } else {
         parser.skipChildren();
       }

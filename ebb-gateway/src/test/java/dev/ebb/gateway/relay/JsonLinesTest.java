@@ -32,6 +32,12 @@ class JsonLinesTest {
           """
           {"id":1               | invalid JSON
           {"id":1,"a":[1,]}     | invalid JSON
+          [                     | invalid JSON: an array continues past the line's end
+          [{"id":1},            | invalid JSON: an array continues past the line's end
+          {                     | invalid JSON: the value is incomplete
+          {"id":1,"a":NaN}      | invalid JSON: NaN is not a JSON number
+          {"id":+1}             | invalid JSON
+          {"id":1} // comment   | invalid JSON
           {"id":1}{"id":2}      | the line has more than one JSON value
           {"other":1}           | the key field 'id' is missing
           [1]                   | the key field 'id' is missing
@@ -39,7 +45,8 @@ class JsonLinesTest {
           """)
   void namesTheLineAndTheCause(String line, String cause) {
     assertThatThrownBy(() -> parse(("{\"id\":1}\r\n\n" + line).getBytes(StandardCharsets.UTF_8)))
-        .hasMessageStartingWith("line 3: " + cause);
+        .hasMessageStartingWith("line 3: " + cause)
+        .hasMessageNotContainingAny("Feature", "Source");
   }
 
   @ParameterizedTest
@@ -47,7 +54,8 @@ class JsonLinesTest {
   void rejectsOtherEncodings(String charset) throws IOException {
     byte[] text = "{\"id\":1,\"name\":\"Müller\"}".getBytes(charset);
 
-    assertThatThrownBy(() -> parse(text)).hasMessageStartingWith("line 1: invalid JSON");
+    assertThatThrownBy(() -> parse(text))
+        .hasMessageStartingWith("line 1: invalid JSON: the encoding is not UTF-8");
   }
 
   private static List<Message> parse(byte[] text) {
