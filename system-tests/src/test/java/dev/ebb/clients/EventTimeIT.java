@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import dev.ebb.process.EbbProcesses;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -53,15 +54,18 @@ class EventTimeIT {
   }
 
   @Test
-  void countsBacklogOfMorePartitionsThanShards() throws Exception {
+  void countsBacklogOfMorePartitionsThanShardsFromStartTime() throws Exception {
     int partitionCount = 12;
     createKafkaTopic("backlog", partitionCount);
     try (var producer = createProducer(broker.address())) {
       for (int partition = 0; partition < partitionCount; partition++) {
+        producer.send(
+            new ProducerRecord<>(
+                "backlog", partition, START_MS - 1, null, Long.toString(START_MS)));
         sendTimes(producer, "backlog", partition, LongStream.rangeClosed(0, 20_000).toArray());
       }
     }
-    try (var _ = startConnector("backlog")) {
+    try (var _ = startConnector("backlog", "--start-time=" + Instant.ofEpochMilli(START_MS))) {
       waitForCount("backlog", partitionCount * 20_000);
     }
   }
@@ -173,11 +177,14 @@ class EventTimeIT {
     }
   }
 
-  private static Program startConnector(String name) {
+  private static Program startConnector(String name, String... options) {
     String arguments =
         "connect source %s-a --kafka-topic %s --kafka %s %s"
             .formatted(name, name, broker.address(), ebb.getUrlOption());
     return new Program(
-        Client.append(List.of(Client.HOME.resolve("bin/ebb").toString()), arguments), directory);
+        Client.append(
+            List.of(Client.HOME.resolve("bin/ebb").toString()),
+            (arguments + " " + String.join(" ", options)).strip()),
+        directory);
   }
 }

@@ -5,6 +5,7 @@ import dev.ebb.cli.client.RetryingClient;
 import dev.ebb.gateway.relay.SourceWriter;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.OffsetDateTime;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +21,9 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies a Kafka topic into an input topic. It stores nothing itself: the tasks hold its offsets.
@@ -38,6 +41,7 @@ final class KafkaSource implements AutoCloseable {
 
   private final String inputTopic;
   private final KafkaOptions kafka;
+  private final @Nullable OffsetDateTime startTime;
   private final RetryingClient client;
   private final Admin admin;
   private final KafkaConsumer<byte[], byte[]> consumer;
@@ -48,11 +52,13 @@ final class KafkaSource implements AutoCloseable {
   KafkaSource(
       String inputTopic,
       KafkaOptions kafka,
+      @Nullable OffsetDateTime startTime,
       RetryingClient client,
       Admin admin,
       KafkaConsumer<byte[], byte[]> consumer) {
     this.inputTopic = inputTopic;
     this.kafka = kafka;
+    this.startTime = startTime;
     this.client = client;
     this.admin = admin;
     this.consumer = consumer;
@@ -121,10 +127,19 @@ final class KafkaSource implements AutoCloseable {
   }
 
   private void seekToStart(TopicPartition partition, long storedOffset) {
-    if (storedOffset == SourceWriter.NO_OFFSET) {
+    if (storedOffset != SourceWriter.NO_OFFSET) {
+      kafka.resumeAt(consumer, partition, storedOffset);
+    } else if (startTime == null) {
       consumer.seekToBeginning(List.of(partition));
     } else {
-      kafka.resumeAt(consumer, partition, storedOffset);
+      // The end comes first, or a record that arrives between the two requests would be skipped.
+      long endOffset =
+          Objects.requireNonNull(consumer.endOffsets(List.of(partition)).get(partition));
+      OffsetAndTimestamp first =
+          consumer
+              .offsetsForTimes(Map.of(partition, Math.max(0, startTime.toInstant().toEpochMilli())))
+              .get(partition);
+      consumer.seek(partition, first == null ? endOffset : first.offset());
     }
   }
 
