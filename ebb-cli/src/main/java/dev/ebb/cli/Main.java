@@ -25,6 +25,7 @@ import dev.ebb.cli.topic.StateCommand;
 import dev.ebb.cli.topic.TopicsCommand;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.system.ConfigurationException;
+import java.security.Security;
 import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine;
@@ -67,6 +68,9 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    // A restarted node may have a new address. The JVM would keep the old one for 30 s.
+    Security.setProperty("networkaddress.cache.ttl", "1");
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
     System.exit(runCommand(List.of(arguments)));
   }
 

@@ -4,11 +4,13 @@ import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.system.ConfigurationException;
 import dev.ebb.cluster.system.FileOperations;
 import dev.ebb.state.objects.DirectoryObjectStore;
+import dev.ebb.state.objects.PodRole;
 import dev.ebb.state.objects.S3ObjectStore;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
@@ -31,8 +33,27 @@ public final class StoreOptions {
       description = "An S3-compatible server. Default: AWS.")
   private @Nullable URI endpoint;
 
-  @Option(names = "--s3-region", paramLabel = "REGION", description = "Default: ${DEFAULT-VALUE}.")
-  private String region = "us-east-1";
+  @Option(
+      names = "--s3-region",
+      paramLabel = "REGION",
+      description = "Default: AWS_REGION, or else AWS_DEFAULT_REGION, or else us-east-1.")
+  private String region =
+      Stream.of("AWS_REGION", "AWS_DEFAULT_REGION")
+          .map(System::getenv)
+          .filter(value -> value != null && !value.isBlank())
+          .findFirst()
+          .orElse("us-east-1");
+
+  @Option(
+      names = "--s3-pod-role",
+      description = "Use the IAM role of the pod's service account. Replaces the variables.")
+  private boolean usesPodRole;
+
+  @Option(
+      names = "--sts-endpoint",
+      paramLabel = "URL",
+      description = "The token service for --s3-pod-role. Default: AWS.")
+  private @Nullable URI stsEndpoint;
 
   @Option(
       names = "--s3-credentials-command",
@@ -78,6 +99,13 @@ public final class StoreOptions {
   }
 
   private AwsCredentialsProvider createCredentials(String target) {
+    if (usesPodRole) {
+      if (credentialsCommand != null) {
+        throw new ConfigurationException(
+            "--s3-pod-role and --s3-credentials-command exclude each other");
+      }
+      return PodRole.createCredentials(region, stsEndpoint);
+    }
     if (credentialsCommand != null) {
       return ProcessCredentialsProvider.builder()
           .command(List.of("sh", "-c", credentialsCommand))
@@ -87,7 +115,8 @@ public final class StoreOptions {
         || System.getenv("AWS_SECRET_ACCESS_KEY") == null) {
       throw new ConfigurationException(
           target
-              + " needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or --s3-credentials-command");
+              + " needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, --s3-pod-role, or"
+              + " --s3-credentials-command");
     }
     return EnvironmentVariableCredentialsProvider.create();
   }

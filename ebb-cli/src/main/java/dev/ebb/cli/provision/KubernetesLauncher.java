@@ -6,6 +6,7 @@ import java.net.HttpURLConnection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -23,7 +24,7 @@ record KubernetesLauncher(KubernetesClient client, String templateName) implemen
     List<ObjectNode> claims = extractClaims(pod);
     String phase = createIfAbsent(PODS, pod).at("/status/phase").asString("");
     if (phase.equals("Failed") || phase.equals("Succeeded")) {
-      deleteIfPresent(PODS, pod);
+      sendIfPresent("DELETE", PODS, pod);
       throw new IOException("pod " + getName(pod) + " had ended, and was deleted");
     }
     for (ObjectNode claim : claims) {
@@ -34,15 +35,35 @@ record KubernetesLauncher(KubernetesClient client, String templateName) implemen
   @Override
   public void stopWorker(NodeId node) throws IOException {
     ObjectNode pod = createPod(node);
-    deleteIfPresent(PODS, pod);
+    sendIfPresent("DELETE", PODS, pod);
     for (ObjectNode claim : extractClaims(pod)) {
-      deleteIfPresent(CLAIMS, claim);
+      sendIfPresent("DELETE", CLAIMS, claim);
     }
   }
 
+  @Override
+  public boolean isStopping(NodeId node) throws IOException {
+    ObjectNode pod = createPod(node);
+    for (ObjectNode claim : extractClaims(pod)) {
+      if (isTerminating(CLAIMS, claim)) {
+        return true;
+      }
+    }
+    return isTerminating(PODS, pod);
+  }
+
   private ObjectNode createPod(NodeId node) throws IOException {
-    ObjectNode pod =
-        client.send("GET", "podtemplates/" + templateName, null).withObjectProperty("template");
+    JsonNode template = client.send("GET", "podtemplates/" + templateName, null);
+    ObjectNode pod = template.withObjectProperty("template");
+    // "kubectl drain" evicts only pods that have a controller.
+    pod.withObjectProperty("metadata")
+        .withArrayProperty("ownerReferences")
+        .addObject()
+        .put("apiVersion", "v1")
+        .put("kind", "PodTemplate")
+        .put("name", templateName)
+        .put("uid", template.at("/metadata/uid").asString())
+        .put("controller", true);
     pod.put("apiVersion", "v1").put("kind", "Pod");
     pod.withObjectProperty("metadata").put("name", getPodName(node));
     pod.withObjectProperty("spec").put("hostname", getPodName(node)); // It needs a DNS record.
@@ -86,20 +107,32 @@ record KubernetesLauncher(KubernetesClient client, String templateName) implemen
       }
     }
     JsonNode existing = client.send("GET", collection + "/" + getName(object), null);
-    if (existing.path("metadata").has("deletionTimestamp")) {
+    if (isTerminating(existing)) {
       String kind = object.path("kind").asString().toLowerCase(Locale.ROOT);
       throw new IOException(kind + " " + getName(object) + " is still terminating");
     }
     return existing;
   }
 
-  private void deleteIfPresent(String collection, ObjectNode object) throws IOException {
+  private boolean isTerminating(String collection, ObjectNode object) throws IOException {
+    return sendIfPresent("GET", collection, object)
+        .filter(KubernetesLauncher::isTerminating)
+        .isPresent();
+  }
+
+  private static boolean isTerminating(JsonNode object) {
+    return object.path("metadata").has("deletionTimestamp");
+  }
+
+  private Optional<JsonNode> sendIfPresent(String method, String collection, ObjectNode object)
+      throws IOException {
     try {
-      client.send("DELETE", collection + "/" + getName(object), null);
+      return Optional.of(client.send(method, collection + "/" + getName(object), null));
     } catch (KubernetesClient.ApiException failure) {
       if (failure.statusCode != HttpURLConnection.HTTP_NOT_FOUND) {
         throw failure;
       }
+      return Optional.empty();
     }
   }
 

@@ -60,9 +60,15 @@ final class LaunchingProvisioner implements Provisioner {
     return scheduleCall(provisionDelay, launcher::startWorker, node);
   }
 
+  /** Completes once the worker has stopped, so that a scale-out chooses other ids until then. */
   @Override
   public CompletableFuture<Void> releaseWorker(NodeId node) {
-    return scheduleCall(Duration.ZERO, launcher::stopWorker, node);
+    var stopped = new CompletableFuture<Void>();
+    loop.whenComplete(
+        scheduleCall(Duration.ZERO, launcher::stopWorker, node),
+        _ -> repeatUntilDone(Duration.ZERO, () -> !launcher.isStopping(node), stopped),
+        stopped::completeExceptionally);
+    return stopped;
   }
 
   @Override
@@ -75,19 +81,31 @@ final class LaunchingProvisioner implements Provisioner {
       return CompletableFuture.completedFuture(null);
     }
     var result = new CompletableFuture<Void>();
-    Callable<NodeId> work =
+    repeatUntilDone(
+        delay,
         () -> {
           call.run(node);
-          return node;
-        };
+          return true;
+        },
+        result);
+    return result;
+  }
+
+  private void repeatUntilDone(
+      Duration delay, Callable<Boolean> call, CompletableFuture<Void> result) {
     loop.schedule(
         delay,
         () ->
             loop.whenComplete(
-                loop.offload(work),
-                _ -> result.complete(null),
+                loop.offload(call),
+                isDone -> {
+                  if (isDone) {
+                    result.complete(null);
+                  } else {
+                    repeatUntilDone(RETRY_DELAY, call, result);
+                  }
+                },
                 failure ->
                     loop.schedule(RETRY_DELAY, () -> result.completeExceptionally(failure))));
-    return result;
   }
 }

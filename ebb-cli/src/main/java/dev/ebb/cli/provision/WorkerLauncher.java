@@ -8,4 +8,9 @@ interface WorkerLauncher {
   void startWorker(NodeId node) throws IOException, InterruptedException;
 
   void stopWorker(NodeId node) throws IOException, InterruptedException;
+
+  /** Returns whether an earlier {@link #stopWorker} would still delay a start of {@code node}. */
+  default boolean isStopping(NodeId node) throws IOException {
+    return false;
+  }
 }

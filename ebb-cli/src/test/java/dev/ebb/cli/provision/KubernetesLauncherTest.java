@@ -68,6 +68,43 @@ class KubernetesLauncherTest {
   }
 
   @Test
+  void reportsAWorkerAsStoppingUntilItsPodAndClaimAreGone() throws Exception {
+    var node = new NodeId(10);
+    launcher.startWorker(node);
+    patchPod(10, "{\"metadata\": {\"finalizers\": [\"example.com/test\"]}}", "");
+    launcher.stopWorker(node);
+    String removal = "{\"metadata\": {\"finalizers\": null}}";
+    server.runKubectl("patch", "pvc/ebb-worker-10-data", "--patch=" + removal);
+    assertThat(launcher.isStopping(node)).isTrue();
+
+    patchPod(10, removal, "");
+
+    assertThat(launcher.isStopping(node)).isFalse();
+  }
+
+  @Test
+  void letsKubectlDrainEvictAWorker(@TempDir Path directory) throws Exception {
+    launcher.startWorker(new NodeId(11));
+    Path objects =
+        Files.writeString(
+            directory.resolve("objects.yaml"),
+            """
+            apiVersion: v1
+            kind: Node
+            metadata: {name: machine-2}
+            ---
+            apiVersion: v1
+            kind: Binding
+            metadata: {name: ebb-worker-11}
+            target: {kind: Node, name: machine-2}
+            """);
+    server.runKubectl("create", "--filename=" + objects);
+
+    assertThat(server.runKubectl("drain", "machine-2", "--dry-run=server"))
+        .contains("evicting pod", "ebb-worker-11");
+  }
+
+  @Test
   void reportsAMissingPermission() throws Exception {
     KubernetesLauncher unauthorized = createLauncher("default");
 
