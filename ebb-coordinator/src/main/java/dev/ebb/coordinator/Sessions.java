@@ -284,7 +284,12 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
 
   private Update createUpdate(List<Member> members, List<Route> routes, List<Response> responses) {
     return new Update(
-        state.getPosition(), members, routes, flushInterval.get().toNanos(), responses);
+        state.getPosition(),
+        members,
+        routes,
+        flushInterval.get().toNanos(),
+        loop.getNanoTime() / 1_000_000,
+        responses);
   }
 
   private void closeIdleSessions() {

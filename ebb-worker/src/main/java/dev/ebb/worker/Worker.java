@@ -13,7 +13,7 @@ import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.state.engine.StateEngine;
 import dev.ebb.worker.deploy.PipelineVersions;
-import dev.ebb.worker.format.LogCompression;
+import dev.ebb.worker.format.Compression;
 import dev.ebb.worker.handoff.Handoffs;
 import dev.ebb.worker.migration.Migrations;
 import dev.ebb.worker.migration.WorkerLoad;
@@ -28,6 +28,7 @@ import dev.ebb.worker.task.GroupCommit;
 import dev.ebb.worker.task.ParallelExecutor;
 import dev.ebb.worker.task.TaskScheduler;
 import dev.ebb.worker.task.TaskServices;
+import dev.ebb.worker.task.Ticker;
 import dev.ebb.worker.task.WorkerMetrics;
 import dev.ebb.worker.topic.TopicService;
 import dev.ebb.worker.trace.Tracer;
@@ -60,7 +61,7 @@ public final class Worker implements AutoCloseable {
   private final Watchdog watchdog;
   private final Cancellable reporting;
   private final Cancellable isolationCheck;
-  private @Nullable Cancellable nextTick;
+  private final Ticker ticker;
   private @Nullable IllegalStateException crash;
   private boolean isClosed;
 
@@ -68,6 +69,7 @@ public final class Worker implements AutoCloseable {
   public Worker(WorkerEnvironment environment, ControlPlane control, PipelineVersions versions) {
     this.control = control;
     loop = environment.loop();
+    ticker = new Ticker(loop, control::getTickSchedule, this::tick);
     Network network = environment.network();
     services = createServices(environment, versions);
     TaskServices taskServices = services.taskServices();
@@ -115,9 +117,7 @@ public final class Worker implements AutoCloseable {
       return;
     }
     isClosed = true;
-    if (nextTick != null) {
-      nextTick.cancel();
-    }
+    ticker.close();
     reporting.cancel();
     isolationCheck.cancel();
     watchdog.close();
@@ -140,7 +140,8 @@ public final class Worker implements AutoCloseable {
             network,
             control,
             control.getSelf().getIncarnation(),
-            LogCompression.createCompressor(control.getSelf().descriptor().address()),
+            Compression.createCompressor(control.getSelf().descriptor().address()),
+            control::getFlushInterval,
             this::flushHandoffs);
     var stateEngine =
         new StateEngine(
@@ -183,9 +184,9 @@ public final class Worker implements AutoCloseable {
 
   /** A standby has no tasks, and an incarnation never becomes one again. */
   private void startTicksUnlessStandby() {
-    if (nextTick == null && control.getSelf().status() != Member.Status.STANDBY) {
+    if (!ticker.isStarted() && control.getSelf().status() != Member.Status.STANDBY) {
       watchdog.recordTick();
-      nextTick = loop.schedule(control.getFlushInterval(), this::tick);
+      ticker.start();
     }
   }
 
@@ -200,8 +201,9 @@ public final class Worker implements AutoCloseable {
   }
 
   private void tick() {
-    nextTick = loop.schedule(control.getFlushInterval(), this::tick);
+
     watchdog.recordTick();
+
     table.tick();
     services.taskServices().startRound();
     handoffs.tick();
@@ -257,6 +259,7 @@ public final class Worker implements AutoCloseable {
         migrations.onRouteChanged(route);
         table.reconcile(route.task());
       }
+      handoffs.flush();
     }
 
     @Override

@@ -73,12 +73,14 @@ public sealed interface ControlMessage {
    * no later state.
    *
    * @param position the leader's state
+   * @param sendTimeMs by the leader's monotonic clock
    */
   record Update(
       HistoryPosition position,
       List<Member> members,
       List<Route> routes,
       long flushIntervalNanos,
+      long sendTimeMs,
       List<Response> responses)
       implements ControlMessage {}
 

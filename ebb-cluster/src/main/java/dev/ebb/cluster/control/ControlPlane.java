@@ -36,7 +36,11 @@ public interface ControlPlane extends MetadataClient, CatalogClient {
   @Nullable Route getRoute(TaskId task);
 
   /** Returns the group commit interval that the planner has chosen. */
-  Duration getFlushInterval();
+  default Duration getFlushInterval() {
+    return Duration.ofNanos(getTickSchedule().intervalNanos());
+  }
+
+  TickSchedule getTickSchedule();
 
   /** Reads an ownership record that is no older than the task's route. The future never fails. */
   CompletableFuture<Ownership> describeTask(TaskId task);

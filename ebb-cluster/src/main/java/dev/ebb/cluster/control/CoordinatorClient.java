@@ -18,6 +18,7 @@ import dev.ebb.cluster.control.ControlMessage.View;
 import dev.ebb.cluster.control.Response.CommandResponse;
 import dev.ebb.cluster.control.Response.LogResponse;
 import dev.ebb.cluster.control.Response.TaskResponse;
+import dev.ebb.cluster.io.ClockOffset;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.metadata.Candidate;
@@ -27,7 +28,6 @@ import dev.ebb.cluster.metadata.LogMetadata;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.cluster.metadata.NodeDescriptor;
 import dev.ebb.cluster.metadata.Ownership;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -49,6 +49,7 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
   /** Every released worker joins again, so a scale-in would otherwise connect all pairs. */
   private static final int MAX_SAMPLED_WORKERS = 16;
 
+  private final EventLoop loop;
   private final NodeDescriptor descriptor;
   private final Network network;
   private final List<Address> coordinators;
@@ -59,7 +60,8 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
   private final Map<Long, Request> requests = new LinkedHashMap<>();
   private final List<Listener> listeners = new ArrayList<>();
   private final CompletableFuture<View> firstView = new CompletableFuture<>();
-  private Duration flushInterval = Duration.ZERO;
+  private ClockOffset leaderClock = new ClockOffset();
+  private TickSchedule tickSchedule = new TickSchedule(0, 0);
   private long nextRequestId;
   private @Nullable Member self;
   private @Nullable Deployment deployment;
@@ -70,6 +72,7 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
 
   private CoordinatorClient(
       EventLoop loop, Network network, List<Address> coordinators, NodeDescriptor descriptor) {
+    this.loop = loop;
     this.descriptor = descriptor;
     this.network = network;
     this.coordinators = coordinators;
@@ -158,8 +161,8 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
   }
 
   @Override
-  public Duration getFlushInterval() {
-    return flushInterval;
+  public TickSchedule getTickSchedule() {
+    return tickSchedule;
   }
 
   @Override
@@ -306,6 +309,7 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
   private void handleMessage(ControlMessage message) {
     switch (message) {
       case View view -> {
+        leaderClock = new ClockOffset();
         requests.values().forEach(request -> leader.send(request.message()));
         applyDeployment(view.deployment(), view.candidate());
         applyUpdate(view.content());
@@ -330,7 +334,8 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
 
   private void applyUpdate(Update update) {
     boolean wasFenced = isFenced();
-    flushInterval = Duration.ofNanos(update.flushIntervalNanos());
+    long offsetMs = leaderClock.updateOffsetMs(update.sendTimeMs(), loop.getNanoTime() / 1_000_000);
+    tickSchedule = new TickSchedule(update.flushIntervalNanos(), offsetMs * 1_000_000);
     boolean haveMembersChanged = false;
     for (Member member : update.members()) {
       haveMembersChanged |= !member.equals(members.put(member.getNodeId(), member));

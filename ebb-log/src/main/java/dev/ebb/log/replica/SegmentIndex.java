@@ -4,6 +4,7 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.io.DiskFile;
 import dev.ebb.cluster.metadata.Segment;
 import dev.ebb.log.Entry;
+import dev.ebb.log.LogPart;
 import dev.ebb.log.replica.SegmentFormat.PartHeader;
 import java.io.Closeable;
 import java.io.IOException;
@@ -181,7 +182,7 @@ final class SegmentIndex implements Closeable {
   private @Nullable Entry readEntry(Location location, @Nullable Long tag) throws IOException {
     var parts = new ArrayList<Entry.Part>();
     for (PartHeader part : SegmentFormat.decodePartHeaders(location.header())) {
-      if (tag == null || part.tag() == tag) {
+      if (tag == null || LogPart.matchesTag(part.tag(), tag)) {
         byte[] payload = readBytes(location.position() + part.offset(), part.length());
         parts.add(new Entry.Part(part.tag(), part.checksum(), Bytes.wrap(payload)));
       }

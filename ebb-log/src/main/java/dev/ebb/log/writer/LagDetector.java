@@ -19,8 +19,8 @@ final class LagDetector {
   private static final double MIN_THRESHOLD_TICKS = 3;
   private static final double MAX_THRESHOLD_TICKS = 12;
 
-  /** Halves the threshold in about 14 s. */
-  private static final double DECAY_PER_TICK = 0.999;
+  /** Halves the threshold in about 230 commits. */
+  private static final double DECAY_PER_TICK = 0.997;
 
   /** Applies when two of three replicas lag, which suggests a cause on the writer's side. */
   private static final double SHARED_LAG_WEIGHT = 0.25;

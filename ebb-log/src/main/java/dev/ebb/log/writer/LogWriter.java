@@ -12,6 +12,7 @@ import dev.ebb.log.Entry;
 import dev.ebb.log.LogPart;
 import dev.ebb.log.Members;
 import dev.ebb.log.Placement;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Set;
@@ -27,10 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class LogWriter implements AutoCloseable {
 
   /** Planning also runs periodically, because quarantines end without an event. */
-  private static final int TICKS_PER_PLAN = 12;
-
-  /** After this many ticks without an entry, only the ticks that plan remain. */
-  private static final int MAX_IDLE_TICKS = 50;
+  private static final Duration PLAN_INTERVAL = Duration.ofMillis(250);
 
   private final EventLoop loop;
   private final MetadataClient metadata;
@@ -49,8 +47,7 @@ public final class LogWriter implements AutoCloseable {
   private long nextIndex;
   private long durableEndIndex;
   private long unacknowledgedBytes;
-  private long tickCount;
-  private long idleTickCount;
+  private long lastPlanNanos;
   private boolean isClosed;
 
   /**
@@ -90,11 +87,9 @@ public final class LogWriter implements AutoCloseable {
       throw new IllegalArgumentException(
           "a log entry of " + byteCount + " bytes exceeds the limit of " + Entry.MAX_BYTES);
     }
-    if (idleTickCount > MAX_IDLE_TICKS && !isClosed) {
-      ticker.cancel();
-      ticker = loop.schedule(LagDetector.TICK, this::onTick);
+    if (durableEndIndex == nextIndex) {
+      scheduleTick(LagDetector.TICK);
     }
-    idleTickCount = 0;
     unsentEntries.add(entry);
     unacknowledgedBytes += byteCount;
     long index = nextIndex++;
@@ -136,11 +131,18 @@ public final class LogWriter implements AutoCloseable {
     peers.close();
   }
 
+  private void scheduleTick(Duration delay) {
+    ticker.cancel();
+    if (!isClosed) {
+      ticker = loop.schedule(delay, this::onTick);
+    }
+  }
+
+  /**
+   * Also runs when all entries have become durable, so a healthy log's timer never wakes the loop.
+   */
   private void onTick() {
-    idleTickCount = durableEndIndex == nextIndex ? idleTickCount + 1 : 0;
-    boolean isIdle = idleTickCount > MAX_IDLE_TICKS;
-    ticker =
-        loop.schedule(LagDetector.TICK.multipliedBy(isIdle ? TICKS_PER_PLAN : 1), this::onTick);
+    scheduleTick(durableEndIndex == nextIndex ? PLAN_INTERVAL : LagDetector.TICK);
     OpenSegment current = segment;
     if (current != null) {
       for (Incarnation replica :
@@ -148,7 +150,7 @@ public final class LogWriter implements AutoCloseable {
         peers.reportFailure(replica, "it is slow to acknowledge entries");
       }
     }
-    if (++tickCount % TICKS_PER_PLAN == 0 || isIdle) {
+    if (loop.getNanoTime() - lastPlanNanos >= PLAN_INTERVAL.toNanos()) {
       updatePlan();
     }
   }
@@ -176,7 +178,8 @@ public final class LogWriter implements AutoCloseable {
           case STANDBY -> nextIndex > 0;
           case FENCED -> false;
         };
-    newMembers.update(metadata.getMembers(), loop.getNanoTime());
+    lastPlanNanos = loop.getNanoTime();
+    newMembers.update(metadata.getMembers(), lastPlanNanos);
     spares.setPlan(
         needsSpares ? SparePlan.planReplicaSets(getPlacement(), self, peers) : List.of());
     advance();
@@ -251,6 +254,9 @@ public final class LogWriter implements AutoCloseable {
       slowestReplica = replica.node();
       advance();
       onDurable.accept(newEndIndex);
+      if (durableEndIndex == nextIndex) {
+        onTick();
+      }
     }
   }
 

@@ -1,12 +1,8 @@
 package dev.ebb.worker.format;
 
-import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
-import dev.ebb.api.codec.DecodingException;
-import dev.ebb.api.codec.Encoder;
-import dev.ebb.cluster.TaskId;
 import dev.ebb.worker.operator.SkippedCall;
 import java.util.List;
 
@@ -15,9 +11,8 @@ import java.util.List;
  * task that is behind logs the block first, and its checksums once it has processed it.
  */
 public record LogRecord(List<Block> blocks, List<Checksums> checksums) {
-  private static final int FORMAT_VERSION = 5;
-  private static final int LEGACY_FORMAT_VERSION = 4;
-  private static final Codec<LogRecord> CODEC = Codecs.ofRecord(LogRecord.class);
+
+  static final int LEGACY_FORMAT_VERSION = 4;
 
   /**
    * A checksum of each stage's outputs from one block, and the version of the pipeline that ran it.
@@ -49,36 +44,11 @@ public record LogRecord(List<Block> blocks, List<Checksums> checksums) {
     }
   }
 
-  /** Returns the tag of the task's records in a log. */
-  public static long getTag(TaskId task) {
-    return ((long) task.shard() << Integer.SIZE) | task.chain();
-  }
-
-  public static LogRecord decode(Bytes payload) {
-    var decoder = new Decoder(LogCompression.decompress(payload));
-    int version = decoder.readByte();
-    if (version == LEGACY_FORMAT_VERSION) {
-      return LegacyRecord.CODEC.decode(decoder).upgrade();
-    }
-    if (version != FORMAT_VERSION) {
-      throw new DecodingException(
-          "log record has format version " + version + ", expected " + FORMAT_VERSION);
-    }
-    return CODEC.decode(decoder);
+  static LogRecord decodeLegacy(Decoder decoder) {
+    return LegacyRecord.CODEC.decode(decoder).upgrade();
   }
 
   public boolean isEmpty() {
     return blocks.isEmpty() && checksums.isEmpty();
-  }
-
-  public Bytes encode() {
-    int sizeBytes = 64 * (1 + checksums.size());
-    for (Block block : blocks) {
-      sizeBytes += block.getSizeBytes();
-    }
-    var encoder = new Encoder(sizeBytes);
-    encoder.writeByte(FORMAT_VERSION);
-    CODEC.encode(this, encoder);
-    return encoder.asBytes();
   }
 }

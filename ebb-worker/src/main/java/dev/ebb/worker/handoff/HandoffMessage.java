@@ -1,36 +1,44 @@
 package dev.ebb.worker.handoff;
 
+import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.io.Protocol;
-import dev.ebb.worker.format.Input;
 import java.util.List;
 
-/** The messages of one connection, whose frames both sides number from 0. */
+/** The messages of one link, whose frames both sides number from 0. */
 sealed interface HandoffMessage {
   Protocol<HandoffMessage> PROTOCOL =
-      new Protocol<>("handoff", 5, Codecs.ofSealed(HandoffMessage.class));
+      new Protocol<>("handoff", 6, Codecs.ofSealed(HandoffMessage.class));
+
+  /** The id of a link whose receipts must all return on its own connection. */
+  long NO_LINK_ID = 0;
 
   /**
-   * The slices of all channels between two workers, for one flush.
+   * All that one worker sends another for one flush.
    *
+   * @param linkId random, so that no receipt can reach another link
+   * @param slices as {@code SliceCodec} and {@code Compression} wrote them
    * @param oldestIndexes the retransmitted slices whose channels have no earlier slice left
+   * @param receipts for the links in the opposite direction
    */
   record Frame(
       NodeId sender,
+      long linkId,
       long sendTimeMs,
-      List<Input.Slice> slices,
+      Bytes slices,
       List<Integer> oldestIndexes,
-      boolean needsPromptReceipt)
+      boolean needsPromptReceipt,
+      List<Receipt> receipts)
       implements HandoffMessage {}
 
-  /** Names the slices of a frame that were not admitted. It precedes that frame's receipt. */
+  /** Names the slices of a frame that were not admitted. */
   record Refusal(long frameNumber, List<Integer> sliceIndexes) implements HandoffMessage {}
 
   /**
    * Says that the log holds every slice of the first {@code frameCount} frames, unless refused.
    *
-   * @param isPrompt whether the sender waits for this receipt
+   * @param refusalCount the link's refusals so far, which a receipt within a frame can overtake
    */
-  record Receipt(long frameCount, boolean isPrompt) implements HandoffMessage {}
+  record Receipt(long linkId, long frameCount, long refusalCount) implements HandoffMessage {}
 }

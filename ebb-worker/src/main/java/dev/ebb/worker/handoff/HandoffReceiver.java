@@ -1,18 +1,25 @@
 package dev.ebb.worker.handoff;
 
+import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.io.ClockOffset;
 import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.Receiver;
+import dev.ebb.worker.format.Compression;
 import dev.ebb.worker.format.Input;
+import dev.ebb.worker.format.SliceCodec;
 import dev.ebb.worker.task.Task;
 import dev.ebb.worker.task.TaskServices;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,27 +29,42 @@ import org.slf4j.LoggerFactory;
 final class HandoffReceiver implements Receiver<HandoffMessage> {
   private static final Logger LOG = LoggerFactory.getLogger(HandoffReceiver.class);
 
-  /** A receipt only frees the sender's memory, so one can wait to cover several frames. */
-  private static final Duration RECEIPT_DELAY = Duration.ofMillis(200);
+  /**
+   * A receipt only frees the sender's memory, so it can wait for a frame that goes there anyway.
+   */
+  private static final long MAX_RECEIPT_DELAY_NANOS = Duration.ofMillis(200).toNanos();
 
   private final TaskServices services;
   private final NodeId self;
   private final Function<TaskId, @Nullable Task> tasks;
+  private final BiConsumer<NodeId, HandoffMessage.Receipt> onReceipt;
   private final Map<Connection<HandoffMessage>, Session> sessions = new HashMap<>();
+  private final List<Session> sessionsWithReceipts = new ArrayList<>();
 
-  HandoffReceiver(TaskServices services, NodeId self, Function<TaskId, @Nullable Task> tasks) {
+  HandoffReceiver(
+      TaskServices services,
+      NodeId self,
+      Function<TaskId, @Nullable Task> tasks,
+      BiConsumer<NodeId, HandoffMessage.Receipt> onReceipt) {
+    this.onReceipt = onReceipt;
     this.services = services;
     this.self = self;
     this.tasks = tasks;
   }
 
+  /** Offers each new receipt to {@code frameCarrier}, and sends those that cannot wait for one. */
+  void sendReceipts(BiPredicate<NodeId, HandoffMessage.Receipt> frameCarrier) {
+    long nowNanos = services.loop().getNanoTime();
+    sessionsWithReceipts.removeIf(session -> session.trySendReceipt(frameCarrier, nowNanos));
+  }
+
   @Override
   public void onMessage(Connection<HandoffMessage> connection, HandoffMessage message) {
-    if (message instanceof HandoffMessage.Frame frame
-        && !services.groupCommit().isStalled()
-        && isValid(frame)) {
-      sessions.computeIfAbsent(connection, Session::new).receiveFrame(frame);
-    } else {
+    if (!(message instanceof HandoffMessage.Frame frame)
+        || services.groupCommit().isStalled()
+        || !sessions
+            .computeIfAbsent(connection, _ -> new Session(connection, frame))
+            .tryReceive(frame)) {
       connection.close();
       onClose(connection);
     }
@@ -53,67 +75,90 @@ final class HandoffReceiver implements Receiver<HandoffMessage> {
     sessions.remove(connection);
   }
 
-  private boolean isValid(HandoffMessage.Frame frame) {
-    try {
-      frame
-          .slices()
-          .forEach(slice -> SliceValidator.validateSlice(slice, services.versions().getLayout()));
-      return true;
-    } catch (DecodingException e) {
-      LOG.warn("Refusing a frame from {}: {}", frame.sender(), e.getMessage());
-      return false;
-    }
-  }
-
   private final class Session {
     private final Connection<HandoffMessage> connection;
+    private final NodeId sender;
+    private final long linkId;
     private final ClockOffset clockOffset = new ClockOffset();
     private long frameCount;
     private long durableFrameCount;
     private long acknowledgedFrameCount;
+    private long refusalCount;
+    private long receiptDeadlineNanos;
 
-    Session(Connection<HandoffMessage> connection) {
+    Session(Connection<HandoffMessage> connection, HandoffMessage.Frame firstFrame) {
       this.connection = connection;
+      sender = firstFrame.sender();
+      linkId = firstFrame.linkId();
     }
 
-    void receiveFrame(HandoffMessage.Frame frame) {
+    /** Returns false if {@code frame} is malformed. */
+    boolean tryReceive(HandoffMessage.Frame frame) {
+      List<Input.Slice> slices;
+      try {
+        slices = decodeSlices(frame);
+      } catch (DecodingException e) {
+        LOG.warn("Refusing a frame from {}: {}", sender, e.getMessage());
+        return false;
+      }
+      frame.receipts().forEach(receipt -> onReceipt.accept(sender, receipt));
+      offerSlices(slices, Set.copyOf(frame.oldestIndexes()));
+      long newFrameCount = ++frameCount;
+      boolean needsPromptReceipt = frame.needsPromptReceipt();
+      services.groupCommit().whenDurable(() -> onDurable(newFrameCount, needsPromptReceipt));
+      return true;
+    }
+
+    boolean trySendReceipt(
+        BiPredicate<NodeId, HandoffMessage.Receipt> frameCarrier, long nowNanos) {
+      var receipt = new HandoffMessage.Receipt(linkId, durableFrameCount, refusalCount);
+      if (linkId == HandoffMessage.NO_LINK_ID || !frameCarrier.test(sender, receipt)) {
+        if (nowNanos - receiptDeadlineNanos < 0) {
+          return false;
+        }
+        connection.send(receipt);
+      }
+      acknowledgedFrameCount = durableFrameCount;
+      return true;
+    }
+
+    /** Returns the slices with their origin times on this worker's clock. */
+    private List<Input.Slice> decodeSlices(HandoffMessage.Frame frame) {
       long offsetMs =
           clockOffset.updateOffsetMs(frame.sendTimeMs(), services.loop().getWallTimeMs());
+      List<Input.Slice> slices =
+          SliceCodec.decodeSlices(
+              new Decoder(Compression.decompress(frame.slices())), frame.sendTimeMs() + offsetMs);
+      slices.forEach(slice -> SliceValidator.validateSlice(slice, services.versions().getLayout()));
+      return slices;
+    }
+
+    private void offerSlices(List<Input.Slice> slices, Set<Integer> oldestIndexes) {
       var refusedIndexes = new ArrayList<Integer>();
-      Set<Integer> oldestIndexes = Set.copyOf(frame.oldestIndexes());
-      for (int index = 0; index < frame.slices().size(); index++) {
-        Input.Slice slice = frame.slices().get(index).shiftOriginTime(offsetMs);
+      for (int index = 0; index < slices.size(); index++) {
+        Input.Slice slice = slices.get(index);
         Task task = tasks.apply(slice.target());
         if (task == null || !task.offerSlice(slice, oldestIndexes.contains(index))) {
           refusedIndexes.add(index);
-        } else if (!frame.sender().equals(self)) {
+        } else if (!sender.equals(self)) {
           services.metrics().addRemoteRecords(slice.recordCount());
         }
       }
       if (!refusedIndexes.isEmpty()) {
+        refusalCount++;
         connection.send(new HandoffMessage.Refusal(frameCount, refusedIndexes));
       }
-      long newFrameCount = ++frameCount;
-      services
-          .groupCommit()
-          .whenDurable(() -> onDurable(newFrameCount, frame.needsPromptReceipt()));
     }
 
     private void onDurable(long newDurableFrameCount, boolean needsPromptReceipt) {
-      boolean isReceiptScheduled = durableFrameCount > acknowledgedFrameCount;
-      durableFrameCount = newDurableFrameCount;
+      if (durableFrameCount == acknowledgedFrameCount) {
+        sessionsWithReceipts.add(this);
+        receiptDeadlineNanos = services.loop().getNanoTime() + MAX_RECEIPT_DELAY_NANOS;
+      }
       if (needsPromptReceipt) {
-        sendReceipt(/* isPrompt= */ true);
-      } else if (!isReceiptScheduled) {
-        services.loop().schedule(RECEIPT_DELAY, () -> sendReceipt(/* isPrompt= */ false));
+        receiptDeadlineNanos = services.loop().getNanoTime();
       }
-    }
-
-    private void sendReceipt(boolean isPrompt) {
-      if (durableFrameCount > acknowledgedFrameCount) {
-        acknowledgedFrameCount = durableFrameCount;
-        connection.send(new HandoffMessage.Receipt(acknowledgedFrameCount, isPrompt));
-      }
+      durableFrameCount = newDurableFrameCount;
     }
   }
 }

@@ -8,26 +8,30 @@ import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
+import dev.ebb.cluster.metadata.Member;
+import dev.ebb.worker.format.Compression;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.output.Channel;
+import dev.ebb.worker.relay.Grid;
 import dev.ebb.worker.relay.Tunnels;
-import dev.ebb.worker.relay.Urgency;
 import dev.ebb.worker.task.Task;
 import dev.ebb.worker.task.TaskServices;
 import dev.ebb.worker.task.WorkerMetrics;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the ready slices of all of a worker's channels, in one frame per peer, and receives those
  * of others. A message costs as much as a hundred records, so it flushes when a commit has released
- * slices, and once per flush interval for those that must be sent again.
+ * slices, and the frames carry the receipts. Only a failure or a new route causes another flush.
  */
 public final class Handoffs implements AutoCloseable {
   private static final Duration PATH_UPDATE_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(15);
 
   private final EventLoop loop;
   private final ControlPlane control;
@@ -37,8 +41,11 @@ public final class Handoffs implements AutoCloseable {
   private final Cancellable listener;
   private final Tunnels<HandoffMessage> tunnels;
   private final PeerLinks links;
+  private final HandoffReceiver receiver;
   private final Cancellable pathUpdates;
   private final List<Channel> readyChannels = new ArrayList<>();
+  private @Nullable Grid grid;
+  private boolean isRetryScheduled;
 
   /**
    * Starts to listen.
@@ -56,11 +63,18 @@ public final class Handoffs implements AutoCloseable {
     metrics = services.metrics();
     self = control.getSelf().getNodeId();
     policy = new RelayPolicy(relayThresholdScale);
-    var receiver = new HandoffReceiver(services, self, tasks);
+    receiver = new HandoffReceiver(services, self, tasks, this::onReceipt);
     listener = network.listen(HandoffMessage.PROTOCOL, loop, receiver);
     Codec<HandoffMessage> codec = HandoffMessage.PROTOCOL.codec();
-    tunnels = new Tunnels<>(loop, network, control, codec, Handoffs::getUrgency, receiver);
-    links = new PeerLinks(loop, network, control, tunnels, policy);
+    tunnels = new Tunnels<>(loop, network, control, codec, this::getGrid, receiver);
+    var context =
+        new PeerLink.Context(
+            loop,
+            self,
+            policy,
+            Compression.createCompressor(network.getAddress()),
+            this::scheduleRetry);
+    links = new PeerLinks(context, network, control, tunnels, this::getGrid);
     pathUpdates = loop.schedulePeriodically(PATH_UPDATE_INTERVAL, this::updatePaths);
     updatePaths();
   }
@@ -71,7 +85,7 @@ public final class Handoffs implements AutoCloseable {
   }
 
   public void tick() {
-    tunnels.tick();
+
     links.closeFailedLinks();
     flush();
   }
@@ -92,13 +106,15 @@ public final class Handoffs implements AutoCloseable {
       }
     }
     readyChannels.removeIf(Channel::dequeueIfIdle);
+    receiver.sendReceipts(links::tryAddReceipt);
     links.flush();
   }
 
   public void onMembersChanged() {
+    grid = null;
     tunnels.onMembersChanged();
     links.onMembersChanged();
-    policy.update(links.getGrid().getWorkerCount());
+    policy.update(getGrid().getWorkerCount());
   }
 
   @Override
@@ -110,16 +126,39 @@ public final class Handoffs implements AutoCloseable {
     readyChannels.clear();
   }
 
-  private static Urgency getUrgency(HandoffMessage message) {
-    return switch (message) {
-      case HandoffMessage.Frame _ -> Urgency.IMMEDIATE;
-      case HandoffMessage.Refusal _ -> Urgency.NEXT_TICK;
-      case HandoffMessage.Receipt receipt -> receipt.isPrompt() ? Urgency.NEXT_TICK : Urgency.LAZY;
-    };
+  private Grid getGrid() {
+    if (grid == null) {
+      grid =
+          new Grid(
+              control.getMembers().stream()
+                  .filter(member -> member.descriptor().isWorker())
+                  .map(Member::getNodeId)
+                  .toList(),
+              node ->
+                  Objects.requireNonNull(control.getMember(node)).status() == Member.Status.ACTIVE);
+    }
+    return grid;
+  }
+
+  private void onReceipt(NodeId peer, HandoffMessage.Receipt receipt) {
+    links.onReceipt(peer, receipt);
+  }
+
+  /** A slice that waited for the next tick would just miss its target's commit. */
+  private void scheduleRetry() {
+    if (!isRetryScheduled) {
+      isRetryScheduled = true;
+      loop.schedule(
+          RETRY_INTERVAL,
+          () -> {
+            isRetryScheduled = false;
+            flush();
+          });
+    }
   }
 
   private void updatePaths() {
-    policy.update(links.getGrid().getWorkerCount());
+    policy.update(getGrid().getWorkerCount());
     links.retireObsoleteLinks();
   }
 

@@ -1,22 +1,39 @@
 package dev.ebb.worker.handoff;
 
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Receiver;
 import dev.ebb.worker.format.Input;
+import dev.ebb.worker.format.SliceCodec;
 import dev.ebb.worker.output.Channel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The connection on which this worker sends slices to one peer, and the frames in flight on it. */
 final class PeerLink implements Receiver<HandoffMessage> {
   private static final int MAX_FRAME_BYTES = 1 << 20;
+  private static final int SLICE_HEADER_BYTES = 16;
   private static final int MAX_QUEUED_BYTES = 4 << 20;
   private static final long IDLE_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
+
+  /**
+   * What the links of one worker share.
+   *
+   * @param onFailure runs when slices must be sent again
+   */
+  record Context(
+      EventLoop loop,
+      NodeId self,
+      RelayPolicy policy,
+      UnaryOperator<Bytes> compressor,
+      Runnable onFailure) {}
 
   private record SentSlice(Channel channel, long sequence, int attempt) {}
 
@@ -24,31 +41,40 @@ final class PeerLink implements Receiver<HandoffMessage> {
   private record SentFrame(long sendNanos, List<@Nullable SentSlice> slices) {}
 
   private final EventLoop loop;
-  private final NodeId self;
-  private final @Nullable RelayPolicy policy;
+  private final Context context;
+  private final long id;
+  private final boolean isRemote;
 
   private final Connection<HandoffMessage> connection;
   private final List<SentFrame> framesInFlight = new ArrayList<>();
   private long receivedFrameCount;
+  private long refusalCount;
+  private HandoffMessage.Receipt latestReceipt;
   private long lastSendNanos;
   private List<Input.Slice> openSlices = new ArrayList<>();
   private List<@Nullable SentSlice> openReferences = new ArrayList<>();
   private List<Integer> oldestIndexes = new ArrayList<>();
+  private final List<HandoffMessage.Receipt> openReceipts = new ArrayList<>();
   private int openBytes;
   private boolean needsPromptReceipt;
 
-  /** Connects through {@code connector}. {@code policy} is null on a worker's link to itself. */
   PeerLink(
-      EventLoop loop,
-      NodeId self,
-      @Nullable RelayPolicy policy,
+      Context context,
+      NodeId peer,
+      long id,
       Function<Receiver<HandoffMessage>, Connection<HandoffMessage>> connector) {
-    this.loop = loop;
-    this.self = self;
-    this.policy = policy;
+    this.context = context;
+    this.id = id;
+    loop = context.loop;
+    isRemote = !peer.equals(context.self);
+    latestReceipt = new HandoffMessage.Receipt(id, 0, 0);
 
     lastSendNanos = loop.getNanoTime();
     connection = connector.apply(this);
+  }
+
+  long getId() {
+    return id;
   }
 
   boolean isIdle(long nowNanos) {
@@ -86,17 +112,34 @@ final class PeerLink implements Receiver<HandoffMessage> {
     }
   }
 
+  /** Adds {@code receipt} to the next frame, and returns false if none is about to leave. */
+  boolean tryAddReceipt(HandoffMessage.Receipt receipt) {
+    return !openSlices.isEmpty() && connection.isOpen() && openReceipts.add(receipt);
+  }
+
   void flush() {
     if (openSlices.isEmpty()) {
       return;
     }
-    if (policy != null) {
-      policy.recordFrame(openBytes);
+    long sendTimeMs = loop.getWallTimeMs();
+    var encoder = new Encoder(openBytes + SLICE_HEADER_BYTES * openSlices.size());
+    SliceCodec.encodeSlices(openSlices, sendTimeMs, encoder);
+    Bytes slices = encoder.asBytes();
+    if (isRemote) {
+      context.policy.recordFrame(openBytes);
+      slices = context.compressor.apply(slices);
     }
     lastSendNanos = loop.getNanoTime();
     connection.send(
         new HandoffMessage.Frame(
-            self, loop.getWallTimeMs(), openSlices, oldestIndexes, needsPromptReceipt));
+            context.self,
+            id,
+            sendTimeMs,
+            slices,
+            oldestIndexes,
+            needsPromptReceipt,
+            List.copyOf(openReceipts)));
+    openReceipts.clear();
     framesInFlight.add(new SentFrame(lastSendNanos, openReferences));
     openSlices = new ArrayList<>();
     openReferences = new ArrayList<>();
@@ -112,22 +155,26 @@ final class PeerLink implements Receiver<HandoffMessage> {
     framesInFlight.clear();
   }
 
+  void onReceipt(HandoffMessage.Receipt receipt) {
+    // A closed link has dropped the frames that the receipt counts.
+    if (!connection.isOpen() || receipt.frameCount() > receivedFrameCount + framesInFlight.size()) {
+      close();
+    } else if (receipt.frameCount() > latestReceipt.frameCount()) {
+      latestReceipt = receipt;
+      applyReceipt();
+    }
+  }
+
   @Override
   public void onMessage(Connection<HandoffMessage> source, HandoffMessage message) {
     switch (message) {
       case HandoffMessage.Refusal refusal when namesSentSlices(refusal) -> {
         SentFrame frame = framesInFlight.get((int) (refusal.frameNumber() - receivedFrameCount));
         refusal.sliceIndexes().forEach(index -> reportFailure(frame.slices.set(index, null)));
+        refusalCount++;
+        applyReceipt();
       }
-      case HandoffMessage.Receipt receipt
-          when receipt.frameCount() <= receivedFrameCount + framesInFlight.size() -> {
-        if (policy != null && !framesInFlight.isEmpty()) {
-          policy.recordReceipt(loop.getNanoTime() - framesInFlight.getFirst().sendNanos);
-        }
-        for (; receivedFrameCount < receipt.frameCount(); receivedFrameCount++) {
-          acknowledgeFrame(framesInFlight.removeFirst());
-        }
-      }
+      case HandoffMessage.Receipt receipt -> onReceipt(receipt);
       default -> close();
     }
   }
@@ -135,6 +182,19 @@ final class PeerLink implements Receiver<HandoffMessage> {
   @Override
   public void onClose(Connection<HandoffMessage> source) {
     close();
+  }
+
+  private void applyReceipt() {
+    if (latestReceipt.refusalCount() > refusalCount
+        || latestReceipt.frameCount() == receivedFrameCount) {
+      return;
+    }
+    if (isRemote) {
+      context.policy.recordReceipt(loop.getNanoTime() - framesInFlight.getFirst().sendNanos);
+    }
+    for (; receivedFrameCount < latestReceipt.frameCount(); receivedFrameCount++) {
+      acknowledgeFrame(framesInFlight.removeFirst());
+    }
   }
 
   private boolean namesSentSlices(HandoffMessage.Refusal refusal) {
@@ -157,6 +217,7 @@ final class PeerLink implements Receiver<HandoffMessage> {
   private void reportFailure(@Nullable SentSlice slice) {
     if (slice != null) {
       slice.channel.onFailed(slice.sequence, slice.attempt, loop.getNanoTime());
+      context.onFailure.run();
     }
   }
 }

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,26 +43,29 @@ final class PeerLinks implements AutoCloseable {
   private final Tunnels<HandoffMessage> tunnels;
   private final RelayPolicy policy;
   private final NodeId self;
+  private final PeerLink.Context context;
+  private final Supplier<Grid> grid;
   private final Map<Incarnation, Entry> entries = new LinkedHashMap<>();
 
   /** Replaced links, which stay open until their receipts arrive so that nothing is sent twice. */
   private final List<Entry> retiredEntries = new ArrayList<>();
 
   private final Map<Incarnation, Failures> relayFailures = new HashMap<>();
-  private @Nullable Grid grid;
 
   PeerLinks(
-      EventLoop loop,
+      PeerLink.Context context,
       Network network,
       ControlPlane control,
       Tunnels<HandoffMessage> tunnels,
-      RelayPolicy policy) {
-    this.loop = loop;
+      Supplier<Grid> grid) {
+    this.context = context;
+    this.grid = grid;
     this.network = network;
     this.control = control;
     this.tunnels = tunnels;
-    this.policy = policy;
-    self = control.getSelf().getNodeId();
+    loop = context.loop();
+    policy = context.policy();
+    self = context.self();
   }
 
   /** Returns null if {@code peer} is fenced or unknown. */
@@ -82,22 +86,26 @@ final class PeerLinks implements AutoCloseable {
     entries.values().forEach(entry -> entry.link.flush());
   }
 
-  Grid getGrid() {
-    if (grid == null) {
-      grid =
-          new Grid(
-              control.getMembers().stream()
-                  .filter(member -> member.descriptor().isWorker())
-                  .map(Member::getNodeId)
-                  .toList(),
-              node ->
-                  Objects.requireNonNull(control.getMember(node)).status() == Member.Status.ACTIVE);
+  /** Adds {@code receipt} to a frame that is about to leave for {@code peer}, if there is one. */
+  boolean tryAddReceipt(NodeId peer, HandoffMessage.Receipt receipt) {
+    Entry entry = findEntry(peer);
+    return entry != null && entry.path.isEmpty() && entry.link.tryAddReceipt(receipt);
+  }
+
+  /** Takes a receipt that came within a frame from {@code peer}. */
+  void onReceipt(NodeId peer, HandoffMessage.Receipt receipt) {
+    Entry entry = findEntry(peer);
+    if (entry != null && entry.link.getId() == receipt.linkId()) {
+      entry.link.onReceipt(receipt);
+      return;
     }
-    return grid;
+    retiredEntries.stream()
+        .filter(retired -> retired.link.getId() == receipt.linkId())
+        .forEach(retired -> retired.link.onReceipt(receipt));
   }
 
   void onMembersChanged() {
-    grid = null;
+
     for (Entry entry : entries.values()) {
       if (control.findLiveMember(entry.peer) == null) {
         entry.link.close();
@@ -131,15 +139,21 @@ final class PeerLinks implements AutoCloseable {
     retiredEntries.clear();
   }
 
+  private @Nullable Entry findEntry(NodeId peer) {
+    Member member = control.getMember(peer);
+    return member == null ? null : entries.get(member.getIncarnation());
+  }
+
   private Entry openLink(Member member) {
     Incarnation peer = member.getIncarnation();
     Address address = member.descriptor().address();
     List<NodeId> path = choosePath(peer);
     var link =
         new PeerLink(
-            loop,
-            self,
-            peer.node().equals(self) ? null : policy,
+            context,
+            peer.node(),
+            // Relayed receipts share bundles anyway, and so depend on no second path.
+            path.isEmpty() ? loop.getRandom().nextLong() : HandoffMessage.NO_LINK_ID,
             receiver ->
                 path.isEmpty()
                     ? network.connect(address, HandoffMessage.PROTOCOL, loop, receiver)
@@ -151,7 +165,7 @@ final class PeerLinks implements AutoCloseable {
     int attempt = chooseAttempt(peer);
     return attempt == DIRECT_ATTEMPT
         ? List.of()
-        : getGrid().findPath(self, peer.node(), /* isAlternate= */ attempt > 0);
+        : grid.get().findPath(self, peer.node(), /* isAlternate= */ attempt > 0);
   }
 
   private int chooseAttempt(Incarnation peer) {

@@ -22,8 +22,7 @@ final class SliceValidator {
       throw new DecodingException("the pipeline lacks " + slice.source() + " or " + slice.target());
     }
     var records = new Decoder(slice.payload());
-    int recordCount = 0;
-    for (; records.getRemaining() > 0; recordCount++) {
+    for (int recordCount = 0; records.getRemaining() > 0; recordCount++) {
       int length = records.readLength();
       int remainingAfterRecord = records.getRemaining() - length;
       long linkIndex = HandoffHeader.getLinkIndex(records.readVarLong());
@@ -38,10 +37,6 @@ final class SliceValidator {
                 + slice.target());
       }
       records.readRaw(records.getRemaining() - remainingAfterRecord);
-    }
-    if (recordCount != slice.recordCount()) {
-      throw new DecodingException(
-          "a slice declares " + slice.recordCount() + " records, but has " + recordCount);
     }
   }
 

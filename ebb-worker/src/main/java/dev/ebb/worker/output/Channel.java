@@ -17,15 +17,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The sending end of the channel from one task to another. It keeps each slice until the target's
- * log holds it. After a refusal it backs off, and then sends one slice. Each acknowledgement earns
- * credit for more, so that an overloaded target is not flooded with retransmissions.
+ * log holds it. After a refusal it backs off, and then sends a few bytes. Each acknowledgement
+ * earns credit for more, so that an overloaded target is not flooded with retransmissions.
  */
 public final class Channel {
   private static final int SLICE_BYTES = 128 << 10;
   private static final long MIN_RETRY_DELAY_NANOS = Duration.ofMillis(10).toNanos();
   private static final long MAX_RETRY_DELAY_NANOS = Duration.ofMillis(160).toNanos();
-  private static final int MAX_CREDIT = 1 << 20;
-  private static final int CREDIT_PER_ACKNOWLEDGEMENT = 4;
+  private static final long MAX_CREDIT_BYTES = 1L << 40;
+  private static final long RETRY_CREDIT_BYTES = 4 << 10;
+  private static final int CREDIT_PER_ACKNOWLEDGED_BYTE = 4;
 
   final RecordBuffer openRecords = new RecordBuffer();
 
@@ -40,7 +41,7 @@ public final class Channel {
   private @Nullable Incarnation peer;
   private int attempt;
   private long rewindSequence;
-  private int credit = MAX_CREDIT;
+  private long creditBytes = MAX_CREDIT_BYTES;
   private long retryDelayNanos;
   private long refusalNanos;
 
@@ -63,22 +64,22 @@ public final class Channel {
 
   /** Returns whether this channel, a producer or the outbox's limit waits for acknowledgements. */
   public boolean needsPromptAcknowledgement() {
-    return credit == 0 || outbox.needsPromptAcknowledgement(target.chain());
+    return creditBytes <= RETRY_CREDIT_BYTES || outbox.needsPromptAcknowledgement(target.chain());
   }
 
   /** Passes the slices that may be sent to {@code owner} now to {@code transmitter}. */
   public void transmit(Incarnation owner, long nowNanos, Consumer<Input.Slice> transmitter) {
     if (!owner.equals(peer)) {
       peer = owner;
-      credit = MAX_CREDIT;
+      creditBytes = MAX_CREDIT_BYTES;
       retryDelayNanos = 0;
       rewindTo(0);
     }
     if (retryDelayNanos > 0 && nowNanos - refusalNanos < retryDelayNanos) {
       return;
     }
-    while (credit > 0 && hasSliceToSend()) {
-      credit--;
+    while (creditBytes > 0 && hasSliceToSend()) {
+      creditBytes -= Block.getSizeBytes(unsent.getFirst());
       sent.add(unsent.removeFirst());
       transmitter.accept(sent.getLast());
     }
@@ -86,7 +87,7 @@ public final class Channel {
 
   /** Returns whether the slice in transmission follows a refusal, and is the oldest one left. */
   public boolean isRetryingOldestSlice() {
-    return credit == 0 && sent.size() == 1;
+    return creditBytes < RETRY_CREDIT_BYTES && sent.size() == 1;
   }
 
   /** Returns true if nothing is left to send. The channel then queues itself again when needed. */
@@ -97,7 +98,7 @@ public final class Channel {
 
   /** Reports that the target's log holds the slices up to and including {@code sequence}. */
   public void onAcknowledged(long sequence) {
-    credit = Math.min(credit + CREDIT_PER_ACKNOWLEDGEMENT, MAX_CREDIT);
+
     retryDelayNanos = 0;
     if (outbox.isRetainingSlices()) {
       outbox.deferAcknowledgement(new Outbox.Mark(this, sequence + 1));
@@ -108,6 +109,8 @@ public final class Channel {
     }
     long freedBytes = removeThrough(sent, sequence) + removeThrough(unsent, sequence);
 
+    creditBytes =
+        Math.min(creditBytes + CREDIT_PER_ACKNOWLEDGED_BYTE * freedBytes, MAX_CREDIT_BYTES);
     outbox.onSlicesFreed(target.chain(), freedBytes);
   }
 
@@ -115,7 +118,7 @@ public final class Channel {
   public void onFailed(long sequence, int failedAttempt, long nowNanos) {
     // While a path changes, two links are in flight, and the later slices may fail first.
     if (failedAttempt == attempt || sequence < rewindSequence) {
-      credit = 1;
+      creditBytes = RETRY_CREDIT_BYTES;
       retryDelayNanos =
           Math.clamp(2 * retryDelayNanos, MIN_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS);
       refusalNanos = nowNanos;

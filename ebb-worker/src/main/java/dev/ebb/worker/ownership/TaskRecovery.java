@@ -8,6 +8,7 @@ import dev.ebb.cluster.metadata.Ownership;
 import dev.ebb.cluster.metadata.TaskFaults;
 import dev.ebb.cluster.metadata.Waiver;
 import dev.ebb.log.recovery.LogReader;
+import dev.ebb.worker.format.LogParts;
 import dev.ebb.worker.format.LogRecord;
 import dev.ebb.worker.task.Task;
 import java.time.Duration;
@@ -192,7 +193,7 @@ final class TaskRecovery implements AutoCloseable {
             worker.network(),
             worker.control(),
             range,
-            LogRecord.getTag(task.getId()));
+            LogParts.getTag(task.getId()));
     applyWaiver();
     readBlocks(task, reader);
   }
@@ -207,7 +208,7 @@ final class TaskRecovery implements AutoCloseable {
             rangeReader.close();
             replayNextRange(task);
           } else {
-            List<LogRecord> records = payloads.stream().map(LogRecord::decode).toList();
+            List<LogRecord> records = LogParts.decodeRecords(task.getId(), payloads);
             task.getReplay().addRecords(records, () -> readBlocks(task, rangeReader));
           }
         });

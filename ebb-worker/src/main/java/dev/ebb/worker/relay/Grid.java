@@ -24,6 +24,9 @@ public final class Grid {
   /** A cell is a number whose digits in this base are its coordinates. */
   private static final int RADIX = 1 << 7;
 
+  /** A commit takes longer than a hop, since it ends a block and waits for three disks. */
+  private static final double COMMIT_TURNS = 1.3;
+
   private final int dimensionCount;
 
   /** In the order in which a growing grid fills them. */
@@ -72,6 +75,22 @@ public final class Grid {
     }
     path.add(target);
     return List.copyOf(path);
+  }
+
+  /**
+   * Returns the fraction of a flush interval after each tick at which {@code source} sends to
+   * {@code neighbor}. The commit and the dimensions take turns, so a whole path fits between two
+   * ticks.
+   */
+  public double getPhase(NodeId source, NodeId neighbor) {
+    int sourceCell = findCell(source);
+    int neighborCell = findCell(neighbor);
+    int dimension = 0;
+    while (dimension < dimensionCount - 1
+        && (sourceCell - neighborCell) % getStride(dimension + 1) == 0) {
+      dimension++;
+    }
+    return (COMMIT_TURNS + dimension) / (dimensionCount + 1);
   }
 
   /** Extends the dimensions in turn, each time by a copy of its first layer. */

@@ -1,50 +1,45 @@
 package dev.ebb.worker.relay;
 
+import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The connection to one neighbor, and the packets that wait for it. A neighbor commits its inputs
- * at its ticks, so packets wait here until just before one: the waits at the relay and at the
- * target overlap, and no clocks need to agree.
- */
+/** The connection to one neighbor, and the packets that wait for its one bundle per tick. */
 final class NeighborLink {
-  private static final long LAZY_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+
   private static final long IDLE_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
   private static final long MIN_ADOPTION_AGE_NANOS = Duration.ofSeconds(2).toNanos();
   private static final int MAX_BUNDLE_BYTES = 1 << 20;
   private static final int PACKET_HEADER_BYTES = 32;
 
-  /** A bundle leaves this fraction of a flush interval before the neighbor's tick. */
-  private static final double TICK_MARGIN = 0.25;
-
   private final EventLoop loop;
-  private final Function<List<RelayMessage.Packet>, RelayMessage> bundleFactory;
+  private final NodeId self;
+  private final LongSupplier nextFlushNanos;
   private final long creationNanos;
   private Connection<RelayMessage> connection;
   private List<RelayMessage.Packet> packets = new ArrayList<>();
   private int packetBytes;
   private @Nullable Cancellable flushTimer;
-  private long flushNanos;
+
   private long lastUseNanos;
-  private long neighborTickNanos;
 
   NeighborLink(
       EventLoop loop,
+      NodeId self,
       Connection<RelayMessage> connection,
-      Function<List<RelayMessage.Packet>, RelayMessage> bundleFactory) {
+      LongSupplier nextFlushNanos) {
     this.loop = loop;
     this.connection = connection;
-    this.bundleFactory = bundleFactory;
+    this.self = self;
+    this.nextFlushNanos = nextFlushNanos;
     creationNanos = loop.getNanoTime();
     lastUseNanos = creationNanos;
-    neighborTickNanos = creationNanos;
   }
 
   long getQueuedBytes() {
@@ -59,9 +54,8 @@ final class NeighborLink {
     return connection.equals(candidate);
   }
 
-  void recordBundle(long nanosUntilTick) {
+  void recordBundle() {
     lastUseNanos = loop.getNanoTime();
-    neighborTickNanos = lastUseNanos + nanosUntilTick;
   }
 
   /** Switches to {@code newConnection}, unless bundles may still wait for a handshake. */
@@ -74,27 +68,13 @@ final class NeighborLink {
     }
   }
 
-  void add(RelayMessage.Packet packet, Urgency urgency, Duration flushInterval) {
+  void add(RelayMessage.Packet packet) {
     packets.add(packet);
     packetBytes += PACKET_HEADER_BYTES + (packet.content() == null ? 0 : packet.content().length());
     if (packetBytes >= MAX_BUNDLE_BYTES) {
       flush();
-      return;
-    }
-    long nowNanos = loop.getNanoTime();
-    long intervalNanos = Math.max(1, flushInterval.toNanos());
-    long delayNanos =
-        switch (urgency) {
-          case IMMEDIATE -> 0;
-          case NEXT_TICK ->
-              Math.floorMod(
-                  neighborTickNanos - (long) (TICK_MARGIN * intervalNanos) - nowNanos,
-                  intervalNanos);
-          case LAZY -> LAZY_DELAY_NANOS;
-        };
-    if (flushTimer == null || nowNanos + delayNanos - flushNanos < 0) {
-      cancelFlush();
-      flushNanos = nowNanos + delayNanos;
+    } else if (flushTimer == null) {
+      long delayNanos = nextFlushNanos.getAsLong() - loop.getNanoTime();
       flushTimer = loop.schedule(Duration.ofNanos(delayNanos), this::flush);
     }
   }
@@ -107,7 +87,7 @@ final class NeighborLink {
   private void flush() {
     cancelFlush();
     lastUseNanos = loop.getNanoTime();
-    connection.send(bundleFactory.apply(packets));
+    connection.send(new RelayMessage.Bundle(self, packets));
     packets = new ArrayList<>();
     packetBytes = 0;
   }

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Moves packets along their paths. It drops what it cannot send, which the tunnels notice. */
@@ -26,29 +27,27 @@ final class PacketRouter implements Receiver<RelayMessage>, AutoCloseable {
   private final Network network;
   private final ControlPlane control;
   private final NodeId self;
+  private final Supplier<Grid> grid;
   private final Consumer<RelayMessage.Packet> onArrival;
   private final Consumer<NodeId> onLinkFailed;
   private final Map<NodeId, NeighborLink> links = new LinkedHashMap<>();
   private final Cancellable listener;
-  private long lastTickNanos;
 
   PacketRouter(
       EventLoop loop,
       Network network,
       ControlPlane control,
+      Supplier<Grid> grid,
       Consumer<RelayMessage.Packet> onArrival,
       Consumer<NodeId> onLinkFailed) {
     this.loop = loop;
     this.network = network;
     this.control = control;
+    this.grid = grid;
     this.onArrival = onArrival;
     this.onLinkFailed = onLinkFailed;
     self = control.getSelf().getNodeId();
     listener = network.listen(RelayMessage.PROTOCOL, loop, this);
-  }
-
-  void tick() {
-    lastTickNanos = loop.getNanoTime();
   }
 
   /** Queues {@code packet} for the node after this one on its path, or delivers it. */
@@ -64,8 +63,7 @@ final class PacketRouter implements Receiver<RelayMessage>, AutoCloseable {
     }
     NeighborLink link = getLink(path.get(index + 1), this::connectTo);
     if (link != null && link.getQueuedBytes() < MAX_QUEUED_BYTES) {
-      boolean mustWait = packet.urgency() == Urgency.IMMEDIATE && (index > 0 || path.size() == 2);
-      link.add(packet, mustWait ? Urgency.NEXT_TICK : packet.urgency(), control.getFlushInterval());
+      link.add(packet);
     }
   }
 
@@ -104,7 +102,7 @@ final class PacketRouter implements Receiver<RelayMessage>, AutoCloseable {
     var bundle = (RelayMessage.Bundle) message;
     NeighborLink link = getLink(bundle.sender(), _ -> connection);
     if (link != null) {
-      link.recordBundle(bundle.nanosUntilTick());
+      link.recordBundle();
       if (bundle.sender().compareTo(self) < 0) {
         link.adoptConnection(connection);
       }
@@ -123,16 +121,18 @@ final class PacketRouter implements Receiver<RelayMessage>, AutoCloseable {
     }
   }
 
-  private RelayMessage createBundle(List<RelayMessage.Packet> packets) {
-    long nextTickNanos = lastTickNanos + control.getFlushInterval().toNanos();
-    return new RelayMessage.Bundle(self, nextTickNanos - loop.getNanoTime(), packets);
+  private long findFlushNanos(NodeId neighbor) {
+    return control
+        .getTickSchedule()
+        .findPhaseNanos(grid.get().getPhase(self, neighbor), loop.getNanoTime());
   }
 
   private @Nullable NeighborLink getLink(
       NodeId neighbor, Function<NodeId, Connection<RelayMessage>> connector) {
     NeighborLink link = links.get(neighbor);
     if (link == null && isAlive(neighbor)) {
-      link = new NeighborLink(loop, connector.apply(neighbor), this::createBundle);
+      link =
+          new NeighborLink(loop, self, connector.apply(neighbor), () -> findFlushNanos(neighbor));
       links.put(neighbor, link);
     }
     return link;

@@ -9,10 +9,10 @@ import org.jspecify.annotations.Nullable;
 
 /** What a worker sends to a neighbor on the grid. */
 sealed interface RelayMessage {
-  Protocol<RelayMessage> PROTOCOL = new Protocol<>("relay", 1, Codecs.ofSealed(RelayMessage.class));
+  Protocol<RelayMessage> PROTOCOL = new Protocol<>("relay", 2, Codecs.ofSealed(RelayMessage.class));
 
   /** The packets of all tunnels that cross one link, for one flush interval. */
-  record Bundle(NodeId sender, long nanosUntilTick, List<Packet> packets) implements RelayMessage {}
+  record Bundle(NodeId sender, List<Packet> packets) implements RelayMessage {}
 
   /**
    * One message of a tunnel.
@@ -22,10 +22,5 @@ sealed interface RelayMessage {
    * @param content the encoded message, or null to close the tunnel
    */
   record Packet(
-      long tunnelId,
-      boolean isReply,
-      List<NodeId> path,
-      long number,
-      Urgency urgency,
-      @Nullable Bytes content) {}
+      long tunnelId, boolean isReply, List<NodeId> path, long number, @Nullable Bytes content) {}
 }

@@ -16,8 +16,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +33,7 @@ public final class Tunnels<M> implements AutoCloseable {
 
   private final EventLoop loop;
   private final Codec<M> codec;
-  private final Function<M, Urgency> urgencies;
+
   private final PacketRouter router;
   private final Map<Long, Tunnel> opened = new LinkedHashMap<>();
   private final Map<Long, Tunnel> accepted = new LinkedHashMap<>();
@@ -46,17 +46,18 @@ public final class Tunnels<M> implements AutoCloseable {
       Network network,
       ControlPlane control,
       Codec<M> codec,
-      Function<M, Urgency> urgencies,
+      Supplier<Grid> grid,
       Receiver<M> acceptor) {
     this.loop = loop;
     this.codec = codec;
-    this.urgencies = urgencies;
+
     this.acceptor = acceptor;
     router =
         new PacketRouter(
             loop,
             network,
             control,
+            grid,
             this::receivePacket,
             neighbor -> abortIf(tunnel -> tunnel.path.get(1).equals(neighbor)));
     sweep = loop.schedulePeriodically(SWEEP_INTERVAL, this::closeIdleTunnels);
@@ -65,11 +66,6 @@ public final class Tunnels<M> implements AutoCloseable {
   /** Opens a tunnel along {@code path}, which starts at this worker. */
   public Connection<M> connect(List<NodeId> path, Receiver<M> receiver) {
     return new Tunnel(loop.getRandom().nextLong(), false, path, receiver);
-  }
-
-  /** Marks the start of a flush interval, which the neighbors time their bundles for. */
-  public void tick() {
-    router.tick();
   }
 
   public void onMembersChanged() {
@@ -137,7 +133,7 @@ public final class Tunnels<M> implements AutoCloseable {
     @Override
     public void send(M message) {
       if (isOpen) {
-        sendPacket(urgencies.apply(message), Bytes.wrap(codec.toByteArray(message)));
+        sendPacket(Bytes.wrap(codec.toByteArray(message)));
       }
     }
 
@@ -155,7 +151,7 @@ public final class Tunnels<M> implements AutoCloseable {
     public void close() {
       if (isOpen) {
         remove();
-        sendPacket(Urgency.NEXT_TICK, null);
+        sendPacket(null);
       }
     }
 
@@ -190,9 +186,8 @@ public final class Tunnels<M> implements AutoCloseable {
       }
     }
 
-    private void sendPacket(Urgency urgency, @Nullable Bytes content) {
-      router.routePacket(
-          new RelayMessage.Packet(id, isAccepted, path, sentCount++, urgency, content));
+    private void sendPacket(@Nullable Bytes content) {
+      router.routePacket(new RelayMessage.Packet(id, isAccepted, path, sentCount++, content));
     }
   }
 }

@@ -88,6 +88,10 @@ final class BlockRunner {
     return services.loop().getNanoTime() - blockStartNanos;
   }
 
+  boolean isWaitingForStore() {
+    return isWaitingForStore;
+  }
+
   boolean hasWork() {
     if (isWaitingForStore) {
       return false;

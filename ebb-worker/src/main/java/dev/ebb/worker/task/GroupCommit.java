@@ -4,10 +4,12 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.control.MetadataClient;
+import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.log.LogPart;
 import dev.ebb.log.writer.LogWriter;
+import dev.ebb.worker.format.LogParts;
 import dev.ebb.worker.format.LogRecord;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -16,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /**
@@ -34,7 +37,8 @@ public final class GroupCommit implements AutoCloseable {
 
   private final EventLoop loop;
   private final LogWriter log;
-  private final UnaryOperator<Bytes> compressor;
+  private final Supplier<Duration> flushInterval;
+  private final LogParts logParts;
   private final Runnable onEntriesDurable;
   private final Set<Task> tasksToSeal = new LinkedHashSet<>();
   private final Set<Task> tasksToLog = new LinkedHashSet<>();
@@ -44,6 +48,8 @@ public final class GroupCommit implements AutoCloseable {
   private long nextRoundBytes;
   private long roundBytes;
   private boolean isRoundOpen;
+  private long storeDeadlineNanos;
+  private Cancellable storeTimer = () -> {};
 
   /** {@code onEntriesDurable} runs after the tasks have released what those entries cover. */
   public GroupCommit(
@@ -52,9 +58,11 @@ public final class GroupCommit implements AutoCloseable {
       MetadataClient metadata,
       Incarnation self,
       UnaryOperator<Bytes> compressor,
+      Supplier<Duration> flushInterval,
       Runnable onEntriesDurable) {
     this.loop = loop;
-    this.compressor = compressor;
+    this.flushInterval = flushInterval;
+    logParts = new LogParts(compressor);
     this.onEntriesDurable = onEntriesDurable;
     log = new LogWriter(loop, network, metadata, self, this::onDurable);
   }
@@ -76,14 +84,27 @@ public final class GroupCommit implements AutoCloseable {
 
   /** Seals what the tasks have admitted, which makes them runnable. */
   public void startRound() {
-    finishRound(); // A saturated worker never runs out of work.
+    if (isRoundOpen) {
+      commit(); // A saturated worker never runs out of work.
+    }
     sealBlocks();
     isRoundOpen = true;
+    storeDeadlineNanos = loop.getNanoTime() + flushInterval.get().toNanos() / 3;
   }
 
-  /** Logs the round's blocks, processed or not, unless that has happened already. */
+  /**
+   * Logs the round's blocks, processed or not, unless that has happened already. A block that waits
+   * for state gets a third of the interval, since its outputs would otherwise lose a whole one.
+   */
   public void finishRound() {
-    if (isRoundOpen) {
+    if (!isRoundOpen) {
+      return;
+    }
+    storeTimer.cancel();
+    long remainingNanos = storeDeadlineNanos - loop.getNanoTime();
+    if (remainingNanos > 0 && tasksToLog.stream().anyMatch(Task::isWaitingForStore)) {
+      storeTimer = loop.schedule(Duration.ofNanos(remainingNanos), this::finishRound);
+    } else {
       commit();
     }
   }
@@ -115,6 +136,7 @@ public final class GroupCommit implements AutoCloseable {
 
   @Override
   public void close() {
+    storeTimer.cancel();
     log.close();
   }
 
@@ -146,12 +168,12 @@ public final class GroupCommit implements AutoCloseable {
   }
 
   private void commit() {
-    var parts = new ArrayList<LogPart>();
+
     var callbacks = new ArrayList<Runnable>();
     for (Task task : tasksToLog) {
       LogRecord record = task.takeLogRecord();
       if (!record.isEmpty()) {
-        parts.add(new LogPart(LogRecord.getTag(task.getId()), compressor.apply(record.encode())));
+        logParts.addRecord(task.getId(), record);
       }
       if (!record.checksums().isEmpty()) {
         long endBlockNumber = record.checksums().getLast().blockNumber() + 1;
@@ -163,6 +185,8 @@ public final class GroupCommit implements AutoCloseable {
     tasksToLog.clear();
     roundBytes = 0;
     isRoundOpen = false;
+    storeTimer.cancel();
+    List<LogPart> parts = logParts.takeParts();
     if (!parts.isEmpty()) {
       outstandingEntries.add(new Entry(log.append(parts), loop.getNanoTime(), callbacks));
     } else if (!outstandingEntries.isEmpty()) {

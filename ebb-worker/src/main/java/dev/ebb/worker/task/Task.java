@@ -299,6 +299,10 @@ public final class Task {
     execution.scheduleIfRunnable();
   }
 
+  boolean isWaitingForStore() {
+    return execution.isWaitingForStore();
+  }
+
   LogRecord takeLogRecord() {
     tracer.onBlocksLogged();
     var record = new LogRecord(inbox.takeUnlogged(), unloggedChecksums);

@@ -130,6 +130,10 @@ final class TaskExecution {
     return inbox.hasSealedBlock();
   }
 
+  boolean isWaitingForStore() {
+    return runner.isWaitingForStore();
+  }
+
   /** Processes blocks until there are none, the task is blocked, or it should yield. */
   void run(BooleanSupplier shouldYield) {
     boolean hadSealedBlock = hasSealedBlock();

@@ -7,6 +7,7 @@ import dev.ebb.cluster.io.Network;
 import dev.ebb.simulation.Machine;
 import dev.ebb.simulation.Simulation;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -16,7 +17,7 @@ class PeerLinkTest {
 
   static List<HandoffMessage> listAnswersToUnsentFrames() {
     return List.of(
-        new HandoffMessage.Receipt(1, false),
+        new HandoffMessage.Receipt(1, 1, 0),
         new HandoffMessage.Refusal(0, List.of()),
         new HandoffMessage.Refusal(-1, List.of(0)));
   }
@@ -27,9 +28,14 @@ class PeerLinkTest {
     Network network = machine.getNetwork();
     var link =
         new PeerLink(
-            machine.getLoop(),
+            new PeerLink.Context(
+                machine.getLoop(),
+                new NodeId(1),
+                new RelayPolicy(1),
+                UnaryOperator.identity(),
+                () -> {}),
             new NodeId(1),
-            null,
+            1,
             receiver ->
                 network.connect(
                     network.getAddress(), HandoffMessage.PROTOCOL, machine.getLoop(), receiver));

@@ -1,4 +1,4 @@
-package dev.ebb.worker.handoff;
+package dev.ebb.cluster.io;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,0 +1,78 @@
+package dev.ebb.worker.format;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdException;
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.DecodingException;
+import dev.ebb.api.codec.Encoder;
+import dev.ebb.cluster.Address;
+import java.util.function.UnaryOperator;
+
+/**
+ * Compresses log parts and frames, whose first byte must not be -1. The compressed form is that
+ * marker, the original size, a zstd frame after its length, and padding.
+ */
+public final class Compression {
+  private static final byte MARKER = -1;
+  private static final int MIN_CONTENT_BYTES = 1024;
+
+  /** Padding enforces this ratio, so that limits on logged bytes also bound a replay's heap. */
+  private static final int MAX_RATIO = 3;
+
+  private static final ThreadLocal<ZstdCompressCtx> CONTEXTS =
+      ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(1));
+
+  private Compression() {}
+
+  /**
+   * Returns the calling thread's compressor for the worker at {@code address}. Its result never
+   * shares the input's array. Within one machine, copying a byte costs less than compressing it:
+   * see {@code journal/what-is-logged.md}.
+   */
+  public static UnaryOperator<Bytes> createCompressor(Address address) {
+    if (address.isLoopback()) {
+      return Compression::copyBytes;
+    }
+    ZstdCompressCtx context = CONTEXTS.get();
+    return content ->
+        content.length() < MIN_CONTENT_BYTES ? copyBytes(content) : compress(content, context);
+  }
+
+  /** Returns the bytes that a compressor turned into {@code payload}. */
+  public static Bytes decompress(Bytes payload) {
+    var decoder = new Decoder(payload);
+    if (payload.length() == 0 || decoder.readByte() != MARKER) {
+      return payload;
+    }
+    long sizeBytes = decoder.readVarLong();
+    if (sizeBytes < 0 || sizeBytes > (long) MAX_RATIO * payload.length()) {
+      throw new DecodingException(
+          "a payload of " + payload.length() + " bytes claims to expand to " + sizeBytes);
+    }
+    try {
+      return Bytes.wrap(Zstd.decompress(decoder.readBytes().toByteArray(), (int) sizeBytes));
+    } catch (ZstdException e) {
+      throw new DecodingException("a payload has malformed zstd data: " + e);
+    }
+  }
+
+  private static Bytes compress(Bytes content, ZstdCompressCtx context) {
+    byte[] frame = new byte[(int) Zstd.compressBound(content.length())];
+    int frameBytes =
+        context.compressByteArray(
+            frame, 0, frame.length, content.array(), content.offset(), content.length());
+    int minBytes = Math.ceilDiv(content.length(), MAX_RATIO);
+    var encoder = new Encoder(Math.max(frameBytes + 16, minBytes));
+    encoder.writeByte(MARKER);
+    encoder.writeVarLong(content.length());
+    encoder.writeBytes(new Bytes(frame, 0, frameBytes));
+    encoder.extend(Math.max(minBytes - encoder.getSize(), 0));
+    return encoder.getSize() < content.length() ? encoder.asBytes() : copyBytes(content);
+  }
+
+  private static Bytes copyBytes(Bytes content) {
+    return Bytes.wrap(content.toByteArray());
+  }
+}

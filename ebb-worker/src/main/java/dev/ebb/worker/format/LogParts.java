@@ -1,0 +1,110 @@
+package dev.ebb.worker.format;
+
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.DecodingException;
+import dev.ebb.api.codec.Encoder;
+import dev.ebb.cluster.TaskId;
+import dev.ebb.log.LogPart;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+
+/**
+ * Packs the {@link LogRecord}s of one commit into the parts of a log entry. Small records share a
+ * part, since they compress badly alone. One part for all would make each task's recovery read the
+ * worker's whole log.
+ *
+ * <p>A part is the format version, and then each record after its task's tag and its length.
+ */
+public final class LogParts {
+  private static final int FORMAT_VERSION = 5;
+
+  /** A larger part compresses no better. */
+  private static final int FULL_PART_BYTES = 32 << 10;
+
+  private static final Codec<LogRecord> CODEC =
+      Codecs.ofRecord(LogRecord.class, Map.of(Block.class, new BlockCodec()));
+
+  private final UnaryOperator<Bytes> compressor;
+  private final List<LogPart> parts = new ArrayList<>();
+  private final Encoder openPart = new Encoder();
+  private final Encoder scratch = new Encoder();
+  private long openTag;
+
+  /** {@code compressor} is one of {@link Compression}. */
+  public LogParts(UnaryOperator<Bytes> compressor) {
+    this.compressor = compressor;
+  }
+
+  /** Returns the tag by which a reader finds the parts with the task's records. */
+  public static long getTag(TaskId task) {
+    return ((long) task.shard() << Integer.SIZE) | task.chain();
+  }
+
+  /** Returns the records of {@code task} in the parts with {@code payloads}. */
+  public static List<LogRecord> decodeRecords(TaskId task, List<Bytes> payloads) {
+    var records = new ArrayList<LogRecord>();
+    for (Bytes payload : payloads) {
+      var decoder = new Decoder(Compression.decompress(payload));
+      int version = decoder.readByte();
+      switch (version) {
+        case FORMAT_VERSION -> decodePart(decoder, getTag(task), records);
+        case LogRecord.LEGACY_FORMAT_VERSION -> records.add(LogRecord.decodeLegacy(decoder));
+        default ->
+            throw new DecodingException(
+                "log part has format version " + version + ", expected " + FORMAT_VERSION);
+      }
+    }
+    return records;
+  }
+
+  public void addRecord(TaskId task, LogRecord record) {
+    long tag = getTag(task);
+    if (openPart.getSize() == 0) {
+      openPart.writeByte(FORMAT_VERSION);
+      openTag = tag;
+    } else {
+      openTag = LogPart.mergeTags(openTag, tag);
+    }
+    openPart.writeVarLong(tag);
+    openPart.writeBytes(encodeRecord(record));
+    if (openPart.getSize() >= FULL_PART_BYTES) {
+      finishPart();
+    }
+  }
+
+  /** Returns the parts with the records that were added since the last call. */
+  public List<LogPart> takeParts() {
+    finishPart();
+    List<LogPart> taken = List.copyOf(parts);
+    parts.clear();
+    return taken;
+  }
+
+  private Bytes encodeRecord(LogRecord record) {
+    scratch.clear();
+    CODEC.encode(record, scratch);
+    return scratch.asBytes();
+  }
+
+  private void finishPart() {
+    if (openPart.getSize() > 0) {
+      parts.add(new LogPart(openTag, compressor.apply(openPart.asBytes())));
+      openPart.clear();
+    }
+  }
+
+  private static void decodePart(Decoder part, long tag, List<LogRecord> records) {
+    while (part.getRemaining() > 0) {
+      long recordTag = part.readVarLong();
+      Bytes encoded = part.readBytes();
+      if (recordTag == tag) {
+        records.add(CODEC.decode(new Decoder(encoded)));
+      }
+    }
+  }
+}
