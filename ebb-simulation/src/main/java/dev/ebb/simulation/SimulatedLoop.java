@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
@@ -98,7 +99,7 @@ final class SimulatedLoop implements EventLoop {
 
   /** Offloaded work runs at one instant of simulated time. */
   @Override
-  public void sleep(Duration duration) {}
+  public void awaitLatch(CountDownLatch latch, Duration timeout) {}
 
   @Override
   public long getBusyNanos() {

@@ -9,6 +9,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** An in-memory object store that can be made slow or unavailable. */
@@ -54,10 +55,11 @@ public final class SimulatedObjectStore implements ObjectStore {
   }
 
   @Override
-  public void upload(String name, DiskFile file) throws IOException {
+  public void upload(String name, DiskFile file, IntConsumer pacer) throws IOException {
     requireUploadEnded(name, file.getSize());
     var content = new byte[Math.toIntExact(file.getSize())];
     file.read(ByteBuffer.wrap(content), 0);
+    pacer.accept(content.length);
     put(name, content);
   }
 

@@ -3,6 +3,7 @@ package dev.ebb.worker;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.background.BackgroundScheduler;
 import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.control.WorkerReport;
@@ -129,6 +130,7 @@ public final class Worker implements AutoCloseable {
     groupCommit.close();
     services.checkpointStore().close();
     services.stateEngine().close();
+    services.background().close();
   }
 
   private WorkerServices createServices(WorkerEnvironment environment, PipelineVersions versions) {
@@ -143,9 +145,11 @@ public final class Worker implements AutoCloseable {
             Compression.createCompressor(control.getSelf().descriptor().address()),
             control::getFlushInterval,
             this::flushHandoffs);
+    var background = new BackgroundScheduler(loop);
     var stateEngine =
         new StateEngine(
             loop,
+            background,
             network,
             environment.stateDisk(),
             environment.objectStore(),
@@ -178,6 +182,7 @@ public final class Worker implements AutoCloseable {
         taskServices,
         network,
         control,
+        background,
         stateEngine,
         new CheckpointStore(loop, environment.objectStore()));
   }
@@ -222,9 +227,8 @@ public final class Worker implements AutoCloseable {
     WorkerReport report =
         taskServices.metrics().takeReport(table.takeReports(), taskServices.tracer().takeReport());
     control.sendReport(report);
-    WorkerLoad load = WorkerLoad.of(report);
-    services.stateEngine().setWorkerLoad(load.servingShare());
-    migrations.setWorkerLoad(load);
+    services.background().setWorkerLoad(report.getTotalLoad());
+    migrations.setWorkerLoad(WorkerLoad.of(report));
   }
 
   /** The error may have interrupted any update, so nothing but the report follows it. */

@@ -63,6 +63,12 @@ public record WorkerReport(
         reports.stream().flatMap(report -> report.outputLatencies.stream()).toList(), 0.99);
   }
 
+  /** Returns the busy fraction of the worker's cores, with compilation and background work. */
+  public double getTotalLoad() {
+    long totalNanos = cpuTime.servingNanos() + cpuTime.compilerNanos() + cpuTime.backgroundNanos();
+    return (double) Math.max(totalNanos, busyNanos) / Math.max(intervalNanos * coreCount, 1);
+  }
+
   /** Returns the report of an empty interval, with which a worker announces that it has started. */
   public static WorkerReport createEmpty(int coreCount) {
     CpuTime cpuTime = CpuTime.ofLoop(0);

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -64,8 +65,11 @@ public interface EventLoop extends Executor {
     return () -> new StackTraceElement[0];
   }
 
-  /** Blocks the caller, which must be offloaded work, for up to {@code duration}. */
-  void sleep(Duration duration);
+  /**
+   * Blocks the caller, which must be offloaded work, until {@code latch} opens or {@code timeout}
+   * ends.
+   */
+  void awaitLatch(CountDownLatch latch, Duration timeout);
 
   /** Returns the total time that this loop has spent not waiting for work. */
   long getBusyNanos();

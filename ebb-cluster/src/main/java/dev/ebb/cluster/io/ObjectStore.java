@@ -3,6 +3,7 @@ package dev.ebb.cluster.io;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.IntConsumer;
 
 /**
  * Durable storage that all nodes share. Calls block, and any thread may make them. An object never
@@ -24,7 +25,12 @@ public interface ObjectStore {
   void put(String name, byte[] content) throws IOException;
 
   /** Stores the whole of {@code file} durably under {@code name}. */
-  void upload(String name, DiskFile file) throws IOException;
+  default void upload(String name, DiskFile file) throws IOException {
+    upload(name, file, _ -> {});
+  }
+
+  /** Passes the size of each chunk to {@code pacer}, which may block, before it sends the chunk. */
+  void upload(String name, DiskFile file, IntConsumer pacer) throws IOException;
 
   byte[] get(String name) throws IOException;
 

@@ -66,9 +66,9 @@ final class CachedTaskStore implements TaskStore {
     this.services = services;
     fetcher = new BlockFetcher(services, runSet);
     reader = new RunReader(services, runSet, fetcher);
-    merger = new Merger(services, runSet, memory::areMergesBehind);
+    merger = new Merger(services, runSet, memory::getMergeBacklog);
     flusher = new Flusher(services, cache, runSet, memory::isOverLimit, this::onFlushed);
-    uploader = new Uploader(services);
+    uploader = new Uploader(services, this::getUploadBacklog);
     uploads =
         services.uploadLimiter().openAccount(() -> flusher.getTotalBytes() + cache.getDirtyBytes());
     workingSet = new WorkingSetWriter(services, cache, runSet);

@@ -1,6 +1,8 @@
 package dev.ebb.state.engine;
 
 import dev.ebb.api.codec.Bytes;
+import dev.ebb.cluster.background.BackgroundJob;
+import dev.ebb.cluster.background.BackgroundScheduler.Priority;
 import dev.ebb.cluster.io.DiskFile;
 import dev.ebb.state.storage.RemoteReader;
 import java.io.IOException;
@@ -32,12 +34,12 @@ final class Downloader {
   private final Map<RunSet, Runnable> tasks = new LinkedHashMap<>();
 
   private final Set<Run> busyRuns = new HashSet<>();
-  private long nextStartNanos;
+  private final BackgroundJob job;
   private boolean isWaiting;
 
   Downloader(StateServices services) {
     this.services = services;
-    nextStartNanos = services.loop().getNanoTime();
+    job = services.scheduler().createJob(Priority.CACHING);
   }
 
   void addTask(RunSet runSet, Runnable onRunLocal) {
@@ -75,14 +77,10 @@ final class Downloader {
       if (next.isEmpty()) {
         return;
       }
-      long now = services.loop().getNanoTime();
-      if (nextStartNanos - now > 0) {
-        isWaiting = true;
-        services.background().schedule(Duration.ofNanos(nextStartNanos - now), this::resume);
-      } else {
-        nextStartNanos = now + services.pacer().chargeTransfer(next.get().getByteCount()).toNanos();
-        readChunk(next.get());
-      }
+      isWaiting = true;
+      job.submitStep(
+          next.get().getByteCount() * BackgroundJob.TRANSFER_NANOS_PER_BYTE, this::resume);
+      readChunk(next.get());
     }
   }
 
@@ -134,8 +132,7 @@ final class Downloader {
             this::onWritten,
             failure -> {
               LOG.warn("Cannot copy {} to disk: {}", chunk.run().file.name(), failure.toString());
-              nextStartNanos = services.loop().getNanoTime() + DISK_RETRY_DELAY.toNanos();
-              finish(chunk);
+              services.background().schedule(DISK_RETRY_DELAY, () -> finish(chunk));
             });
   }
 

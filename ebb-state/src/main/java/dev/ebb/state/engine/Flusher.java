@@ -2,9 +2,9 @@ package dev.ebb.state.engine;
 
 import dev.ebb.state.cache.Snapshot;
 import dev.ebb.state.cache.TaskCache;
-import dev.ebb.state.format.EntrySource;
 import dev.ebb.state.storage.Background;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -104,9 +104,10 @@ final class Flusher implements RunBuilder.Listener {
     return isClosed;
   }
 
+  /** A snapshot pins memory, so a flush uses the budget and never waits for it. */
   @Override
-  public boolean isPaced() {
-    return false;
+  public Duration getTimeout() {
+    return Duration.ZERO;
   }
 
   @Override
@@ -140,13 +141,18 @@ final class Flusher implements RunBuilder.Listener {
   }
 
   private void writeFirstSnapshot() {
-    EntrySource source = flushes.element().snapshot().openSource();
+    Snapshot snapshot = flushes.element().snapshot();
     List<Run> olderRuns = runSet.getRuns();
     LongPredicate needsTombstone =
         isExporting ? _ -> true : hash -> Run.mayContain(olderRuns, hash);
     var builder =
         new RunBuilder(
-            services, source, needsTombstone, runSet::createName, DiskReserves.FLUSH_BYTES);
+            services,
+            snapshot.openSource(),
+            snapshot.getByteCount(),
+            needsTombstone,
+            runSet::createName,
+            RunBuilder.Kind.FLUSH);
     services.flushPermits().acquire(() -> builder.start(this));
   }
 

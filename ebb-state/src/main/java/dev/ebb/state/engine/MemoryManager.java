@@ -12,9 +12,6 @@ final class MemoryManager {
   /** The heap that fetched blocks take, over all stores. */
   private static final long MAX_FETCHED_BYTES = 16 << 20;
 
-  /** The number of small runs in one store beyond which merges are no longer paced. */
-  private static final int MAX_MERGE_BACKLOG = 44;
-
   private final SharedCache cache;
   private final long storeSpillBytes;
   private final long totalSpillBytes;
@@ -51,11 +48,6 @@ final class MemoryManager {
   /** Returns whether writers wait for flushes. */
   boolean isOverLimit() {
     return isOverLimit;
-  }
-
-  /** Returns whether runs accumulate faster than paced merges remove them. */
-  boolean areMergesBehind() {
-    return getMergeBacklog() > MAX_MERGE_BACKLOG;
   }
 
   long getMergeBacklog() {

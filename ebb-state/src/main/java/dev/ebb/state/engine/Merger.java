@@ -5,7 +5,7 @@ import dev.ebb.state.format.RunIndex;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,22 +15,27 @@ final class Merger {
   private static final Logger LOG = LoggerFactory.getLogger(Merger.class);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
 
-  /** Output of at least this fraction of the largest run, 8 MiB, gets a {@link PacedUpload}. */
+  /** Output of at least this fraction of the largest run, 8 MiB, is uploaded by the merge. */
   private static final int LARGE_RUN_DIVISOR = 32;
+
+  /** A merge must end before any store has this many small runs. Each checkpoint adds one. */
+  private static final int MAX_BACKLOG = 44;
+
+  private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(5);
 
   private final StateServices services;
   private final RunSet runSet;
-  private final BooleanSupplier isUrgent;
+  private final LongSupplier maxBacklog;
   private boolean isEnabled;
   private boolean isBusy;
 
   /** Counts the calls of {@link #cancelMerge}. */
   private int generation;
 
-  Merger(StateServices services, RunSet runSet, BooleanSupplier isUrgent) {
+  Merger(StateServices services, RunSet runSet, LongSupplier maxBacklog) {
     this.services = services;
     this.runSet = runSet;
-    this.isUrgent = isUrgent;
+    this.maxBacklog = maxBacklog;
   }
 
   void enable() {
@@ -106,15 +111,16 @@ final class Merger {
       new RunBuilder(
               services,
               source,
+              Run.sumSizes(inputs),
               hash -> Run.mayContain(olderRuns, hash),
               runSet::createName,
-              DiskReserves.MERGE_BYTES)
+              RunBuilder.Kind.MERGE)
           .start(this);
     }
 
     @Override
     public boolean isUrgent() {
-      return isUrgent.getAsBoolean();
+      return getTimeout().isZero();
     }
 
     @Override
@@ -123,31 +129,22 @@ final class Merger {
     }
 
     @Override
-    public boolean isPaced() {
-      return true;
+    public Duration getTimeout() {
+      return CHECKPOINT_INTERVAL.multipliedBy(Math.max(MAX_BACKLOG - maxBacklog.getAsLong(), 0));
     }
 
     @Override
     public void onSuccess(List<Run> runs) {
       releaseResources();
-      Runnable replaceInputs =
-          () -> {
-            runSet.replace(range.start(), range.end(), runs);
-            resume();
-          };
-      long sizeBytes = runs.stream().mapToLong(run -> run.file.sizeBytes()).sum();
-      // A checkpoint during a paced upload must upload the missing inputs too.
-      long missingBytes =
-          inputs.stream()
-              .filter(run -> !run.isUploaded)
-              .mapToLong(run -> run.file.sizeBytes())
-              .sum();
+      long sizeBytes = Run.sumSizes(runs);
+      // A checkpoint during the upload must upload the missing inputs too.
+      long missingBytes = Run.sumSizes(inputs.stream().filter(run -> !run.isUploaded).toList());
       if (sizeBytes >= services.maxRunBytes() / LARGE_RUN_DIVISOR
           && !isUrgent()
           && missingBytes < sizeBytes / 2) {
-        new PacedUpload(services, runs, this).start(replaceInputs, Merger.this::resume);
+        new MergeUpload(services, runs, this).start(() -> replaceInputs(runs), Merger.this::resume);
       } else {
-        replaceInputs.run();
+        replaceInputs(runs);
       }
     }
 
@@ -164,6 +161,11 @@ final class Merger {
         LOG.warn("Cannot merge the runs of {}, retrying: {}", runSet, failure.toString());
       }
       services.background().schedule(RETRY_DELAY, Merger.this::resume);
+    }
+
+    private void replaceInputs(List<Run> runs) {
+      runSet.replace(range.start(), range.end(), runs);
+      resume();
     }
 
     private void releaseResources() {

@@ -51,6 +51,10 @@ final class Run {
     return runs.stream().map(run -> run.file).toList();
   }
 
+  static long sumSizes(List<Run> runs) {
+    return runs.stream().mapToLong(run -> run.file.sizeBytes()).sum();
+  }
+
   static boolean mayContain(List<Run> runs, long hash) {
     for (Run run : runs) {
       if (run.index.mayContain(hash)) {

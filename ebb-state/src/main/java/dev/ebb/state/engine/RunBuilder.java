@@ -2,6 +2,8 @@ package dev.ebb.state.engine;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.cluster.background.BackgroundJob;
+import dev.ebb.cluster.background.BackgroundScheduler.Priority;
 import dev.ebb.state.RunFile;
 import dev.ebb.state.format.EntryCursor;
 import dev.ebb.state.format.EntrySource;
@@ -21,19 +23,39 @@ import org.jspecify.annotations.Nullable;
  * off the loop, so that the job can change its priority or be cancelled.
  */
 final class RunBuilder {
+  /** What a byte costs a small VM to sort or merge, and to write. */
+  private static final long NANOS_PER_BYTE = 6;
+
   private static final int STEP_BYTES = 1 << 20;
 
   /** Smaller runs are often replaced before the kernel has written them. */
   private static final int MIN_SYNCED_RUN_BYTES = 8 << 20;
 
+  enum Kind {
+    FLUSH(Priority.CHECKPOINT, DiskReserves.FLUSH_BYTES),
+    MERGE(Priority.MERGE, DiskReserves.MERGE_BYTES);
+
+    private final Priority priority;
+
+    /** A job fails if the disk has less usable space than this. */
+    private final long reservedDiskBytes;
+
+    Kind(Priority priority, long reservedDiskBytes) {
+      this.priority = priority;
+      this.reservedDiskBytes = reservedDiskBytes;
+    }
+  }
+
   private final StateServices services;
   private final EntrySource source;
   private final LongPredicate needsTombstone;
   private final Supplier<String> names;
-  private final long reservedDiskBytes;
+  private final Kind kind;
+  private final BackgroundJob job;
   private final List<Run> runs = new ArrayList<>();
   private final Encoder keysWithLastHash = new Encoder();
   private final EntryCursor keyCursor = new EntryCursor();
+  private long remainingBytes;
   private long lastHash;
   private @Nullable Output output;
 
@@ -41,29 +63,32 @@ final class RunBuilder {
    * Prepares a job.
    *
    * @param needsTombstone whether an older value may exist for a key's hash
-   * @param reservedDiskBytes the job fails if the disk has less usable space than this
    */
   RunBuilder(
       StateServices services,
       EntrySource source,
+      long sourceBytes,
       LongPredicate needsTombstone,
       Supplier<String> names,
-      long reservedDiskBytes) {
+      Kind kind) {
     this.services = services;
     this.source = source;
     this.needsTombstone = needsTombstone;
     this.names = names;
-    this.reservedDiskBytes = reservedDiskBytes;
+    this.kind = kind;
+    job = services.scheduler().createJob(kind.priority);
+    remainingBytes = sourceBytes;
   }
 
   /** The owner of a job, which is called on the loop and never while a step runs. */
   interface Listener {
+    /** Returns whether the job competes with the loop for the CPU. */
     boolean isUrgent();
 
     boolean isCancelled();
 
-    /** Returns whether the job may take only the {@link Pacer}'s share, unless it is urgent. */
-    boolean isPaced();
+    /** Returns the time within which the rest of the job must end. */
+    Duration getTimeout();
 
     /** Receives the runs, which have disjoint keys. There are none if no entry was needed. */
     void onSuccess(List<Run> runs);
@@ -82,22 +107,21 @@ final class RunBuilder {
     } else if (isFinished) {
       listener.onSuccess(runs);
     } else {
-      boolean isPaced = listener.isPaced() && !listener.isUrgent();
-      services
-          .background()
-          .runAtPriority(
-              listener.isUrgent(),
-              () -> runStep(isPaced),
-              result ->
-                  services
-                      .background()
-                      .schedule(
-                          isPaced && !result
-                              ? services.pacer().chargeMerge(STEP_BYTES)
-                              : Duration.ZERO,
-                          () -> continueJob(listener, result)),
-              failure -> abort(listener, failure));
+      job.setDeadline(listener.getTimeout(), remainingBytes * NANOS_PER_BYTE);
+      long stepBytes = Math.min(remainingBytes, STEP_BYTES);
+      remainingBytes -= stepBytes;
+      job.submitStep(stepBytes * NANOS_PER_BYTE, () -> startStep(listener));
     }
+  }
+
+  private void startStep(Listener listener) {
+    services
+        .background()
+        .runAtPriority(
+            listener.isUrgent(),
+            this::runStep,
+            isFinished -> continueJob(listener, isFinished),
+            failure -> abort(listener, failure));
   }
 
   private void abort(Listener listener, @Nullable IOException failure) {
@@ -109,8 +133,8 @@ final class RunBuilder {
   }
 
   /** Returns whether the source is exhausted. */
-  private boolean runStep(boolean isPaced) throws IOException {
-    services.files().requireSpace(reservedDiskBytes);
+  private boolean runStep() throws IOException {
+    services.files().requireSpace(kind.reservedDiskBytes);
     int byteCount = 0;
     while (byteCount < STEP_BYTES) {
       if (!source.advance()) {
@@ -120,7 +144,9 @@ final class RunBuilder {
       addEntry(source.getHash(), source.getEntry());
       byteCount += source.getEntry().getEntryBytes();
     }
-    if (isPaced && output != null && output.writer().getSizeBytes() >= MIN_SYNCED_RUN_BYTES) {
+    if (kind == Kind.MERGE
+        && output != null
+        && output.writer().getSizeBytes() >= MIN_SYNCED_RUN_BYTES) {
       // The kernel would otherwise write hundreds of megabytes at once, and delay the log.
       output.file().open().sync();
     }

@@ -56,7 +56,7 @@ final class RunSet {
     updated.subList(start, end).clear();
     updated.addAll(start, replacements);
     runs = List.copyOf(updated);
-    sizeBytes = runs.stream().mapToLong(run -> run.file.sizeBytes()).sum();
+    sizeBytes = Run.sumSizes(runs);
   }
 
   /** Returns a new name for a run. Any thread may call it. */

@@ -2,6 +2,7 @@ package dev.ebb.state.engine;
 
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.background.BackgroundScheduler;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.Disk;
 import dev.ebb.cluster.io.EventLoop;
@@ -14,7 +15,6 @@ import dev.ebb.state.cache.TaskCache;
 import dev.ebb.state.storage.AsyncSemaphore;
 import dev.ebb.state.storage.Background;
 import dev.ebb.state.storage.LocalFiles;
-import dev.ebb.state.storage.Pacer;
 import dev.ebb.state.storage.PeerClient;
 import dev.ebb.state.storage.PeerMessage;
 import dev.ebb.state.storage.PeerServer;
@@ -57,12 +57,18 @@ public final class StateEngine implements AutoCloseable {
 
   /** Creates an engine whose stores share {@code cacheBytes} of off-heap memory. */
   public StateEngine(
-      EventLoop loop, Network network, Disk disk, ObjectStore objectStore, long cacheBytes) {
-    this(loop, network, disk, objectStore, cacheBytes, MAX_RUN_BYTES);
+      EventLoop loop,
+      BackgroundScheduler scheduler,
+      Network network,
+      Disk disk,
+      ObjectStore objectStore,
+      long cacheBytes) {
+    this(loop, scheduler, network, disk, objectStore, cacheBytes, MAX_RUN_BYTES);
   }
 
   StateEngine(
       EventLoop loop,
+      BackgroundScheduler scheduler,
       Network network,
       Disk disk,
       ObjectStore objectStore,
@@ -79,8 +85,7 @@ public final class StateEngine implements AutoCloseable {
         new StateServices(
             loop,
             background,
-            new Pacer(loop),
-            new Pacer(loop),
+            scheduler,
             new UploadLimiter(loop, cacheBytes),
             objectStore,
             files,
@@ -133,13 +138,6 @@ public final class StateEngine implements AutoCloseable {
   }
 
   /**
-   * Sets the busy fraction of the core, which paces downloads and merges. Call it once a second.
-   */
-  public void setWorkerLoad(double load) {
-    services.pacer().setWorkerLoad(load);
-  }
-
-  /**
    * Lets other threads read, write, commit and roll back, one thread per store. The loop must use
    * neither the engine nor any other store until {@link #endParallelAccess}.
    */
@@ -184,7 +182,6 @@ public final class StateEngine implements AutoCloseable {
     cache.setNanoTime(services.loop().getNanoTime());
     memory.listStores().forEach(CachedTaskStore::releaseIdleBuffers);
     restoreBudget(MAX_SWEEPS_PER_TICK);
-    services.pacer().setMergeBacklog(memory.getMergeBacklog());
     services.uploadLimiter().tick();
     downloader.startDownloads();
     services.files().deleteUnusedFiles(FILE_RETENTION_TICK_COUNT);

@@ -1,24 +1,22 @@
 package dev.ebb.state.engine;
 
+import dev.ebb.cluster.background.BackgroundScheduler;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.state.storage.AsyncSemaphore;
 import dev.ebb.state.storage.Background;
 import dev.ebb.state.storage.LocalFiles;
-import dev.ebb.state.storage.Pacer;
 import dev.ebb.state.storage.RemoteReader;
 
 /**
  * What the stores of one engine share.
  *
- * @param workingSetPacer stays at the least share, and never waits behind downloads or merges
  * @param maxRunBytes the most entry bytes in one run, unless a single entry is larger
  */
 record StateServices(
     EventLoop loop,
     Background background,
-    Pacer pacer,
-    Pacer workingSetPacer,
+    BackgroundScheduler scheduler,
     UploadLimiter uploadLimiter,
     ObjectStore objectStore,
     LocalFiles files,

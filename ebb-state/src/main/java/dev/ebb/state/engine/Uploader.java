@@ -1,28 +1,45 @@
 package dev.ebb.state.engine;
 
+import dev.ebb.cluster.background.BackgroundJob;
+import dev.ebb.cluster.background.BackgroundScheduler.Priority;
+import dev.ebb.state.UploadBacklog;
 import dev.ebb.state.storage.Background;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Uploads the runs of one task, and retries until it is closed. */
 final class Uploader {
   private static final Logger LOG = LoggerFactory.getLogger(Uploader.class);
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   private final StateServices services;
+  private final Supplier<UploadBacklog> backlog;
 
   /** The uploads in progress, each with the actions that wait for it. */
   private final Map<Run, List<Runnable>> waiters = new HashMap<>();
 
   private boolean isClosed;
 
-  Uploader(StateServices services) {
+  Uploader(StateServices services, Supplier<UploadBacklog> backlog) {
     this.services = services;
+    this.backlog = backlog;
+  }
+
+  /** Returns a job for an upload that a checkpoint waits for. With a backlog, it is not paced. */
+  static BackgroundJob createJob(StateServices services, long byteCount, UploadBacklog backlog) {
+    BackgroundJob job = services.scheduler().createJob(Priority.CHECKPOINT);
+    job.setDeadline(
+        backlog == UploadBacklog.LOW ? TIMEOUT : Duration.ZERO,
+        byteCount * BackgroundJob.TRANSFER_NANOS_PER_BYTE);
+    return job;
   }
 
   /** Runs {@code onDone} once all of {@code runs} are uploaded, which may be at once. */
@@ -69,14 +86,15 @@ final class Uploader {
         services.uploadPermits().release();
         run.localFile.release();
       } else {
-        services.background().run(this::verifyAndUpload, _ -> onSuccess(), this::onFailure);
+        BackgroundJob job = createJob(services, run.file.sizeBytes(), backlog.get());
+        services.background().run(() -> verifyAndUpload(job), _ -> onSuccess(), this::onFailure);
       }
     }
 
     /** A damaged file must never become part of a checkpoint, after which the log is deleted. */
-    private Run verifyAndUpload() throws IOException {
+    private Run verifyAndUpload(BackgroundJob job) throws IOException {
       RunScanner.verifyFile(run);
-      services.objectStore().upload(run.file.name(), run.localFile.open());
+      services.objectStore().upload(run.file.name(), run.localFile.open(), job::awaitTransfer);
       return run;
     }
 

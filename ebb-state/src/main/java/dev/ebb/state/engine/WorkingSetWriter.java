@@ -1,5 +1,7 @@
 package dev.ebb.state.engine;
 
+import dev.ebb.cluster.background.BackgroundJob;
+import dev.ebb.cluster.background.BackgroundScheduler.Priority;
 import dev.ebb.state.cache.HotEntryScan;
 import dev.ebb.state.cache.TaskCache;
 import dev.ebb.state.format.EntryCursor;
@@ -23,6 +25,7 @@ final class WorkingSetWriter {
   private static final Logger LOG = LoggerFactory.getLogger(WorkingSetWriter.class);
   private static final long SAVE_INTERVAL_NANOS = Duration.ofSeconds(30).toNanos();
   private static final int ENTRIES_PER_STEP = 2048;
+  private static final long SCAN_NANOS_PER_ENTRY = 200;
   private static final int MAX_ENTRY_COUNT = 100_000;
   private static final long MAX_BYTES = 64 << 20;
 
@@ -103,6 +106,7 @@ final class WorkingSetWriter {
   }
 
   private final class Save {
+    private final BackgroundJob job = services.scheduler().createJob(Priority.CACHING);
     private final HotEntryScan scan = cache.startHotEntryScan();
     private final LongSet savedSignatures =
         LongOpenHashSet.toSet(signaturesByPart.values().stream().flatMapToLong(Arrays::stream));
@@ -122,17 +126,13 @@ final class WorkingSetWriter {
               || hotSignatures.size() >= MAX_ENTRY_COUNT;
       if (!isScanned && !part.isFull()) {
         int entryCount = scan.scanEntries(ENTRIES_PER_STEP, this::addEntry);
-        scheduleStep(services.workingSetPacer().chargeScan(entryCount));
+        job.submitStep(entryCount * SCAN_NANOS_PER_ENTRY, this::runStep);
       } else if (!part.isEmpty()) {
         uploadPart(runSet.createName(WorkingSetPart.SUFFIX), part);
         part = new WorkingSetPart();
       } else {
         finishSave();
       }
-    }
-
-    private void scheduleStep(Duration delay) {
-      services.background().schedule(delay, this::runStep);
     }
 
     private void addEntry(EntryCursor entry) {
@@ -156,7 +156,7 @@ final class WorkingSetWriter {
               },
               byteCount -> {
                 signaturesByPart.put(name, uploaded.getSignatures());
-                scheduleStep(services.workingSetPacer().chargeTransfer(byteCount));
+                job.submitStep(byteCount * BackgroundJob.TRANSFER_NANOS_PER_BYTE, this::runStep);
               },
               WorkingSetWriter.this::abortSave);
     }

@@ -19,6 +19,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.IntConsumer;
 
 /**
  * An object store in a directory, which several processes may share.
@@ -64,7 +65,7 @@ public final class DirectoryObjectStore implements ObjectStore {
   }
 
   @Override
-  public void upload(String name, DiskFile file) throws IOException {
+  public void upload(String name, DiskFile file, IntConsumer pacer) throws IOException {
     long size = file.getSize();
     var buffer = ByteBuffer.allocate((int) Math.min(size, COPY_BUFFER_BYTES));
     writeObject(
@@ -72,6 +73,7 @@ public final class DirectoryObjectStore implements ObjectStore {
         channel -> {
           for (long position = 0; position < size; position += buffer.limit()) {
             buffer.clear().limit((int) Math.min(size - position, buffer.capacity()));
+            pacer.accept(buffer.limit());
             file.read(buffer, position);
             writeFully(channel, buffer.rewind());
           }

@@ -29,10 +29,10 @@ import software.amazon.awssdk.http.SdkHttpResponse;
  */
 final class S3HttpClient implements SdkHttpClient {
   static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(30);
+  static final int WRITE_BYTES = 256 << 10;
 
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
   private static final long MIN_UPLOAD_BYTES_PER_SECOND = 256 << 10;
-  private static final int WRITE_BYTES = 256 << 10;
 
   static {
     // The JDK keeps 5 idle connections per server, so a burst of block reads would reconnect.

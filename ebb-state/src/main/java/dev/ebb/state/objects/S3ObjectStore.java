@@ -13,6 +13,7 @@ import java.nio.channels.ReadableByteChannel;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
@@ -94,14 +95,19 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
   @Override
   public void put(String name, byte[] content) throws IOException {
-    putObject(name, ContentStreamProvider.fromByteArrayUnsafe(content), content.length);
+    putObject(
+        name,
+        ContentStreamProvider.fromByteArrayUnsafe(content),
+        content.length,
+        Md5Utils.md5AsBase64(content));
   }
 
   @Override
-  public void upload(String name, DiskFile file) throws IOException {
+  public void upload(String name, DiskFile file, IntConsumer pacer) throws IOException {
     long size = file.getSize();
+    String contentMd5 = Md5Utils.md5AsBase64(new DiskFileInputStream(file, size, _ -> {}));
     // Each attempt gets a new stream, so that a retry starts at position 0.
-    putObject(name, () -> new DiskFileInputStream(file, size), size);
+    putObject(name, () -> new DiskFileInputStream(file, size, pacer), size, contentMd5);
   }
 
   @Override
@@ -227,8 +233,8 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     }
   }
 
-  private void putObject(String name, ContentStreamProvider content, long size) throws IOException {
-    String contentMd5 = Md5Utils.md5AsBase64(content.newStream());
+  private void putObject(String name, ContentStreamProvider content, long size, String contentMd5)
+      throws IOException {
     if (size <= MAX_DIRECT_PUT_BYTES
         && directClient.tryPut(keyPrefix + name, content.newStream().readAllBytes(), contentMd5)) {
       return;

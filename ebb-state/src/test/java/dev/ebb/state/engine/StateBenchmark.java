@@ -3,6 +3,7 @@ package dev.ebb.state.engine;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.background.BackgroundScheduler;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.security.NodeCredentials;
 import dev.ebb.cluster.system.LocalDisk;
@@ -56,7 +57,9 @@ final class StateBenchmark {
                 loop, new Address("127.0.0.1", 0), "127.0.0.1", NodeCredentials.NONE)) {
       Supplier<TaskStore> opener =
           () -> {
-            var engine = new StateEngine(loop, network, disk, objects, 256 << 20);
+            var engine =
+                new StateEngine(
+                    loop, new BackgroundScheduler(loop), network, disk, objects, 256 << 20);
             TaskStore store = engine.open(new TaskId(0, 0), 1, List.of(), null).join();
             store.activate();
             return store;

@@ -2,6 +2,7 @@ package dev.ebb.state.engine;
 
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.background.BackgroundScheduler;
 import dev.ebb.cluster.io.Disk;
 import dev.ebb.cluster.io.DiskFile;
 import dev.ebb.simulation.Machine;
@@ -57,6 +58,7 @@ final class TestCluster {
       engine =
           new StateEngine(
               machine.getLoop(),
+              new BackgroundScheduler(machine.getLoop()),
               machine.getNetwork(),
               disk,
               simulation.getObjectStore(),

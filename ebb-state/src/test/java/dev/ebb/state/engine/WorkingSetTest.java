@@ -4,13 +4,11 @@ import static dev.ebb.state.engine.StoreClient.encodeKey;
 import static dev.ebb.state.engine.TestCluster.TASK;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.state.RunFile;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -88,37 +86,6 @@ final class WorkingSetTest {
 
     keepReading(recoverOnNewNode(), HOT_KEY_COUNT);
     assertThat(listParts()).hasSize(1).isNotEqualTo(secondParts);
-  }
-
-  @Test
-  void tasksOfOneWorkerSaveOneAfterAnother() throws IOException {
-    TestCluster.Node node = cluster.addNode(16 << 20);
-    List<StoreClient> clients =
-        IntStream.range(0, 4)
-            .mapToObj(shard -> node.open(new TaskId(9, shard), List.of()))
-            .toList();
-    clients.forEach(client -> client.putRange(0, KEY_COUNT, VALUE_BYTES));
-    cluster.simulation.runFor(Duration.ofSeconds(30));
-    clients.forEach(StoreClient::checkpoint); // The first saves skip the entries, as newly written.
-    cluster.simulation.runFor(Duration.ofSeconds(31));
-    int initialCount = listParts().size();
-
-    for (StoreClient client : clients) {
-      for (int pass = 0; pass < 3; pass++) {
-        client.assertRange(0, KEY_COUNT, VALUE_BYTES);
-      }
-    }
-    clients.forEach(StoreClient::checkpoint);
-    clients.get(1).store.close();
-
-    // A part of 800 kB takes 240 ms at the pacer's share.
-    int partCount = initialCount;
-    for (int step = 0; step < 20; step++) {
-      cluster.simulation.runFor(Duration.ofMillis(200));
-      assertThat(listParts()).hasSizeLessThanOrEqualTo(partCount + 1);
-      partCount = listParts().size();
-    }
-    assertThat(partCount).isEqualTo(initialCount + 3);
   }
 
   /** Ends with a save, so that the next one is not due for a while. */

@@ -3,6 +3,7 @@ package dev.ebb.state.engine;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.background.BackgroundScheduler;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.security.NodeCredentials;
@@ -56,7 +57,10 @@ final class WriteHeavyBenchmark {
                 loop, new Address("127.0.0.1", 0), "127.0.0.1", NodeCredentials.NONE)) {
       var benchmark = new WriteHeavyBenchmark(loop, objects);
       loop.execute(
-          () -> benchmark.startWriters(new StateEngine(loop, network, disk, objects, CACHE_BYTES)));
+          () ->
+              benchmark.startWriters(
+                  new StateEngine(
+                      loop, new BackgroundScheduler(loop), network, disk, objects, CACHE_BYTES)));
       var system =
           (com.sun.management.OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
       for (int interval = 0; interval < INTERVAL_COUNT; interval++) {

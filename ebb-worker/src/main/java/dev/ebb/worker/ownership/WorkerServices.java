@@ -1,6 +1,7 @@
 package dev.ebb.worker.ownership;
 
 import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.background.BackgroundScheduler;
 import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
@@ -12,6 +13,7 @@ public record WorkerServices(
     TaskServices taskServices,
     Network network,
     ControlPlane control,
+    BackgroundScheduler background,
     StateEngine stateEngine,
     CheckpointStore checkpointStore) {
   public EventLoop loop() {

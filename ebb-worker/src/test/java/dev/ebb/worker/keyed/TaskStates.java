@@ -1,6 +1,7 @@
 package dev.ebb.worker.keyed;
 
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.background.BackgroundScheduler;
 import dev.ebb.simulation.Machine;
 import dev.ebb.simulation.Simulation;
 import dev.ebb.state.TaskStore;
@@ -18,6 +19,7 @@ public final class TaskStates {
     var engine =
         new StateEngine(
             machine.getLoop(),
+            new BackgroundScheduler(machine.getLoop()),
             machine.getNetwork(),
             machine.getDisk("state"),
             simulation.getObjectStore(),

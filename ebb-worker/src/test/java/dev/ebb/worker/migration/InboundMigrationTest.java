@@ -6,6 +6,7 @@ import dev.ebb.cluster.Address;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.background.BackgroundScheduler;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.io.ObjectStore;
@@ -51,7 +52,14 @@ class InboundMigrationTest {
             new TaskServices(loop, null, null, null, null, null, null, null, null),
             network,
             null,
-            new StateEngine(loop, network, target.getDisk("state"), createEmptyStore(), 64 << 20),
+            new BackgroundScheduler(loop),
+            new StateEngine(
+                loop,
+                new BackgroundScheduler(loop),
+                network,
+                target.getDisk("state"),
+                createEmptyStore(),
+                64 << 20),
             null);
     return new InboundMigration(
         worker,

@@ -1,0 +1,5 @@
+/** The scheduling of a worker's background work. */
+@NullMarked
+package dev.ebb.cluster.background;
+
+import org.jspecify.annotations.NullMarked;
