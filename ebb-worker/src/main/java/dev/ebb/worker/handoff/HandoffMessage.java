@@ -4,7 +4,9 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.io.Protocol;
+import dev.ebb.cluster.trace.Trace;
 import java.util.List;
+import java.util.Map;
 
 /** The messages of one link, whose frames both sides number from 0. */
 sealed interface HandoffMessage {
@@ -28,6 +30,7 @@ sealed interface HandoffMessage {
       long sendTimeMs,
       Bytes slices,
       List<Integer> oldestIndexes,
+      Map<Integer, Trace> tracesByIndex,
       boolean needsPromptReceipt,
       List<Receipt> receipts)
       implements HandoffMessage {}

@@ -7,6 +7,8 @@ import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.ClockOffset;
 import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.Receiver;
+import dev.ebb.cluster.trace.Trace;
+import dev.ebb.cluster.trace.WaitKind;
 import dev.ebb.worker.format.Compression;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.format.SliceCodec;
@@ -94,15 +96,17 @@ final class HandoffReceiver implements Receiver<HandoffMessage> {
 
     /** Returns false if {@code frame} is malformed. */
     boolean tryReceive(HandoffMessage.Frame frame) {
+      long offsetMs =
+          clockOffset.updateOffsetMs(frame.sendTimeMs(), services.loop().getWallTimeMs());
       List<Input.Slice> slices;
       try {
-        slices = decodeSlices(frame);
+        slices = decodeSlices(frame, offsetMs);
       } catch (DecodingException e) {
         LOG.warn("Refusing a frame from {}: {}", sender, e.getMessage());
         return false;
       }
       frame.receipts().forEach(receipt -> onReceipt.accept(sender, receipt));
-      offerSlices(slices, Set.copyOf(frame.oldestIndexes()));
+      offerSlices(frame, slices, offsetMs);
       long newFrameCount = ++frameCount;
       boolean needsPromptReceipt = frame.needsPromptReceipt();
       services.groupCommit().whenDurable(() -> onDurable(newFrameCount, needsPromptReceipt));
@@ -123,9 +127,7 @@ final class HandoffReceiver implements Receiver<HandoffMessage> {
     }
 
     /** Returns the slices with their origin times on this worker's clock. */
-    private List<Input.Slice> decodeSlices(HandoffMessage.Frame frame) {
-      long offsetMs =
-          clockOffset.updateOffsetMs(frame.sendTimeMs(), services.loop().getWallTimeMs());
+    private List<Input.Slice> decodeSlices(HandoffMessage.Frame frame, long offsetMs) {
       List<Input.Slice> slices =
           SliceCodec.decodeSlices(
               new Decoder(Compression.decompress(frame.slices())), frame.sendTimeMs() + offsetMs);
@@ -133,12 +135,14 @@ final class HandoffReceiver implements Receiver<HandoffMessage> {
       return slices;
     }
 
-    private void offerSlices(List<Input.Slice> slices, Set<Integer> oldestIndexes) {
+    private void offerSlices(HandoffMessage.Frame frame, List<Input.Slice> slices, long offsetMs) {
+      Set<Integer> oldestIndexes = Set.copyOf(frame.oldestIndexes());
       var refusedIndexes = new ArrayList<Integer>();
       for (int index = 0; index < slices.size(); index++) {
         Input.Slice slice = slices.get(index);
         Task task = tasks.apply(slice.target());
-        if (task == null || !task.offerSlice(slice, oldestIndexes.contains(index))) {
+        Trace trace = receiveTrace(frame.tracesByIndex().get(index), offsetMs);
+        if (task == null || !task.offerSlice(slice, oldestIndexes.contains(index), trace)) {
           refusedIndexes.add(index);
         } else if (!sender.equals(self)) {
           services.metrics().addRemoteRecords(slice.recordCount());
@@ -148,6 +152,14 @@ final class HandoffReceiver implements Receiver<HandoffMessage> {
         refusalCount++;
         connection.send(new HandoffMessage.Refusal(frameCount, refusedIndexes));
       }
+    }
+
+    private @Nullable Trace receiveTrace(@Nullable Trace trace, long offsetMs) {
+      if (trace == null) {
+        return null;
+      }
+      long nowMs = services.loop().getWallTimeMs();
+      return trace.shiftEndTime(offsetMs).extendUntil(nowMs, WaitKind.HANDOFF, self, sender);
     }
 
     private void onDurable(long newDurableFrameCount, boolean needsPromptReceipt) {

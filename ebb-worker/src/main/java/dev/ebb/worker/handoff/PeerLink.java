@@ -6,12 +6,15 @@ import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Receiver;
+import dev.ebb.cluster.trace.Trace;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.format.SliceCodec;
 import dev.ebb.worker.output.Channel;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +58,7 @@ final class PeerLink implements Receiver<HandoffMessage> {
   private List<@Nullable SentSlice> openReferences = new ArrayList<>();
   private List<Integer> oldestIndexes = new ArrayList<>();
   private final List<HandoffMessage.Receipt> openReceipts = new ArrayList<>();
+  private Map<Integer, Trace> tracesByIndex = new HashMap<>();
   private int openBytes;
   private boolean needsPromptReceipt;
 
@@ -103,6 +107,10 @@ final class PeerLink implements Receiver<HandoffMessage> {
     if (channel.isRetryingOldestSlice()) {
       oldestIndexes.add(openSlices.size());
     }
+    Trace trace = channel.findTrace(slice.sequence());
+    if (trace != null) {
+      tracesByIndex.put(openSlices.size(), trace);
+    }
     openSlices.add(slice);
     openReferences.add(new SentSlice(channel, slice.sequence(), channel.getAttempt()));
     openBytes += slice.payload().length();
@@ -137,6 +145,7 @@ final class PeerLink implements Receiver<HandoffMessage> {
             sendTimeMs,
             slices,
             oldestIndexes,
+            tracesByIndex,
             needsPromptReceipt,
             List.copyOf(openReceipts)));
     openReceipts.clear();
@@ -144,6 +153,7 @@ final class PeerLink implements Receiver<HandoffMessage> {
     openSlices = new ArrayList<>();
     openReferences = new ArrayList<>();
     oldestIndexes = new ArrayList<>();
+    tracesByIndex = new HashMap<>();
     openBytes = 0;
     needsPromptReceipt = false;
   }

@@ -2,6 +2,7 @@ package dev.ebb.worker.task;
 
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.TaskReport;
+import dev.ebb.cluster.trace.Trace;
 import dev.ebb.state.TaskStore;
 import dev.ebb.state.UploadBacklog;
 import dev.ebb.worker.format.Block;
@@ -165,7 +166,7 @@ public final class Task {
    *
    * @param isOldest whether the sender is known to have no earlier slice left
    */
-  public boolean offerSlice(Input.Slice slice, boolean isOldest) {
+  public boolean offerSlice(Input.Slice slice, boolean isOldest, @Nullable Trace trace) {
     InputPositions.Verdict verdict = positions.classify(slice, isOldest);
     if (verdict == InputPositions.Verdict.NEXT
         && hasCapacity()
@@ -174,6 +175,9 @@ public final class Task {
         upgradeVersion(); // A version can read only its own and earlier records.
       }
       admit(slice);
+      if (trace != null) {
+        tracer.onSliceAdmitted(inbox.getNextBlockNumber() - 1, trace);
+      }
 
       return true;
     }
