@@ -8,11 +8,10 @@ import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
-import dev.ebb.cluster.metadata.Member;
 import dev.ebb.worker.format.Compression;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.output.Channel;
-import dev.ebb.worker.relay.Grid;
+import dev.ebb.worker.relay.RelayMap;
 import dev.ebb.worker.relay.Tunnels;
 import dev.ebb.worker.task.Task;
 import dev.ebb.worker.task.TaskServices;
@@ -20,7 +19,6 @@ import dev.ebb.worker.task.WorkerMetrics;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +42,7 @@ public final class Handoffs implements AutoCloseable {
   private final HandoffReceiver receiver;
   private final Cancellable pathUpdates;
   private final List<Channel> readyChannels = new ArrayList<>();
-  private @Nullable Grid grid;
+  private @Nullable RelayMap relayMap;
   private boolean isRetryScheduled;
 
   /**
@@ -66,7 +64,7 @@ public final class Handoffs implements AutoCloseable {
     receiver = new HandoffReceiver(services, self, tasks, this::onReceipt);
     listener = network.listen(HandoffMessage.PROTOCOL, loop, receiver);
     Codec<HandoffMessage> codec = HandoffMessage.PROTOCOL.codec();
-    tunnels = new Tunnels<>(loop, network, control, codec, this::getGrid, receiver);
+    tunnels = new Tunnels<>(loop, network, control, codec, this::getRelayMap, receiver);
     var context =
         new PeerLink.Context(
             loop,
@@ -74,7 +72,7 @@ public final class Handoffs implements AutoCloseable {
             policy,
             Compression.createCompressor(network.getAddress()),
             this::scheduleRetry);
-    links = new PeerLinks(context, network, control, tunnels, this::getGrid);
+    links = new PeerLinks(context, network, control, tunnels, this::getRelayMap);
     pathUpdates = loop.schedulePeriodically(PATH_UPDATE_INTERVAL, this::updatePaths);
     updatePaths();
   }
@@ -111,10 +109,10 @@ public final class Handoffs implements AutoCloseable {
   }
 
   public void onMembersChanged() {
-    grid = null;
+    relayMap = null;
     tunnels.onMembersChanged();
     links.onMembersChanged();
-    policy.update(getGrid().getWorkerCount());
+    policy.update(getRelayMap().getWorkerCount());
   }
 
   @Override
@@ -126,18 +124,11 @@ public final class Handoffs implements AutoCloseable {
     readyChannels.clear();
   }
 
-  private Grid getGrid() {
-    if (grid == null) {
-      grid =
-          new Grid(
-              control.getMembers().stream()
-                  .filter(member -> member.descriptor().isWorker())
-                  .map(Member::getNodeId)
-                  .toList(),
-              node ->
-                  Objects.requireNonNull(control.getMember(node)).status() == Member.Status.ACTIVE);
+  private RelayMap getRelayMap() {
+    if (relayMap == null) {
+      relayMap = RelayMap.of(control.getMembers());
     }
-    return grid;
+    return relayMap;
   }
 
   private void onReceipt(NodeId peer, HandoffMessage.Receipt receipt) {
@@ -158,7 +149,7 @@ public final class Handoffs implements AutoCloseable {
   }
 
   private void updatePaths() {
-    policy.update(getGrid().getWorkerCount());
+    policy.update(getRelayMap().getWorkerCount());
     links.retireObsoleteLinks();
   }
 

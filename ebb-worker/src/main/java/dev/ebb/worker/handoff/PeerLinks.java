@@ -7,7 +7,7 @@ import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.metadata.Member;
-import dev.ebb.worker.relay.Grid;
+import dev.ebb.worker.relay.RelayMap;
 import dev.ebb.worker.relay.Tunnels;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -44,7 +44,7 @@ final class PeerLinks implements AutoCloseable {
   private final RelayPolicy policy;
   private final NodeId self;
   private final PeerLink.Context context;
-  private final Supplier<Grid> grid;
+  private final Supplier<RelayMap> relayMap;
   private final Map<Incarnation, Entry> entries = new LinkedHashMap<>();
 
   /** Replaced links, which stay open until their receipts arrive so that nothing is sent twice. */
@@ -57,9 +57,9 @@ final class PeerLinks implements AutoCloseable {
       Network network,
       ControlPlane control,
       Tunnels<HandoffMessage> tunnels,
-      Supplier<Grid> grid) {
+      Supplier<RelayMap> relayMap) {
     this.context = context;
-    this.grid = grid;
+    this.relayMap = relayMap;
     this.network = network;
     this.control = control;
     this.tunnels = tunnels;
@@ -165,7 +165,7 @@ final class PeerLinks implements AutoCloseable {
     int attempt = chooseAttempt(peer);
     return attempt == DIRECT_ATTEMPT
         ? List.of()
-        : grid.get().findPath(self, peer.node(), /* isAlternate= */ attempt > 0);
+        : relayMap.get().findPath(self, peer.node(), /* isAlternate= */ attempt > 0);
   }
 
   private int chooseAttempt(Incarnation peer) {

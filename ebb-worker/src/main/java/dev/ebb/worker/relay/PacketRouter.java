@@ -27,7 +27,7 @@ final class PacketRouter implements Receiver<RelayMessage>, AutoCloseable {
   private final Network network;
   private final ControlPlane control;
   private final NodeId self;
-  private final Supplier<Grid> grid;
+  private final Supplier<RelayMap> relayMap;
   private final Consumer<RelayMessage.Packet> onArrival;
   private final Consumer<NodeId> onLinkFailed;
   private final Map<NodeId, NeighborLink> links = new LinkedHashMap<>();
@@ -37,13 +37,13 @@ final class PacketRouter implements Receiver<RelayMessage>, AutoCloseable {
       EventLoop loop,
       Network network,
       ControlPlane control,
-      Supplier<Grid> grid,
+      Supplier<RelayMap> relayMap,
       Consumer<RelayMessage.Packet> onArrival,
       Consumer<NodeId> onLinkFailed) {
     this.loop = loop;
     this.network = network;
     this.control = control;
-    this.grid = grid;
+    this.relayMap = relayMap;
     this.onArrival = onArrival;
     this.onLinkFailed = onLinkFailed;
     self = control.getSelf().getNodeId();
@@ -124,7 +124,7 @@ final class PacketRouter implements Receiver<RelayMessage>, AutoCloseable {
   private long findFlushNanos(NodeId neighbor) {
     return control
         .getTickSchedule()
-        .findPhaseNanos(grid.get().getPhase(self, neighbor), loop.getNanoTime());
+        .findPhaseNanos(relayMap.get().getPhase(self, neighbor), loop.getNanoTime());
   }
 
   private @Nullable NeighborLink getLink(

@@ -46,7 +46,7 @@ public final class Tunnels<M> implements AutoCloseable {
       Network network,
       ControlPlane control,
       Codec<M> codec,
-      Supplier<Grid> grid,
+      Supplier<RelayMap> relayMap,
       Receiver<M> acceptor) {
     this.loop = loop;
     this.codec = codec;
@@ -57,7 +57,7 @@ public final class Tunnels<M> implements AutoCloseable {
             loop,
             network,
             control,
-            grid,
+            relayMap,
             this::receivePacket,
             neighbor -> abortIf(tunnel -> tunnel.path.get(1).equals(neighbor)));
     sweep = loop.schedulePeriodically(SWEEP_INTERVAL, this::closeIdleTunnels);
