@@ -1,6 +1,7 @@
 package dev.ebb.state;
 
 import dev.ebb.api.codec.Bytes;
+import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.state.format.RunIndex;
 import dev.ebb.state.storage.LocalFile;
 import java.io.IOException;
@@ -9,17 +10,28 @@ import java.util.regex.Pattern;
 /**
  * An immutable, sorted file of one task's entries.
  *
- * @param name the object name, {@code tasks/<task>/<epoch>-<number>.run}
+ * @param name its identity, {@code tasks/<task>/<epoch>-<number>.run}
  * @param indexBytes the length of the index and filter, which end the file
  * @param indexChecksum their CRC32C, which also identifies the file's content
+ * @param objectName {@code name}, or that of the bundle that holds the run at {@code
+ *     objectPosition}
  */
-public record RunFile(String name, long sizeBytes, int indexBytes, int indexChecksum) {
+public record RunFile(
+    String name,
+    long sizeBytes,
+    int indexBytes,
+    int indexChecksum,
+    String objectName,
+    long objectPosition) {
   private static final Pattern NAME = Pattern.compile("tasks/[\\w-]+/[\\w-]+\\.run");
+  private static final Pattern BUNDLE_NAME = Pattern.compile("bundles/[\\w-]+");
   private static final int MAX_INDEX_BYTES = 48 << 20;
 
   /** Checks the values, which may come from a peer's message. */
   public RunFile {
     if (!NAME.matcher(name).matches()
+        || !(objectName.equals(name) || BUNDLE_NAME.matcher(objectName).matches())
+        || objectPosition < 0
         || indexBytes < 1
         || indexBytes > MAX_INDEX_BYTES
         || sizeBytes <= indexBytes
@@ -27,6 +39,24 @@ public record RunFile(String name, long sizeBytes, int indexBytes, int indexChec
       throw new IllegalArgumentException(
           "'%s' with %d bytes and an index of %d is no run".formatted(name, sizeBytes, indexBytes));
     }
+  }
+
+  /** Describes a run that is an object by itself. */
+  public RunFile(String name, long sizeBytes, int indexBytes, int indexChecksum) {
+    this(name, sizeBytes, indexBytes, indexChecksum, name, 0);
+  }
+
+  public RunFile withLocation(String newObjectName, long newPosition) {
+    return new RunFile(name, sizeBytes, indexBytes, indexChecksum, newObjectName, newPosition);
+  }
+
+  public boolean isBundled() {
+    return !objectName.equals(name);
+  }
+
+  /** Returns where the object store has a range of the run. */
+  public ObjectRange locateRange(long position, int length) {
+    return new ObjectRange(objectName, objectPosition + position, length);
   }
 
   public long getIndexPosition() {

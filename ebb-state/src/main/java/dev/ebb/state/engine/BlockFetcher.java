@@ -1,7 +1,6 @@
 package dev.ebb.state.engine;
 
 import dev.ebb.api.codec.Bytes;
-import dev.ebb.state.storage.RemoteReader.Priority;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -70,10 +69,9 @@ final class BlockFetcher {
     }
     requestedBytesSinceCommit += run.index.getBlockBytes(block);
     if (!preloads.containsKey(id)) {
-      startFetch(id, Priority.URGENT);
-    } else if (runSet.peer != null) {
-      services.parallelAccess().runOnLoop(runSet.peer::expediteReads);
+      services.parallelAccess().runOnLoop(() -> readBlock(id));
     }
+    services.parallelAccess().runOnLoop(services.readBatcher()::startPreloads);
   }
 
   /** Fetches a block and keeps it while {@code onFetched} runs. It may do nothing instead. */
@@ -81,7 +79,9 @@ final class BlockFetcher {
     var id = new BlockId(run, block);
     if (preloads.size() < MAX_PRELOAD_COUNT && !isFetching(run, block)) {
       preloads.put(id, new ArrayList<>());
-      startFetch(id, Priority.PRELOAD);
+      services
+          .parallelAccess()
+          .runOnLoop(() -> services.readBatcher().delayPreload(() -> readBlock(id)));
     }
     List<Runnable> actions = preloads.get(id);
     if (actions != null && actions.size() < MAX_ACTIONS_PER_PRELOAD) {
@@ -118,46 +118,27 @@ final class BlockFetcher {
     }
   }
 
-  private void startFetch(BlockId id, Priority priority) {
-    services.parallelAccess().runOnLoop(() -> readBlock(id, priority));
-  }
-
-  private void readBlock(BlockId id, Priority priority) {
-    if (id.block >= id.run.localBlockCount) {
-      fetchRemotely(id, priority);
-      return;
+  private void readBlock(BlockId id) {
+    // A released run's file may be deleted, and its remote read ends without a request.
+    if (id.block >= id.run.localBlockCount || id.run.isReleased) {
+      fetchRemotely(id);
+    } else {
+      services
+          .readBatcher()
+          .readDisk(
+              id.run,
+              id.block,
+              content -> onFetched(id, Optional.of(content)),
+              () -> fetchRemotely(id));
     }
-    id.run.localFile.retain();
-    services.diskReadPermits().acquire(() -> readDisk(id, priority));
   }
 
-  private void readDisk(BlockId id, Priority priority) {
-    Run run = id.run;
-    Runnable release =
-        () -> {
-          run.localFile.release();
-          services.diskReadPermits().release();
-        };
-    services
-        .background()
-        .run(
-            () -> run.readBlocks(id.block, id.block + 1, Bytes.EMPTY.array()),
-            content -> {
-              release.run();
-              onFetched(id, Optional.of(content));
-            },
-            failure -> {
-              release.run();
-              ((Run.DamagedRunException) failure).recover(services.loop());
-              fetchRemotely(id, priority);
-            });
-  }
-
-  private void fetchRemotely(BlockId id, Priority priority) {
+  private void fetchRemotely(BlockId id) {
+    id.run.demand.recordRemoteRead(id.run.index.getBlockBytes(id.block));
     services
         .remoteReader()
         .read(
-            id.run.createRequest(id.block, id.block + 1, priority, runSet.peer),
+            id.run.createRequest(id.block, id.block + 1, /* isUrgent= */ true, runSet.peer),
             result -> onFetched(id, result));
   }
 

@@ -44,6 +44,8 @@ final class DiskReclaimer {
 
   private void onMeasured(long usableBytes) {
     isMeasuring = false;
+    boolean isFreeingSpace =
+        usableBytes < DiskReserves.UNUSED_FILE_BYTES && services.files().deleteLongestUnusedFiles();
     long missingBytes = DiskReserves.RECLAIM_BYTES - usableBytes;
     if (missingBytes <= 0) {
       lowTickCount = 0;
@@ -52,7 +54,9 @@ final class DiskReclaimer {
     if (Background.shouldLog(++lowTickCount)) {
       LOG.warn("The disk has only {} usable bytes, so state files are evicted", usableBytes);
     }
-    if (!services.files().deleteUnusedFiles(0) && evictRuns(missingBytes) < missingBytes) {
+    if (!services.files().deleteUnusedFiles(0)
+        && !isFreeingSpace
+        && evictRuns(missingBytes) < missingBytes) {
       stores.get().forEach(CachedTaskStore::uploadRunEarly);
     }
   }
@@ -68,6 +72,7 @@ final class DiskReclaimer {
         Run run = oldest.get();
         evictedBytes += run.index.getPosition(run.localBlockCount);
         run.localBlockCount = 0;
+        run.demand.clearDemand();
         services.files().evict(run.localFile);
         candidates.add(store);
       }

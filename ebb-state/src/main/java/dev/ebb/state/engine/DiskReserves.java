@@ -6,9 +6,12 @@ package dev.ebb.state.engine;
  * flushes stop after it, because the log cannot be truncated without them.
  */
 final class DiskReserves {
+  /** Below this, the files of tasks that have left are deleted. */
+  static final long UNUSED_FILE_BYTES = 1 << 30;
+
   static final long DOWNLOAD_BYTES = 768 << 20;
 
-  /** Below this, {@link DiskReclaimer} deletes files. */
+  /** Below this, {@link DiskReclaimer} deletes the files of running tasks. */
   static final long RECLAIM_BYTES = 512 << 20;
 
   static final long MERGE_BYTES = 384 << 20;

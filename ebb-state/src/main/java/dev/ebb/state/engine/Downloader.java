@@ -7,7 +7,6 @@ import dev.ebb.cluster.io.DiskFile;
 import dev.ebb.state.storage.RemoteReader;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -17,9 +16,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Copies runs to the local disk at a rate that follows the worker's spare capacity. Each task's
- * newest run comes first, and among tasks the shortest remainder, because small new runs hold the
- * hot entries.
+ * Copies runs to the local disk with spare CPU time, as far as their {@link DownloadDemand}
+ * justifies it, and the most rewarding one first.
  */
 final class Downloader {
   private static final Logger LOG = LoggerFactory.getLogger(Downloader.class);
@@ -59,6 +57,7 @@ final class Downloader {
     for (Run run : runSet.getRuns().reversed()) {
       byteCount += run.index.getDataBytes();
       if (byteCount <= MAX_URGENT_BYTES_PER_TASK && !run.isLocal()) {
+        reserveRun(run);
         readChunk(new Chunk(runSet, run, run.localBlockCount, run.index.getBlockCount(), true));
       }
     }
@@ -69,48 +68,62 @@ final class Downloader {
   }
 
   void startDownloads() {
-    while (!isWaiting && busyRuns.size() < MAX_CHUNK_COUNT) {
-      Optional<Chunk> next =
-          tasks.keySet().stream()
-              .flatMap(runSet -> findNextChunk(runSet).stream())
-              .min(Comparator.comparingInt(Chunk::getRemainingBytes));
-      if (next.isEmpty()) {
-        return;
-      }
-      isWaiting = true;
-      job.submitStep(
-          next.get().getByteCount() * BackgroundJob.TRANSFER_NANOS_PER_BYTE, this::resume);
-      readChunk(next.get());
+    if (!isWaiting && busyRuns.size() < MAX_CHUNK_COUNT) {
+      findBestChunk().ifPresent(this::submitChunk);
     }
   }
 
-  private void resume() {
-    isWaiting = false;
+  /** Call it once a second. */
+  void tick() {
     startDownloads();
+    tasks.keySet().forEach(runSet -> runSet.getRuns().forEach(run -> run.demand.decayRate()));
   }
 
-  private Optional<Chunk> findNextChunk(RunSet runSet) {
-    for (Run run : runSet.getRuns().reversed()) {
-      if (!run.isLocal() && !busyRuns.contains(run)) {
+  private Optional<Chunk> findBestChunk() {
+    Chunk best = null;
+    double bestRatio = 1;
+    for (RunSet runSet : tasks.keySet()) {
+      for (Run run : runSet.getRuns()) {
+        if (run.isLocal() || busyRuns.contains(run)) {
+          continue;
+        }
         int firstBlock = run.localBlockCount;
-        return Optional.of(
-            new Chunk(
-                runSet, run, firstBlock, run.index.findEndBlock(firstBlock, CHUNK_BYTES), false));
+        double ratio =
+            run.demand.getBenefitRatio(
+                run.index.getDataBytes() - run.index.getPosition(firstBlock));
+        if (ratio >= bestRatio) {
+          bestRatio = ratio;
+          best =
+              new Chunk(
+                  runSet, run, firstBlock, run.index.findEndBlock(firstBlock, CHUNK_BYTES), false);
+        }
       }
     }
-    return Optional.empty();
+    return Optional.ofNullable(best);
+  }
+
+  private void submitChunk(Chunk chunk) {
+    reserveRun(chunk.run());
+    isWaiting = true;
+    job.submitStep(
+        chunk.getByteCount() * BackgroundJob.TRANSFER_NANOS_PER_BYTE,
+        () -> {
+          isWaiting = false;
+          readChunk(chunk);
+          startDownloads();
+        });
+  }
+
+  private void reserveRun(Run run) {
+    busyRuns.add(run);
+    run.localFile.retain();
   }
 
   private void readChunk(Chunk chunk) {
     Run run = chunk.run();
-    busyRuns.add(run);
-    run.localFile.retain();
     RemoteReader.Request request =
         run.createRequest(
-            chunk.firstBlock(),
-            chunk.endBlock(),
-            chunk.isUrgent() ? RemoteReader.Priority.URGENT : RemoteReader.Priority.BULK,
-            chunk.runSet().peer);
+            chunk.firstBlock(), chunk.endBlock(), chunk.isUrgent(), chunk.runSet().peer);
     services
         .remoteReader()
         .read(
@@ -158,10 +171,6 @@ final class Downloader {
   private record Chunk(RunSet runSet, Run run, int firstBlock, int endBlock, boolean isUrgent) {
     int getByteCount() {
       return run.index.getPosition(endBlock) - run.index.getPosition(firstBlock);
-    }
-
-    int getRemainingBytes() {
-      return run.index.getDataBytes() - run.index.getPosition(firstBlock);
     }
 
     /** Writes the index last, so that a partial file is never taken for a complete one. */

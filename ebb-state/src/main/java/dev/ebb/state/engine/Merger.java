@@ -74,6 +74,14 @@ final class Merger {
       firstLocal--;
     }
     List<RunIndex> indexes = runs.stream().map(run -> run.index).toList();
+    if (isEnabled && firstLocal > 0) {
+      // Without this, each move would leave small runs and garbage behind for good.
+      MergePolicy.chooseRuns(indexes, 0, services.maxRunBytes())
+          .ifPresent(
+              range ->
+                  runs.subList(range.start(), range.end())
+                      .forEach(run -> run.demand.requireDownload()));
+    }
     MergePolicy.chooseRuns(indexes, firstLocal, services.maxRunBytes())
         .ifPresentOrElse(
             range -> new Merge(runs, range).start(),

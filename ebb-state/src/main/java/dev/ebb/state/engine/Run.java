@@ -2,12 +2,12 @@ package dev.ebb.state.engine;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.state.RunFile;
 import dev.ebb.state.format.KeyHash;
 import dev.ebb.state.format.RunIndex;
 import dev.ebb.state.storage.LocalFile;
 import dev.ebb.state.storage.PeerClient;
-import dev.ebb.state.storage.PeerMessage;
 import dev.ebb.state.storage.RemoteReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -20,10 +20,13 @@ import org.slf4j.LoggerFactory;
 final class Run {
   private static final Logger LOG = LoggerFactory.getLogger(Run.class);
 
-  final RunFile file;
   final RunIndex index;
   final LocalFile localFile;
   final long nameHash;
+  final DownloadDemand demand = new DownloadDemand();
+
+  /** Only its location changes. */
+  volatile RunFile file;
 
   /** The length of the local file's prefix, in blocks, that is not known to be damaged. */
   int localBlockCount;
@@ -99,11 +102,13 @@ final class Run {
 
   /** Returns a request for a half-open range of blocks, which ends once they are local. */
   RemoteReader.Request createRequest(
-      int firstBlock, int endBlock, RemoteReader.Priority priority, @Nullable PeerClient peer) {
+      int firstBlock, int endBlock, boolean isUrgent, @Nullable PeerClient peer) {
     int position = index.getPosition(firstBlock);
+    int length = index.getPosition(endBlock) - position;
     return new RemoteReader.Request(
-        new PeerMessage.Range(file.name(), position, index.getPosition(endBlock) - position),
-        priority,
+        new ObjectRange(file.name(), position, length),
+        () -> file.locateRange(position, length),
+        isUrgent,
         peer,
         blocks -> index.verifyBlocks(firstBlock, endBlock, blocks),
         () -> !isReleased && localBlockCount < endBlock);
@@ -140,6 +145,7 @@ final class Run {
       if (run.isUploaded) {
         LOG.warn("The {}, downloading it again: {}", getMessage(), String.valueOf(getCause()));
         run.localBlockCount = Math.min(run.localBlockCount, block);
+        run.demand.requireDownload();
       } else {
         loop.execute(
             () -> {

@@ -2,12 +2,12 @@ package dev.ebb.state.engine;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.DecodingException;
+import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.state.RunFile;
 import dev.ebb.state.format.RunIndex;
 import dev.ebb.state.storage.AsyncSemaphore;
 import dev.ebb.state.storage.LocalFile;
 import dev.ebb.state.storage.PeerClient;
-import dev.ebb.state.storage.PeerMessage;
 import dev.ebb.state.storage.RemoteReader;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -73,8 +73,9 @@ final class RunLoader {
   private void readRemoteIndex(int position, RunFile file, Runnable onDone) {
     var request =
         new RemoteReader.Request(
-            new PeerMessage.Range(file.name(), file.getIndexPosition(), file.indexBytes()),
-            RemoteReader.Priority.URGENT,
+            new ObjectRange(file.name(), file.getIndexPosition(), file.indexBytes()),
+            () -> file.locateRange(file.getIndexPosition(), file.indexBytes()),
+            /* isUrgent= */ true,
             peer,
             file::matchesIndex,
             () -> !result.isDone());

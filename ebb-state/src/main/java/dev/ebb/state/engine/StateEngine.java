@@ -31,15 +31,14 @@ public final class StateEngine implements AutoCloseable {
   private static final Duration TICK_PERIOD = Duration.ofSeconds(1);
   private static final int MAX_SWEEPS_PER_TICK = 100;
 
-  /** How long an unused file remains for peers, or for a task that returns: five minutes. */
-  private static final int FILE_RETENTION_TICK_COUNT = 300;
+  /** How long an unused file remains for peers, or for a task that returns: a daily cycle. */
+  private static final int FILE_RETENTION_TICK_COUNT = 25 * 60 * 60;
 
   private static final int MAX_RUN_BYTES = 256 << 20;
   private static final int MAX_FLUSH_COUNT = 2;
   private static final int MAX_MERGE_COUNT = 2;
   private static final int MAX_UPLOAD_COUNT = 8;
   private static final int MAX_INDEX_READ_COUNT = 4;
-  private static final int MAX_DISK_READ_COUNT = 8;
   private static final int MAX_WORKING_SET_READ_COUNT = 6;
 
   /** A save waits after each upload, so concurrent ones would upload in bursts. */
@@ -90,10 +89,10 @@ public final class StateEngine implements AutoCloseable {
             objectStore,
             files,
             new RemoteReader(loop, network, objectStore, background),
+            new ReadBatcher(loop, background),
             new AsyncSemaphore(MAX_FLUSH_COUNT),
             new AsyncSemaphore(MAX_MERGE_COUNT),
             new AsyncSemaphore(MAX_UPLOAD_COUNT),
-            new AsyncSemaphore(MAX_DISK_READ_COUNT),
             new AsyncSemaphore(MAX_WORKING_SET_READ_COUNT),
             new AsyncSemaphore(MAX_WORKING_SET_SAVE_COUNT),
             new ParallelAccess(cache),
@@ -127,12 +126,13 @@ public final class StateEngine implements AutoCloseable {
               var store =
                   new CachedTaskStore(services, memory, downloader, new TaskCache(cache), runSet);
               memory.addStore(store);
+              services.files().discardUnusedFiles(RunSet.getPrefix(task));
               result.complete(store);
             });
     return result;
   }
 
-  /** Stops waiting for the peers that {@code hasLeft} accepts, unless they answer a probe. */
+  /** Stops waiting for the peers that {@code hasLeft} accepts. */
   public void suspectPeers(Predicate<Address> hasLeft) {
     services.remoteReader().suspectPeers(hasLeft);
   }
@@ -183,7 +183,7 @@ public final class StateEngine implements AutoCloseable {
     memory.listStores().forEach(CachedTaskStore::releaseIdleBuffers);
     restoreBudget(MAX_SWEEPS_PER_TICK);
     services.uploadLimiter().tick();
-    downloader.startDownloads();
+    downloader.tick();
     services.files().deleteUnusedFiles(FILE_RETENTION_TICK_COUNT);
     reclaimer.tick();
   }

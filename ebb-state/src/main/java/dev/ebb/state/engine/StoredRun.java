@@ -23,7 +23,10 @@ public final class StoredRun {
     this.store = store;
     this.file = file;
     byte[] encoded = new byte[file.indexBytes()];
-    store.read(file.name(), ByteBuffer.wrap(encoded), file.getIndexPosition());
+    store.read(
+        file.objectName(),
+        ByteBuffer.wrap(encoded),
+        file.objectPosition() + file.getIndexPosition());
     if (!file.matchesIndex(Bytes.wrap(encoded))) {
       throw new IOException("checksum mismatch in the index of " + file.name());
     }
@@ -62,7 +65,7 @@ public final class StoredRun {
     int position = index.getPosition(firstBlock);
     int length = index.getPosition(endBlock) - position;
     var blocks = new Bytes(length <= buffer.length ? buffer : new byte[length], 0, length);
-    store.read(file.name(), blocks.toByteBuffer(), position);
+    store.read(file.objectName(), blocks.toByteBuffer(), file.objectPosition() + position);
     if (!index.verifyBlocks(firstBlock, endBlock, blocks)) {
       throw new IOException("checksum mismatch in " + file.name() + " after position " + position);
     }

@@ -1,5 +1,6 @@
 package dev.ebb.state.storage;
 
+import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -38,8 +39,8 @@ public final class Background {
         action);
   }
 
-  public void schedule(Duration delay, Runnable action) {
-    loop.schedule(delay, () -> runUnlessClosed(action));
+  public Cancellable schedule(Duration delay, Runnable action) {
+    return loop.schedule(delay, () -> runUnlessClosed(action));
   }
 
   /** Returns whether to log a repeated failure: the first, second, fourth and so on. */

@@ -76,6 +76,15 @@ public final class LocalFile {
     return referenceCount == 0 && (isObsolete || !exists || ++idleTickCount > maxIdleTickCount);
   }
 
+  /** Returns for how many ticks the file has had no user, or -1 if it has one. */
+  synchronized int getIdleTickCount() {
+    return referenceCount == 0 ? idleTickCount : -1;
+  }
+
+  synchronized void discardIfUnused() {
+    isObsolete |= referenceCount == 0;
+  }
+
   synchronized void close() throws IOException {
     if (file != null) {
       file.close();

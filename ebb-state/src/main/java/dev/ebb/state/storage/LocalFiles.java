@@ -4,9 +4,9 @@ import dev.ebb.cluster.io.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,7 +19,7 @@ public final class LocalFiles {
 
   private final Disk disk;
   private final Background background;
-  private final Map<String, LocalFile> files = new LinkedHashMap<>();
+  private final SortedMap<String, LocalFile> files = new TreeMap<>();
 
   /** Adopts the files that an earlier process left. */
   public LocalFiles(Disk disk, Background background) {
@@ -39,7 +39,7 @@ public final class LocalFiles {
   public synchronized LocalFile acquire(String objectName) {
     LocalFile file =
         files.computeIfAbsent(
-            objectName.replace('/', '_'), fileName -> new LocalFile(disk, fileName, false));
+            toFileName(objectName), fileName -> new LocalFile(disk, fileName, false));
     file.retain();
     return file;
   }
@@ -77,6 +77,21 @@ public final class LocalFiles {
     return freesSpace;
   }
 
+  /** Deletes the files that have had no user for longest. Returns whether that frees space. */
+  public synchronized boolean deleteLongestUnusedFiles() {
+    return deleteUnusedFiles(
+        files.values().stream().mapToInt(LocalFile::getIdleTickCount).max().orElse(0));
+  }
+
+  /** Discards the files under {@code prefix} that have no user. */
+  public synchronized void discardUnusedFiles(String prefix) {
+    String filePrefix = toFileName(prefix);
+    files
+        .subMap(filePrefix, filePrefix + Character.MAX_VALUE)
+        .values()
+        .forEach(LocalFile::discardIfUnused);
+  }
+
   public synchronized void close() {
     for (LocalFile file : files.values()) {
       try {
@@ -85,6 +100,10 @@ public final class LocalFiles {
         LOG.warn("Cannot close a state file: {}", e.toString());
       }
     }
+  }
+
+  private static String toFileName(String objectName) {
+    return objectName.replace('/', '_');
   }
 
   private void deleteFiles(List<LocalFile> deleted, Runnable onDone) {

@@ -6,8 +6,8 @@ import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
+import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.cluster.io.Receiver;
-import dev.ebb.state.storage.PeerMessage.Range;
 import dev.ebb.state.storage.PeerMessage.ReadRequest;
 import dev.ebb.state.storage.PeerMessage.ReadResponse;
 import java.time.Duration;
@@ -23,18 +23,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads files from one peer, over a connection that exists only while it is in use. A message costs
- * as much as ten blocks, so reads are sent together, and those that no task waits for are delayed.
+ * as much as ten blocks, so reads are sent together.
  */
 public final class PeerClient implements Receiver<PeerMessage> {
-  private static final Duration BATCH_DELAY = Duration.ofMillis(40);
   private static final Duration RESPONSE_TIMEOUT = Duration.ofMillis(500);
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
-  private static final Duration FIRST_PROBE_DELAY = Duration.ofMillis(250);
-  private static final int MAX_PROBE_COUNT = 6;
   private static final int MAX_REQUEST_COUNT = 4;
   private static final int MAX_REQUEST_BYTES = 512 << 10;
 
-  private record Read(Range range, Consumer<Bytes> callback) {}
+  private record Read(ObjectRange range, long startNanos, Consumer<Bytes> callback) {}
 
   private final EventLoop loop;
   private final Network network;
@@ -42,12 +39,13 @@ public final class PeerClient implements Receiver<PeerMessage> {
   private final ArrayDeque<Read> unsentReads = new ArrayDeque<>();
   private final Map<Long, List<Read>> readsByRequest = new LinkedHashMap<>();
   private final Set<String> missingFiles = new HashSet<>();
+  private final ReadLatency latency = new ReadLatency();
   private @Nullable Connection<PeerMessage> connection;
   private Cancellable timeout = () -> {};
   private Cancellable nextSend = () -> {};
   private boolean isSendDue;
   private long nextRequestId;
-  private int consecutiveFailureCount;
+  private boolean isClosed;
 
   PeerClient(EventLoop loop, Network network, Address address) {
     this.loop = loop;
@@ -60,7 +58,7 @@ public final class PeerClient implements Receiver<PeerMessage> {
     if (message instanceof ReadResponse(long requestId, List<Bytes> contents)) {
       List<Read> reads = readsByRequest.remove(requestId);
       if (reads != null) {
-        consecutiveFailureCount = 0;
+        latency.recordSuccess(reads.getFirst().startNanos, loop.getNanoTime());
         restartTimeout();
         sendDueReads();
         for (int index = 0; index < reads.size(); index++) {
@@ -78,41 +76,34 @@ public final class PeerClient implements Receiver<PeerMessage> {
     }
   }
 
-  /** Sends the reads so far as soon as the current action has added all of its own. */
-  public void expediteReads() {
-    if (!isSendDue && !unsentReads.isEmpty()) {
+  /**
+   * Later passes the unverified range to {@code callback}, or empty bytes after any failure. The
+   * request leaves once the current action has added all of its reads.
+   */
+  void read(ObjectRange range, Consumer<Bytes> callback) {
+    unsentReads.add(new Read(range, loop.getNanoTime(), callback));
+    if (!isSendDue) {
       isSendDue = true;
-      nextSend.cancel();
       nextSend = loop.schedule(Duration.ZERO, this::sendDueReads);
     }
   }
 
-  /** Later passes the unverified range to {@code callback}, or empty bytes after any failure. */
-  void read(Range range, Consumer<Bytes> callback) {
-    unsentReads.add(new Read(range, callback));
-    if (unsentReads.size() == 1) {
-      nextSend.cancel();
-      nextSend = loop.schedule(BATCH_DELAY, this::expediteReads);
-    }
+  boolean mayServe(String fileName) {
+    return !isClosed && !missingFiles.contains(fileName);
   }
 
-  /** Returns false if the peer has lacked the file, or the last request has failed. */
-  boolean isLikelyToServe(String fileName) {
-    return consecutiveFailureCount == 0 && !missingFiles.contains(fileName);
+  ReadLatency getLatency() {
+    return latency;
   }
 
-  void clearSuspicion() {
-    consecutiveFailureCount = 0;
+  void forgetMissingFiles() {
     missingFiles.clear();
   }
 
-  /** Treats the peer as silent, without waiting for a timeout. */
-  void suspectFailure() {
-    if (consecutiveFailureCount == 0) {
-      disconnect();
-      recordFailure();
-      failPendingReads();
-    }
+  /** Fails the pending reads without waiting for their timeout. */
+  void close() {
+    isClosed = true;
+    endConnection();
   }
 
   void disconnect() {
@@ -167,19 +158,9 @@ public final class PeerClient implements Receiver<PeerMessage> {
   private void endConnection() {
     disconnect();
     if (!readsByRequest.isEmpty()) {
-      recordFailure();
+      latency.recordFailure(loop.getNanoTime());
     }
     failPendingReads();
-  }
-
-  /** A peer that was only overloaded answers a probe, and is then used again. */
-  private void recordFailure() {
-    if (consecutiveFailureCount++ < MAX_PROBE_COUNT) {
-      timeout =
-          loop.schedule(
-              FIRST_PROBE_DELAY.multipliedBy(1L << (consecutiveFailureCount - 1)),
-              () -> sendRequest(List.of()));
-    }
   }
 
   private void failPendingReads() {

@@ -2,6 +2,7 @@ package dev.ebb.state.storage;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codecs;
+import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.cluster.io.Protocol;
 import java.util.List;
 
@@ -11,11 +12,8 @@ public sealed interface PeerMessage {
 
   int MAX_RANGE_COUNT = 128;
 
-  /** A range of the object {@code name}. */
-  record Range(String name, long position, int length) {}
-
-  /** Asks for up to {@link #MAX_RANGE_COUNT} ranges. A request without any probes the server. */
-  record ReadRequest(long requestId, List<Range> ranges) implements PeerMessage {}
+  /** Asks for up to {@link #MAX_RANGE_COUNT} ranges. */
+  record ReadRequest(long requestId, List<ObjectRange> ranges) implements PeerMessage {}
 
   /** The content of each range, which is empty if the server lacks it or is busy. */
   record ReadResponse(long requestId, List<Bytes> contents) implements PeerMessage {}

@@ -2,8 +2,8 @@ package dev.ebb.state.storage;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.io.Connection;
+import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.cluster.io.Receiver;
-import dev.ebb.state.storage.PeerMessage.Range;
 import dev.ebb.state.storage.PeerMessage.ReadRequest;
 import dev.ebb.state.storage.PeerMessage.ReadResponse;
 import java.io.IOException;
@@ -29,13 +29,13 @@ public final class PeerServer implements Receiver<PeerMessage> {
 
   @Override
   public void onMessage(Connection<PeerMessage> connection, PeerMessage message) {
-    if (!(message instanceof ReadRequest(long requestId, List<Range> ranges))
+    if (!(message instanceof ReadRequest(long requestId, List<ObjectRange> ranges))
         || ranges.size() > PeerMessage.MAX_RANGE_COUNT
         || !ranges.stream().allMatch(PeerServer::isValid)) {
       connection.close();
       return;
     }
-    long byteCount = ranges.stream().mapToLong(Range::length).sum();
+    long byteCount = ranges.stream().mapToLong(ObjectRange::length).sum();
     var contents = new ArrayList<>(Collections.nCopies(ranges.size(), Bytes.EMPTY));
     Runnable respond = () -> connection.send(new ReadResponse(requestId, contents));
     if (diskRequestCount == MAX_DISK_REQUEST_COUNT
@@ -59,12 +59,12 @@ public final class PeerServer implements Receiver<PeerMessage> {
         _ -> finish.run());
   }
 
-  private static boolean isValid(Range range) {
+  private static boolean isValid(ObjectRange range) {
     return range.position() >= 0 && range.position() <= Integer.MAX_VALUE && range.length() >= 0;
   }
 
   /** Fills the empty {@code contents}, and returns false if one of them needs a blocking read. */
-  private boolean readRanges(List<Range> ranges, List<Bytes> contents, boolean mayBlock) {
+  private boolean readRanges(List<ObjectRange> ranges, List<Bytes> contents, boolean mayBlock) {
     boolean isComplete = true;
     for (int index = 0; index < ranges.size(); index++) {
       if (contents.get(index).length() == 0) {
@@ -76,7 +76,7 @@ public final class PeerServer implements Receiver<PeerMessage> {
     return isComplete;
   }
 
-  private @Nullable Bytes readRange(Range range, boolean mayBlock) {
+  private @Nullable Bytes readRange(ObjectRange range, boolean mayBlock) {
     LocalFile file = files.acquire(range.name());
     try {
       byte[] target = new byte[range.length()];

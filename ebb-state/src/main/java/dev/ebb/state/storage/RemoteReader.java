@@ -2,50 +2,72 @@ package dev.ebb.state.storage;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.Address;
+import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
+import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.cluster.io.ObjectStore;
 import java.io.EOFException;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Reads ranges of objects from a peer or the object store, until a copy passes verification. */
+/**
+ * Reads ranges of files from a peer or the object store, whichever has been faster, until a copy
+ * passes verification. An urgent read that takes unusually long is hedged: a further attempt
+ * starts, and the first intact copy wins.
+ */
 public final class RemoteReader {
   private static final Logger LOG = LoggerFactory.getLogger(RemoteReader.class);
-  private static final int MAX_OBJECT_READ_COUNT = 32;
+  private static final int MAX_OBJECT_READ_COUNT = 64;
+
+  /** Hedges add at most a tenth to the load of a slow object store, after a burst. */
+  private static final double HEDGES_PER_READ = 0.1;
+
+  /** Extends the hedge delay of a long range, for a transfer at 20 MB/s. */
+  private static final long HEDGE_DELAY_NANOS_PER_BYTE = 50;
 
   /** A replaced owner may briefly read deleted objects. This many attempts take about 5 s. */
   private static final int ATTEMPTS_UNTIL_LOST = 8;
 
-  /** How soon a range is needed. */
-  public enum Priority {
-    /** A task waits for it. */
-    URGENT,
-    /** A task will need it soon, so it may wait for other reads from the same peer. */
-    PRELOAD,
-    /** It is part of a file's copy, which spares the peer unless the object store fails. */
-    BULK
-  }
+  /**
+   * A range to read.
+   *
+   * @param fileRange the range within the file, as a peer has it
+   * @param storedRange its present location in the object store
+   * @param isUrgent false for a part of a download, which spares the peer unless the store fails
+   * @param peer a worker that probably has the file
+   * @param isIntact verifies a copy of the range
+   * @param isNeeded ends the retries once it is false
+   */
+  public record Request(
+      ObjectRange fileRange,
+      Supplier<ObjectRange> storedRange,
+      boolean isUrgent,
+      @Nullable PeerClient peer,
+      Predicate<Bytes> isIntact,
+      BooleanSupplier isNeeded) {}
 
   private final EventLoop loop;
   private final Network network;
   private final ObjectStore objectStore;
   private final Background background;
   private final AsyncSemaphore objectPermits = new AsyncSemaphore(MAX_OBJECT_READ_COUNT);
+  private final ReadLatency objectLatency = new ReadLatency();
   private final Map<Address, PeerClient> peers = new LinkedHashMap<>();
   private final Map<Read, String> lossesByRead = new LinkedHashMap<>();
+  private double hedgeCredit = MAX_OBJECT_READ_COUNT;
   private int consecutiveFailureCount;
 
   public RemoteReader(
@@ -56,33 +78,17 @@ public final class RemoteReader {
     this.background = background;
   }
 
-  /**
-   * A range to read.
-   *
-   * @param peer a worker that probably has the file
-   * @param isIntact verifies a copy of the range
-   * @param isNeeded ends the retries once it is false
-   */
-  public record Request(
-      PeerMessage.Range range,
-      Priority priority,
-      @Nullable PeerClient peer,
-      Predicate<Bytes> isIntact,
-      BooleanSupplier isNeeded) {}
-
-  /** Returns the client for {@code address}, which the caller has reason to think reachable. */
+  /** Returns the client for {@code address}, which may have received further files. */
   public PeerClient getPeer(Address address) {
     PeerClient peer = peers.computeIfAbsent(address, _ -> new PeerClient(loop, network, address));
-    peer.clearSuspicion();
+    peer.forgetMissingFiles();
     return peer;
   }
 
   /** Redirects reads to the object store, from each peer whose address {@code hasLeft} accepts. */
   public void suspectPeers(Predicate<Address> hasLeft) {
-    for (Map.Entry<Address, PeerClient> peer : List.copyOf(peers.entrySet())) {
-      if (hasLeft.test(peer.getKey())) {
-        peer.getValue().suspectFailure();
-      }
+    for (Address address : peers.keySet().stream().filter(hasLeft).toList()) {
+      Objects.requireNonNull(peers.remove(address)).close();
     }
   }
 
@@ -91,10 +97,10 @@ public final class RemoteReader {
     new Read(request, callback).start();
   }
 
-  /** Names an object under {@code prefix} that a read waits for, and that is missing or corrupt. */
+  /** Names a missing or corrupt object that a read of a file under {@code prefix} waits for. */
   public Optional<String> describeLostObject(String prefix) {
     return lossesByRead.entrySet().stream()
-        .filter(entry -> entry.getKey().request.range().name().startsWith(prefix))
+        .filter(entry -> entry.getKey().request.fileRange().name().startsWith(prefix))
         .map(Map.Entry::getValue)
         .findFirst();
   }
@@ -106,75 +112,142 @@ public final class RemoteReader {
   private final class Read {
     private final Request request;
     private final Consumer<Optional<Bytes>> callback;
+    private Cancellable hedgeTimer = () -> {};
     private int failureCount;
     private int lossCount;
+    private int objectAttemptCount;
+    private boolean isAwaitingPeer;
+    private boolean isUsingObjectStore;
+    private boolean isFinished;
 
     Read(Request request, Consumer<Optional<Bytes>> callback) {
       this.request = request;
       this.callback = callback;
     }
 
-    /** After the object store has failed, the peer is asked in any case. */
     void start() {
       PeerClient peer = request.peer();
-      if (!request.isNeeded().getAsBoolean()) {
-        background.schedule(Duration.ZERO, () -> finishRead(Optional.empty()));
-      } else if (peer != null
-          && (failureCount > 0
-              || (request.priority() != Priority.BULK
-                  && peer.isLikelyToServe(request.range().name())))) {
-        peer.read(request.range(), this::onPeerResponse);
-        if (request.priority() == Priority.URGENT) {
-          peer.expediteReads();
-        }
+      long nowNanos = loop.getNanoTime();
+      if (peer != null
+          && request.isUrgent()
+          && peer.mayServe(request.fileRange().name())
+          && peer.getLatency().getExpectedNanos(nowNanos)
+              <= objectLatency.getExpectedNanos(nowNanos)) {
+        readPeer(peer);
+        scheduleHedge(objectLatency.getHedgeDelayNanos(), this::useObjectStore);
       } else {
-        objectPermits.acquire(this::readObject);
+        useObjectStore();
       }
     }
 
-    private void onPeerResponse(Bytes content) {
-      if (request.isIntact().test(content)) {
-        finishRead(Optional.of(content));
+    private void readPeer(PeerClient peer) {
+      isAwaitingPeer = true;
+      peer.read(
+          request.fileRange(),
+          content -> {
+            isAwaitingPeer = false;
+            if (request.isIntact().test(content)) {
+              finishRead(Optional.of(content));
+            } else {
+              useObjectStore();
+            }
+          });
+    }
+
+    private void useObjectStore() {
+      if (!isUsingObjectStore) {
+        isUsingObjectStore = true;
+        objectPermits.acquire(this::onPermit);
+      }
+    }
+
+    /** The permit covers all concurrent attempts of this read. */
+    private void onPermit() {
+      if (isFinished || !request.isNeeded().getAsBoolean()) {
+        objectPermits.release();
+        background.schedule(Duration.ZERO, () -> finishRead(Optional.empty()));
       } else {
-        objectPermits.acquire(this::readObject);
+        hedgeCredit = Math.min(hedgeCredit + HEDGES_PER_READ, MAX_OBJECT_READ_COUNT);
+        readObject();
       }
     }
 
     private void readObject() {
-      PeerMessage.Range range = request.range();
+      ObjectRange range = request.storedRange().get();
+      long startNanos = loop.getNanoTime();
+      if (request.isUrgent()) {
+        scheduleHedge(
+            objectLatency.getHedgeDelayNanos() << (2 * objectAttemptCount), this::hedgeRead);
+      }
+      objectAttemptCount++;
       background.runAtPriority(
-          request.priority() != Priority.BULK,
-          () -> {
-            byte[] content = new byte[range.length()];
-            objectStore.read(range.name(), ByteBuffer.wrap(content), range.position());
-            return Bytes.wrap(content);
-          },
-          this::onObjectRead,
+          request.isUrgent(),
+          () -> Bytes.wrap(range.readContent(objectStore)),
+          content -> onObjectRead(content, startNanos),
           this::onObjectFailure);
     }
 
-    private void onObjectFailure(IOException failure) {
-      if (failure instanceof NoSuchFileException) {
-        recordLoss("missing from");
-      } else if (failure instanceof EOFException) {
-        recordLoss("truncated in");
-      }
-      retry(failure.toString());
+    private void scheduleHedge(long delayNanos, Runnable attempt) {
+      long transferNanos = request.fileRange().length() * HEDGE_DELAY_NANOS_PER_BYTE;
+      hedgeTimer.cancel();
+      hedgeTimer = background.schedule(Duration.ofNanos(delayNanos + transferNanos), attempt);
     }
 
-    private void onObjectRead(Bytes content) {
+    /** A read that keeps waiting earns credit too, since it may be the only one. */
+    private void hedgeRead() {
+      if (hedgeCredit >= 1) {
+        hedgeCredit--;
+        readObject();
+      } else {
+        hedgeCredit += HEDGES_PER_READ;
+        scheduleHedge(objectLatency.getHedgeDelayNanos(), this::hedgeRead);
+      }
+    }
+
+    private void onObjectRead(Bytes content, long startNanos) {
+      if (request.isUrgent()) {
+        objectLatency.recordSuccess(startNanos, loop.getNanoTime());
+      }
       if (request.isIntact().test(content)) {
         consecutiveFailureCount = 0;
-        objectPermits.release();
         finishRead(Optional.of(content));
       } else {
-        recordLoss("corrupt in");
-        retry("checksum mismatch");
+        failAttempt("checksum mismatch", "corrupt in");
       }
+    }
+
+    private void onObjectFailure(IOException failure) {
+      objectLatency.recordFailure(loop.getNanoTime());
+      failAttempt(
+          failure.toString(),
+          switch (failure) {
+            case NoSuchFileException _ -> "missing from";
+            case EOFException _ -> "truncated in";
+            default -> null;
+          });
+    }
+
+    /** After the object store has failed, the peer is asked in any case. */
+    private void failAttempt(String cause, @Nullable String lossCondition) {
+      if (isFinished || --objectAttemptCount > 0) {
+        return;
+      }
+      hedgeTimer.cancel();
+      objectPermits.release();
+      if (lossCondition != null) {
+        recordLoss(lossCondition);
+      }
+      if (Background.shouldLog(++consecutiveFailureCount)) {
+        LOG.warn("Cannot read {}, retrying: {}", request.storedRange().get(), cause);
+      }
+      if (request.peer() != null && !isAwaitingPeer) {
+        readPeer(request.peer());
+      }
+      background.scheduleRetry(++failureCount, () -> objectPermits.acquire(this::onPermit));
     }
 
     private void recordLoss(String condition) {
-      String loss = request.range().name() + " is " + condition + " the object store";
+      String loss = request.storedRange().get().name() + " is " + condition + " the object store";
       if (++lossCount == ATTEMPTS_UNTIL_LOST) {
         if (!lossesByRead.containsValue(loss)) {
           LOG.error("{}; reads of it wait until it is restored", loss);
@@ -184,16 +257,16 @@ public final class RemoteReader {
     }
 
     private void finishRead(Optional<Bytes> content) {
-      lossesByRead.remove(this);
-      callback.accept(content);
-    }
-
-    private void retry(String cause) {
-      objectPermits.release();
-      if (Background.shouldLog(++consecutiveFailureCount)) {
-        LOG.warn("Cannot read {}, retrying: {}", request.range(), cause);
+      if (isFinished) {
+        return;
       }
-      background.scheduleRetry(++failureCount, this::start);
+      isFinished = true;
+      hedgeTimer.cancel();
+      lossesByRead.remove(this);
+      if (objectAttemptCount > 0) {
+        objectPermits.release();
+      }
+      callback.accept(content);
     }
   }
 }

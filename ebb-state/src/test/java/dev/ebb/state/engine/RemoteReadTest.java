@@ -182,6 +182,45 @@ final class RemoteReadTest {
   }
 
   @Test
+  void pausedPeerDelaysAReadOnlyUntilItsHedge() {
+    StoreClient client = target.openInactive(TASK, 2, runs, source);
+    cluster.setObjectStoreAvailable(false);
+    client.assertRange(0, 1, VALUE_LENGTH); // Makes the peer the preferred source.
+    cluster.setObjectStoreAvailable(true);
+    source.machine.pause();
+    Duration start = simulation.getElapsedTime();
+
+    client.assertRange(1, 2, VALUE_LENGTH);
+
+    assertThat(simulation.getElapsedTime().minus(start))
+        .isBetween(Duration.ofMillis(20), Duration.ofMillis(50));
+  }
+
+  @Test
+  void runsAreDownloadedOnlyOnceTheirReadsJustifyIt() {
+    StoreClient client = target.openInactive(TASK, 2, runs, source);
+    client.store.activate();
+    simulation.runFor(Duration.ofMinutes(5));
+    assertThat(target.getDisk().listFiles()).isEmpty();
+
+    client.assertRange(0, KEY_COUNT, VALUE_LENGTH);
+    simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(target.getDisk().listFiles()).hasSameSizeAs(runs);
+  }
+
+  @Test
+  void returningTaskFindsItsFilesAndDeletesTheObsoleteOnes() {
+    simulation.runFor(Duration.ofHours(20));
+    cluster.setObjectStoreAvailable(false);
+
+    source.open(TASK, runs.subList(0, 2));
+    simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(source.getDisk().listFiles()).hasSize(2);
+  }
+
+  @Test
   void downloadedFilesAreReusedAfterARestart() {
     target.open(TASK, runs);
     simulation.runFor(Duration.ofSeconds(1));
@@ -227,11 +266,11 @@ final class RemoteReadTest {
     cluster.setObjectStoreAvailable(false);
     var missing = new RunFile("tasks/" + TASK + "/1-1.run", 100, 40, 0);
     var opening = source.engine.open(TASK, 2, List.of(runs.getFirst(), missing), null);
-    simulation.runFor(Duration.ofMinutes(6));
+    simulation.runFor(Duration.ofHours(26));
     assertThat(source.getDisk().listFiles()).hasSize(1);
 
     opening.cancel(false);
-    simulation.runFor(Duration.ofMinutes(6));
+    simulation.runFor(Duration.ofHours(26));
 
     assertThat(source.getDisk().listFiles()).isEmpty();
   }

@@ -77,7 +77,7 @@ final class StateModelTest {
       task.assertAllKeys();
       task.client.store.close();
     }
-    simulation.runFor(Duration.ofMinutes(6));
+    simulation.runFor(Duration.ofHours(26));
     for (Node node : nodes) {
       assertThat(node.engine.getCachedBytes()).isZero();
       assertThat(node.getDisk().listFiles()).isEmpty();

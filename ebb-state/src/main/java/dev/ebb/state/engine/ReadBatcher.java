@@ -1,0 +1,95 @@
+package dev.ebb.state.engine;
+
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.cluster.io.Cancellable;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.state.storage.Background;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.function.Consumer;
+
+/**
+ * Groups the block reads of all stores, because a wake-up costs a small VM more than a read. Reads
+ * that no task waits for are delayed until others join them, and disk reads share a thread.
+ */
+final class ReadBatcher {
+  private static final Duration MAX_PRELOAD_DELAY = Duration.ofMillis(100);
+  private static final int MAX_THREAD_COUNT = 8;
+  private static final int MAX_READS_PER_THREAD = 32;
+
+  private record DiskRead(Run run, int block, Consumer<Bytes> onRead, Runnable onDamaged) {}
+
+  private final EventLoop loop;
+  private final Background background;
+  private final ArrayDeque<Runnable> preloads = new ArrayDeque<>();
+  private final ArrayDeque<DiskRead> diskReads = new ArrayDeque<>();
+  private Cancellable preloadTimer = () -> {};
+  private int threadCount;
+
+  ReadBatcher(EventLoop loop, Background background) {
+    this.loop = loop;
+    this.background = background;
+  }
+
+  void delayPreload(Runnable start) {
+    preloads.add(start);
+    if (preloads.size() == 1) {
+      preloadTimer = background.schedule(MAX_PRELOAD_DELAY, this::startPreloads);
+    }
+  }
+
+  void startPreloads() {
+    preloadTimer.cancel();
+    while (!preloads.isEmpty()) {
+      preloads.remove().run();
+    }
+  }
+
+  /**
+   * Reads a local block. The attempt that missed the page cache has started the device's read, so
+   * the reads of one thread overlap.
+   */
+  void readDisk(Run run, int block, Consumer<Bytes> onRead, Runnable onDamaged) {
+    run.localFile.retain();
+    diskReads.add(new DiskRead(run, block, onRead, onDamaged));
+    if (diskReads.size() == 1) {
+      background.schedule(Duration.ZERO, this::startDiskReads);
+    }
+  }
+
+  private void startDiskReads() {
+    for (; threadCount < MAX_THREAD_COUNT && !diskReads.isEmpty(); threadCount++) {
+      var reads = new ArrayList<DiskRead>();
+      while (reads.size() < MAX_READS_PER_THREAD && !diskReads.isEmpty()) {
+        reads.add(diskReads.remove());
+      }
+      background.run(
+          () -> reads.stream().map(this::readBlock).toList(),
+          completions -> {
+            threadCount--;
+            completions.forEach(Runnable::run);
+            startDiskReads();
+          },
+          failure -> {
+            throw new UncheckedIOException(failure);
+          });
+    }
+  }
+
+  /** Blocks, and returns what the loop must then do. */
+  private Runnable readBlock(DiskRead read) {
+    try {
+      Bytes content = read.run.readBlocks(read.block, read.block + 1, Bytes.EMPTY.array());
+      return () -> read.onRead.accept(content);
+    } catch (Run.DamagedRunException damage) {
+      return () -> {
+        damage.recover(loop);
+        read.onDamaged.run();
+      };
+    } finally {
+      read.run.localFile.release();
+    }
+  }
+}
