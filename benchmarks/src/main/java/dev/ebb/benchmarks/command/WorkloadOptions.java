@@ -1,5 +1,6 @@
 package dev.ebb.benchmarks.command;
 
+import dev.ebb.benchmarks.workload.LegScan;
 import dev.ebb.benchmarks.workload.PipelineKind;
 import dev.ebb.benchmarks.workload.RateProfile;
 import dev.ebb.benchmarks.workload.Workload;
@@ -22,6 +23,18 @@ final class WorkloadOptions {
 
   @Option(names = "--legs", description = "Legs per truck, at 2 KiB of state each.")
   private int legCount = 8;
+
+  @Option(
+      names = "--scan-percent",
+      description =
+          "The share of the trucks that send one position on every leg, to read cold state.")
+  private int scanPercent = 0;
+
+  @Option(
+      names = "--scan-start",
+      defaultValue = "0s",
+      description = "When in the timed phase they begin.")
+  private Duration scanStart = Duration.ZERO;
 
   @Option(
       names = "--rate",
@@ -79,7 +92,11 @@ final class WorkloadOptions {
 
   private Workload createWorkload(long seed, Duration warmUpLength, RateProfile profile) {
     OptionChecks.requireInRange("--legs", legCount, 1, MAX_LEGS);
-    return new Workload(pipeline, seed, fleet.getTruckCount(), legCount, warmUpLength, profile);
+    OptionChecks.requireInRange("--scan-percent", scanPercent, 0, 100);
+    var workload =
+        new Workload(pipeline, seed, fleet.getTruckCount(), legCount, warmUpLength, profile);
+    workload.setLegScan(new LegScan(warmUpLength.plus(scanStart).toMillis(), scanPercent));
+    return workload;
   }
 
   private RateProfile createProfile(double defaultRate) {

@@ -39,8 +39,7 @@ final class Route {
     this.geography = geography;
     this.seed = seed;
     progress = seed.derive("progress").toInt(legCount * POSITIONS_PER_LEG);
-    legStart = getStop(getLegIndex());
-    legEnd = getStop(getLegIndex() + 1);
+    updateStops();
   }
 
   int getLegCount() {
@@ -57,14 +56,23 @@ final class Route {
     progress = (progress + 1) % (legCount * POSITIONS_PER_LEG);
     int legProgress = progress % POSITIONS_PER_LEG;
     if (legProgress == 0) {
-      legStart = getStop(getLegIndex());
-      legEnd = getStop(getLegIndex() + 1);
+      updateStops();
     }
     return legStart.interpolate(legEnd, legProgress, POSITIONS_PER_LEG);
   }
 
+  void skipLeg() {
+    progress = (progress + POSITIONS_PER_LEG) % (legCount * POSITIONS_PER_LEG);
+    updateStops();
+  }
+
   int getWaypoint() {
     return progress / POSITIONS_PER_WAYPOINT;
+  }
+
+  private void updateStops() {
+    legStart = getStop(getLegIndex());
+    legEnd = getStop(getLegIndex() + 1);
   }
 
   private int getLegIndex() {

@@ -31,6 +31,7 @@ public final class Truck {
   private final SplittableRandom random;
   private final TruckClock clock;
   private final Route route;
+  private final LegScan scan;
   private Event.Assignment assignment;
   private long seq;
   private long recordMillis;
@@ -38,6 +39,7 @@ public final class Truck {
   private int cruiseSpeed;
   private int speed;
   private int heading;
+  private int scannedLegCount;
   private int remainingDetourPositions;
 
   Truck(
@@ -46,13 +48,15 @@ public final class Truck {
       Traffic traffic,
       Organization organization,
       TruckClock clock,
-      Route route) {
+      Route route,
+      LegScan scan) {
     this.id = id;
     this.traffic = traffic;
     this.organization = organization;
     this.random = seed.createRandom();
     this.clock = clock;
     this.route = route;
+    this.scan = scan;
     assignment = organization.createFirstAssignment(id, random);
     changeCourse();
     speed = cruiseSpeed;
@@ -83,6 +87,10 @@ public final class Truck {
     }
     if (occursOnceIn(INVALID_RECORD_INTERVAL)) {
       sink.accept(InvalidValues.createEvent(id, seq, random));
+    }
+    if (scan.includesPosition(id, sendMillis) && scannedLegCount < route.getLegCount()) {
+      scannedLegCount++;
+      route.skipLeg();
     }
     Point point = advanceLocation();
     updateSpeed();

@@ -27,6 +27,7 @@ public final class Workload implements Input {
   private final Organization organization;
   private final Traffic traffic;
 
+  private LegScan legScan = LegScan.NONE;
   private volatile long endMillis;
 
   /** Creates a workload for the fleet pipeline. */
@@ -54,6 +55,11 @@ public final class Workload implements Input {
     this.endMillis = Math.round(profile.getDurationSeconds() * 1e3);
   }
 
+  /** Call it before the first truck is created. */
+  public void setLegScan(LegScan legScan) {
+    this.legScan = legScan;
+  }
+
   public PipelineKind getPipeline() {
     return pipeline;
   }
@@ -66,7 +72,8 @@ public final class Workload implements Input {
         traffic,
         organization,
         new TruckClock(id, traffic, profile),
-        new Route(id, legCount, geography, truckSeed.derive("route")));
+        new Route(id, legCount, geography, truckSeed.derive("route")),
+        legScan);
   }
 
   /** Returns the scheduled send time of a position, and so of the alerts that carry its fields. */
