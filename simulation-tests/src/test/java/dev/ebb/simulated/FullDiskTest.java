@@ -13,6 +13,8 @@ import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -76,7 +78,9 @@ class FullDiskTest {
     simulation.runFor(Duration.ofSeconds(15));
     simulation.getObjectStore().setAvailable(false);
     simulation.runFor(Duration.ofSeconds(10));
-    SimulatedNode victim = nodes.get(1);
+    SimulatedNode victim =
+        Collections.max(
+            nodes, Comparator.comparingInt(node -> node.getStateDisk().listFiles().size()));
     var failures = new ArrayList<RuntimeException>();
     victim
         .getMachine()
