@@ -19,7 +19,7 @@
 
 mtype:Rule = {
   REFUSE_AFTER_GAP, DISCARD_DUPLICATES, RECEIPT_ONLY_DURABLE, REPORT_REFUSALS,
-  REWIND_AFTER_CLOSE, REWIND_FOR_NEW_OWNER
+  AWAIT_REFUSALS, REWIND_AFTER_CLOSE, REWIND_FOR_NEW_OWNER, IGNORE_RECEIPTS_AFTER_CLOSE
 };
 
 hidden byte admitsOnceInOrder, keepsAcknowledgedSlices, finishesAfterFaults;
@@ -34,6 +34,8 @@ typedef Frame { mtype:FrameState state; byte sequence; bool isCurrentAttempt; by
 typedef Worker {
   byte admittedEnd;
   byte durableEnd;
+  /* A receipt of a closed link is still on its way, within a frame of the opposite link. */
+  bool hasLateReceipt;
   byte frameCount;
   Frame frames[MAX_FRAMES_IN_FLIGHT]
 };
@@ -119,7 +121,7 @@ inline transmitSlice() {
   sentEnd++
 }
 
-/* HandoffReceiver.receiveFrame and Task.offerSlice */
+/* HandoffReceiver.offerSlices and Task.offerSlice */
 inline receiveFrame(hasCapacity) {
   findFirstFrame(SENT);
   sequence = ME.frames[frameIndex].sequence;
@@ -147,9 +149,7 @@ inline receiveRefusal() {
   ME.frames[frameIndex].state = DISCARDED
 }
 
-inline receiveReceipt() {
-  ME.frameCount > 0 && ME.frames[0].receiptEnd <= ME.durableEnd && ME.frames[0].state != SENT &&
-    (ME.frames[0].state != REFUSED || !APPLIES(REPORT_REFUSALS));
+inline acknowledgeFrame() {
   if
   :: ME.frames[0].state != DISCARDED ->
      acknowledgedEnd = MAX(acknowledgedEnd, ME.frames[0].sequence + 1);
@@ -160,8 +160,29 @@ inline receiveReceipt() {
   CHECK(keepsAcknowledgedSlices, acknowledgedEnd <= workers[owner].durableEnd)
 }
 
+#define HAS_RECEIPT \
+  (ME.frameCount > 0 && ME.frames[0].state != SENT && ME.frames[0].receiptEnd <= ME.durableEnd)
+
+/* PeerLink.applyReceipt. A receipt can overtake a refusal, and then waits for it. */
+inline receiveReceipt() {
+  HAS_RECEIPT &&
+    (ME.frames[0].state != REFUSED || !APPLIES(REPORT_REFUSALS) || !APPLIES(AWAIT_REFUSALS));
+  acknowledgeFrame()
+}
+
+/* PeerLink.onReceipt */
+inline receiveLateReceipt() {
+  ME.hasLateReceipt;
+  ME.hasLateReceipt = false;
+  if
+  :: ME.frameCount > 0 && !APPLIES(IGNORE_RECEIPTS_AFTER_CLOSE) -> acknowledgeFrame()
+  :: else
+  fi
+}
+
 /* PeerLink.close, after a reset, a timeout, or the peer's fence. */
 inline closeLink() {
+  ME.hasLateReceipt = ME.hasLateReceipt || HAS_RECEIPT;
   do
   :: ME.frameCount > 0 && APPLIES(REWIND_AFTER_CLOSE) -> reportFailure(0); removeFirstFrame()
   :: ME.frameCount > 0 && !APPLIES(REWIND_AFTER_CLOSE) -> removeFirstFrame()
@@ -181,6 +202,7 @@ end:
   :: d_step { self == owner && ME.durableEnd < ME.admittedEnd; ME.durableEnd++ }
   :: d_step { receiveRefusal() }
   :: d_step { receiveReceipt() }
+  :: d_step { receiveLateReceipt() }
   :: d_step { self != owner && hasStaleOwner && ME.frameCount > 0; closeLink() }
   :: d_step { CAN_FAIL && HAS_FRAME(SENT); remainingFaults--; receiveFrame(false) }
   :: d_step { CAN_FAIL && ME.frameCount > 0; remainingFaults--; closeLink() }
