@@ -50,7 +50,11 @@ public final class SimulatedDisk implements Disk {
 
   /** Inverts {@code bitCount} random bits in each of a random subset of the files. */
   public void corruptFiles(int bitCount, RandomGenerator random) {
-    double probability = random.nextDouble(0.2, 1.2);
+    corruptFiles(bitCount, random.nextDouble(0.2, 1.2), random);
+  }
+
+  /** Flips {@code bitCount} bits in each file with {@code probability}. */
+  public void corruptFiles(int bitCount, double probability, RandomGenerator random) {
     for (FileContent content : files.values()) {
       if (random.nextDouble() < probability) {
         for (int count = 0; count < bitCount; count++) {

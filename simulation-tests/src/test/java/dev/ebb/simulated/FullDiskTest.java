@@ -90,7 +90,7 @@ class FullDiskTest {
               victim.stop(Machine::kill);
             });
 
-    victim.getStateDisk().corruptFiles(1, simulation.getRandom());
+    victim.getStateDisk().corruptFiles(1, /* probability= */ 1, simulation.getRandom());
     simulation.getObjectStore().setAvailable(true);
     cluster.waitUntil("the worker stops", () -> !failures.isEmpty());
     victim.start();

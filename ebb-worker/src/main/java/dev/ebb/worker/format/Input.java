@@ -74,4 +74,12 @@ public sealed interface Input {
 
   /** One batch of what the chain's first stages made of a block. See {@link BlockCompactor}. */
   record Parsed(Bytes payload) implements Derived {}
+
+  /** Starts a block whose batches may be larger than usual, so that more state reads overlap. */
+  record BatchLimit(int maxRecordCount) implements Derived {
+    @Override
+    public Bytes payload() {
+      return Bytes.EMPTY;
+    }
+  }
 }

@@ -27,6 +27,7 @@ public final class BlockReader {
   /** Null unless {@link #messages} has further records of a source. */
   private @Nullable SourceReport sourceReport;
 
+  private int maxBatchSize = ChainExecutor.BATCH_SIZE;
   private int nextInputIndex;
   private int sliceVersion;
   private boolean isAtEnd;
@@ -51,7 +52,7 @@ public final class BlockReader {
 
   /** Offers the next batch, which may be empty, and returns its size. */
   public int offerBatch(ChainExecutor executor) {
-    return executor.callInBlock(() -> offerRecords(executor, ChainExecutor.BATCH_SIZE));
+    return executor.callInBlock(() -> offerRecords(executor, maxBatchSize));
   }
 
   /** Like {@link #offerBatch}, with at most {@code maxCount} records unless they are parsed. */
@@ -71,6 +72,10 @@ public final class BlockReader {
         Input input = block.inputs().get(nextInputIndex++);
         if (input instanceof Input.Parsed) {
           return executor.offerParsed(input.payload());
+        }
+        if (input instanceof Input.BatchLimit limit) {
+          maxBatchSize = limit.maxRecordCount();
+          break;
         }
         if (input instanceof Input.BatchEnd) {
           break;

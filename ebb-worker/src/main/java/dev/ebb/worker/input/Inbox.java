@@ -3,7 +3,7 @@ package dev.ebb.worker.input;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.format.TaskSnapshot;
-import java.time.Duration;
+import dev.ebb.worker.operator.ChainExecutor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,11 +18,7 @@ public final class Inbox {
   /** Checkpoints and migrations wait for the end of a block, so a block must be short. */
   private static final int MAX_BLOCK_BYTES = 256 << 10;
 
-  /** A batch's fixed cost is negligible from either of these on. */
-  private static final int MIN_BATCH_RECORDS = 160;
-
-  private static final long MIN_BATCH_NANOS = Duration.ofMillis(1).toNanos();
-
+  private final BatchSizer batchSizer = new BatchSizer();
   private final TaskClock clock = new TaskClock();
   private final ArrayDeque<Block> unprocessedBlocks = new ArrayDeque<>();
   private List<Block> unloggedBlocks = new ArrayList<>();
@@ -30,7 +26,7 @@ public final class Inbox {
   private int openBytes;
   private int readyInputCount;
   private long unbatchedRecords;
-  private long minBatchRecords = MIN_BATCH_RECORDS;
+  private int minBatchRecords;
   private long nextBlockNumber;
   private long releasedEndNumber;
   private long blockTimeMs;
@@ -48,6 +44,12 @@ public final class Inbox {
       sealIfOpen();
     }
     Block block = open(nowMs);
+    if (block.inputs().isEmpty()) {
+      minBatchRecords = batchSizer.chooseBatchSize();
+      if (minBatchRecords > ChainExecutor.BATCH_SIZE) {
+        append(block, new Input.BatchLimit(2 * minBatchRecords));
+      }
+    }
     append(block, input);
     unbatchedRecords += input.recordCount();
     if (unbatchedRecords >= minBatchRecords) {
@@ -57,9 +59,8 @@ public final class Inbox {
     }
   }
 
-  /** Lets costly records be processed in smaller batches, and so sooner. */
-  public void setNanosPerRecord(long nanos) {
-    minBatchRecords = Math.clamp(MIN_BATCH_NANOS / Math.max(nanos, 1), 1, MIN_BATCH_RECORDS);
+  public BatchSizer getBatchSizer() {
+    return batchSizer;
   }
 
   /** Appends a block that was read from a log or a snapshot. */

@@ -130,6 +130,7 @@ final class BlockRunner {
         task.verifyBlock(block); // Leads to finishBlock before the next step.
       }
       case READS_PENDING -> {
+        inbox.getBatchSizer().recordWaitForReads();
         lookahead.addBlocks(
             inbox.listUnprocessedBlocks().stream().takeWhile(hasExecutorVersion).toList());
         waitForReadsAfterLookahead();

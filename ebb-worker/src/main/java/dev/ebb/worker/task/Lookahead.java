@@ -3,6 +3,7 @@ package dev.ebb.worker.task;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.worker.deploy.Topology;
 import dev.ebb.worker.format.Block;
+import dev.ebb.worker.format.Input;
 import dev.ebb.worker.input.BlockReader;
 import dev.ebb.worker.keyed.TaskState;
 import dev.ebb.worker.operator.CallGuard;
@@ -29,8 +30,8 @@ final class Lookahead {
   /** While other tasks keep the loop busy, a wait wastes no CPU time, but a second run does. */
   private static final double BUSY_TIME_DISCOUNT = 0.85;
 
-  /** The stalled call has already started the reads of its own batch. */
-  private static final int MIN_STALLED_BLOCK_RECORDS = 2 * ChainExecutor.BATCH_SIZE;
+  /** A task with fewer blocks keeps up, and larger batches overlap its reads at no extra cost. */
+  private static final int MIN_BACKLOG_BLOCKS = 3;
 
   private final TaskId task;
   private final TaskServices services;
@@ -53,15 +54,15 @@ final class Lookahead {
 
   /** Takes the blocks that it has not seen from {@code queued}, of which the first is stalled. */
   void addBlocks(List<Block> queued) {
-    if (creditNanos < 0) {
+    if (creditNanos < 0 || queued.size() < MIN_BACKLOG_BLOCKS) {
       return;
     }
     long recordCount = 0;
     for (int index = 0; index < queued.size() && recordCount < MAX_RECORD_COUNT; index++) {
       Block block = queued.get(index);
       recordCount += block.countRecords();
-      if (block.number() >= endBlockNumber
-          && (index > 0 || recordCount >= MIN_STALLED_BLOCK_RECORDS)) {
+      // The stalled call has already started the reads of its own batch.
+      if (block.number() >= endBlockNumber && (index > 0 || hasManyBatches(block))) {
         addBlock(block);
       }
     }
@@ -113,6 +114,11 @@ final class Lookahead {
         blocks.removeFirst();
       }
     }
+  }
+
+  private static boolean hasManyBatches(Block block) {
+    return block.countRecords() >= 2 * ChainExecutor.BATCH_SIZE
+        && !(block.inputs().getFirst() instanceof Input.BatchLimit);
   }
 
   private long getCreditClockNanos() {

@@ -271,7 +271,9 @@ public final class Task {
             outbox.blocksProcessing(),
             outputs.countDeadLetters(),
             binding.describeProgress(services.loop().getWallTimeMs()));
-    inbox.setNanosPerRecord(processedRecords == 0 ? 0 : report.executionNanos() / processedRecords);
+    inbox
+        .getBatchSizer()
+        .setNanosPerRecord(processedRecords == 0 ? 0 : report.executionNanos() / processedRecords);
     admittedBytes = 0;
     reportedExecutionNanos = executionNanos;
     return report;
