@@ -1,13 +1,17 @@
 package dev.ebb.clients;
 
+import static org.awaitility.Awaitility.await;
+
 import dev.ebb.benchmarks.cluster.CpuSet;
 import dev.ebb.benchmarks.cluster.LocalCluster;
 import java.io.IOException;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import tools.jackson.databind.JsonNode;
@@ -88,6 +92,21 @@ record Client(String name, List<String> producerCommand, List<String> consumerCo
       return JsonMapper.shared()
           .readTree(http.send(request, HttpResponse.BodyHandlers.ofString()).body());
     }
+  }
+
+  /** Repeats the request while the cluster says so, as a user's program must. */
+  static HttpResponse<String> post(HttpClient http, URI target, String body) {
+    var request =
+        HttpRequest.newBuilder(target)
+            .header("Content-Type", "application/x-ndjson")
+            .POST(HttpRequest.BodyPublishers.ofString(body))
+            .build();
+    return await()
+        .atMost(Program.TIMEOUT)
+        .pollDelay(Duration.ZERO)
+        .until(
+            () -> http.send(request, HttpResponse.BodyHandlers.ofString()),
+            response -> response.headers().firstValue("Retry-After").isEmpty());
   }
 
   static List<String> createKafkaJsCommand() {

@@ -310,19 +310,8 @@ class ClientsIT {
     return Client.getStatus(cluster);
   }
 
-  /** Repeats the request while the cluster says so, as a user's program must. */
   private HttpResponse<String> post(String target, String body) {
-    var request =
-        HttpRequest.newBuilder(cluster.getAdminUri().resolve(target))
-            .header("Content-Type", "application/x-ndjson")
-            .POST(HttpRequest.BodyPublishers.ofString(body))
-            .build();
-    return await()
-        .atMost(Program.TIMEOUT)
-        .pollDelay(Duration.ZERO)
-        .until(
-            () -> http.send(request, HttpResponse.BodyHandlers.ofString()),
-            response -> response.headers().firstValue("Retry-After").isEmpty());
+    return Client.post(http, cluster.getAdminUri().resolve(target), body);
   }
 
   private static void waitUntil(Object subject, Callable<Boolean> condition) {

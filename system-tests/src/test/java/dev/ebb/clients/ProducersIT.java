@@ -5,12 +5,17 @@ import static org.awaitility.Awaitility.await;
 
 import dev.ebb.benchmarks.cluster.LocalCluster;
 import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -26,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Producers that cannot follow a redirect. The fleet pipeline copies their records to "rejects".
@@ -87,12 +93,52 @@ class ProducersIT {
         .until(() -> getStatus().path("discarded_records").asLong(0) == 1);
   }
 
+  @Test
+  void idleProducerContinuesAfterManyShortLivedOnes() throws Exception {
+    try (Program kafkaJs = startKafkaJs();
+        HttpClient http = HttpClient.newHttpClient()) {
+      kafkaJs.writeLine("key\t" + createValue("idle"));
+      await().atMost(Program.TIMEOUT).until(() -> !kafkaJs.readLines().isEmpty());
+      String retriedTarget = createHttpProducer(http);
+      String retriedValue = "{\"key\":\"key\",\"idle\":1}";
+      sentValues.add(retriedValue);
+      post(http, retriedTarget, retriedValue);
+
+      Callable<String> shortLivedProducer =
+          () -> post(http, createHttpProducer(http), "{\"key\":\"key\"}");
+      try (var executor = Executors.newFixedThreadPool(64)) {
+        for (Future<String> response :
+            executor.invokeAll(Collections.nCopies(10_100, shortLivedProducer))) {
+          response.get();
+        }
+      }
+
+      post(http, retriedTarget, retriedValue);
+      kafkaJs.writeLine("key\t" + createValue("idle"));
+      kafkaJs.awaitExit(0);
+    }
+    verifyStored("idle");
+  }
+
+  /** Returns the target of the producer's first request. */
+  private static String createHttpProducer(HttpClient http) {
+    String producer =
+        JsonMapper.shared().readTree(post(http, "/producers", "")).path("producer").asString();
+    return "/topics/telemetry?key=key&sequence=0&producer=" + producer;
+  }
+
+  private static String post(HttpClient http, String target, String body) {
+    HttpResponse<String> response = Client.post(http, cluster.getAdminUri().resolve(target), body);
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+    return response.body();
+  }
+
   private String createValue(String prefix) {
     sentValues.add(prefix + "-" + sentValues.size());
     return sentValues.getLast();
   }
 
-  private void verifyStored(String prefix) {
+  private void verifyStored(String marker) {
     Map<String, Object> settings =
         Map.of("bootstrap.servers", cluster.getBootstrapAddress(), "auto.offset.reset", "earliest");
     try (var consumer =
@@ -108,7 +154,7 @@ class ProducersIT {
           .untilAsserted(
               () -> {
                 consumer.poll(Duration.ofSeconds(1)).forEach(record -> values.add(record.value()));
-                values.removeIf(value -> !value.startsWith(prefix));
+                values.removeIf(value -> !value.contains(marker));
                 assertThat(values.size()).isGreaterThanOrEqualTo(sentValues.size());
               });
       assertThat(values).containsExactlyInAnyOrderElementsOf(sentValues);

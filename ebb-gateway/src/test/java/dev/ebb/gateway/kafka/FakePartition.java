@@ -37,7 +37,8 @@ final class FakePartition {
 
   private final EventLoop loop;
   private final IntFunction<BatchDecoder> decoders;
-  private final ProducerTable producers = new ProducerTable(TaskSnapshot.EMPTY);
+  private final ProducerTable producers =
+      new ProducerTable(TaskSnapshot.EMPTY, new FakeProducerArchive());
   private boolean isPaused;
 
   FakePartition(EventLoop loop, IntFunction<BatchDecoder> decoders) {

@@ -20,8 +20,8 @@ public final class InputPositions {
   private final Object2LongLinkedOpenHashMap<TaskId> nextSequences =
       new Object2LongLinkedOpenHashMap<>();
 
-  public InputPositions(TaskSnapshot snapshot) {
-    producers = new ProducerTable(snapshot);
+  public InputPositions(TaskSnapshot snapshot, ProducerArchive archive) {
+    producers = new ProducerTable(snapshot, archive);
     snapshot.sources().forEach(source -> nextSequences.put(source.source(), source.nextSequence()));
   }
 

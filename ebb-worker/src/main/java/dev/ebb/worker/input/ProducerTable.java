@@ -14,12 +14,17 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Admits each producer batch at most once, and in order. Within an epoch, sequence numbers decide.
  * After a failed batch, a client raises its epoch and renumbers the unacknowledged records, stored
  * or not. Those are then the first of the new epoch, so it starts only with a batch that is
  * certainly new. journal/producer-epochs.md has the argument.
+ *
+ * <p>The producers that wrote last are in memory and in snapshots, and all others in the {@link
+ * ProducerArchive}. Only those up to {@code maxEvictedId} may be in neither: a change of the
+ * partition count evicts all, and release 0.1.0 evicted what is now archived.
  */
 public final class ProducerTable {
   static final int MAX_PRODUCER_COUNT = 10_000;
@@ -73,11 +78,17 @@ public final class ProducerTable {
   }
 
   private final LinkedHashMap<Long, ProducerPosition> positions = new LinkedHashMap<>();
-  private long maxEvictedId;
+  private final ProducerArchive archive;
+  private final long maxEvictedId;
+
+  /** This producer stays in memory, so that a snapshot bounds the archived ids. */
+  private long maxId;
+
   private long evictedTimestampMs;
   private long nextOffset;
 
-  public ProducerTable(TaskSnapshot snapshot) {
+  public ProducerTable(TaskSnapshot snapshot, ProducerArchive archive) {
+    this.archive = archive;
     nextOffset = snapshot.nextIngressOffset();
     maxEvictedId = snapshot.producers().maxEvictedId();
     evictedTimestampMs = snapshot.producers().evictedTimestampMs();
@@ -85,14 +96,19 @@ public final class ProducerTable {
         .producers()
         .positions()
         .forEach(position -> positions.put(position.producerId(), position));
+    maxId = positions.keySet().stream().reduce(Long.MIN_VALUE, Math::max);
   }
 
-  /** Classifies {@code batch}, and decodes it only if it starts a new epoch. */
+  /**
+   * Classifies {@code batch}, and decodes it only if it starts a new epoch.
+   *
+   * @throws dev.ebb.state.StateUnavailableException if the archive must be fetched first
+   */
   public Verdict classify(ProducerBatch batch, BatchDecoder decoder) {
     if (batch.producerId() == ProducerBatch.NO_PRODUCER_ID) {
       return Verdict.NEXT;
     }
-    ProducerPosition position = positions.get(batch.producerId());
+    ProducerPosition position = findPosition(batch.producerId());
     if (position == null
         && isSource(batch.producerId())
         && positions.keySet().stream().filter(ProducerTable::isSource).count()
@@ -144,19 +160,28 @@ public final class ProducerTable {
   public void advance(Input.Produced input) {
     ProducerBatch batch = input.batch();
     if (batch.producerId() != ProducerBatch.NO_PRODUCER_ID) {
-      positions.putLast(batch.producerId(), getPosition(batch).advance(batch, nextOffset));
+      ProducerPosition position = positions.get(batch.producerId());
+      if (position == null) { // A replay cannot wait for the archive.
+        position = createPosition(batch, /* isArchived= */ batch.baseSequence() != 0);
+      }
+      positions.putLast(batch.producerId(), position.advance(batch, nextOffset));
+      maxId = Math.max(maxId, batch.producerId());
     }
     nextOffset += batch.recordCount();
     if (positions.size() > MAX_PRODUCER_COUNT) {
-      ProducerPosition evicted =
-          positions.values().stream()
-              .filter(each -> !isSource(each.producerId()))
-              .findFirst()
-              .orElseThrow();
-      positions.remove(evicted.producerId());
-      maxEvictedId = Math.max(maxEvictedId, evicted.producerId());
-      evictedTimestampMs = Math.max(evictedTimestampMs, evicted.getMaxTimestampMs());
+      archiveIdlestProducer();
     }
+  }
+
+  private void archiveIdlestProducer() {
+    ProducerPosition idlest =
+        positions.values().stream()
+            .filter(each -> !isSource(each.producerId()) && each.producerId() != maxId)
+            .findFirst()
+            .orElseThrow();
+    positions.remove(idlest.producerId());
+    archive.storePosition(idlest);
+    evictedTimestampMs = Math.max(evictedTimestampMs, idlest.getMaxTimestampMs());
   }
 
   /** Returns the offset of a duplicate's original, or -1 if that is no longer listed. */
@@ -209,12 +234,21 @@ public final class ProducerTable {
         : Verdict.DUPLICATE;
   }
 
+  private @Nullable ProducerPosition findPosition(long producerId) {
+    ProducerPosition position = positions.get(producerId);
+    return position != null || isSource(producerId) || producerId > maxId
+        ? position
+        : archive.findPosition(producerId);
+  }
+
   private ProducerPosition getPosition(ProducerBatch batch) {
-    ProducerPosition position = positions.get(batch.producerId());
-    if (position != null) {
-      return position;
-    }
-    long timestampMs = batch.producerId() <= maxEvictedId ? evictedTimestampMs : Long.MIN_VALUE;
+    ProducerPosition position = findPosition(batch.producerId());
+    return position != null ? position : createPosition(batch, /* isArchived= */ false);
+  }
+
+  private ProducerPosition createPosition(ProducerBatch batch, boolean isArchived) {
+    long timestampMs =
+        isArchived || batch.producerId() <= maxEvictedId ? evictedTimestampMs : Long.MIN_VALUE;
     return new ProducerPosition(
         batch.producerId(), batch.producerEpoch(), 0, List.of(), timestampMs);
   }

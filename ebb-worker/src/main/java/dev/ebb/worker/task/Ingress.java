@@ -2,6 +2,7 @@ package dev.ebb.worker.task;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.state.StateUnavailableException;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.input.Inbox;
 import dev.ebb.worker.input.InputPositions;
@@ -124,7 +125,15 @@ final class Ingress {
 
   private void admit(Request request) {
     ProducerBatch batch = request.input.batch();
-    ProducerTable.Verdict verdict = producers.classify(batch, services.batchDecoder());
+    ProducerTable.Verdict verdict;
+    try {
+      verdict = producers.classify(batch, services.batchDecoder());
+    } catch (
+        StateUnavailableException
+            _) { // The read has started, and the client's retry finds its result.
+      request.callback.accept(new ProduceResult.Refused());
+      return;
+    }
     ProduceResult result = producers.createResult(batch, verdict);
     if (verdict == ProducerTable.Verdict.AFTER_GAP) {
       request.callback.accept(result);

@@ -55,7 +55,7 @@ public final class Task {
     this.services = services;
     lifecycle = new TaskLifecycle(id);
     state = new TaskState(store, snapshot.tableNames(), snapshot.stateSchemas());
-    positions = new InputPositions(snapshot);
+    positions = new InputPositions(snapshot, new StoredProducers(state));
     tracer = services.tracer().createTaskTracer(id);
     inbox = new Inbox(snapshot);
     outbox =

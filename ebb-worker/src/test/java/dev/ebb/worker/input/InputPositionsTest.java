@@ -8,10 +8,13 @@ import dev.ebb.worker.format.Discontinuity;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.format.TaskSnapshot;
 import dev.ebb.worker.input.InputPositions.Verdict;
+import dev.ebb.worker.keyed.TaskStates;
+import dev.ebb.worker.task.StoredProducers;
 import org.junit.jupiter.api.Test;
 
 class InputPositionsTest {
-  private final InputPositions positions = new InputPositions(TaskSnapshot.EMPTY);
+  private final InputPositions positions =
+      new InputPositions(TaskSnapshot.EMPTY, new StoredProducers(TaskStates.openEmptyState()));
 
   @Test
   void admitsASliceAfterAGapOnlyAtADiscontinuity() {

@@ -10,6 +10,8 @@ import dev.ebb.api.codec.Decoder;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.format.TaskSnapshot;
 import dev.ebb.worker.input.ProducerTable.Verdict;
+import dev.ebb.worker.keyed.TaskStates;
+import dev.ebb.worker.task.StoredProducers;
 import dev.ebb.worker.topic.BatchDecoder;
 import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;
@@ -25,7 +27,7 @@ class ProducerTableTest {
   private static final Codec<List<Message>> BATCH_CODEC = Codecs.ofList(Message.CODEC);
   private static final BatchDecoder DECODER = payload -> BATCH_CODEC.decode(new Decoder(payload));
 
-  private final ProducerTable table = new ProducerTable(TaskSnapshot.EMPTY);
+  private final ProducerTable table = createTable(TaskSnapshot.EMPTY);
   private long producerId = 1;
   private long sessionId;
   private long timestampMs = 1000;
@@ -34,7 +36,7 @@ class ProducerTableTest {
   void keepsOnlyTheLatestOffsetsOfSourcesWhenPartitionsAreMerged() {
     long sourceId = Long.MIN_VALUE;
     var batch = new ProducerBatch(producerId, 0, 0, 1, 0, Bytes.EMPTY);
-    var other = new ProducerTable(TaskSnapshot.EMPTY);
+    var other = createTable(TaskSnapshot.EMPTY);
     other.advance(new Input.Produced(batch, 0));
     other.advance(new Input.Produced(new ProducerBatch(sourceId, 0, 0, 1, 40, Bytes.EMPTY), 0));
     table.advance(new Input.Produced(new ProducerBatch(sourceId, 0, 0, 2, 70, Bytes.EMPTY), 0));
@@ -42,7 +44,7 @@ class ProducerTableTest {
     var producers =
         ProducerTable.mergeSnapshots(List.of(table.takeSnapshot(), other.takeSnapshot()));
     var merged =
-        new ProducerTable(
+        createTable(
             new TaskSnapshot(
                 0, 0, List.of(), 0, producers, List.of(), List.of(), List.of(), List.of(), Map.of(),
                 List.of()));
@@ -151,7 +153,7 @@ class ProducerTableTest {
   }
 
   @Test
-  void evictsTheIdlestProducerWithoutAdmittingItsRetries() {
+  void archivedProducerContinuesAndItsRetriesAreRecognized() {
     for (producerId = 1; producerId <= ProducerTable.MAX_PRODUCER_COUNT; producerId++) {
       admit(0, 0, "a");
     }
@@ -166,9 +168,12 @@ class ProducerTableTest {
     producerId = 2;
     assertThat(classify(1, 0, "a")).isEqualTo(Verdict.POSSIBLE_DUPLICATE);
     timestampMs++;
-    assertThat(classify(0, 0, "a")).isEqualTo(Verdict.POSSIBLE_DUPLICATE);
-    assertThat(classify(0, 1, "b")).isEqualTo(Verdict.POSSIBLE_DUPLICATE);
-    admit(1, 0, "c");
+    assertThat(classify(0, 0, "a")).isEqualTo(Verdict.DUPLICATE);
+    assertThat(classify(0, 2, "c")).isEqualTo(Verdict.AFTER_GAP);
+    admit(0, 1, "b");
+    assertThat(classify(0, 0, "a")).isEqualTo(Verdict.DUPLICATE);
+    timestampMs--;
+    assertThat(classify(1, 0, "a")).isEqualTo(Verdict.POSSIBLE_DUPLICATE);
   }
 
   @Test
@@ -202,6 +207,10 @@ class ProducerTableTest {
 
     assertThat(classify(0, sequence, "abcde")).isEqualTo(Verdict.DUPLICATE);
     assertThat(classify(0, 2, "f")).isEqualTo(Verdict.NEXT);
+  }
+
+  private static ProducerTable createTable(TaskSnapshot snapshot) {
+    return new ProducerTable(snapshot, new StoredProducers(TaskStates.openEmptyState()));
   }
 
   private void admit(int epoch, int baseSequence, String values) {
