@@ -8,25 +8,21 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Counts the route changes that give a task to one worker, or take one from it. */
+/** Reports the route changes that give a task to one worker, or take one from it. */
 final class LocalRoutes implements ControlPlane.Listener {
   private final Incarnation self;
   private final Set<TaskId> tasks = new HashSet<>();
-  private long changeCount;
+  private final Runnable onChange;
 
-  LocalRoutes(ControlPlane control) {
+  LocalRoutes(ControlPlane control, Runnable onChange) {
+    this.onChange = onChange;
     self = control.getSelf().getIncarnation();
     for (TaskId task : control.getDeployment().listTasks()) {
       Route route = control.getRoute(task);
-      if (route != null) {
-        applyRoute(route);
+      if (route != null && route.owner().equals(self)) {
+        tasks.add(task);
       }
     }
-    control.addListener(this);
-  }
-
-  long getChangeCount() {
-    return changeCount;
   }
 
   @Override
@@ -36,7 +32,7 @@ final class LocalRoutes implements ControlPlane.Listener {
 
   private void applyRoute(Route route) {
     if (route.owner().equals(self) ? tasks.add(route.task()) : tasks.remove(route.task())) {
-      changeCount++;
+      onChange.run();
     }
   }
 }

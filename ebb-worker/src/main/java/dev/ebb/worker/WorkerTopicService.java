@@ -18,6 +18,7 @@ import dev.ebb.worker.ownership.TaskTable;
 import dev.ebb.worker.task.Task;
 import dev.ebb.worker.task.WorkerMetrics;
 import dev.ebb.worker.topic.FetchResult;
+import dev.ebb.worker.topic.InputSchedule;
 import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;
 import dev.ebb.worker.topic.TopicService;
@@ -50,7 +51,7 @@ final class WorkerTopicService implements TopicService, AutoCloseable {
   private final List<TopicDescriptor> topics = new ArrayList<>();
   private final Map<String, List<TaskId>> partitionsByTopic = new LinkedHashMap<>();
   private final RetentionEnforcer retention;
-  private final LocalRoutes localRoutes;
+  private final InputSchedule inputSchedule;
   private long producerIdTimeMs;
 
   WorkerTopicService(
@@ -59,6 +60,7 @@ final class WorkerTopicService implements TopicService, AutoCloseable {
       TaskTable table,
       IsolationDetector isolation,
       WorkerMetrics metrics,
+      InputSchedule inputSchedule,
       Tracer tracer) {
     this.loop = loop;
     this.control = control;
@@ -66,7 +68,7 @@ final class WorkerTopicService implements TopicService, AutoCloseable {
     this.isolation = isolation;
     this.metrics = metrics;
     this.tracer = tracer;
-    localRoutes = new LocalRoutes(control);
+    this.inputSchedule = inputSchedule;
     updateTopics();
     retention = new RetentionEnforcer(loop, control, partitionsByTopic, table::getTask);
   }
@@ -143,8 +145,13 @@ final class WorkerTopicService implements TopicService, AutoCloseable {
   }
 
   @Override
-  public long getLeadershipVersion() {
-    return localRoutes.getChangeCount();
+  public void addLeadershipListener(Runnable listener) {
+    control.addListener(new LocalRoutes(control, listener));
+  }
+
+  @Override
+  public InputSchedule getInputSchedule() {
+    return inputSchedule;
   }
 
   @Override

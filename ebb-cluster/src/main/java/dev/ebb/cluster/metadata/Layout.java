@@ -21,7 +21,7 @@ public record Layout(
   /** What precedes version 1. */
   public static final Layout EMPTY = new Layout(0, List.of(), List.of(), List.of());
 
-  private static final int MAX_WORKERS_WITH_FINE_SHARDS = 64;
+  private static final int MAX_FINE_SHARD_COUNT = 24;
 
   /** What a stage keeps between two records. */
   public enum Kind {
@@ -100,12 +100,12 @@ public record Layout(
   }
 
   /**
-   * Returns a source shard count that lets {@code maxWorkers} workers share the load evenly: four
-   * for each of the first 64 workers, and two for each further one. Channels grow with the square
-   * of the count, and clients' batches shrink with it.
+   * Returns a source shard count that lets {@code maxWorkers} workers share the load evenly: two
+   * for each, and four in a small cluster. Channels grow with the square of the count, and clients'
+   * batches shrink with it.
    */
   public static int chooseShardCount(int maxWorkers) {
-    return 2 * (maxWorkers + Math.min(maxWorkers, MAX_WORKERS_WITH_FINE_SHARDS));
+    return Math.clamp(MAX_FINE_SHARD_COUNT, 2 * maxWorkers, 4 * maxWorkers);
   }
 
   /**

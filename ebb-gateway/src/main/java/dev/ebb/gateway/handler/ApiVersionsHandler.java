@@ -20,6 +20,9 @@ public final class ApiVersionsHandler {
   }
 
   public void handleRequest(ApiVersionsRequestData request, Exchange exchange) {
+    if (!request.clientSoftwareName().isEmpty()) {
+      exchange.setSoftwareName(request.clientSoftwareName());
+    }
     exchange.sendResponse(new ApiVersionsResponseData().setApiKeys(versions));
   }
 

@@ -19,6 +19,8 @@ public interface Exchange {
   /** Returns whether the client has named its software, as Java and librdkafka do (KIP-511). */
   boolean hasSoftwareName();
 
+  void setSoftwareName(String name);
+
   /** Describes the client, for log messages. */
   String describeClient();
 
@@ -30,6 +32,9 @@ public interface Exchange {
 
   /** Completes the exchange. A handler calls it once, even if the connection has closed. */
   void sendResponse(ApiMessage response);
+
+  /** Stops holding the responses to the requests so far, as the client must react to one. */
+  void releaseResponses();
 
   /** Replaces {@link #sendResponse} for a request whose client expects none. */
   void completeWithoutResponse();

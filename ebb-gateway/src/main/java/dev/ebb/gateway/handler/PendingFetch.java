@@ -54,10 +54,11 @@ final class PendingFetch {
     this.bounds = bounds;
     this.readers = readers;
     this.response = response;
-    this.deadlineNanos = loop.getNanoTime() + bounds.maxWait().toNanos();
+    this.deadlineNanos = loop.getNanoTime() + leadership.limitWait(bounds.maxWait()).toNanos();
   }
 
   void start() {
+    leadership.addFetch(this);
     exchange.setInterruptAction(this::stopWaiting);
     continuePass();
   }
@@ -101,12 +102,10 @@ final class PendingFetch {
       sendResponse();
     } else if (hasReader(State.READABLE)) {
       schedulePass(Duration.ZERO, 0);
+    } else if (hasReader(State.UNAVAILABLE)) {
+      schedulePass(Collections.min(List.of(UNAVAILABLE_POLL_INTERVAL, remainingWait)), 0);
     } else {
-      Duration interval =
-          hasReader(State.UNAVAILABLE)
-              ? UNAVAILABLE_POLL_INTERVAL
-              : LeadershipMonitor.SCAN_INTERVAL;
-      schedulePass(Collections.min(List.of(interval, remainingWait)), 0);
+      schedulePass(remainingWait, 0);
     }
   }
 
@@ -125,20 +124,19 @@ final class PendingFetch {
             delay,
             () -> {
               timer = null;
-              if (!isPassImminent && exchange.isOpen() && leadership.hasChangedRecently()) {
-                stopWaiting();
-              }
+
               nextReaderIndex = firstReaderIndex;
               continuePass();
             });
   }
 
-  private void stopWaiting() {
+  void stopWaiting() {
     deadlineNanos = loop.getNanoTime();
     requestPass();
   }
 
   private void sendResponse() {
+    leadership.removeFetch(this);
     budget.addResponseBytes(-size);
     readers.forEach(reader -> reader.completeResponse(response, exchange.getVersion()));
     exchange.sendResponse(response);

@@ -63,6 +63,9 @@ final class PendingProduce {
     var sender =
         new SequenceGaps.Sender(exchange.getConnectionId(), topic.name(), partition.index());
     return result -> {
+      if (!(result instanceof ProduceResult.Acknowledged)) {
+        exchange.releaseResponses();
+      }
       switch (gaps.translateResult(sender, result)) {
         case ProduceResult.Acknowledged(long baseOffset) -> partition.setBaseOffset(baseOffset);
         case ProduceResult.NotLeader() -> {

@@ -5,6 +5,8 @@ import dev.ebb.gateway.Limits;
 import dev.ebb.gateway.MemoryBudget;
 import dev.ebb.gateway.handler.Authenticator;
 import dev.ebb.gateway.handler.Exchange;
+import dev.ebb.gateway.kafka.Request.ResponseMode;
+import dev.ebb.worker.topic.InputSchedule;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -36,14 +38,13 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
   private static final int SIZE_AND_API_KEY_BYTES = Integer.BYTES + Short.BYTES;
 
-  private static final short FIRST_VERSION_WITH_SOFTWARE_NAME = 3;
-
   private final EventLoop loop;
   private final Channel channel;
   private final ClientSession session;
   private final RequestParser parser;
   private final MemoryBudget budget;
   private final ConnectionTimeouts timeouts;
+  private final ProducerPacer pacer;
   private final long id;
 
   /** The exchanges whose responses have not been passed to the channel, in request order. */
@@ -75,13 +76,15 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       Channel channel,
       ClientSession session,
       RequestParser parser,
-      MemoryBudget budget) {
+      MemoryBudget budget,
+      InputSchedule inputSchedule) {
     this.session = session;
     this.loop = loop;
     this.channel = channel;
     this.parser = parser;
     this.budget = budget;
     this.timeouts = new ConnectionTimeouts(budget);
+    this.pacer = new ProducerPacer(loop, inputSchedule, this::scheduleResume);
     this.id = loop.getRandom().nextLong();
   }
 
@@ -232,16 +235,15 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       exchanges.getLast().interrupt();
     }
     var exchange = new PendingExchange(request.header(), request.version(), reservation);
-    if (request.hasResponse()) {
+    if (request.responseMode() != ResponseMode.NONE) {
+      pacer.addRequest(request.responseMode() == ResponseMode.PACED);
       exchanges.add(exchange);
       requestsInFlight++;
     } else {
       oneWayRequestCount++;
       hasSentOneWayRequest = true;
     }
-    hasSoftwareName |=
-        request.header().apiKey() == ApiKeys.API_VERSIONS
-            && request.header().apiVersion() >= FIRST_VERSION_WITH_SOFTWARE_NAME;
+
     bytesInFlight += size;
     request.handler().accept(exchange);
     nextReservation = null; // If the handler throws, close() releases it.
@@ -285,7 +287,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private void writeResponses() {
     for (var iterator = exchanges.iterator(); iterator.hasNext(); ) {
       ByteBuffer frame = iterator.next().responseFrame;
-      if (frame != null) {
+      if (frame != null && (isClosed || pacer.trySendResponse())) {
         iterator.remove();
         int size = frame.remaining();
         var _ = channel.write(Unpooled.wrappedBuffer(frame)).addListener(_ -> finishWrite(size));
@@ -357,6 +359,17 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     @Override
     public boolean hasSoftwareName() {
       return hasSoftwareName;
+    }
+
+    @Override
+    public void setSoftwareName(String name) {
+      hasSoftwareName = true;
+      pacer.setSoftwareName(name);
+    }
+
+    @Override
+    public void releaseResponses() {
+      pacer.releaseAll();
     }
 
     @Override

@@ -133,7 +133,8 @@ public final class KafkaGateway implements AutoCloseable {
                       channel,
                       new ClientSession(channel, unauthenticatedChannels, users),
                       parser,
-                      budget);
+                      budget,
+                      service.getInputSchedule());
         });
   }
 

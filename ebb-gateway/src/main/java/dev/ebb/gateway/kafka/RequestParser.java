@@ -21,6 +21,7 @@ import dev.ebb.gateway.handler.PartitionWriter;
 import dev.ebb.gateway.handler.ProduceHandler;
 import dev.ebb.gateway.handler.RemotePartitions;
 import dev.ebb.gateway.handler.TopicDirectory;
+import dev.ebb.gateway.kafka.Request.ResponseMode;
 import dev.ebb.worker.topic.TopicService;
 import java.nio.ByteBuffer;
 import java.util.Map;
@@ -44,6 +45,8 @@ import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
@@ -135,10 +138,25 @@ final class RequestParser {
     }
     if (header.apiKey() == ApiKeys.API_VERSIONS) {
       return new Request(
-          header, (short) 0, 0, /* hasResponse= */ true, apiVersions::handleUnsupportedVersion);
+          header, (short) 0, 0, ResponseMode.IMMEDIATE, apiVersions::handleUnsupportedVersion);
     }
     throw new InvalidRequestException(
         "version " + version + " of API " + header.apiKey().name + " is not supported");
+  }
+
+  private static ResponseMode chooseResponseMode(ProduceRequestData request) {
+    if (request.acks() == 0) {
+      return ResponseMode.NONE;
+    }
+    for (TopicProduceData topic : request.topicData()) {
+      for (PartitionProduceData partition : topic.partitionData()) {
+        if (partition.records() != null
+            && partition.records().sizeInBytes() >= ProducerPacer.FULL_BATCH_BYTES) {
+          return ResponseMode.IMMEDIATE;
+        }
+      }
+    }
+    return ResponseMode.PACED;
   }
 
   private void addGroupApis(MembershipHandler membership, OffsetHandler offsets) {
@@ -176,12 +194,15 @@ final class RequestParser {
     Request parseBody(RequestHeader header, RequestReader reader) {
       try {
         T body = parser.apply(reader, header.apiVersion());
-        boolean hasResponse = !(body instanceof ProduceRequestData produce && produce.acks() == 0);
+        ResponseMode mode =
+            body instanceof ProduceRequestData produce
+                ? chooseResponseMode(produce)
+                : ResponseMode.IMMEDIATE;
         return new Request(
             header,
             header.apiVersion(),
             reader.estimateHeapBytes(),
-            hasResponse,
+            mode,
             exchange -> handler.accept(body, exchange));
       } catch (RuntimeException e) { // The generated parsers throw no more specific type.
         throw new InvalidRequestException("the request body is malformed: " + e, e);

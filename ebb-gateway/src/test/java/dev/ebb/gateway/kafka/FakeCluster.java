@@ -12,6 +12,7 @@ import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.security.NodeCredentials;
 import dev.ebb.cluster.system.NettyEventLoop;
 import dev.ebb.worker.topic.FetchResult;
+import dev.ebb.worker.topic.InputSchedule;
 import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;
 import dev.ebb.worker.topic.TopicService;
@@ -236,11 +237,13 @@ public final class FakeCluster implements AfterEachCallback {
     }
 
     @Override
-    public long getLeadershipVersion() {
-      return partitions.stream()
-          .filter(partition -> partition.leaderNode == node)
-          .mapToLong(partition -> partition.leaderEpoch + 1L)
-          .sum();
+    public void addLeadershipListener(Runnable listener) {
+      partitions.forEach(partition -> partition.leadershipListeners.add(listener));
+    }
+
+    @Override
+    public InputSchedule getInputSchedule() {
+      return action -> loop.schedule(Duration.ofMillis(5), action);
     }
 
     @Override

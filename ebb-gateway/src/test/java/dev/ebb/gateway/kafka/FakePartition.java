@@ -23,6 +23,7 @@ import java.util.function.IntFunction;
 final class FakePartition {
   final List<Message> messages = new ArrayList<>();
   final List<Runnable> watchers = new ArrayList<>();
+  final List<Runnable> leadershipListeners = new ArrayList<>();
   final List<Runnable> withheldAcknowledgements = new ArrayList<>();
   final Queue<ProduceResult> replacementResults = new ArrayDeque<>();
   int leaderNode;
@@ -55,6 +56,7 @@ final class FakePartition {
     isPaused = false;
     leaderNode = node;
     leaderEpoch++;
+    leadershipListeners.forEach(Runnable::run);
   }
 
   void append(List<Message> newMessages) {

@@ -56,7 +56,10 @@ class ProduceProtocolTest {
   @ParameterizedTest
   @ValueSource(ints = {3, 7, 9, 10, 11})
   void redirectsWithHintInVersionsThatCarryIt(int version) throws IOException {
-    client.call(new ApiVersionsRequestData(), 3, ApiVersionsResponseData.class);
+    client.call(
+        new ApiVersionsRequestData().setClientSoftwareName("test"),
+        3,
+        ApiVersionsResponseData.class);
     cluster.updatePartition(0, partition -> partition.resumeOn(1));
     var response =
         client.call(

@@ -3,12 +3,15 @@ package dev.ebb.worker.task;
 import dev.ebb.cluster.control.TickSchedule;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.worker.topic.InputSchedule;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a worker's ticks, at the times of the cluster's {@link TickSchedule}. */
-public final class Ticker implements AutoCloseable {
+public final class Ticker implements InputSchedule, AutoCloseable {
   /** About this share of a loop's work lies between a producer's request and the commit. */
   private static final double INPUT_WORK_SHARE = 0.6;
 
@@ -17,6 +20,7 @@ public final class Ticker implements AutoCloseable {
   private final EventLoop loop;
   private final Supplier<TickSchedule> schedule;
   private final Runnable action;
+  private final List<Runnable> inputActions = new ArrayList<>();
   private @Nullable Cancellable timer;
   private long tickNanos;
   private long busyNanosAtTick;
@@ -37,9 +41,9 @@ public final class Ticker implements AutoCloseable {
     scheduleTick();
   }
 
-  /** Returns when producers' requests should next arrive, to be processed just before a tick. */
-  public long getNextInputNanos() {
-    return schedule.get().findPhaseNanos(-INPUT_WORK_SHARE * meanBusyShare, loop.getNanoTime());
+  @Override
+  public void whenInputIsDue(Runnable inputAction) {
+    inputActions.add(inputAction);
   }
 
   @Override
@@ -55,7 +59,19 @@ public final class Ticker implements AutoCloseable {
     meanBusyShare += TICK_WEIGHT * (Math.min(busyShare, 1) - meanBusyShare);
     busyNanosAtTick = busyNanos;
     scheduleTick();
+    scheduleInputActions();
     action.run();
+  }
+
+  private void scheduleInputActions() {
+    if (inputActions.isEmpty()) {
+      return;
+    }
+    List<Runnable> actions = List.copyOf(inputActions);
+    inputActions.clear();
+    long workNanos = (long) (INPUT_WORK_SHARE * meanBusyShare * schedule.get().intervalNanos());
+    long delayNanos = tickNanos - workNanos - REACTION_TIME.toNanos() - loop.getNanoTime();
+    loop.schedule(Duration.ofNanos(Math.max(0, delayNanos)), () -> actions.forEach(Runnable::run));
   }
 
   private void scheduleTick() {

@@ -35,8 +35,10 @@ public interface TopicService {
   /** Returns the leader of a partition, or null while it has none. */
   @Nullable Leader getLeader(TopicDescriptor topic, int partition);
 
-  /** Returns a number that changes when this worker gains or loses a partition. */
-  long getLeadershipVersion();
+  /** Calls {@code listener} whenever this worker gains or loses a partition. */
+  void addLeadershipListener(Runnable listener);
+
+  InputSchedule getInputSchedule();
 
   /** Returns whether this worker leads a partition, and has yet to recover its task. */
   boolean isRecovering(TopicDescriptor topic, int partition);

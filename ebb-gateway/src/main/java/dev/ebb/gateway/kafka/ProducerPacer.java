@@ -1,0 +1,117 @@
+package dev.ebb.gateway.kafka;
+
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.worker.topic.InputSchedule;
+
+/**
+ * Times the requests of one producer by holding its responses. A client whose window of requests in
+ * flight is full sends the next one when a response arrives. So if all responses leave just before
+ * a tick, all requests arrive in one burst, and each has the records of a whole interval.
+ *
+ * <p>Acknowledgements come later, and outputs do not. A client that pauses after a response would
+ * miss the tick, so it is not paced. journal/producer-pacing.md has the alternatives.
+ */
+final class ProducerPacer {
+  /**
+   * With the default {@code batch.size}, more records may be queued behind a batch of this size.
+   */
+  static final int FULL_BATCH_BYTES = 12 << 10;
+
+  // Each response is evidence for or against pacing, and one late request must not end it.
+  private static final int PROMPT_REQUEST_SCORE = 2;
+  private static final int STREAMING_SCORE = 12;
+  private static final int MAX_SCORE = 16;
+
+  private final EventLoop loop;
+  private final InputSchedule schedule;
+  private final Runnable onReleased;
+
+  // Requests are counted from the start of the connection, and pass these steps in order.
+  private long receivedCount;
+  private long dueCount;
+  private long releasedCount;
+  private long answeredCount;
+
+  private long windowSize;
+  private boolean combinesPartitions;
+  private int score;
+  private boolean isAwaitingRequest;
+  private long responseNanos;
+
+  /** {@code onReleased} runs when {@link #trySendResponse} may succeed again. */
+  ProducerPacer(EventLoop loop, InputSchedule schedule, Runnable onReleased) {
+    this.loop = loop;
+    this.schedule = schedule;
+    this.onReleased = onReleased;
+  }
+
+  /** The Java client sends all of a worker's partitions in one request, and librdkafka does not. */
+  void setSoftwareName(String name) {
+    combinesPartitions = name.equals("apache-kafka-java");
+  }
+
+  /** Counts a request of any API. Unless {@code isPaceable}, no response is held until the next. */
+  void addRequest(boolean isPaceable) {
+    if (isAwaitingRequest) {
+      isAwaitingRequest = false;
+      boolean isPrompt =
+          receivedCount > answeredCount
+              || loop.getNanoTime() - responseNanos <= InputSchedule.REACTION_TIME.toNanos();
+      score =
+          Math.clamp(score + (isPrompt && isPaceable ? PROMPT_REQUEST_SCORE : -1L), 0, MAX_SCORE);
+    }
+    long requestCount = ++receivedCount;
+    windowSize = Math.max(windowSize, receivedCount - answeredCount);
+    if (isPaceable && score > PROMPT_REQUEST_SCORE) {
+      schedule.whenInputIsDue(
+          () -> {
+            dueCount = requestCount;
+            releaseDueResponses();
+          });
+    } else {
+      releaseAll();
+    }
+  }
+
+  /** Returns whether the next response may be sent, and if so counts it as sent. */
+  boolean trySendResponse() {
+    if (answeredCount >= releasedCount) {
+      return false;
+    }
+    answeredCount++;
+    isAwaitingRequest = true;
+    responseNanos = loop.getNanoTime();
+    return true;
+  }
+
+  void releaseAll() {
+    releaseResponses(receivedCount);
+  }
+
+  /**
+   * A window of two would allow a second request after each tick, so one response is held for a
+   * further interval. Larger windows are not narrowed: each step delays acknowledgements as much.
+   */
+  private void releaseDueResponses() {
+    if (!combinesPartitions || windowSize != 2 || score < STREAMING_SCORE) {
+      releaseResponses(dueCount);
+      return;
+    }
+    long requestCount = receivedCount;
+    releaseResponses(Math.min(dueCount, requestCount - 1));
+    schedule.whenInputIsDue(
+        () -> {
+          if (receivedCount == requestCount) { // The client may be waiting for the held response.
+            score = Math.min(score, STREAMING_SCORE / 3);
+            releaseAll();
+          }
+        });
+  }
+
+  private void releaseResponses(long count) {
+    if (count > releasedCount) {
+      releasedCount = count;
+      onReleased.run();
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package dev.ebb.gateway.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ebb.simulation.Simulation;
+import dev.ebb.worker.topic.InputSchedule;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ProducerPacerTest {
+  private final Simulation simulation = new Simulation(0);
+  private final List<Runnable> inputActions = new ArrayList<>();
+  private final ProducerPacer pacer =
+      new ProducerPacer(simulation.addMachine("worker").getLoop(), inputActions::add, () -> {});
+
+  @ParameterizedTest
+  @CsvSource({
+    "apache-kafka-java, 2, 1",
+    "apache-kafka-java, 5, 5",
+    "librdkafka, 2, 2",
+    "librdkafka, 1, 1"
+  })
+  void releasesResponsesOnlyWhenInputIsDue(String software, int windowSize, int expectedCount) {
+    pacer.setSoftwareName(software);
+    streamRequests(windowSize);
+
+    assertThat(takeResponses()).isZero();
+    runInputActions();
+    assertThat(takeResponses()).isEqualTo(expectedCount);
+  }
+
+  @Test
+  void releasesEverythingAfterAFullBatch() {
+    streamRequests(4);
+    pacer.addRequest(/* isPaceable= */ false);
+    assertThat(takeResponses()).isEqualTo(5);
+  }
+
+  @Test
+  void releasesTheLastResponseOfAProducerThatHasStopped() {
+    pacer.setSoftwareName("apache-kafka-java");
+    streamRequests(2);
+    runInputActions();
+    runInputActions();
+    assertThat(takeResponses()).isEqualTo(2);
+  }
+
+  @Test
+  void neverHoldsAResponseOfAProducerThatPausesAfterIt() {
+    for (int index = 0; index < 20; index++) {
+      sendRequests(2);
+      assertThat(takeResponses()).isEqualTo(2);
+      simulation.runFor(InputSchedule.REACTION_TIME.multipliedBy(2));
+    }
+  }
+
+  /** Keeps the window full for many ticks, and leaves it full. */
+  private void streamRequests(int windowSize) {
+    sendRequests(windowSize);
+    for (int tick = 0; tick < 20; tick++) {
+      runInputActions();
+      sendRequests(takeResponses());
+    }
+  }
+
+  private void sendRequests(int count) {
+    for (int index = 0; index < count; index++) {
+      pacer.addRequest(/* isPaceable= */ true);
+    }
+  }
+
+  private int takeResponses() {
+    int count = 0;
+    while (pacer.trySendResponse()) {
+      count++;
+    }
+    return count;
+  }
+
+  private void runInputActions() {
+    List<Runnable> actions = List.copyOf(inputActions);
+    inputActions.clear();
+    actions.forEach(Runnable::run);
+  }
+}
