@@ -1,17 +1,10 @@
 package dev.ebb.worker;
 
 import dev.ebb.api.Message;
-import dev.ebb.api.Pipeline;
-import dev.ebb.cluster.TaskId;
-import dev.ebb.cluster.catalog.CatalogClient;
 import dev.ebb.cluster.catalog.TopicSettings;
 import dev.ebb.cluster.control.ControlPlane;
-import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
-import dev.ebb.cluster.metadata.Deployment;
-import dev.ebb.cluster.metadata.Layout;
-import dev.ebb.cluster.metadata.Member;
 import dev.ebb.state.StateUnavailableException;
 import dev.ebb.worker.output.OutputPartition;
 import dev.ebb.worker.ownership.TaskTable;
@@ -21,38 +14,26 @@ import dev.ebb.worker.topic.FetchResult;
 import dev.ebb.worker.topic.InputSchedule;
 import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;
-import dev.ebb.worker.topic.TopicService;
 import dev.ebb.worker.trace.Tracer;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Maps partitions to tasks. A topic's partitions are the shards of the chain that reads or writes
- * it, and the dead-letter topic has one partition for every task.
- */
-final class WorkerTopicService implements TopicService, AutoCloseable {
+/** Serves the partitions whose tasks a worker runs. */
+final class WorkerTopicService extends RoutingTopicService implements AutoCloseable {
   private static final Duration REMOTE_READ_RETRY_DELAY = Duration.ofMillis(5);
-  private static final int GENERATION_BITS = 20;
 
   private final EventLoop loop;
-  private final ControlPlane control;
+
   private final TaskTable table;
   private final IsolationDetector isolation;
   private final WorkerMetrics metrics;
   private final Tracer tracer;
-  private final List<TopicDescriptor> topics = new ArrayList<>();
-  private final Map<String, List<TaskId>> partitionsByTopic = new LinkedHashMap<>();
+
   private final RetentionEnforcer retention;
   private final InputSchedule inputSchedule;
-  private long producerIdTimeMs;
 
   WorkerTopicService(
       EventLoop loop,
@@ -62,57 +43,20 @@ final class WorkerTopicService implements TopicService, AutoCloseable {
       WorkerMetrics metrics,
       InputSchedule inputSchedule,
       Tracer tracer) {
+    super(loop, control);
     this.loop = loop;
-    this.control = control;
     this.table = table;
     this.isolation = isolation;
     this.metrics = metrics;
     this.tracer = tracer;
     this.inputSchedule = inputSchedule;
-    updateTopics();
-    retention = new RetentionEnforcer(loop, control, partitionsByTopic, table::getTask);
-  }
 
-  /** Follows a deploy. A removed output topic stays readable. */
-  void updateTopics() {
-    Deployment deployment = control.getDeployment();
-    List<TaskId> tasks = deployment.listTasks();
-    topics.clear();
-    for (Layout.StageDescriptor stage : deployment.layout().stages()) {
-      boolean isInput = stage.kind() == Layout.Kind.INPUT_TOPIC;
-      if (stage.kind().isTopic() && !(isInput && stage.isRemoved())) {
-        addTopic(
-            stage.name(),
-            isInput,
-            tasks.stream().filter(task -> task.chain() == stage.chain()).toList());
-      }
-    }
-    addTopic(Pipeline.DEAD_LETTER_TOPIC, false, tasks);
-  }
-
-  @Override
-  public String getClusterId() {
-    return control.getClusterId();
+    retention = new RetentionEnforcer(loop, control, getPartitionsByTopic(), table::getTask);
   }
 
   @Override
   public boolean isIsolated() {
     return isolation.isIsolated();
-  }
-
-  @Override
-  public boolean isDraining() {
-    return control.getSelf().status() == Member.Status.DRAINING;
-  }
-
-  @Override
-  public List<TopicDescriptor> getTopics() {
-    return Collections.unmodifiableList(topics);
-  }
-
-  @Override
-  public CatalogClient getCatalog() {
-    return control;
   }
 
   @Override
@@ -126,30 +70,6 @@ final class WorkerTopicService implements TopicService, AutoCloseable {
   }
 
   @Override
-  public List<Broker> getBrokers() {
-    return control.getMembers().stream()
-        .filter(
-            member ->
-                member.status() == Member.Status.ACTIVE
-                    || member.status() == Member.Status.DRAINING)
-        .filter(member -> member.descriptor().isWorker())
-        .map(WorkerTopicService::toBroker)
-        .toList();
-  }
-
-  @Override
-  public @Nullable Leader getLeader(TopicDescriptor topic, int partition) {
-    Route route = control.getRoute(getTaskId(topic, partition));
-    Member owner = route == null ? null : control.findLiveMember(route.owner());
-    return route == null || owner == null ? null : new Leader(toBroker(owner), route.epoch());
-  }
-
-  @Override
-  public void addLeadershipListener(Runnable listener) {
-    control.addListener(new LocalRoutes(control, listener));
-  }
-
-  @Override
   public InputSchedule getInputSchedule() {
     return inputSchedule;
   }
@@ -157,17 +77,6 @@ final class WorkerTopicService implements TopicService, AutoCloseable {
   @Override
   public boolean isRecovering(TopicDescriptor topic, int partition) {
     return table.isRecovering(getTaskId(topic, partition));
-  }
-
-  /**
-   * No other incarnation has this generation, so ids are unique without asking a coordinator. They
-   * rise with time, so that a task can tell a new producer from those that it has evicted.
-   */
-  @Override
-  public long allocateProducerId() {
-    producerIdTimeMs = Math.max(producerIdTimeMs + 1, loop.getWallTimeMs());
-    return (producerIdTimeMs << GENERATION_BITS)
-        + control.getSelf().generation() % (1 << GENERATION_BITS);
   }
 
   @Override
@@ -270,21 +179,5 @@ final class WorkerTopicService implements TopicService, AutoCloseable {
   private @Nullable Task findServingTask(TopicDescriptor topic, int partition) {
     Task task = table.getTask(getTaskId(topic, partition));
     return task != null && task.isServing() ? task : null;
-  }
-
-  private TaskId getTaskId(TopicDescriptor topic, int partition) {
-    return Objects.requireNonNull(partitionsByTopic.get(topic.name())).get(partition);
-  }
-
-  private void addTopic(String name, boolean isInput, List<TaskId> partitions) {
-    topics.add(new TopicDescriptor(name, isInput, partitions.size()));
-    partitionsByTopic.put(name, partitions);
-  }
-
-  private static Broker toBroker(Member worker) {
-    return new Broker(
-        worker.getNodeId(),
-        Objects.requireNonNull(worker.descriptor().kafkaAddress()),
-        worker.status() == Member.Status.DRAINING);
   }
 }

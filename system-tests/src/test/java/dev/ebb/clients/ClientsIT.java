@@ -207,6 +207,15 @@ class ClientsIT {
 
     runEbb("topics rejects --retention 0", 0);
     waitUntil("the deletion", () -> getOffset(partition, OffsetSpec.earliest()) == committedOffset);
+    List<String> describeCommand =
+        Client.append(
+            Client.createKafkaCommand("org.apache.kafka.tools.TopicCommand"),
+            "--bootstrap-server BOOTSTRAP --describe");
+    waitUntil(
+        "the description",
+        () ->
+            startProgram(describeCommand, "").awaitExit(0).readLines().stream()
+                .anyMatch(line -> line.contains("rejects") && line.contains("retention.ms=0")));
     assertThat(runEbb("consume rejects --from-beginning --exit-at-end", 0).readLines())
         .anyMatch(line -> line.contains("unread"));
 

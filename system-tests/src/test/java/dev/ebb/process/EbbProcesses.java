@@ -146,7 +146,7 @@ public final class EbbProcesses {
   }
 
   /** Returns the file that receives the command's output. */
-  private Path startEbb(List<String> arguments) throws IOException {
+  Path startEbb(List<String> arguments) throws IOException {
     Path outputFile = Files.createTempFile(directory, arguments.getFirst(), ".txt");
     processes.add(
         new ProcessBuilder(

@@ -12,8 +12,12 @@ import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.cluster.metadata.NodeDescriptor;
 import dev.ebb.cluster.system.LocalDisk;
+import dev.ebb.cluster.system.NettyEventLoop;
 import dev.ebb.coordinator.Coordinator;
+import dev.ebb.gateway.kafka.KafkaGateway;
+import dev.ebb.gateway.relay.RelayedPartitions;
 import dev.ebb.log.replica.LogReplica;
+import dev.ebb.worker.RoutingTopicService;
 import dev.ebb.worker.Worker;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -37,6 +41,9 @@ final class Node {
   private final Disk logDisk;
   private final @Nullable Coordinator coordinator;
 
+  /** The Kafka port of a node that is not a worker. Unlike a worker's, it is never scaled in. */
+  private final @Nullable KafkaGateway bootstrapGateway;
+
   /** The latest incarnation's session. Only {@code controlLoop} uses it. */
   private @Nullable ControlPlane controlPlane;
 
@@ -44,7 +51,7 @@ final class Node {
 
   Node(
       NodeOptions options,
-      EventLoop replicaLoop,
+      NettyEventLoop replicaLoop,
       Network network,
       ClusterIdFile clusterIdFile,
       @Nullable WorkerRole workerRole,
@@ -56,6 +63,14 @@ final class Node {
     this.network = network;
     this.clusterIdFile = clusterIdFile;
     this.workerRole = workerRole;
+    bootstrapGateway =
+        workerRole != null
+            ? null
+            : KafkaGateway.bind(
+                replicaLoop,
+                options.bindHost,
+                options.kafkaPort,
+                options.security.getCredentials());
     controlLoop = workerRole != null ? workerRole.getEnvironment().loop() : replicaLoop;
     logDisk =
         new LocalDisk(
@@ -139,6 +154,12 @@ final class Node {
     LOG.info("{} joined at {}, as {}", self.getIncarnation(), network.getAddress(), self.status());
     controlPlane = client;
     replica.startCollection(controlLoop, client);
+    if (bootstrapGateway != null) {
+      bootstrapGateway.serve(
+          RoutingTopicService.createForBootstrap(controlLoop, client),
+          options.getNodeId(),
+          new RelayedPartitions(controlLoop, network, client));
+    }
     Worker worker = workerRole != null ? workerRole.startWorker(client) : null;
     client.addListener(
         new ControlPlane.Listener() {

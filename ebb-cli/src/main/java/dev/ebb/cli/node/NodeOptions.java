@@ -69,7 +69,7 @@ final class NodeOptions {
       description = "The name by which nodes and clients reach this node. Default: --bind.")
   private @Nullable String advertisedHost;
 
-  @Option(names = "--port", description = "A worker's Kafka port. Default: ${DEFAULT-VALUE}.")
+  @Option(names = "--port", description = "The Kafka port. Default: ${DEFAULT-VALUE}.")
   int kafkaPort = 9092;
 
   @Option(

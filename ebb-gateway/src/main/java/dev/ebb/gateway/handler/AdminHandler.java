@@ -4,21 +4,31 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.catalog.CatalogAnswer;
 import dev.ebb.cluster.catalog.CatalogClient;
 import dev.ebb.cluster.catalog.Generation;
+import dev.ebb.cluster.catalog.TopicSettings;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.gateway.group.Group;
 import dev.ebb.gateway.group.GroupCoordinator;
+import dev.ebb.worker.topic.TopicService.TopicDescriptor;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupResult;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroup;
@@ -27,6 +37,7 @@ import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.DescribeConfigsResponse;
 
 /** Serves admin clients, such as {@code kafka-consumer-groups}. */
 public final class AdminHandler {
@@ -117,6 +128,51 @@ public final class AdminHandler {
                       "Ebb's topics are defined by its pipeline, and clients cannot create any"));
     }
     exchange.sendResponse(response);
+  }
+
+  /** Reports an output topic's retention under Kafka's names. Brokers have no settings. */
+  public void handleDescribeConfigs(DescribeConfigsRequestData request, Exchange exchange) {
+    exchange.sendResponse(
+        new DescribeConfigsResponseData()
+            .setResults(request.resources().stream().map(this::describeConfigs).toList()));
+  }
+
+  private DescribeConfigsResult describeConfigs(DescribeConfigsResource resource) {
+    var result =
+        new DescribeConfigsResult()
+            .setResourceType(resource.resourceType())
+            .setResourceName(resource.resourceName())
+            .setErrorMessage(null);
+    if (resource.resourceType() != ConfigResource.Type.TOPIC.id()) {
+      return result;
+    }
+    TopicDescriptor topic = directory.findTopic(resource.resourceName());
+    if (topic == null) {
+      return result.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
+    }
+    if (topic.isInput()) {
+      return result;
+    }
+    TopicSettings settings = directory.findSettings(topic);
+    if (settings == null) {
+      return result.setErrorCode(Errors.LEADER_NOT_AVAILABLE.code());
+    }
+    List<String> names = resource.configurationKeys();
+    return result.setConfigs(
+        Stream.of(
+                describeLimit(TopicConfig.RETENTION_MS_CONFIG, settings.retentionMs()),
+                describeLimit(TopicConfig.RETENTION_BYTES_CONFIG, settings.retentionBytes()))
+            .filter(config -> names == null || names.isEmpty() || names.contains(config.name()))
+            .toList());
+  }
+
+  private static DescribeConfigsResourceResult describeLimit(String name, long limit) {
+    return new DescribeConfigsResourceResult()
+        .setName(name)
+        .setValue(Long.toString(limit == TopicSettings.UNLIMITED ? -1 : limit))
+        .setReadOnly(true)
+        .setConfigSource(DescribeConfigsResponse.ConfigSource.TOPIC_CONFIG.id())
+        .setConfigType(DescribeConfigsResponse.ConfigType.LONG.id());
   }
 
   private void describeGroup(String groupId, Consumer<DescribedGroup> callback) {

@@ -1,6 +1,7 @@
 package dev.ebb.gateway.handler;
 
 import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.catalog.TopicSettings;
 import dev.ebb.worker.topic.TopicService;
 import dev.ebb.worker.topic.TopicService.Leader;
 import dev.ebb.worker.topic.TopicService.TopicDescriptor;
@@ -54,6 +55,10 @@ public final class TopicDirectory {
   @Nullable Leader findRemoteLeader(TopicDescriptor topic, int partition) {
     Leader leader = service.getLeader(topic, partition);
     return leader == null || leader.broker().node().equals(localNode) ? null : leader;
+  }
+
+  @Nullable TopicSettings findSettings(TopicDescriptor topic) {
+    return service.findSettings(topic.name());
   }
 
   boolean isRecovering(TopicDescriptor topic, int partition) {

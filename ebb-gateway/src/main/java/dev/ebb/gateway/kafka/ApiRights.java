@@ -26,7 +26,13 @@ final class ApiRights {
 
   static boolean isAllowed(ApiKeys api, User user) {
     return switch (api) {
-      case API_VERSIONS, SASL_HANDSHAKE, SASL_AUTHENTICATE, METADATA, FIND_COORDINATOR -> true;
+      case API_VERSIONS,
+          SASL_HANDSHAKE,
+          SASL_AUTHENTICATE,
+          METADATA,
+          DESCRIBE_CONFIGS,
+          FIND_COORDINATOR ->
+          true;
       case INIT_PRODUCER_ID, PRODUCE -> user.rights().contains(Right.PRODUCE);
       case FETCH, LIST_OFFSETS, OFFSET_FOR_LEADER_EPOCH -> user.rights().contains(Right.CONSUME);
       default -> isGroupApi(api) && user.rights().contains(Right.CONSUME);

@@ -32,6 +32,7 @@ import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
@@ -174,6 +175,12 @@ final class RequestParser {
         ApiKeys.DESCRIBE_GROUPS, 0, 4, DescribeGroupsRequestData::new, admin::handleDescribeGroups);
     addApi(ApiKeys.DELETE_GROUPS, 0, 1, DeleteGroupsRequestData::new, admin::handleDeleteGroups);
     addApi(ApiKeys.CREATE_TOPICS, 2, 4, CreateTopicsRequestData::new, admin::handleCreateTopics);
+    addApi(
+        ApiKeys.DESCRIBE_CONFIGS,
+        1,
+        4,
+        DescribeConfigsRequestData::new,
+        admin::handleDescribeConfigs);
   }
 
   private <T> void addApi(
