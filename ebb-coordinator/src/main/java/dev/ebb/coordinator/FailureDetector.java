@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +29,11 @@ final class FailureDetector implements AutoCloseable {
   private static final long BLOCKED_REPORT_TIMEOUT_MS = 2000;
   private static final long DISCONNECTION_TIMEOUT_MS = 300;
   private static final long SILENCE_TIMEOUT_MS = 3000;
+
+  /** Applies if a log's writer does not hear the node either. A stall of 2 s is tolerated. */
+  private static final long CONFIRMED_SILENCE_TIMEOUT_MS = 2100;
+
+  private static final long PROBE_TIMEOUT_MS = 300;
 
   /** Applies until its probe is answered: it has already been silent for an election timeout. */
   private static final long PREVIOUS_LEADER_TIMEOUT_MS = 700;
@@ -51,6 +57,8 @@ final class FailureDetector implements AutoCloseable {
     long deadlineMs;
     long lastMessageMs;
     boolean isDisconnected;
+    boolean isSuspected;
+    boolean hasSentMessage;
     String blockingCall = "";
     long blockedUntilMs;
     Cancellable probe = () -> {};
@@ -87,6 +95,8 @@ final class FailureDetector implements AutoCloseable {
   void recordMessage(Incarnation incarnation) {
     Liveness node = getLiveness(incarnation);
     node.isDisconnected = false;
+    node.isSuspected = false;
+    node.hasSentMessage = true;
     node.lastMessageMs = clockMs;
     node.probe.cancel();
     node.deadlineMs =
@@ -105,6 +115,31 @@ final class FailureDetector implements AutoCloseable {
     node.isDisconnected = true;
     node.deadlineMs = Math.min(node.deadlineMs, clockMs + DISCONNECTION_TIMEOUT_MS);
     probeNode(incarnation);
+  }
+
+  /** A writer notices a failure within a tick, and also knows what preceded this leader's term. */
+  void recordSuspicion(Incarnation replica, long silenceMs) {
+    Liveness node = nodes.get(replica);
+    if (node == null || node.isSuspected) {
+      return;
+    }
+    node.isSuspected = true;
+    if (clockMs >= node.warmUpEndMs) {
+      long startMs =
+          node.hasSentMessage
+              ? Math.max(node.lastMessageMs, clockMs - silenceMs)
+              : clockMs - silenceMs;
+      node.deadlineMs =
+          Math.min(
+              node.deadlineMs,
+              Math.max(startMs + CONFIRMED_SILENCE_TIMEOUT_MS, clockMs + PROBE_TIMEOUT_MS));
+    }
+    probeNode(replica);
+  }
+
+  /** Fences {@code worker}, which joins again only once its links to {@code peers} are stable. */
+  void evictWorker(Incarnation worker, Set<NodeId> peers, String reason) {
+    partitions.evictWorker(worker, peers, reason);
   }
 
   void recordUnreachable(Incarnation source, Incarnation target) {

@@ -14,6 +14,7 @@ import dev.ebb.cluster.metadata.LogCommand;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.cluster.metadata.NodeDescriptor;
 import dev.ebb.cluster.metadata.Ownership;
+import dev.ebb.coordinator.latency.SlowLinkDetector;
 import dev.ebb.coordinator.state.ClusterState;
 import dev.ebb.coordinator.state.Membership;
 import dev.ebb.log.recovery.LogMaintenance;
@@ -49,6 +50,7 @@ final class Leader implements AutoCloseable {
   private final CoordinatorConfig config;
   private final Reports reports = new Reports();
   private final FailureDetector detector;
+  private final SlowLinkDetector slowLinks;
   private final Sessions sessions;
   private final LogMaintenance logMaintenance;
   private final Recovery recovery;
@@ -78,6 +80,7 @@ final class Leader implements AutoCloseable {
     announced = describeDeployment();
     planner = createPlanner();
     detector = new FailureDetector(loop, network, membership, proposer, previousLeader);
+    slowLinks = new SlowLinkDetector(config.latencyLimit());
     sessions =
         new Sessions(loop, state, proposer, detector, this::recordReport, this::getFlushInterval);
     logMaintenance = new LogMaintenance(loop, network, proposer, state::listLogs);
@@ -93,6 +96,7 @@ final class Leader implements AutoCloseable {
     timers =
         List.of(
             loop.schedulePeriodically(Monitor.SAMPLE_INTERVAL, monitor::takeSample),
+            loop.schedulePeriodically(Monitor.SAMPLE_INTERVAL, this::evictSlowWorker),
             loop.schedulePeriodically(PLAN_INTERVAL, this::executeNextPlan),
             loop.schedulePeriodically(MAINTENANCE_INTERVAL, this::runMaintenance),
             loop.schedulePeriodically(RateHistory.SAMPLE_INTERVAL, () -> recordRate(proposer)),
@@ -204,6 +208,16 @@ final class Leader implements AutoCloseable {
     provisioning.reconcile();
     migrations.repeatRequests();
     migrations.startMigrations();
+  }
+
+  /** A failover needs nothing from the worker, while migrations would have to use its network. */
+  private void evictSlowWorker() {
+    slowLinks
+        .checkReports(reports.getReportsByWorker())
+        .ifPresent(
+            slow ->
+                detector.evictWorker(
+                    slow.worker(), slow.replicas(), "its commits take " + slow.commitMs() + " ms"));
   }
 
   private void runMaintenance() {

@@ -82,11 +82,15 @@ final class PartitionResolver {
               Comparator.<Map.Entry<Incarnation, Set<NodeId>>>comparingInt(
                       entry -> entry.getValue().size())
                   .thenComparing(entry -> entry.getKey().node()));
-      LOG.warn("Fencing {}: it is cut off from {}", victim.getKey(), victim.getValue());
-      proposer.propose(new Command.SetStatus(victim.getKey(), Member.Status.FENCED));
-      cutOffPeersByVictim.put(victim.getKey().node(), victim.getValue());
+      evictWorker(victim.getKey(), victim.getValue(), "it is cut off from " + victim.getValue());
       outages.clear();
     }
+  }
+
+  void evictWorker(Incarnation worker, Set<NodeId> peers, String reason) {
+    LOG.warn("Fencing {}: {}", worker, reason);
+    proposer.propose(new Command.SetStatus(worker, Member.Status.FENCED));
+    cutOffPeersByVictim.put(worker.node(), peers);
   }
 
   /** Returns the peers because of which this leader last fenced {@code node}. */

@@ -6,6 +6,7 @@ import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.control.WorkerReport;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -35,6 +36,10 @@ final class Reports {
 
   Collection<WorkerReport> getWorkerReports() {
     return workers.values();
+  }
+
+  Map<Incarnation, WorkerReport> getReportsByWorker() {
+    return Collections.unmodifiableMap(workers);
   }
 
   @Nullable WorkerReport getWorkerReport(Incarnation worker) {

@@ -193,6 +193,9 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
           onReport.accept(session.incarnation, report);
       case ControlMessage.Unreachable(Incarnation peer) when session.incarnation != null ->
           detector.recordUnreachable(session.incarnation, peer);
+      case ControlMessage.Suspect(Incarnation replica, long silenceMs)
+          when session.incarnation != null ->
+          detector.recordSuspicion(replica, silenceMs);
       case ControlMessage.Blocked(String call) when session.incarnation != null ->
           detector.recordBlockingCall(session.incarnation, call);
       // Only the leader begins a term. After any other, it would never serve again.

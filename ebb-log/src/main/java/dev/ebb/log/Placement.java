@@ -58,6 +58,10 @@ public final class Placement {
     Collections.rotate(ring, -ring.stream().map(Member::getNodeId).toList().indexOf(origin));
   }
 
+  public String getOriginZone() {
+    return ring.getFirst().descriptor().getZoneName();
+  }
+
   /** Adds eligible members to {@code initial} until there are {@code count}, or no more. */
   public List<Member> chooseMembers(List<Member> initial, int count, Predicate<Member> isEligible) {
     var chosen = new ArrayList<>(initial);

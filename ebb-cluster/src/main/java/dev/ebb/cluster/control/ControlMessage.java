@@ -43,6 +43,9 @@ public sealed interface ControlMessage {
   /** Reports that {@code peer} answers no probe. It is repeated at every heartbeat. */
   record Unreachable(Incarnation peer) implements ControlMessage {}
 
+  /** Reports that a log's {@code replica} has not answered its writer for {@code silenceMs}. */
+  record Suspect(Incarnation replica, long silenceMs) implements ControlMessage {}
+
   record Submit(long requestId, Command command) implements ControlMessage {}
 
   record DescribeTask(long requestId, TaskId task) implements ControlMessage {}

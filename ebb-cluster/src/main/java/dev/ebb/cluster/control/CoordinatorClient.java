@@ -28,6 +28,7 @@ import dev.ebb.cluster.metadata.LogMetadata;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.cluster.metadata.NodeDescriptor;
 import dev.ebb.cluster.metadata.Ownership;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -217,6 +218,11 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
   }
 
   @Override
+  public void reportSilentReplica(Incarnation replica, Duration silence) {
+    leader.send(new ControlMessage.Suspect(replica, silence.toMillis()));
+  }
+
+  @Override
   public void suspectPeer(Incarnation peer) {
     prober.probe(peer);
   }
@@ -254,8 +260,9 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
       int stride = Math.ceilDiv(workers.size(), MAX_SAMPLED_WORKERS);
       for (int index = 0; index < workers.size(); index++) {
         Member worker = workers.get(index);
-        if ((index + previous.generation()) % stride == 0
-            || firstView.resultNow().cutOffPeers().contains(worker.getNodeId())) {
+        if (firstView.resultNow().cutOffPeers().contains(worker.getNodeId())) {
+          prober.probeUntilStable(worker.getIncarnation());
+        } else if ((index + previous.generation()) % stride == 0) {
           prober.probe(worker.getIncarnation());
         }
       }

@@ -6,6 +6,7 @@ import dev.ebb.cluster.Outcome;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.LogMetadata;
 import dev.ebb.cluster.metadata.Member;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +29,9 @@ public interface MetadataClient {
         ? member
         : null;
   }
+
+  /** Asks the leader to check on a log's {@code replica}. Only a node's own session can. */
+  default void reportSilentReplica(Incarnation replica, Duration silence) {}
 
   /** Submits {@code command}, and retries until its outcome is known. The future never fails. */
   CompletableFuture<Outcome> submit(Command command);

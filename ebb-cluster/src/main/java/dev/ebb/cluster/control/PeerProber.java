@@ -10,6 +10,7 @@ import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.io.Protocol;
 import dev.ebb.cluster.io.Receiver;
 import dev.ebb.cluster.metadata.Member;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class PeerProber implements AutoCloseable {
   private static final int PERIODS_UNTIL_UNREACHABLE = 6;
+
+  /** A link that loses one packet in ten practically never has so many fast echoes in a row. */
+  private static final int STABLE_ECHO_COUNT = 100;
+
+  /** Below the 200 ms that Linux takes to retransmit a packet. */
+  private static final long MAX_ECHO_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** After five minutes any answer suffices, since it may be the peer that is slow. */
+  private static final int MAX_UNSTABLE_PERIODS = 600;
 
   /** A probe, which the peer sends back. */
   sealed interface ProbeMessage {
@@ -56,10 +66,12 @@ final class PeerProber implements AutoCloseable {
 
   /** Probes {@code peer} until it answers or is fenced. */
   void probe(Incarnation peer) {
-    Member member = metadata.findLiveMember(peer);
-    if (member != null) {
-      probes.computeIfAbsent(peer, _ -> new Probe(peer, member.descriptor().address()));
-    }
+    startProbe(peer, 0);
+  }
+
+  /** Probes {@code peer} until its answers show neither loss nor delay, or it is fenced. */
+  void probeUntilStable(Incarnation peer) {
+    startProbe(peer, STABLE_ECHO_COUNT);
   }
 
   /** Runs {@code callback} once no probe is left. */
@@ -91,15 +103,23 @@ final class PeerProber implements AutoCloseable {
     onAllReached = null;
   }
 
+  private void startProbe(Incarnation peer, int minFastEchoCount) {
+    Member member = metadata.findLiveMember(peer);
+    if (member != null) {
+      probes.computeIfAbsent(
+          peer, _ -> new Probe(peer, member.descriptor().address(), minFastEchoCount));
+    }
+  }
+
   private void repeatProbes() {
     for (Probe probe : probes.values()) {
-      if (++probe.silentPeriods >= PERIODS_UNTIL_UNREACHABLE) {
+      if (++probe.periodCount >= PERIODS_UNTIL_UNREACHABLE) {
         onUnreachable.accept(probe.peer);
       }
       // A new connection avoids TCP's backoff once a partition has ended.
-      if (!probe.connection.isOpen() || probe.silentPeriods % PERIODS_UNTIL_UNREACHABLE == 0) {
+      if (!probe.connection.isOpen() || probe.periodCount % PERIODS_UNTIL_UNREACHABLE == 0) {
         probe.connection.close();
-        probe.connection = probe.sendEcho();
+        probe.connection = probe.openConnection();
       }
     }
   }
@@ -107,26 +127,40 @@ final class PeerProber implements AutoCloseable {
   private final class Probe implements Receiver<ProbeMessage> {
     final Incarnation peer;
     final Address address;
+    final int minFastEchoCount;
     Connection<ProbeMessage> connection;
-    int silentPeriods;
+    int periodCount;
+    int fastEchoCount;
+    long sendNanos;
     boolean isAnswered;
 
-    Probe(Incarnation peer, Address address) {
+    Probe(Incarnation peer, Address address, int minFastEchoCount) {
       this.peer = peer;
       this.address = address;
-      connection = sendEcho();
+      this.minFastEchoCount = minFastEchoCount;
+      connection = openConnection();
     }
 
-    Connection<ProbeMessage> sendEcho() {
+    Connection<ProbeMessage> openConnection() {
       var opened = network.connect(address, ProbeMessage.PROTOCOL, loop, this);
-      opened.send(new ProbeMessage.Echo());
+      sendEcho(opened);
       return opened;
+    }
+
+    void sendEcho(Connection<ProbeMessage> target) {
+      sendNanos = loop.getNanoTime();
+      target.send(new ProbeMessage.Echo());
     }
 
     @Override
     public void onMessage(Connection<ProbeMessage> source, ProbeMessage message) {
-      isAnswered = true;
-      removeFinishedProbes();
+      fastEchoCount = loop.getNanoTime() - sendNanos < MAX_ECHO_NANOS ? fastEchoCount + 1 : 0;
+      if (fastEchoCount < minFastEchoCount && periodCount < MAX_UNSTABLE_PERIODS) {
+        sendEcho(source);
+      } else {
+        isAnswered = true;
+        removeFinishedProbes();
+      }
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.ebb.cluster.trace;
 
+import dev.ebb.cluster.NodeId;
 import java.util.List;
 import java.util.Map;
 
@@ -8,8 +9,13 @@ import java.util.Map;
  *
  * @param traces a weighted sample of the traces that ended here, in which slow ones are frequent
  * @param busiestStage the stage that ran for longest, or an empty string
+ * @param commitMsByReplica the mean time of a commit, divided among the replicas that came last
  */
 public record TraceReport(
-    List<Trace> traces, Map<Stall, Long> stallsMs, String busiestStage, long busiestStageMs) {
-  public static final TraceReport EMPTY = new TraceReport(List.of(), Map.of(), "", 0);
+    List<Trace> traces,
+    Map<Stall, Long> stallsMs,
+    String busiestStage,
+    long busiestStageMs,
+    Map<NodeId, Long> commitMsByReplica) {
+  public static final TraceReport EMPTY = new TraceReport(List.of(), Map.of(), "", 0, Map.of());
 }

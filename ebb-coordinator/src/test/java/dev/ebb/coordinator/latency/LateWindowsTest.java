@@ -79,11 +79,12 @@ class LateWindowsTest {
 
   private void reportTrace(long weight, Span span) {
     addReport(
-        HEALTHY, new TraceReport(List.of(new Trace(weight, 0, List.of(span))), Map.of(), "", 0));
+        HEALTHY,
+        new TraceReport(List.of(new Trace(weight, 0, List.of(span))), Map.of(), "", 0, Map.of()));
   }
 
   private void reportStalls(Map<Stall, Long> stallsMs) {
-    addReport(FAULTY, new TraceReport(List.of(), stallsMs, "parse", 100));
+    addReport(FAULTY, new TraceReport(List.of(), stallsMs, "parse", 100, Map.of()));
   }
 
   private void addReport(NodeId node, TraceReport traces) {

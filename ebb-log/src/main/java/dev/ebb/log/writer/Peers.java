@@ -8,6 +8,7 @@ import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.io.Receiver;
+import dev.ebb.cluster.metadata.Member;
 import dev.ebb.log.AppendMessage;
 import dev.ebb.log.Members;
 import java.time.Duration;
@@ -15,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +28,7 @@ import org.slf4j.LoggerFactory;
 final class Peers implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
   private static final Duration PROBE_DELAY = Duration.ofMillis(200);
+  private static final Duration SILENCE_REPORT_INTERVAL = Duration.ofMillis(250);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
   private static final long MIN_QUARANTINE_NANOS = Duration.ofMillis(500).toNanos();
   private static final long MAX_QUARANTINE_NANOS = Duration.ofSeconds(16).toNanos();
@@ -74,6 +77,14 @@ final class Peers implements AutoCloseable {
     return (peer == null || peer.isResponsive) && !Members.isFenced(metadata, replica);
   }
 
+  /** Returns the replicas whose probes have been unanswered for a while. */
+  List<Member> listSilentReplicas() {
+    return peers.values().stream()
+        .filter(peer -> peer.isSilent)
+        .flatMap(peer -> Stream.ofNullable(metadata.findLiveMember(peer.replica)))
+        .toList();
+  }
+
   boolean isQuarantined(Incarnation replica) {
     Peer peer = peers.get(replica);
     return peer != null && loop.getNanoTime() - peer.failureNanos < peer.quarantineNanos;
@@ -85,7 +96,7 @@ final class Peers implements AutoCloseable {
       boolean isHealthy = peer.isResponsive && !peer.hasFailedRecently();
       if (!inUse.contains(peer.replica)
           && (isHealthy || Members.isFenced(metadata, peer.replica))) {
-        peer.disconnect();
+        peer.close();
         peers.remove(peer.replica);
       }
     }
@@ -93,7 +104,7 @@ final class Peers implements AutoCloseable {
 
   @Override
   public void close() {
-    peers.values().forEach(Peer::disconnect);
+    peers.values().forEach(Peer::close);
     peers.clear();
   }
 
@@ -101,7 +112,9 @@ final class Peers implements AutoCloseable {
     private final Incarnation replica;
     private @Nullable Connection<AppendMessage> connection;
     private Cancellable probeTimer = () -> {};
+    private Cancellable silenceTimer = () -> {};
     private boolean isResponsive = true;
+    private boolean isSilent;
     private long failureNanos;
     private long quarantineNanos;
 
@@ -116,7 +129,11 @@ final class Peers implements AutoCloseable {
       }
       if (!(message instanceof AppendMessage.Probed(boolean isWritable))) {
         listener.onMessage(replica, message);
-      } else if (isWritable) {
+        return;
+      }
+      silenceTimer.cancel();
+      isSilent = false;
+      if (isWritable) {
         probeTimer.cancel();
         isResponsive = true;
         listener.onRecovery(replica);
@@ -132,6 +149,7 @@ final class Peers implements AutoCloseable {
         connection = null;
         if (isResponsive) {
           fail("the connection closed");
+          metadata.reportSilentReplica(replica, Duration.ZERO);
         } else {
           restartTimer(PROBE_DELAY, this::sendProbe);
         }
@@ -149,6 +167,7 @@ final class Peers implements AutoCloseable {
               ? Math.min(2 * quarantineNanos, MAX_QUARANTINE_NANOS)
               : MIN_QUARANTINE_NANOS;
       failureNanos = loop.getNanoTime();
+      silenceTimer = loop.schedulePeriodically(SILENCE_REPORT_INTERVAL, this::reportSilence);
       sendProbe();
       listener.onFailure(replica);
     }
@@ -165,7 +184,17 @@ final class Peers implements AutoCloseable {
       return connection;
     }
 
-    void disconnect() {
+    void close() {
+      silenceTimer.cancel();
+      disconnect();
+    }
+
+    private void reportSilence() {
+      isSilent = true;
+      metadata.reportSilentReplica(replica, Duration.ofNanos(loop.getNanoTime() - failureNanos));
+    }
+
+    private void disconnect() {
       probeTimer.cancel();
       if (connection != null) {
         connection.close();

@@ -4,9 +4,12 @@ import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.log.Placement;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Decides on which sets of replicas a writer keeps a spare segment. */
 final class SparePlan {
@@ -21,10 +24,12 @@ final class SparePlan {
    */
   static List<List<Incarnation>> planReplicaSets(
       Placement placement, Incarnation writer, Peers peers) {
+    Set<String> silentZones = findSilentZones(placement, peers);
     Predicate<Member> isHealthy =
         member ->
             member.status() == Member.Status.ACTIVE
                 && peers.isUsable(member.getIncarnation())
+                && !silentZones.contains(member.descriptor().getZoneName())
                 && !peers.isQuarantined(member.getIncarnation());
     List<Member> preferred = placement.chooseMembers(List.of(), Placement.REPLICA_COUNT, isHealthy);
     // A draining or quarantined replica is better than stopping.
@@ -61,6 +66,19 @@ final class SparePlan {
       sets.add(independent);
     }
     return sets.stream().map(SparePlan::toSortedIncarnations).distinct().toList();
+  }
+
+  /** Returns the other zones with two silent replicas. Trying each of their nodes would be slow. */
+  private static Set<String> findSilentZones(Placement placement, Peers peers) {
+    List<String> zones =
+        peers.listSilentReplicas().stream()
+            .map(member -> member.descriptor().getZoneName())
+            .toList();
+    return zones.stream()
+        .filter(
+            zone ->
+                Collections.frequency(zones, zone) > 1 && !zone.equals(placement.getOriginZone()))
+        .collect(Collectors.toSet());
   }
 
   private static List<Incarnation> toSortedIncarnations(List<Member> members) {

@@ -107,7 +107,8 @@ final class PeerLinks implements AutoCloseable {
   void onMembersChanged() {
 
     for (Entry entry : entries.values()) {
-      if (control.findLiveMember(entry.peer) == null) {
+      if (control.findLiveMember(entry.peer) == null
+          || entry.path.stream().anyMatch(this::isFenced)) {
         entry.link.close();
       }
     }
@@ -137,6 +138,10 @@ final class PeerLinks implements AutoCloseable {
     entries.clear();
     retiredEntries.forEach(entry -> entry.link.close());
     retiredEntries.clear();
+  }
+
+  private boolean isFenced(NodeId node) {
+    return Objects.requireNonNull(control.getMember(node)).status() == Member.Status.FENCED;
   }
 
   private @Nullable Entry findEntry(NodeId peer) {

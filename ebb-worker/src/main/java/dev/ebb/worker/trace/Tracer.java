@@ -14,6 +14,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /** Collects the traces that end on one worker, and its stalls, for its next report. */
@@ -29,6 +30,8 @@ public final class Tracer {
   private final Map<String, UnfetchedTraces> unfetchedByTopic = new HashMap<>();
   private final List<Trace> finishedTraces = new ArrayList<>();
   private final Map<String, Long> stageNanos = new HashMap<>();
+  private Map<NodeId, Long> commitMsByReplica = new TreeMap<>();
+  private long commitCount;
   private long maxStateReadMs;
 
   /**
@@ -81,12 +84,19 @@ public final class Tracer {
     stallsMs.put(Stall.COLD_STATE, maxStateReadMs);
     Map.Entry<String, Long> busiestStage =
         stageNanos.entrySet().stream().max(Map.Entry.comparingByValue()).orElse(Map.entry("", 0L));
+    commitMsByReplica.replaceAll((_, totalMs) -> totalMs / commitCount);
     var report =
         new TraceReport(
-            sampleTraces(), stallsMs, busiestStage.getKey(), busiestStage.getValue() / 1_000_000);
+            sampleTraces(),
+            stallsMs,
+            busiestStage.getKey(),
+            busiestStage.getValue() / 1_000_000,
+            commitMsByReplica);
     unfetchedByTopic.values().removeIf(unfetched -> unfetched.removeExpired(loop.getWallTimeMs()));
     finishedTraces.clear();
     stageNanos.clear();
+    commitMsByReplica = new TreeMap<>();
+    commitCount = 0;
     maxStateReadMs = 0;
     return report;
   }
@@ -102,7 +112,11 @@ public final class Tracer {
   }
 
   Trace appendCommit(Trace trace) {
-    return trace.extendUntil(loop.getWallTimeMs(), WaitKind.COMMIT, slowestReplica.get(), self);
+    NodeId replica = slowestReplica.get();
+    Trace committed = trace.extendUntil(loop.getWallTimeMs(), WaitKind.COMMIT, replica, self);
+    commitMsByReplica.merge(replica, committed.endTimeMs() - trace.endTimeMs(), Long::sum);
+    commitCount++;
+    return committed;
   }
 
   void addTaskTimes(Map<String, Long> taskStageNanos, long stateReadMs) {
