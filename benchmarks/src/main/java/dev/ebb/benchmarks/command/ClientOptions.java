@@ -80,6 +80,11 @@ final class ClientOptions {
   private @Nullable Integer threadCount;
 
   @Option(
+      names = "--all-partitions",
+      description = "Each producer writes to every partition. Default: to as few as possible.")
+  private boolean usesAllPartitions;
+
+  @Option(
       names = "--producer-property",
       paramLabel = "<key=value>",
       description = "Overrides a producer setting.")
@@ -112,7 +117,7 @@ final class ClientOptions {
         Stream.generate(() -> createProducer(bootstrap, Map.of()))
             .limit(getThreadCount(workload.getProfile().getPeakRate() / slice.count()))
             .toList();
-    return new Generator(workload, slice, producers);
+    return new Generator(workload, slice, producers, usesAllPartitions);
   }
 
   Checker createChecker(String bootstrap, Workload workload) {

@@ -32,18 +32,26 @@ public final class Generator implements AutoCloseable {
   }
 
   static final String TOPIC = "telemetry";
-  private static final int BUCKETS_PER_PARTITION = 1_024;
+  private static final int BUCKETS_PER_GROUP = 1_024;
 
   private final List<TruckSender> senders = new ArrayList<>();
   private final int partitionCount;
+  private final boolean usesAllPartitions;
   private final ExecutorService executor =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("generator-", 0).daemon().factory());
 
   /**
    * Takes ownership of {@code producers}. Generators of one workload may differ in their number.
+   *
+   * @param usesAllPartitions whether each producer writes to every partition, or to as few as
+   *     possible
    */
   public Generator(
-      Workload workload, Slice slice, List<? extends Producer<byte[], byte[]>> producers) {
+      Workload workload,
+      Slice slice,
+      List<? extends Producer<byte[], byte[]>> producers,
+      boolean usesAllPartitions) {
+    this.usesAllPartitions = usesAllPartitions;
     partitionCount = producers.getFirst().partitionsFor(TOPIC).size();
     int totalProducerCount = slice.count() * producers.size();
     for (int i = 0; i < producers.size(); i++) {
@@ -61,16 +69,13 @@ public final class Generator implements AutoCloseable {
     return Utils.toPositive(Utils.murmur2(EventEncoder.encodeKey(truck))) % partitionCount;
   }
 
-  /**
-   * Orders the trucks by their default partition and cuts that order into equal ranges. Each
-   * producer then writes to few partitions, which keeps its batches large.
-   */
+  /** Cuts an order of the trucks into equal ranges. An order by partition keeps batches large. */
   private int getProducerIndex(int truck, int producerCount) {
-    long partition = getPartition(truck);
+    long group = usesAllPartitions ? 0 : getPartition(truck);
+    long groupCount = usesAllPartitions ? 1 : partitionCount;
     long bucket =
-        partition * BUCKETS_PER_PARTITION
-            + Math.floorMod(HashCommon.mix(truck), BUCKETS_PER_PARTITION);
-    return (int) (bucket * producerCount / ((long) partitionCount * BUCKETS_PER_PARTITION));
+        group * BUCKETS_PER_GROUP + Math.floorMod(HashCommon.mix(truck), BUCKETS_PER_GROUP);
+    return (int) (bucket * producerCount / (groupCount * BUCKETS_PER_GROUP));
   }
 
   /** Sends the assignments and legs in a closed loop, and returns once all are acknowledged. */

@@ -75,7 +75,8 @@ class GeneratorTest {
   @Test
   void sendsInTheOrderOfTheTimesFromWhichLatencyCounts() throws Exception {
     List<MockProducer<byte[], byte[]>> producers = MockProducers.createProducers(1, true);
-    try (var generator = new Generator(WORKLOAD, Generator.Slice.ALL, producers)) {
+    try (var generator =
+        new Generator(WORKLOAD, Generator.Slice.ALL, producers, /* usesAllPartitions= */ false)) {
       generator.sendLoad(MockProducers.createExpiredClock());
 
       List<Long> sendTimes =
@@ -98,7 +99,8 @@ class GeneratorTest {
   @Test
   void failsIfASendFails() {
     List<MockProducer<byte[], byte[]>> producers = MockProducers.createProducers(1, false);
-    try (var generator = new Generator(WORKLOAD, Generator.Slice.ALL, producers)) {
+    try (var generator =
+        new Generator(WORKLOAD, Generator.Slice.ALL, producers, /* usesAllPartitions= */ false)) {
       // On this clock the load takes 30 s, so the send fails long before the final flush.
       var clock = new LoadClock(Instant.now());
       Thread.ofPlatform()

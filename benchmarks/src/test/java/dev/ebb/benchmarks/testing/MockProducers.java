@@ -52,7 +52,8 @@ public final class MockProducers {
       Workload workload, Generator.Slice slice, int producerCount)
       throws InterruptedException, ExecutionException {
     List<MockProducer<byte[], byte[]>> producers = createProducers(producerCount, true);
-    try (var generator = new Generator(workload, slice, producers)) {
+    try (var generator =
+        new Generator(workload, slice, producers, /* usesAllPartitions= */ false)) {
       generator.sendPreload();
       generator.sendLoad(createExpiredClock());
     }

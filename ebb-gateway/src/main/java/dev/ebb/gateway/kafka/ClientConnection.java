@@ -5,7 +5,6 @@ import dev.ebb.gateway.Limits;
 import dev.ebb.gateway.MemoryBudget;
 import dev.ebb.gateway.handler.Authenticator;
 import dev.ebb.gateway.handler.Exchange;
-import dev.ebb.gateway.kafka.Request.ResponseMode;
 import dev.ebb.worker.topic.InputSchedule;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -235,8 +234,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       exchanges.getLast().interrupt();
     }
     var exchange = new PendingExchange(request.header(), request.version(), reservation);
-    if (request.responseMode() != ResponseMode.NONE) {
-      pacer.addRequest(request.responseMode() == ResponseMode.PACED);
+    if (request.hasResponse()) {
+      pacer.addRequest(request.maxBatchBytes());
       exchanges.add(exchange);
       requestsInFlight++;
     } else {

@@ -68,7 +68,7 @@ final class ClientSession implements Authenticator {
     if (user == null || ApiRights.isAllowed(request.header().apiKey(), user)) {
       return request;
     }
-    if (request.responseMode() == Request.ResponseMode.NONE) {
+    if (!request.hasResponse()) {
       throw new InvalidRequestException("the user may not write, and acks=0 allows no response");
     }
     ApiMessage denial = ApiRights.createDenial(frame);
@@ -76,7 +76,8 @@ final class ClientSession implements Authenticator {
         request.header(),
         request.version(),
         request.heapBytes(),
-        Request.ResponseMode.IMMEDIATE,
+        /* hasResponse= */ true,
+        /* maxBatchBytes= */ 0,
         exchange -> exchange.sendResponse(denial));
   }
 

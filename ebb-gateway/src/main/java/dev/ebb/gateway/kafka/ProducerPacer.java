@@ -12,10 +12,8 @@ import dev.ebb.worker.topic.InputSchedule;
  * miss the tick, so it is not paced. journal/producer-pacing.md has the alternatives.
  */
 final class ProducerPacer {
-  /**
-   * With the default {@code batch.size}, more records may be queued behind a batch of this size.
-   */
-  static final int FULL_BATCH_BYTES = 12 << 10;
+  /** A full batch of the default {@code batch.size} is rarely compressed to less. */
+  private static final int MIN_FULL_BATCH_BYTES = 4 << 10;
 
   // Each response is evidence for or against pacing, and one late request must not end it.
   private static final int PROMPT_REQUEST_SCORE = 2;
@@ -34,6 +32,8 @@ final class ProducerPacer {
 
   private long windowSize;
   private boolean combinesPartitions;
+  private int largestBatchBytes;
+  private boolean wasFull;
   private int score;
   private boolean isAwaitingRequest;
   private long responseNanos;
@@ -50,8 +50,16 @@ final class ProducerPacer {
     combinesPartitions = name.equals("apache-kafka-java");
   }
 
-  /** Counts a request of any API. Unless {@code isPaceable}, no response is held until the next. */
-  void addRequest(boolean isPaceable) {
+  /** Counts a request of any API, with its {@link Request#maxBatchBytes}. */
+  void addRequest(int maxBatchBytes) {
+    // The client's batch.size is unknown, but no less than its largest batch so far.
+    largestBatchBytes = Math.max(largestBatchBytes, maxBatchBytes);
+    boolean isFull = maxBatchBytes >= Math.max(MIN_FULL_BATCH_BYTES, largestBatchBytes / 2);
+    boolean isPaceable = maxBatchBytes > 0 && !(isFull && wasFull);
+    wasFull = isFull;
+    if (isFull) {
+      releaseAll(); // The rest of this interval's records need another request.
+    }
     if (isAwaitingRequest) {
       isAwaitingRequest = false;
       boolean isPrompt =

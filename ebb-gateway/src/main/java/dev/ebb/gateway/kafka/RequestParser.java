@@ -21,7 +21,6 @@ import dev.ebb.gateway.handler.PartitionWriter;
 import dev.ebb.gateway.handler.ProduceHandler;
 import dev.ebb.gateway.handler.RemotePartitions;
 import dev.ebb.gateway.handler.TopicDirectory;
-import dev.ebb.gateway.kafka.Request.ResponseMode;
 import dev.ebb.worker.topic.TopicService;
 import java.nio.ByteBuffer;
 import java.util.Map;
@@ -139,25 +138,22 @@ final class RequestParser {
     }
     if (header.apiKey() == ApiKeys.API_VERSIONS) {
       return new Request(
-          header, (short) 0, 0, ResponseMode.IMMEDIATE, apiVersions::handleUnsupportedVersion);
+          header, (short) 0, 0, /* hasResponse= */ true, 0, apiVersions::handleUnsupportedVersion);
     }
     throw new InvalidRequestException(
         "version " + version + " of API " + header.apiKey().name + " is not supported");
   }
 
-  private static ResponseMode chooseResponseMode(ProduceRequestData request) {
-    if (request.acks() == 0) {
-      return ResponseMode.NONE;
-    }
+  private static int getMaxBatchBytes(ProduceRequestData request) {
+    int maxBytes = 0;
     for (TopicProduceData topic : request.topicData()) {
       for (PartitionProduceData partition : topic.partitionData()) {
-        if (partition.records() != null
-            && partition.records().sizeInBytes() >= ProducerPacer.FULL_BATCH_BYTES) {
-          return ResponseMode.IMMEDIATE;
+        if (partition.records() != null) {
+          maxBytes = Math.max(maxBytes, partition.records().sizeInBytes());
         }
       }
     }
-    return ResponseMode.PACED;
+    return maxBytes;
   }
 
   private void addGroupApis(MembershipHandler membership, OffsetHandler offsets) {
@@ -201,15 +197,13 @@ final class RequestParser {
     Request parseBody(RequestHeader header, RequestReader reader) {
       try {
         T body = parser.apply(reader, header.apiVersion());
-        ResponseMode mode =
-            body instanceof ProduceRequestData produce
-                ? chooseResponseMode(produce)
-                : ResponseMode.IMMEDIATE;
+        boolean hasResponse = !(body instanceof ProduceRequestData produce && produce.acks() == 0);
         return new Request(
             header,
             header.apiVersion(),
             reader.estimateHeapBytes(),
-            mode,
+            hasResponse,
+            body instanceof ProduceRequestData produce ? getMaxBatchBytes(produce) : 0,
             exchange -> handler.accept(body, exchange));
       } catch (RuntimeException e) { // The generated parsers throw no more specific type.
         throw new InvalidRequestException("the request body is malformed: " + e, e);

@@ -33,10 +33,12 @@ class ProducerPacerTest {
   }
 
   @Test
-  void releasesEverythingAfterAFullBatch() {
+  void holdsNothingWhileBatchesAreFull() {
     streamRequests(4);
-    pacer.addRequest(/* isPaceable= */ false);
-    assertThat(takeResponses()).isEqualTo(5);
+    pacer.addRequest(/* maxBatchBytes= */ 16_000);
+    assertThat(takeResponses()).isEqualTo(4);
+    pacer.addRequest(/* maxBatchBytes= */ 15_000);
+    assertThat(takeResponses()).isEqualTo(2);
   }
 
   @Test
@@ -68,7 +70,7 @@ class ProducerPacerTest {
 
   private void sendRequests(int count) {
     for (int index = 0; index < count; index++) {
-      pacer.addRequest(/* isPaceable= */ true);
+      pacer.addRequest(/* maxBatchBytes= */ 100);
     }
   }
 
