@@ -1,5 +1,6 @@
 package dev.ebb.json;
 
+import dev.ebb.api.Format;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.LegacyReplay;
@@ -66,12 +67,22 @@ final class Binding<T> {
                 mapper._deserializationContext(), unescapeSurrogates(json.decodeUtf8())));
   }
 
-  byte[] writeValue(T value) {
+  /** Returns a format that tries {@code directReader} first. */
+  Format<T> toFormat(@Nullable ValueReader directReader) {
+    return Format.ofSlices(
+        this::writeValue,
+        json -> {
+          Object value = directReader == null ? null : DirectReaders.tryRead(directReader, json);
+          return value != null ? type.cast(value) : readValue(json);
+        });
+  }
+
+  private byte[] writeValue(T value) {
     return (LegacyReplay.isActive() ? legacyMapper.writerFor(type) : writer)
         .writeValueAsBytes(value);
   }
 
-  T readValue(Bytes json) {
+  private T readValue(Bytes json) {
     try {
       T value = readValueOrNull(json);
       if (value == null) {

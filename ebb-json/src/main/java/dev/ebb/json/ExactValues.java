@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TimeZone;
 import java.util.TreeMap;
+import java.util.function.Function;
 import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.SerializationConfig;
@@ -21,11 +22,14 @@ import tools.jackson.databind.cfg.MapperBuilder;
 import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.ser.ValueSerializerModifier;
 import tools.jackson.databind.ser.std.StdConvertingSerializer;
+import tools.jackson.databind.ser.std.ToStringSerializerBase;
 import tools.jackson.databind.type.MapType;
 import tools.jackson.databind.util.StdConverter;
 
 /** Keeps what Jackson drops by default: offsets, zones, fractions of seconds and map entries. */
 final class ExactValues {
+  private static final String TEXT_MARKER = "=";
+
   private ExactValues() {}
 
   static MapperBuilder<?, ?> configure(MapperBuilder<?, ?> builder) {
@@ -48,21 +52,39 @@ final class ExactValues {
                 override.setIncludeAsProperty(
                     JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, null)))
         .addModules(
-            new ExactText<>(
-                    Timestamp.class,
-                    time -> time.toInstant().toString(),
-                    text -> Timestamp.from(Instant.parse(text)))
-                .toModule(),
-            new ExactText<>(
-                    Time.class,
-                    time -> Long.toString(time.getTime()),
-                    text -> new Time(Long.parseLong(text)))
-                .toModule(),
-            new ExactText<>(
-                    Calendar.class,
-                    time -> time.toInstant().atZone(time.getTimeZone().toZoneId()).toString(),
-                    text -> convertToCalendar(ZonedDateTime.parse(text)))
-                .toModule());
+            createTextModule(
+                Timestamp.class,
+                time -> time.toInstant().toString(),
+                text -> Timestamp.from(Instant.parse(text))),
+            createTextModule(
+                Time.class,
+                time -> Long.toString(time.getTime()),
+                text -> new Time(Long.parseLong(text))),
+            createTextModule(
+                Calendar.class,
+                time -> time.toInstant().atZone(time.getTimeZone().toZoneId()).toString(),
+                text -> convertToCalendar(ZonedDateTime.parse(text))));
+  }
+
+  /** Stores {@code type} as a marked string. Jackson's own form of it can still be read. */
+  private static <T> SimpleModule createTextModule(
+      Class<T> type, Function<T, String> formatter, Function<String, T> textParser) {
+    var serializer =
+        new ToStringSerializerBase(type) {
+          @Override
+          public String valueToString(Object value) {
+            return TEXT_MARKER + formatter.apply(type.cast(value));
+          }
+        };
+    return ExtraForm.createModule(
+            type,
+            parser -> {
+              String text = parser.getValueAsString("");
+              return text.startsWith(TEXT_MARKER)
+                  ? textParser.apply(text.substring(TEXT_MARKER.length()))
+                  : null;
+            })
+        .addSerializer(type, serializer);
   }
 
   private static Calendar convertToCalendar(ZonedDateTime time) {

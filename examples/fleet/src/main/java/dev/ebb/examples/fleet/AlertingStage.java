@@ -5,7 +5,6 @@ import dev.ebb.api.KeyedProcessFunction;
 import dev.ebb.api.OutputTag;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.state.MapState;
-import dev.ebb.api.state.StatePrefetcher;
 import dev.ebb.api.state.ValueState;
 import dev.ebb.examples.fleet.event.Alert;
 import dev.ebb.examples.fleet.event.Candidate;
@@ -52,14 +51,6 @@ final class AlertingStage implements KeyedProcessFunction<Integer, Candidate, Al
     context.emit(new Alert(number, candidate));
     if (candidate.type() != Candidate.Type.LOW_SCORE) {
       context.emit(CONTRIBUTIONS, Rollup.ofAlert(incident));
-    }
-  }
-
-  @Override
-  public void prefetchState(Candidate candidate, StatePrefetcher prefetcher) {
-    if (isSuppressible(candidate)) {
-      prefetcher.prefetch(
-          LAST_TIMESTAMPS, new SuppressionKey(candidate.incident().truck(), candidate.type()));
     }
   }
 

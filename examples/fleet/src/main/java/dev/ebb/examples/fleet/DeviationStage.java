@@ -10,7 +10,6 @@ import dev.ebb.api.OutputTag;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.state.BlobState;
-import dev.ebb.api.state.StatePrefetcher;
 import dev.ebb.api.state.ValueState;
 import dev.ebb.examples.fleet.event.Candidate;
 import dev.ebb.examples.fleet.event.DriverSample;
@@ -55,18 +54,6 @@ final class DeviationStage implements KeyedProcessFunction<Integer, Geofenced, D
       case GeofencedPosition geofenced -> processPosition(geofenced, context);
       case LegUpdate(Leg leg) ->
           context.getState(LEGS).put(leg.number(), leg.points().toByteArray());
-    }
-  }
-
-  @Override
-  public void prefetchState(Geofenced event, StatePrefetcher prefetcher) {
-    if (event instanceof GeofencedPosition geofenced) {
-      int waypoint = geofenced.enriched().position().waypoint();
-      if (isNearEndOfLeg(waypoint)) {
-        prefetcher.prefetch(LEGS, waypoint / Leg.POINT_COUNT + 1, 0);
-      }
-      prefetcher.prefetch(
-          LEGS, waypoint / Leg.POINT_COUNT, findFirstPointIndex(waypoint) * POINT_BYTES);
     }
   }
 

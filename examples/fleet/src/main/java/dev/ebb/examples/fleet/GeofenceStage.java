@@ -5,7 +5,6 @@ import static dev.ebb.examples.fleet.event.GeofencedPosition.NO_FENCE;
 import dev.ebb.api.KeyedContext;
 import dev.ebb.api.KeyedProcessFunction;
 import dev.ebb.api.codec.Codecs;
-import dev.ebb.api.state.StatePrefetcher;
 import dev.ebb.api.state.ValueState;
 import dev.ebb.examples.fleet.event.Enriched;
 import dev.ebb.examples.fleet.event.EnrichedPosition;
@@ -14,7 +13,6 @@ import dev.ebb.examples.fleet.event.GeofencedPosition;
 import dev.ebb.examples.fleet.event.LegUpdate;
 import dev.ebb.examples.fleet.geo.Fence;
 import dev.ebb.examples.fleet.geo.FenceIndex;
-import dev.ebb.examples.fleet.geo.FencePrefetcher;
 import dev.ebb.examples.fleet.telemetry.Telemetry.Position;
 
 /** Keyed by truck: detects fence crossings and speeding. */
@@ -24,11 +22,11 @@ final class GeofenceStage implements KeyedProcessFunction<Integer, Enriched, Geo
 
   private final Work work;
 
-  private final FencePrefetcher fencePrefetcher;
+  private final FenceIndex fences;
 
   GeofenceStage(FenceIndex fences, Work work) {
     this.work = work;
-    fencePrefetcher = new FencePrefetcher(fences);
+    this.fences = fences;
   }
 
   @Override
@@ -40,19 +38,12 @@ final class GeofenceStage implements KeyedProcessFunction<Integer, Enriched, Geo
         });
   }
 
-  @Override
-  public void prefetchState(Enriched event, StatePrefetcher prefetcher) {
-    if (event instanceof EnrichedPosition enriched) {
-      fencePrefetcher.addPosition(enriched.position().lat(), enriched.position().lon());
-    }
-  }
-
   private GeofencedPosition applyFences(EnrichedPosition enriched, ValueState<Integer> state) {
     int previousId = state.get();
     work.runRounds();
 
     Position position = enriched.position();
-    Fence fence = fencePrefetcher.findFence(position.lat(), position.lon());
+    Fence fence = fences.findFence(position.lat(), position.lon());
     int limitKmh =
         Math.min(
             enriched.assignment().limitKmh(), fence == null ? Integer.MAX_VALUE : fence.limitKmh());

@@ -5,7 +5,6 @@ import dev.ebb.api.KeyedProcessFunction;
 import dev.ebb.api.OutputTag;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.state.MapState;
-import dev.ebb.api.state.StatePrefetcher;
 import dev.ebb.examples.fleet.event.Candidate;
 import dev.ebb.examples.fleet.event.DriverSample;
 import dev.ebb.examples.fleet.event.DriverSample.Penalty;
@@ -37,13 +36,6 @@ final class ScoringStage implements KeyedProcessFunction<Integer, DriverSample, 
     }
     work.runRounds();
     context.emit(Rollup.ofSample(sample));
-  }
-
-  @Override
-  public void prefetchState(DriverSample sample, StatePrefetcher prefetcher) {
-    if (sample.penalty() != null) {
-      prefetcher.prefetch(POINTS_BY_DAY, sample.penalty().incident().getDay());
-    }
   }
 
   private static void addPenalty(Penalty penalty, KeyedContext<Integer, Rollup> context) {

@@ -1,8 +1,12 @@
 package dev.ebb.examples.fleet.event;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.ebb.api.Format;
 import dev.ebb.api.Message;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
+import dev.ebb.json.Json;
+import java.util.HexFormat;
 
 /**
  * Sums over one region and minute: either a contribution to a row, or the whole row.
@@ -19,6 +23,19 @@ public record Rollup(
     long alerts,
     long checksum) {
   public static final Codec<Rollup> CODEC = Codecs.ofRecord(Rollup.class);
+
+  record Output(
+      int region,
+      long minute,
+      long positions,
+      long meters,
+      @JsonProperty("off_meters") long offMeters,
+      long unrouted,
+      long points,
+      long alerts,
+      String checksum) {}
+
+  private static final Format<Output> FORMAT = Json.createFormat(Output.class);
 
   public static Rollup ofSample(DriverSample sample) {
     boolean isUnrouted = sample.offMeters() == DriverSample.UNROUTED;
@@ -52,16 +69,17 @@ public record Rollup(
   }
 
   public Message toMessage() {
-    return new JsonObject()
-        .put("region", key.region())
-        .put("minute", key.minute())
-        .put("positions", positions)
-        .put("meters", meters)
-        .put("off_meters", offMeters)
-        .put("unrouted", unrouted)
-        .put("points", points)
-        .put("alerts", alerts)
-        .putHex("checksum", checksum)
-        .toMessage(key.region());
+    return FORMAT.toMessage(
+        Integer.toString(key.region()),
+        new Output(
+            key.region(),
+            key.minute(),
+            positions,
+            meters,
+            offMeters,
+            unrouted,
+            points,
+            alerts,
+            HexFormat.of().toHexDigits(checksum)));
   }
 }

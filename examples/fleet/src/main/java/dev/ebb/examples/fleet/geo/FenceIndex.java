@@ -53,13 +53,12 @@ public final class FenceIndex {
     entries.sort(
         Comparator.comparingInt(Entry::bucket).thenComparingInt(entry -> entry.fence.id()));
     entryFences = entries.stream().map(Entry::fence).toArray(Fence[]::new);
-    int[] entryBoxes =
+    boxes =
         Arrays.stream(entryFences)
             .flatMapToInt(
                 fence ->
                     IntStream.of(fence.minLat(), fence.maxLat(), fence.minLon(), fence.maxLon()))
             .toArray();
-    boxes = Arrays.copyOf(entryBoxes, entryBoxes.length + BOX_LENGTH);
     bucketStarts = new int[bucketMask + 2];
     for (Entry entry : entries) {
       bucketStarts[entry.bucket + 1]++;
@@ -72,54 +71,14 @@ public final class FenceIndex {
   /** Returns the fence with the lowest id among those that contain the point. */
   public @Nullable Fence findFence(int lat, int lon) {
     int bucket = getBucketIndex(lat >> cellShift, lon >> cellShift);
-    return findFence(lat, lon, bucketStarts[bucket], bucketStarts[bucket + 1]);
-  }
-
-  /** Like {@link #findFence(int, int)}, with the point's range from {@link #findCandidates}. */
-  @Nullable Fence findFence(int lat, int lon, int start, int end) {
     Fence large = coarserIndex == null ? null : coarserIndex.findFence(lat, lon);
-    for (int index = start; index < end; index++) {
+    for (int index = bucketStarts[bucket]; index < bucketStarts[bucket + 1]; index++) {
       if (isInBox(index * BOX_LENGTH, lat, lon) && entryFences[index].contains(lat, lon)) {
         Fence fence = entryFences[index];
         return large != null && large.id() < fence.id() ? large : fence;
       }
     }
     return large;
-  }
-
-  /**
-   * Sets the range of entries that may contain each of {@code count} points, reads their memory,
-   * and returns a meaningless number. Each level is read in one short loop, so that the waits
-   * overlap.
-   */
-  int findCandidates(int[] lats, int[] lons, int count, int[] starts, int[] ends) {
-    for (int point = 0; point < count; point++) {
-      int bucket = getBucketIndex(lats[point] >> cellShift, lons[point] >> cellShift);
-      starts[point] = bucketStarts[bucket];
-      ends[point] = bucketStarts[bucket + 1];
-    }
-    int sum = 0;
-    for (int point = 0; point < count; point++) {
-      // The last box is padding, so an empty bucket needs no branch.
-      sum += boxes[starts[point] * BOX_LENGTH] + boxes[ends[point] * BOX_LENGTH];
-    }
-    int[] matches = new int[count];
-    int matchCount = 0;
-    for (int point = 0; point < count; point++) {
-      int index = starts[point];
-      while (index < ends[point] && !isInBox(index * BOX_LENGTH, lats[point], lons[point])) {
-        index++;
-      }
-      starts[point] = index;
-      if (index < ends[point]) {
-        matches[matchCount++] = index;
-      }
-    }
-    for (int match = 0; match < matchCount; match++) {
-      int[] ring = entryFences[matches[match]].ring();
-      sum += ring[ring.length - 1];
-    }
-    return sum;
   }
 
   /** Tests the four signs at once, since each of four branches would be unpredictable. */

@@ -62,33 +62,6 @@ class FenceIndexTest {
   }
 
   @Test
-  void prefetchingChangesNoResult() {
-    var index =
-        new FenceIndex(
-            IntStream.rangeClosed(1, 1000)
-                .mapToObj(
-                    id ->
-                        generateFence(
-                            id, generateCoordinate(), generateCoordinate(), generateRadius(id)))
-                .toList());
-    var prefetcher = new FencePrefetcher(index);
-    for (int batch = 0; batch < 100; batch++) {
-      int[] coordinates =
-          IntStream.generate(this::generateCoordinate).limit(random.nextInt(300)).toArray();
-      for (int point = 1; point < coordinates.length; point++) {
-        prefetcher.addPosition(coordinates[point - 1], coordinates[point]);
-      }
-      // As after failed calls, some batches repeat or skip positions.
-      for (int point = 1;
-          point < coordinates.length;
-          point += batch % 2 == 0 ? 1 : random.nextInt(3)) {
-        assertThat(prefetcher.findFence(coordinates[point - 1], coordinates[point]))
-            .isSameAs(index.findFence(coordinates[point - 1], coordinates[point]));
-      }
-    }
-  }
-
-  @Test
   void agreesWithLinearSearchOverMixedSizes() {
     List<Fence> fences =
         IntStream.rangeClosed(1, 1000)

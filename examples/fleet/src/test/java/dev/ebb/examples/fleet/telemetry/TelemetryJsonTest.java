@@ -3,7 +3,9 @@ package dev.ebb.examples.fleet.telemetry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.DecodingException;
 import dev.ebb.examples.fleet.telemetry.Telemetry.Leg;
 import dev.ebb.examples.fleet.telemetry.Telemetry.Position;
 import dev.ebb.examples.fleet.telemetry.Telemetry.Reassignment;
@@ -16,7 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class TelemetryParserTest {
+class TelemetryJsonTest {
   private static final String JSON =
       """
       {"truck":17,"seq":991,"ts":1767225600123,"lat":41.878113,"lon":-87.629799,"speed":87.4,\
@@ -25,10 +27,8 @@ class TelemetryParserTest {
   private static final Position POSITION =
       new Position(17, 991, 1767225600123L, 41_878_113, -87_629_799, 874, 1302);
 
-  private final TelemetryParser parser = new TelemetryParser();
-
   @Test
-  void parsesEachType() throws Exception {
+  void parsesEachType() {
     var points = new byte[2048];
     new Random(1).nextBytes(points);
 
@@ -60,7 +60,7 @@ class TelemetryParserTest {
         "\"truck\":17,\"é\":\"é\"",
         "\"truck\":17,\"\":1,\"last_waypoint\":2"
       })
-  void acceptsEquivalentForms(String truckField) throws Exception {
+  void acceptsEquivalentForms(String truckField) {
     assertThat(parseText(JSON.replace("\"truck\":17", truckField))).isEqualTo(POSITION);
   }
 
@@ -69,33 +69,33 @@ class TelemetryParserTest {
       delimiter = '|',
       textBlock =
           """
-          "truck":17,   |                          | field 'truck' is missing
-          :17,          | :null,                   | field 'truck' must be an integer
-          :17,          | :"17",                   | field 'truck' must be an integer
-          :17,          | :-1,                     | field 'truck' must be an integer
-          :17,          | :17.5,                   | field 'truck' must be an integer
-          :17,          | :17.00000000000000000001,| field 'truck' must be an integer
-          :17,          | :1e999999999,            | field 'truck' must be an integer
-          :17,          | :1e-999999999,           | field 'truck' must be an integer
-          :17,          | :2147483648,             | from 0 to 2147483647
+          "truck":17,   |                          | Missing required creator property 'truck'
+          :17,          | :null,                   | truck
+          :17,          | :"17",                   | truck
+          :17,          | :-1,                     | truck
+          :17,          | :17.5,                   | truck
+          :17,          | :17.00000000000000000001,| truck
+          :17,          | :1e999999999,            | truck
+          :17,          | :1e-999999999,           | truck
+          :17,          | :2147483648,             | out of range
           :991,         | :9007199254740993,       | from 0 to 9007199254740992
           41.878113     | 90.000001                | field 'lat' must be a number from -90 to 90
           -87.629799    | -1e999                   | field 'lon' must be a number
           87.4          | -0.01                    | field 'speed' must be a number
-          "heading":271 | "type":"refuel"          | field 'type' must be position
-          "heading":271 | "type":null              | field 'type' must be a string
-          271           | 0271                     | invalid JSON
-          271           | 271.                     | invalid JSON
-          271           | [1,]                     | invalid JSON
-          1302}         | 1302,}                   | invalid JSON
-          1302}         | 1302                     | invalid JSON
-          1302}         | 1302}x                   | invalid JSON
-          1302}         | 1302}{}                  | continues after the JSON object
+          "heading":271 | "type":"refuel"          | field 'type' must be one of
+          "heading":271 | "type":null              | field 'type' must be one of
+          271           | 0271                     | malformed
+          271           | 271.                     | malformed
+          271           | [1,]                     | malformed
+          1302}         | 1302,}                   | malformed
+          1302}         | 1302                     | malformed
+          1302}         | 1302}x                   | malformed
+          1302}         | 1302}{}                  | Trailing token
           {             | [{                       | not a JSON object
           """)
   void rejectsWithCause(String target, String replacement, String expectedMessage) {
     assertThatThrownBy(() -> parseText(JSON.replace(target, Objects.toString(replacement, ""))))
-        .isInstanceOf(InvalidTelemetryException.class)
+        .isInstanceOf(DecodingException.class)
         .hasMessageContaining(expectedMessage);
   }
 
@@ -103,23 +103,27 @@ class TelemetryParserTest {
   void rejectsShortLegAndAbsentValueAndInvalidUtf8() {
     assertThatThrownBy(() -> parseText(formatLeg(new byte[2040])))
         .hasMessage("field 'points' has 2040 bytes, expected 2048");
-    assertThatThrownBy(() -> parser.parseTelemetry(null)).hasMessage("the record has no value");
+    assertThatThrownBy(() -> parseTelemetry(null)).hasMessage("the message has no value");
     byte[] latin1 = JSON.replace("heading", "é").getBytes(StandardCharsets.ISO_8859_1);
-    assertThatThrownBy(() -> parser.parseTelemetry(Bytes.wrap(latin1)))
-        .hasMessage("the value is not valid UTF-8");
+    assertThatThrownBy(() -> parseTelemetry(Bytes.wrap(latin1)))
+        .hasMessageContaining("Invalid UTF-8");
   }
 
   @Test
-  void readsOnlyItsSlice() throws Exception {
+  void readsOnlyItsSlice() {
     byte[] array = ("xx" + JSON + "yy").getBytes(StandardCharsets.UTF_8);
 
-    assertThat(parser.parseTelemetry(new Bytes(array, 2, JSON.length()))).isEqualTo(POSITION);
-    assertThatThrownBy(() -> parser.parseTelemetry(new Bytes(array, 2, JSON.length() - 1)))
-        .isInstanceOf(InvalidTelemetryException.class);
+    assertThat(parseTelemetry(new Bytes(array, 2, JSON.length()))).isEqualTo(POSITION);
+    assertThatThrownBy(() -> parseTelemetry(new Bytes(array, 2, JSON.length() - 1)))
+        .isInstanceOf(DecodingException.class);
   }
 
-  private Telemetry parseText(String json) throws InvalidTelemetryException {
-    return parser.parseTelemetry(Bytes.encodeUtf8(json));
+  private Telemetry parseText(String json) {
+    return parseTelemetry(Bytes.encodeUtf8(json));
+  }
+
+  private static Telemetry parseTelemetry(Bytes json) {
+    return TelemetryJson.FORMAT.readValue(new Message(null, json)).toTelemetry();
   }
 
   private static String formatLeg(byte[] points) {

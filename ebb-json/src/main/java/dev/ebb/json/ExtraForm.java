@@ -1,0 +1,55 @@
+package dev.ebb.json;
+
+import java.lang.invoke.MethodType;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
+import tools.jackson.databind.BeanDescription;
+import tools.jackson.databind.DeserializationConfig;
+import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.deser.ValueDeserializerModifier;
+import tools.jackson.databind.deser.std.DelegatingDeserializer;
+import tools.jackson.databind.module.SimpleModule;
+
+/** Reads one more form of a scalar, and leaves all others to Jackson. */
+final class ExtraForm extends DelegatingDeserializer {
+  private final Function<JsonParser, @Nullable Object> tokenReader;
+
+  private ExtraForm(
+      ValueDeserializer<?> standard, Function<JsonParser, @Nullable Object> tokenReader) {
+    super(standard);
+    this.tokenReader = tokenReader;
+  }
+
+  /** {@code tokenReader} returns null if the current token does not have its form. */
+  static SimpleModule createModule(
+      Class<?> type, Function<JsonParser, @Nullable Object> tokenReader) {
+    var modifier =
+        new ValueDeserializerModifier() {
+          @Override
+          public ValueDeserializer<?> modifyDeserializer(
+              DeserializationConfig config,
+              BeanDescription.Supplier description,
+              ValueDeserializer<?> standard) {
+            Class<?> boxedType =
+                MethodType.methodType(description.getBeanClass()).wrap().returnType();
+            return type.isAssignableFrom(boxedType)
+                ? new ExtraForm(standard, tokenReader)
+                : standard;
+          }
+        };
+    return new SimpleModule(type.getName()).setDeserializerModifier(modifier);
+  }
+
+  @Override
+  protected ValueDeserializer<?> newDelegatingInstance(ValueDeserializer<?> standard) {
+    return new ExtraForm(standard, tokenReader);
+  }
+
+  @Override
+  public Object deserialize(JsonParser parser, DeserializationContext context) {
+    Object value = tokenReader.apply(parser);
+    return value != null ? value : super.deserialize(parser, context);
+  }
+}

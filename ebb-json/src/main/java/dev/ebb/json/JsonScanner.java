@@ -1,0 +1,302 @@
+package dev.ebb.json;
+
+import dev.ebb.api.codec.Bytes;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.math.BigDecimal;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.stream.LongStream;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.io.NumberInput;
+import tools.jackson.core.json.JsonFactory;
+
+/**
+ * Reads the tokens of one document, eight bytes at a time. It accepts only valid JSON, and reports
+ * no error: after anything unexpected it returns arbitrary values, and {@link #isAtEnd} is false.
+ *
+ * <p>A word may reach past the document. The position then does too, which counts as a failure.
+ */
+final class JsonScanner {
+  private static final VarHandle WORD =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final JsonFactory FACTORY = new JsonFactory();
+  private static final long EACH_BYTE = 0x0101010101010101L;
+  private static final long HIGH_BITS = 0x80 * EACH_BYTE;
+  private static final int END = Integer.MAX_VALUE;
+  private static final int MAX_LONG_DIGITS = 18;
+  private static final int MAX_EXACT_DOUBLE_DIGITS = 15;
+  private static final int MAX_NUMBER_LENGTH = 64;
+  private static final int MAX_SKIPPED_DEPTH = 32;
+  private static final int MAX_NAME_LENGTH = 256;
+  private static final char REPLACEMENT_CHARACTER = 0xFFFD;
+  private static final long[] POWERS_OF_TEN =
+      LongStream.iterate(1, power -> power * 10).limit(MAX_LONG_DIGITS).toArray();
+
+  private final byte[] input;
+  private final int limit;
+  private int position;
+  private boolean hasFailed;
+
+  JsonScanner(Bytes json) {
+    input = json.array();
+    position = json.offset();
+    limit = position + json.length();
+  }
+
+  /** Returns whether the whole document was read without a failure. */
+  boolean isAtEnd() {
+    return peekToken() == END && position == limit && !hasFailed;
+  }
+
+  boolean hasFailed() {
+    return hasFailed;
+  }
+
+  /** Fails unless {@code condition} holds. */
+  void require(boolean condition) {
+    if (!condition) {
+      hasFailed = true;
+      position = limit;
+    }
+  }
+
+  int getPosition() {
+    return position;
+  }
+
+  void skipBytes(int byteCount) {
+    position += byteCount;
+  }
+
+  /** Skips white space, and returns the next byte without consuming it. */
+  int peekToken() {
+    int next = peekByte();
+    while (next <= ' ' && (next == ' ' || next == '\n' || next == '\r' || next == '\t')) {
+      position++;
+      next = peekByte();
+    }
+    return next;
+  }
+
+  boolean tryConsume(char token) {
+    if (peekToken() != token) {
+      return false;
+    }
+    position++;
+    return true;
+  }
+
+  boolean tryConsume(String literal) {
+    for (int index = 0; index < literal.length(); index++) {
+      if (position + index >= limit || input[position + index] != literal.charAt(index)) {
+        return false;
+      }
+    }
+    position += literal.length();
+    return true;
+  }
+
+  boolean readBoolean() {
+    boolean value = tryConsume("true");
+    require(value || tryConsume("false"));
+    return value;
+  }
+
+  /** Leaves a fraction or an exponent unread, so that the next token fails. */
+  long readLong() {
+    boolean isNegative = tryConsumeByte('-');
+    int start = position;
+    long digits = readIntegerPart();
+    require(position - start <= MAX_LONG_DIGITS);
+    return isNegative ? -digits : digits;
+  }
+
+  int readInt() {
+    long value = readLong();
+    require(value == (int) value);
+    return (int) value;
+  }
+
+  double readDouble() {
+    int start = position;
+    boolean isNegative = tryConsumeByte('-');
+    long digits = readIntegerPart();
+    int fractionLength = 0;
+    if (tryConsumeByte('.')) {
+      int fractionStart = position;
+      digits = appendDigits(digits);
+      fractionLength = position - fractionStart;
+    }
+    if ((peekByte() | ' ') == 'e' || position - start > MAX_EXACT_DOUBLE_DIGITS || hasFailed) {
+      return finishLongNumber(start);
+    }
+    require(digits != 0 || fractionLength > 0 || !isNegative); // Jackson takes -0 for an integer.
+    // Both operands are exact doubles, so the quotient is correctly rounded.
+    double magnitude = (double) digits / (double) POWERS_OF_TEN[fractionLength];
+    return isNegative ? -magnitude : magnitude;
+  }
+
+  BigDecimal readDecimal() {
+    int start = position;
+    readDouble();
+    return hasFailed ? BigDecimal.ZERO : new BigDecimal(decodeRange(start, position));
+  }
+
+  String readString() {
+    require(tryConsume('"'));
+    int start = position;
+    boolean hasEscape = false;
+    for (skipPlainCharacters(); peekByte() == '\\'; skipPlainCharacters()) {
+      hasEscape = true;
+      position += 2;
+    }
+    require(tryConsumeByte('"'));
+    if (hasFailed) {
+      return "";
+    }
+    String text = decodeRange(start, position - 1);
+    require(text.indexOf(REPLACEMENT_CHARACTER) < 0);
+    if (!hasEscape) {
+      return text;
+    }
+    try (JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), '"' + text + '"')) {
+      return parser.nextStringValue();
+    }
+  }
+
+  /** Reads a name and its colon. Jackson has other rules for escapes in names than in strings. */
+  String readName() {
+    String name = readString();
+    require(name.length() <= MAX_NAME_LENGTH && tryConsume(':'));
+    for (int index = 0; index < name.length(); index++) {
+      require(!Character.isSurrogate(name.charAt(index)));
+    }
+    return name;
+  }
+
+  void skipValue() {
+    skipValue(0);
+  }
+
+  /** Returns eight bytes. Those past the array are zero. */
+  long getWord(int index) {
+    return index <= input.length - Long.BYTES ? (long) WORD.get(input, index) : getLastWord(index);
+  }
+
+  private void skipValue(int depth) {
+    switch (peekToken()) {
+      case '"' -> readString();
+      case 't', 'f' -> readBoolean();
+      case 'n' -> require(tryConsume("null"));
+      case '{' -> skipContainer('}', depth + 1);
+      case '[' -> skipContainer(']', depth + 1);
+      default -> readDouble();
+    }
+  }
+
+  private void skipContainer(char closer, int depth) {
+    position++;
+    require(depth <= MAX_SKIPPED_DEPTH);
+    if (tryConsume(closer)) {
+      return;
+    }
+    do {
+      if (closer == '}') {
+        readName();
+      }
+      skipValue(depth);
+    } while (tryConsume(','));
+    require(tryConsume(closer));
+  }
+
+  /** Advances to the next quote, backslash or control character. */
+  private void skipPlainCharacters() {
+    for (; position < limit; position += Long.BYTES) {
+      long word = getWord(position);
+      long borrows =
+          ((word ^ ('"' * EACH_BYTE)) - EACH_BYTE)
+              | ((word ^ ('\\' * EACH_BYTE)) - EACH_BYTE)
+              | (word - ' ' * EACH_BYTE);
+      long matches = borrows & ~word & HIGH_BITS;
+      if (matches != 0) {
+        position += Long.numberOfTrailingZeros(matches) >>> 3;
+        return;
+      }
+    }
+  }
+
+  private long readIntegerPart() {
+    int start = position;
+    long digits = appendDigits(0);
+    require(position <= start + 1 || input[start] != '0');
+    return digits;
+  }
+
+  /**
+   * Reads one or more digits, and returns the number that they form after {@code prefix}. A loop
+   * over single digits would mispredict its end for every number whose length varies.
+   */
+  private long appendDigits(long prefix) {
+    long value = prefix;
+    int index = position;
+    long word = getWord(index) ^ ('0' * EACH_BYTE);
+    while (findNonDigits(word) == 0) {
+      value = value * 100_000_000 + convertDigits(word);
+      index += Long.BYTES;
+      word = getWord(index) ^ ('0' * EACH_BYTE);
+    }
+    int count = Long.numberOfTrailingZeros(findNonDigits(word)) >>> 3;
+    boolean hasDigit = index + count > position;
+    position = index + count;
+    require(hasDigit);
+    return value * POWERS_OF_TEN[count]
+        + convertDigits(word << Byte.SIZE << (Byte.SIZE * (Long.BYTES - 1 - count)));
+  }
+
+  private static long findNonDigits(long word) {
+    return ((word + (0x80 - 10) * EACH_BYTE) | word) & HIGH_BITS;
+  }
+
+  /** Sums neighboring digits, then pairs, then groups of four. */
+  private static long convertDigits(long digits) {
+    long word = (digits * (1 + (10 << 8))) >>> 8;
+    word = ((word & 0x00FF00FF00FF00FFL) * (1 + (100 << 16))) >>> 16;
+    return ((word & 0x0000FFFF0000FFFFL) * (1 + (10_000L << 32))) >>> 32;
+  }
+
+  /** Reads the exponent, if any, and converts the number from its text. */
+  private double finishLongNumber(int start) {
+    if (tryConsumeByte('e') || tryConsumeByte('E')) {
+      position += peekByte() == '+' || peekByte() == '-' ? 1 : 0;
+      appendDigits(0);
+    }
+    require(position - start <= MAX_NUMBER_LENGTH);
+    return hasFailed
+        ? 0
+        : NumberInput.parseDouble(decodeRange(start, position), /* useFastParser= */ true);
+  }
+
+  private String decodeRange(int start, int end) {
+    return new String(input, start, end - start, StandardCharsets.UTF_8);
+  }
+
+  private boolean tryConsumeByte(char expected) {
+    boolean isNext = peekByte() == expected;
+    position += isNext ? 1 : 0;
+    return isNext;
+  }
+
+  private int peekByte() {
+    return position < limit ? input[position] : END;
+  }
+
+  private long getLastWord(int index) {
+    long word = 0;
+    for (int offset = input.length - 1; offset >= index; offset--) {
+      word = (word << Byte.SIZE) | (input[offset] & 0xFF);
+    }
+    return word;
+  }
+}

@@ -1,0 +1,94 @@
+package dev.ebb.json;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The bytes that have lately preceded each value of an object, such as {@code ,"seq":}. A producer
+ * repeats its layout, so comparing these nearly always replaces reading and looking up a name.
+ * Threads may share an instance without locks, since its entries are immutable.
+ */
+final class MemberCache {
+  private static final int MAX_MEMBER_COUNT = 64;
+  private static final int ENTRIES_PER_MEMBER = 4;
+  private static final int PART_BYTES = 2 * Long.BYTES;
+
+  /** Two masked words, and then {@code rest} if {@code length} exceeds them. */
+  private record Entry(
+      long low,
+      long lowMask,
+      long high,
+      long highMask,
+      @Nullable Entry rest,
+      int length,
+      Field field) {
+    static Entry ofRange(JsonScanner scanner, int start, int length, Field field) {
+      return new Entry(
+          scanner.getWord(start),
+          createMask(length),
+          scanner.getWord(start + Long.BYTES),
+          createMask(Math.max(length - Long.BYTES, 0)),
+          length > PART_BYTES
+              ? ofRange(scanner, start + PART_BYTES, length - PART_BYTES, field)
+              : null,
+          length,
+          field);
+    }
+
+    boolean matchesPart(JsonScanner scanner, int start) {
+      return (((scanner.getWord(start) ^ low) & lowMask)
+              | ((scanner.getWord(start + Long.BYTES) ^ high) & highMask))
+          == 0;
+    }
+
+    boolean matches(JsonScanner scanner, int start) {
+      return matchesPart(scanner, start)
+          && (rest == null || rest.matches(scanner, start + PART_BYTES));
+    }
+  }
+
+  private final @Nullable Entry[] entries = new Entry[MAX_MEMBER_COUNT * ENTRIES_PER_MEMBER];
+
+  /** Consumes the bytes up to the member's value if they are cached, and else returns null. */
+  @Nullable Field tryConsume(JsonScanner scanner, int memberIndex) {
+    int firstSlot = getFirstSlot(memberIndex);
+    Entry entry = entries[firstSlot];
+    if (entry == null || !entry.matches(scanner, scanner.getPosition())) {
+      return tryConsumeOlder(scanner, firstSlot);
+    }
+    scanner.skipBytes(entry.length);
+    return entry.field;
+  }
+
+  /** Caches the bytes from {@code start} to the scanner's position. */
+  void addEntry(JsonScanner scanner, int memberIndex, int start, Field field) {
+    insertFirst(
+        Entry.ofRange(scanner, start, scanner.getPosition() - start, field),
+        getFirstSlot(memberIndex),
+        ENTRIES_PER_MEMBER - 1);
+  }
+
+  private @Nullable Field tryConsumeOlder(JsonScanner scanner, int firstSlot) {
+    for (int age = 1; age < ENTRIES_PER_MEMBER; age++) {
+      Entry entry = entries[firstSlot + age];
+      if (entry != null && entry.matches(scanner, scanner.getPosition())) {
+        insertFirst(entry, firstSlot, age);
+        scanner.skipBytes(entry.length);
+        return entry.field;
+      }
+    }
+    return null;
+  }
+
+  private void insertFirst(Entry entry, int firstSlot, int shiftedCount) {
+    System.arraycopy(entries, firstSlot, entries, firstSlot + 1, shiftedCount);
+    entries[firstSlot] = entry;
+  }
+
+  private static int getFirstSlot(int memberIndex) {
+    return Math.min(memberIndex, MAX_MEMBER_COUNT - 1) * ENTRIES_PER_MEMBER;
+  }
+
+  private static long createMask(int byteCount) {
+    return byteCount >= Long.BYTES ? -1 : ~(-1L << (byteCount * Byte.SIZE));
+  }
+}
