@@ -48,6 +48,10 @@ public interface TaskStore extends AutoCloseable {
 
   KeyBatch createKeyBatch();
 
+  default AccessHistory createAccessHistory() {
+    return AccessHistory.NONE;
+  }
+
   /** Starts to bring {@code key} into the cache, without waiting. A hint only. */
   void preload(Encoder key);
 

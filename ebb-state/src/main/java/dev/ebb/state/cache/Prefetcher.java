@@ -18,8 +18,6 @@ final class Prefetcher {
   private final int[] hintedOffsets = new int[CAPACITY];
   private final long[] hintedEntries = new long[CAPACITY];
   private int hintCount;
-  private int loadedCount;
-  private int nextLoadedIndex;
 
   /** Keeps the compiler from removing the loads. */
   @SuppressWarnings("UnusedVariable")
@@ -27,11 +25,15 @@ final class Prefetcher {
 
   /** Adds the entry of {@code key}, and the line of it that holds {@code valueOffset}. */
   void addHint(HashIndex index, Encoder key, int valueOffset) {
+    addHint(index, index.computeHash(key), Math.clamp(valueOffset, 0, Integer.MAX_VALUE / 2) + key.getSize());
+  }
+
+  void addHint(HashIndex index, long hash, int offsetFromKey) {
     if (hintCount == CAPACITY) {
       loadHints(index);
     }
-    hintedHashes[hintCount] = index.computeHash(key);
-    hintedOffsets[hintCount++] = Math.clamp(valueOffset, 0, Integer.MAX_VALUE / 2) + key.getSize();
+    hintedHashes[hintCount] = hash;
+    hintedOffsets[hintCount++] = offsetFromKey;
   }
 
   /** Loads two lines from each hinted offset on, without leaving the entry. */
@@ -49,30 +51,7 @@ final class Prefetcher {
       }
     }
     checksum += sum;
-    loadedCount = hintCount;
-    nextLoadedIndex = 0;
     hintCount = 0;
-  }
-
-  /**
-   * Returns the entry of {@code key} if it is the next one that {@link #loadHints} has found, and
-   * else {@link CacheEntry#NONE}. Reads usually follow the order of their hints.
-   */
-  long takeHintedEntry(Encoder key) {
-    while (nextLoadedIndex < loadedCount && hintedEntries[nextLoadedIndex] == CacheEntry.NONE) {
-      nextLoadedIndex++;
-    }
-    if (nextLoadedIndex >= loadedCount
-        || !CacheEntry.hasKey(hintedEntries[nextLoadedIndex], key.getArray(), 0, key.getSize())) {
-      return CacheEntry.NONE;
-    }
-    long entry = hintedEntries[nextLoadedIndex++];
-    return CacheEntry.isDead(entry) ? CacheEntry.NONE : entry;
-  }
-
-  /** Call it when a page is freed, since the found entries may have been in it. */
-  void forgetHintedEntries() {
-    loadedCount = 0;
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.ebb.state.cache;
 
+import dev.ebb.state.AccessHistory;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.Encoder;
@@ -35,8 +36,7 @@ public final class TaskCache {
 
   /** Returns the entry of {@code key} and counts the access, or returns {@link CacheEntry#NONE}. */
   public long find(Encoder key) {
-    long hinted = prefetcher.takeHintedEntry(key);
-    long entry = hinted != CacheEntry.NONE ? hinted : index.find(key);
+    long entry = index.find(key);
     if (entry != CacheEntry.NONE) {
       recordAccess(entry);
     }
@@ -45,6 +45,10 @@ public final class TaskCache {
 
   public EntryHandles createHandles() {
     return new EntryHandles(this, index, prefetcher);
+  }
+
+  public AccessHistory createAccessHistory() {
+    return new HintTable(index, prefetcher);
   }
 
   public void addPrefetch(Encoder key, int valueOffset) {
@@ -222,7 +226,6 @@ public final class TaskCache {
 
   private void invalidateAddresses() {
     freedPageCount++;
-    prefetcher.forgetHintedEntries();
   }
 
   private boolean isSurvivor(long entry) {

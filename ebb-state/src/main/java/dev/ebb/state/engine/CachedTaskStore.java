@@ -1,5 +1,6 @@
 package dev.ebb.state.engine;
 
+import dev.ebb.state.AccessHistory;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.state.KeyBatch;
@@ -113,6 +114,11 @@ final class CachedTaskStore implements TaskStore {
   @Override
   public void runPrefetches() {
     cache.runPrefetches();
+  }
+
+  @Override
+  public AccessHistory createAccessHistory() {
+    return cache.createAccessHistory();
   }
 
   @Override

@@ -1,5 +1,9 @@
 package dev.ebb.worker.keyed;
 
+import java.util.function.IntUnaryOperator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import dev.ebb.state.AccessHistory;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
@@ -20,6 +24,7 @@ public final class StageState implements StatePrefetcher {
   private final Object[] recentHandles = new Object[16];
 
   private int recentHandleCount;
+  private final Map<Integer, AccessHistory> historiesByTable = new LinkedHashMap<>();
 
   public StageState(TaskState state, String stageName, BatchKeys keys, StateExpiry expiry) {
     this.state = state;
@@ -62,6 +67,11 @@ public final class StageState implements StatePrefetcher {
       }
     }
     return false;
+  }
+
+  /** Hints at the map and blob entries that the keys with the given hash codes have last read. */
+  public void prefetchRecentEntries(int keyCount, IntUnaryOperator hashCodes) {
+    historiesByTable.values().forEach(history -> history.prefetchEntries(keyCount, hashCodes));
   }
 
   /** Hints at the current key's entries in those states. */
@@ -112,7 +122,7 @@ public final class StageState implements StatePrefetcher {
     checkKeyCodec("map", descriptor.name(), descriptor.keyCodec());
     var stored =
         new StoredMap<>(
-            openTable("map", descriptor.name()),
+            openPredictedTable("map", descriptor.name()),
             descriptor.keyCodec(),
             addTag("map", descriptor.name(), descriptor.valueCodec()));
     Duration ttl = descriptor.ttl();
@@ -138,7 +148,7 @@ public final class StageState implements StatePrefetcher {
 
   private <M> BlobState<M> createHandle(BlobState.Descriptor<M> descriptor) {
     checkKeyCodec("blob", descriptor.name(), descriptor.nameCodec());
-    var stored = new StoredBlobs<>(openTable("blob", descriptor.name()), descriptor.nameCodec());
+    var stored = new StoredBlobs<>(openPredictedTable("blob", descriptor.name()), descriptor.nameCodec());
     Duration ttl = descriptor.ttl();
     return ttl == null
         ? stored
@@ -162,6 +172,11 @@ public final class StageState implements StatePrefetcher {
 
   private String getTableName(String kind, String stateName) {
     return kind + '/' + stageName + '/' + stateName;
+  }
+
+  private KeyedTable openPredictedTable(String kind, String stateName) {
+    int table = state.openTable(getTableName(kind, stateName));
+    return new KeyedTable(state, table, keys, historiesByTable.computeIfAbsent(table, _ -> state.getStore().createAccessHistory()));
   }
 
   private KeyedTable openTable(String kind, String stateName) {

@@ -17,7 +17,7 @@ record StoredBlobs<M>(KeyedTable table, Codec<M> nameCodec) implements BlobState
     if (offset < 0) {
       throw new IllegalArgumentException("offset must not be negative, but is " + offset);
     }
-    return select(name).read(offset, target, length);
+    return table.selectAndRecord(0, nameCodec, name, offset).read(offset, target, length);
   }
 
   @Override

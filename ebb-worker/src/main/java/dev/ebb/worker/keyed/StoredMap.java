@@ -43,13 +43,13 @@ final class StoredMap<M, V> implements MapState<M, V> {
 
   @Override
   public @Nullable V get(M mapKey) {
-    Mapping<V> mapping = selectMapping(mapKey).get(mappingCodec);
+    Mapping<V> mapping = findMapping(mapKey);
     return mapping == null ? null : mapping.value;
   }
 
   @Override
   public void put(M mapKey, V value) {
-    Mapping<V> previous = selectMapping(mapKey).get(mappingCodec);
+    Mapping<V> previous = findMapping(mapKey);
     int slot = previous == null ? size() : previous.slot;
     selectMapping(mapKey).put(mappingCodec, new Mapping<>(slot, value));
     if (previous == null) {
@@ -96,6 +96,10 @@ final class StoredMap<M, V> implements MapState<M, V> {
       selectSlot(slot).remove();
     }
     setSize(0);
+  }
+
+  private @Nullable Mapping<V> findMapping(M mapKey) {
+    return table.selectAndRecord(MAPPINGS, keyCodec, mapKey, 0).get(mappingCodec);
   }
 
   private void setSize(int size) {
