@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -83,10 +84,9 @@ final class DirectReaders {
         yield new RecordReader(fields, fields.size(), null, Map.of(), variant, new MemberCache());
       }
       case Class<?> enumType when enumType.isEnum() -> deriveEnumReader(enumType);
-      case Class<?> scalar
-          when SCALAR_READERS.get(methodType(scalar).wrap().returnType())
-              instanceof ValueReader reader ->
-          reader;
+      case Class<?> scalar ->
+          Optional.ofNullable(SCALAR_READERS.get(methodType(scalar).wrap().returnType()))
+              .orElseThrow(UnsupportedTypeException::new);
       default -> throw new UnsupportedTypeException();
     };
   }

@@ -23,7 +23,7 @@ final class JsonScanner {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final JsonFactory FACTORY = new JsonFactory();
   private static final long EACH_BYTE = 0x0101010101010101L;
-  private static final long HIGH_BITS = 0x80 * EACH_BYTE;
+  private static final long HIGH_BITS = EACH_BYTE << 7;
   private static final int END = Integer.MAX_VALUE;
   private static final int MAX_LONG_DIGITS = 18;
   private static final int MAX_EXACT_DOUBLE_DIGITS = 15;
@@ -106,11 +106,13 @@ final class JsonScanner {
 
   /** Leaves a fraction or an exponent unread, so that the next token fails. */
   long readLong() {
-    boolean isNegative = tryConsumeByte('-');
-    int start = position;
-    long digits = readIntegerPart();
-    require(position - start <= MAX_LONG_DIGITS);
-    return isNegative ? -digits : digits;
+    long word = getDigitWord(position);
+    int count = countDigits(word);
+    if (isShortInteger(word, count)) {
+      position += count;
+      return convertDigits(word, count);
+    }
+    return readAnyLong();
   }
 
   int readInt() {
@@ -120,6 +122,35 @@ final class JsonScanner {
   }
 
   double readDouble() {
+    boolean isNegative = peekByte() == '-';
+    int start = isNegative ? position + 1 : position;
+    long integer = getDigitWord(start);
+    int integerLength = countDigits(integer);
+    int fractionStart = start + integerLength + 1;
+    long fraction = getDigitWord(fractionStart);
+    int fractionLength = countDigits(fraction);
+    if (!isShortInteger(integer, integerLength)
+        || getCharacter(integer, integerLength) != '.'
+        || fractionLength % Long.BYTES == 0
+        || (getCharacter(fraction, fractionLength) | ' ') == 'e') {
+      return readAnyDouble();
+    }
+    position = fractionStart + fractionLength;
+    long scale = POWERS_OF_TEN[fractionLength];
+    return divide(
+        convertDigits(integer, integerLength) * scale + convertDigits(fraction, fractionLength),
+        isNegative ? -scale : scale);
+  }
+
+  private long readAnyLong() {
+    boolean isNegative = tryConsumeByte('-');
+    int start = position;
+    long digits = readIntegerPart();
+    require(position - start <= MAX_LONG_DIGITS);
+    return isNegative ? -digits : digits;
+  }
+
+  private double readAnyDouble() {
     int start = position;
     boolean isNegative = tryConsumeByte('-');
     long digits = readIntegerPart();
@@ -133,9 +164,13 @@ final class JsonScanner {
       return finishLongNumber(start);
     }
     require(digits != 0 || fractionLength > 0 || !isNegative); // Jackson takes -0 for an integer.
-    // Both operands are exact doubles, so the quotient is correctly rounded.
-    double magnitude = (double) digits / (double) POWERS_OF_TEN[fractionLength];
-    return isNegative ? -magnitude : magnitude;
+    long scale = POWERS_OF_TEN[fractionLength];
+    return divide(digits, isNegative ? -scale : scale);
+  }
+
+  /** Both operands are exact as doubles, so the quotient is correctly rounded. */
+  private static double divide(long digits, long scale) {
+    return (double) digits / (double) scale;
   }
 
   BigDecimal readDecimal() {
@@ -192,7 +227,7 @@ final class JsonScanner {
       case 'n' -> require(tryConsume("null"));
       case '{' -> skipContainer('}', depth + 1);
       case '[' -> skipContainer(']', depth + 1);
-      default -> readDouble();
+      default -> readAnyDouble();
     }
   }
 
@@ -241,27 +276,41 @@ final class JsonScanner {
   private long appendDigits(long prefix) {
     long value = prefix;
     int index = position;
-    long word = getWord(index) ^ ('0' * EACH_BYTE);
-    while (findNonDigits(word) == 0) {
-      value = value * 100_000_000 + convertDigits(word);
+    long word = getDigitWord(index);
+    while (countDigits(word) == Long.BYTES) {
+      value = value * 100_000_000 + convertDigits(word, Long.BYTES);
       index += Long.BYTES;
-      word = getWord(index) ^ ('0' * EACH_BYTE);
+      word = getDigitWord(index);
     }
-    int count = Long.numberOfTrailingZeros(findNonDigits(word)) >>> 3;
+    int count = countDigits(word);
     boolean hasDigit = index + count > position;
     position = index + count;
     require(hasDigit);
-    return value * POWERS_OF_TEN[count]
-        + convertDigits(word << Byte.SIZE << (Byte.SIZE * (Long.BYTES - 1 - count)));
+    return count == 0 ? value : value * POWERS_OF_TEN[count] + convertDigits(word, count);
   }
 
-  private static long findNonDigits(long word) {
-    return ((word + (0x80 - 10) * EACH_BYTE) | word) & HIGH_BITS;
+  /** Returns a word in which each digit is its value. */
+  private long getDigitWord(int index) {
+    return getWord(index) ^ ('0' * EACH_BYTE);
   }
 
-  /** Sums neighboring digits, then pairs, then groups of four. */
-  private static long convertDigits(long digits) {
-    long word = (digits * (1 + (10 << 8))) >>> 8;
+  private static int getCharacter(long digitWord, int index) {
+    return (byte) (digitWord >>> (Byte.SIZE * index)) ^ '0';
+  }
+
+  private static int countDigits(long digitWord) {
+    return Long.numberOfTrailingZeros(
+            ((digitWord + (0x80 - 10) * EACH_BYTE) | digitWord) & HIGH_BITS)
+        >>> 3;
+  }
+
+  private static boolean isShortInteger(long digitWord, int count) {
+    return (count & (Long.BYTES - 1)) != 0 && ((byte) digitWord != 0 || count == 1);
+  }
+
+  /** Sums neighbors among the first {@code count} digits, then pairs, then groups of four. */
+  private static long convertDigits(long digitWord, int count) {
+    long word = ((digitWord << (Long.SIZE - Byte.SIZE * count)) * (1 + (10 << 8))) >>> 8;
     word = ((word & 0x00FF00FF00FF00FFL) * (1 + (100 << 16))) >>> 16;
     return ((word & 0x0000FFFF0000FFFFL) * (1 + (10_000L << 32))) >>> 32;
   }

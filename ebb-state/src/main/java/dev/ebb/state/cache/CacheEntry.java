@@ -169,7 +169,13 @@ public final class CacheEntry {
   }
 
   private static void append(long address, int length, Encoder target) {
-    int offset = target.extend(length);
-    NativeMemory.read(address, target.getArray(), offset, length);
+    if (length <= NativeMemory.LINE_BYTES) {
+      int offset = target.extend(NativeMemory.LINE_BYTES);
+      NativeMemory.readLine(address, target.getArray(), offset);
+      target.truncate(offset + length);
+    } else {
+      int offset = target.extend(length);
+      NativeMemory.read(address, target.getArray(), offset, length);
+    }
   }
 }

@@ -21,7 +21,8 @@ final class HintTable implements AccessHistory {
   private static final int OFFSET_UNIT_BYTES = 16;
   private static final int MAX_OFFSET_UNITS = (1 << 13) - 1;
   private static final long FINGERPRINT_MASK = -1L << 48;
-  private static final long HASH_MASK = ~(FINGERPRINT_MASK | ((long) MAX_OFFSET_UNITS << OFFSET_SHIFT));
+  private static final long HASH_MASK =
+      ~(FINGERPRINT_MASK | ((long) MAX_OFFSET_UNITS << OFFSET_SHIFT));
   private static final int BUCKET_SLOTS = 4;
   private static final int MIN_SLOT_COUNT = 64;
   private static final int MAX_SLOT_COUNT = 1 << 17;
@@ -56,8 +57,12 @@ final class HintTable implements AccessHistory {
       return;
     }
     long owner = KeyHash.mix(ownerHash);
-    long offsetUnits = Math.min(((long) valueOffset + key.getSize()) / OFFSET_UNIT_BYTES, MAX_OFFSET_UNITS);
-    long slot = (owner & FINGERPRINT_MASK) | (index.computeHash(key) & HASH_MASK) | (offsetUnits << OFFSET_SHIFT);
+    long offsetUnits =
+        Math.min(((long) valueOffset + key.getSize()) / OFFSET_UNIT_BYTES, MAX_OFFSET_UNITS);
+    long slot =
+        (owner & FINGERPRINT_MASK)
+            | (index.computeHash(key) & HASH_MASK)
+            | (offsetUnits << OFFSET_SHIFT);
     int position = findSlot(owner);
     if (position < 0) {
       insertSlot(owner, slot);

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * exhausts the compiler's budget: see {@code journal/cost-per-event.md}.
  */
 final class NativeMemory {
+  static final int LINE_BYTES = Prefetcher.OVERREAD_BYTES;
+
   private static final long ARRAY_BASE = UnsafeApi.arrayBaseOffset(byte[].class);
   private static final boolean IS_LITTLE_ENDIAN =
       ByteOrder.nativeOrder().equals(ByteOrder.LITTLE_ENDIAN);
@@ -74,6 +76,17 @@ final class NativeMemory {
   static void read(long address, byte[] target, int offset, int length) {
     Objects.checkFromIndexSize(offset, length, target.length);
     copyRange(null, address, target, ARRAY_BASE + offset, length);
+  }
+
+  /**
+   * Copies {@link #LINE_BYTES}, which may reach past an allocation. Unlike those of {@link #read},
+   * its words do not overlap, so the CPU can forward them to the loads that follow.
+   */
+  static void readLine(long address, byte[] target, int offset) {
+    Objects.checkFromIndexSize(offset, LINE_BYTES, target.length);
+    for (int index = 0; index < LINE_BYTES; index += Long.BYTES) {
+      UnsafeApi.putLong(target, ARRAY_BASE + offset + index, UnsafeApi.getLong(address + index));
+    }
   }
 
   static void write(long address, byte[] source, int offset, int length) {

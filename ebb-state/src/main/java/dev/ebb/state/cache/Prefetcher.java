@@ -25,7 +25,10 @@ final class Prefetcher {
 
   /** Adds the entry of {@code key}, and the line of it that holds {@code valueOffset}. */
   void addHint(HashIndex index, Encoder key, int valueOffset) {
-    addHint(index, index.computeHash(key), Math.clamp(valueOffset, 0, Integer.MAX_VALUE / 2) + key.getSize());
+    addHint(
+        index,
+        index.computeHash(key),
+        Math.clamp(valueOffset, 0, Integer.MAX_VALUE / 2) + key.getSize());
   }
 
   void addHint(HashIndex index, long hash, int offsetFromKey) {

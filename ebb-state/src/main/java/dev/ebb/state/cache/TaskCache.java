@@ -1,9 +1,9 @@
 package dev.ebb.state.cache;
 
-import dev.ebb.state.AccessHistory;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.state.AccessHistory;
 import dev.ebb.state.format.EntryCursor;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package dev.ebb.state.engine;
 
-import dev.ebb.state.AccessHistory;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.state.AccessHistory;
 import dev.ebb.state.KeyBatch;
 import dev.ebb.state.RunFile;
 import dev.ebb.state.StateExport;

@@ -1,15 +1,14 @@
 package dev.ebb.worker.keyed;
 
-import dev.ebb.state.AccessHistory;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.state.AccessHistory;
 
 /** A table whose entries each belong to a key of the stream. */
 record KeyedTable(TaskState state, int table, BatchKeys keys, AccessHistory history) {
   KeyedTable(TaskState state, int table, BatchKeys keys) {
     this(state, table, keys, AccessHistory.NONE);
   }
-
 
   /** Selects the entry that is named by the current key alone. */
   TaskState select() {
@@ -25,7 +24,8 @@ record KeyedTable(TaskState state, int table, BatchKeys keys, AccessHistory hist
 
   /** Like {@link #select(int, Codec, Object)}, and has the key's next batch prefetch the entry. */
   <N> TaskState selectAndRecord(int section, Codec<N> nameCodec, N name, int valueOffset) {
-    history.recordAccess(keys.getCurrent().hashCode(), encodeKey(section, nameCodec, name), valueOffset);
+    history.recordAccess(
+        keys.getCurrent().hashCode(), encodeKey(section, nameCodec, name), valueOffset);
     return state;
   }
 

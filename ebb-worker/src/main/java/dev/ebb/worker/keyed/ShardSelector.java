@@ -30,7 +30,9 @@ public final class ShardSelector {
   public <K> int computeHash(KeyType<K> keyType, K key) {
     text.clear();
     keyType.textWriter().accept(key, text);
-    return computeMurmur2(text.getArray(), text.getSize()) & Integer.MAX_VALUE;
+    int length = text.getSize();
+    text.extend(Integer.BYTES); // The last bytes are read as a whole word.
+    return computeMurmur2(text.getArray(), length) & Integer.MAX_VALUE;
   }
 
   /** Kafka's own function takes only a whole array, which would cost an allocation per record. */
@@ -42,10 +44,9 @@ public final class ShardSelector {
       hash = (hash * MULTIPLIER) ^ ((word ^ (word >>> 24)) * MULTIPLIER);
     }
     if (index < length) {
-      for (int shift = 0; index < length; index++, shift += Byte.SIZE) {
-        hash ^= (data[index] & 0xFF) << shift;
-      }
-      hash *= MULTIPLIER;
+      hash =
+          (hash ^ ((int) INT.get(data, index) & ~(-1 << (Byte.SIZE * (length - index)))))
+              * MULTIPLIER;
     }
     hash = (hash ^ (hash >>> 13)) * MULTIPLIER;
     return hash ^ (hash >>> 15);

@@ -1,16 +1,16 @@
 package dev.ebb.worker.keyed;
 
-import java.util.function.IntUnaryOperator;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import dev.ebb.state.AccessHistory;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
 import dev.ebb.api.state.StatePrefetcher;
 import dev.ebb.api.state.ValueState;
+import dev.ebb.state.AccessHistory;
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one stage in one task, as seen by the current key. */
@@ -148,7 +148,8 @@ public final class StageState implements StatePrefetcher {
 
   private <M> BlobState<M> createHandle(BlobState.Descriptor<M> descriptor) {
     checkKeyCodec("blob", descriptor.name(), descriptor.nameCodec());
-    var stored = new StoredBlobs<>(openPredictedTable("blob", descriptor.name()), descriptor.nameCodec());
+    var stored =
+        new StoredBlobs<>(openPredictedTable("blob", descriptor.name()), descriptor.nameCodec());
     Duration ttl = descriptor.ttl();
     return ttl == null
         ? stored
@@ -176,7 +177,11 @@ public final class StageState implements StatePrefetcher {
 
   private KeyedTable openPredictedTable(String kind, String stateName) {
     int table = state.openTable(getTableName(kind, stateName));
-    return new KeyedTable(state, table, keys, historiesByTable.computeIfAbsent(table, _ -> state.getStore().createAccessHistory()));
+    return new KeyedTable(
+        state,
+        table,
+        keys,
+        historiesByTable.computeIfAbsent(table, _ -> state.getStore().createAccessHistory()));
   }
 
   private KeyedTable openTable(String kind, String stateName) {

@@ -1,6 +1,5 @@
 package dev.ebb.worker.keyed;
 
-import dev.ebb.state.AccessHistory;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;

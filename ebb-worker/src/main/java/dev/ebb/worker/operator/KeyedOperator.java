@@ -61,7 +61,8 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
   @Override
   void prepareBatch(RecordBatch batch) {
     try {
-      state.prefetchRecentEntries(batch.size(), index -> keys.get(batch.getKeyIndex(index)).hashCode());
+      state.prefetchRecentEntries(
+          batch.size(), index -> keys.get(batch.getKeyIndex(index)).hashCode());
       boolean hasOwnEntries = state.hasOwnEntries();
       for (int index = 0; index < batch.size(); index++) {
         keys.select(batch.getKeyIndex(index));

@@ -47,7 +47,11 @@ public record Fence(
 
   /** Returns whether the point is inside the polygon or on its boundary, in exact arithmetic. */
   public boolean contains(int lat, int lon) {
-    if (locatePoint(ring, lat, lon) == Location.EXTERIOR) {
+    if (lat < minLat
+        || lat > maxLat
+        || lon < minLon
+        || lon > maxLon
+        || locatePoint(ring, lat, lon) == Location.EXTERIOR) {
       return false;
     }
     for (int[] hole : holes) {

@@ -1,10 +1,9 @@
 package dev.ebb.examples.fleet.geo;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,18 +16,22 @@ import org.jspecify.annotations.Nullable;
 public final class FenceIndex {
   private static final int MAX_EXTENT_IN_CELLS = 8;
   private static final int BUCKETS_PER_FENCE = 4;
-  private static final int BOX_LENGTH = 4;
+  private static final int SUBCELL_BITS = 2;
+  private static final int SUBCELL_MASK = (1 << SUBCELL_BITS) - 1;
 
   private record Entry(int bucket, Fence fence) {}
 
-  private final int cellShift;
+  private final int subcellShift;
   private final int bucketMask;
 
   /** The index of each bucket's first entry. A bucket's entries are in the order of their ids. */
   private final int[] bucketStarts;
 
-  /** The bounding box of each entry, so that rejecting one does not load its fence from memory. */
-  private final int[] boxes;
+  /**
+   * For each bucket, a bit for each of a cell's 4 by 4 subcells that a bounding box overlaps. Most
+   * points are in none, and then cost one load from memory.
+   */
+  private final char[] coveredSubcells;
 
   private final Fence[] entryFences;
   private final @Nullable FenceIndex coarserIndex;
@@ -36,13 +39,14 @@ public final class FenceIndex {
   public FenceIndex(List<Fence> fences) {
     int[] extents = fences.stream().mapToInt(Fence::getExtent).sorted().toArray();
     int medianExtent = fences.isEmpty() ? 0 : extents[extents.length / 2];
-    cellShift = Integer.SIZE - Integer.numberOfLeadingZeros(medianExtent);
+    subcellShift = Integer.SIZE - Integer.numberOfLeadingZeros((medianExtent / 2) >> SUBCELL_BITS);
     bucketMask = 2 * Integer.highestOneBit(BUCKETS_PER_FENCE * fences.size() + 1) - 1;
 
+    coveredSubcells = new char[bucketMask + 1];
     var entries = new ArrayList<Entry>();
     var largeFences = new ArrayList<Fence>();
     for (Fence fence : fences) {
-      if (fence.getExtent() >> cellShift < MAX_EXTENT_IN_CELLS) {
+      if (fence.getExtent() >> (subcellShift + SUBCELL_BITS) < MAX_EXTENT_IN_CELLS) {
         addEntries(fence, entries);
       } else {
         largeFences.add(fence);
@@ -53,12 +57,6 @@ public final class FenceIndex {
     entries.sort(
         Comparator.comparingInt(Entry::bucket).thenComparingInt(entry -> entry.fence.id()));
     entryFences = entries.stream().map(Entry::fence).toArray(Fence[]::new);
-    boxes =
-        Arrays.stream(entryFences)
-            .flatMapToInt(
-                fence ->
-                    IntStream.of(fence.minLat(), fence.maxLat(), fence.minLon(), fence.maxLon()))
-            .toArray();
     bucketStarts = new int[bucketMask + 2];
     for (Entry entry : entries) {
       bucketStarts[entry.bucket + 1]++;
@@ -70,38 +68,44 @@ public final class FenceIndex {
 
   /** Returns the fence with the lowest id among those that contain the point. */
   public @Nullable Fence findFence(int lat, int lon) {
-    int bucket = getBucketIndex(lat >> cellShift, lon >> cellShift);
     Fence large = coarserIndex == null ? null : coarserIndex.findFence(lat, lon);
+    int row = lat >> subcellShift;
+    int column = lon >> subcellShift;
+    int bucket = getBucketIndex(row, column);
+    if ((coveredSubcells[bucket] & getSubcellBit(row, column)) == 0) {
+      return large;
+    }
     for (int index = bucketStarts[bucket]; index < bucketStarts[bucket + 1]; index++) {
-      if (isInBox(index * BOX_LENGTH, lat, lon) && entryFences[index].contains(lat, lon)) {
-        Fence fence = entryFences[index];
+      Fence fence = entryFences[index];
+      if (fence.contains(lat, lon)) {
         return large != null && large.id() < fence.id() ? large : fence;
       }
     }
     return large;
   }
 
-  /** Tests the four signs at once, since each of four branches would be unpredictable. */
-  private boolean isInBox(int offset, int lat, int lon) {
-    return ((lat - boxes[offset])
-            | (boxes[offset + 1] - lat)
-            | (lon - boxes[offset + 2])
-            | (boxes[offset + 3] - lon))
-        >= 0;
-  }
-
   private void addEntries(Fence fence, List<Entry> entries) {
-    for (int row = fence.minLat() >> cellShift; row <= fence.maxLat() >> cellShift; row++) {
-      for (int column = fence.minLon() >> cellShift;
-          column <= fence.maxLon() >> cellShift;
+    var buckets = new HashSet<Integer>();
+    for (int row = fence.minLat() >> subcellShift; row <= fence.maxLat() >> subcellShift; row++) {
+      for (int column = fence.minLon() >> subcellShift;
+          column <= fence.maxLon() >> subcellShift;
           column++) {
-        entries.add(new Entry(getBucketIndex(row, column), fence));
+        int bucket = getBucketIndex(row, column);
+        coveredSubcells[bucket] |= getSubcellBit(row, column);
+        buckets.add(bucket);
       }
     }
+    buckets.forEach(bucket -> entries.add(new Entry(bucket, fence)));
+  }
+
+  private static char getSubcellBit(int row, int column) {
+    return (char) (1 << (((row & SUBCELL_MASK) << SUBCELL_BITS) | (column & SUBCELL_MASK)));
   }
 
   /** Adjacent cells of a row get adjacent buckets, and so share cache lines. */
   private int getBucketIndex(int row, int column) {
-    return ((int) ((row * 0x9E3779B97F4A7C15L) >>> Integer.SIZE) + column) & bucketMask;
+    return ((int) (((row >> SUBCELL_BITS) * 0x9E3779B97F4A7C15L) >>> Integer.SIZE)
+            + (column >> SUBCELL_BITS))
+        & bucketMask;
   }
 }
