@@ -82,7 +82,14 @@ final class Leader implements AutoCloseable {
     detector = new FailureDetector(loop, network, membership, proposer, previousLeader);
     slowLinks = new SlowLinkDetector(config.latencyLimit());
     sessions =
-        new Sessions(loop, state, proposer, detector, this::recordReport, this::getFlushInterval);
+        new Sessions(
+            loop,
+            state,
+            proposer,
+            detector,
+            this::recordReport,
+            this::recordAbort,
+            this::getFlushInterval);
     logMaintenance = new LogMaintenance(loop, network, proposer, state::listLogs);
     recovery = new Recovery(loop, state, proposer, sessions::isConnected);
     migrations = new MigrationScheduler(loop, state, reports, sessions::send);
@@ -123,6 +130,7 @@ final class Leader implements AutoCloseable {
   void onApplied(List<Command> commands, ClusterState.Changes changes) {
     followDeployment();
     sessions.broadcast(changes);
+    commands.forEach(this::announceAllocation);
     boolean haveMembersChanged = !changes.members().isEmpty();
     if (haveMembersChanged) {
       changes.members().forEach(detector::watch);
@@ -144,6 +152,7 @@ final class Leader implements AutoCloseable {
     waits.addAll(logMaintenance.describeWaits());
     waits.addAll(detector.describeWaits());
     waits.addAll(scaler.describeWaits());
+    waits.addAll(migrations.describeWaits());
     return new StatusBuilder.LeaderView(
         reports, migrations.getMigrationCount(), waits, monitor.listLateWindows(), plan);
   }
@@ -181,12 +190,23 @@ final class Leader implements AutoCloseable {
     return deployment.chains().stream().map(Deployment.ChainDescriptor::downstreamChains).toList();
   }
 
+  private void announceAllocation(Command command) {
+    if (command instanceof Command.AllocateWorker(NodeId node)
+        && state.getMembership().getMember(node) instanceof Member standby) {
+      sessions.send(standby.getIncarnation(), new ControlMessage.Allocated());
+    }
+  }
+
   private static boolean isSeal(Command command) {
     return command instanceof Command.ChangeLog(LogCommand.SealLog _);
   }
 
   private Duration getFlushInterval() {
     return plan.flushInterval();
+  }
+
+  private void recordAbort(ControlMessage.MigrationAborted abort) {
+    migrations.recordAbort(abort);
   }
 
   private void recordReport(Incarnation worker, WorkerReport report) {

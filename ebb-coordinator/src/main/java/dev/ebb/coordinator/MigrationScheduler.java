@@ -15,13 +15,12 @@ import dev.ebb.coordinator.state.Membership;
 import dev.ebb.coordinator.state.OwnershipTable;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -30,24 +29,23 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Moves tasks toward the planned placement, a few per worker at a time. A migration has ended when
- * the task's epoch changes: to the target on success, and under the same owner on an abort.
+ * Moves tasks toward the planned placement, a few per worker at a time. Each attempt has one
+ * deadline, which its source enforces. A task whose attempt has failed waits before the next one.
  */
 final class MigrationScheduler {
   static final int MAX_MIGRATIONS_PER_WORKER = 3;
-
-  /**
-   * A target above this load takes one task at a time, since each costs it compilation and reads.
-   */
-  private static final double BUSY_LOAD = 0.6;
-
-  private static final double SATURATED_LOAD = 0.9;
 
   /** The fixed cost of a migration, in bytes of its copy. */
   private static final double MIGRATION_OVERHEAD_BYTES = 512 << 10;
 
   private static final Logger LOG = LoggerFactory.getLogger(MigrationScheduler.class);
-  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration TIMEOUT = Duration.ofSeconds(45);
+
+  /** How long after the deadline the source's report of an abort may arrive. */
+  private static final Duration REPORT_MARGIN = Duration.ofSeconds(2);
+
+  private static final Duration MIN_BACKOFF = Duration.ofMillis(500);
+  private static final Duration MAX_BACKOFF = Duration.ofSeconds(16);
 
   private final EventLoop loop;
   private final Membership membership;
@@ -57,25 +55,14 @@ final class MigrationScheduler {
   private final List<Move> plannedMoves = new ArrayList<>();
   private final SortedMap<TaskId, Migration> migrations = new TreeMap<>();
 
+  private final SortedMap<TaskId, Failure> failures = new TreeMap<>();
+
   private record Move(Route source, Incarnation target) {}
 
-  private record Migration(Move move, long deadlineNanos) {}
+  private record Migration(Move move, long attemptId, long deadlineNanos) {}
 
-  /** The migrations in progress at each worker, in either direction. */
-  private static final class MigrationCounts {
-    private final Map<Incarnation, Integer> counts = new HashMap<>();
-    private final Set<Incarnation> targets = new HashSet<>();
-
-    void addMove(Move move) {
-      counts.merge(move.source().owner(), 1, Integer::sum);
-      counts.merge(move.target(), 1, Integer::sum);
-      targets.add(move.target());
-    }
-
-    int getCount(Incarnation worker) {
-      return counts.getOrDefault(worker, 0);
-    }
-  }
+  /** The latest of a task's consecutive failed attempts. */
+  private record Failure(Move move, String reason, Duration backoff, long retryNanos) {}
 
   MigrationScheduler(
       EventLoop loop,
@@ -119,39 +106,64 @@ final class MigrationScheduler {
     plannedMoves.sort(Comparator.comparing(Move::source, byUrgency));
   }
 
-  /** Asks again, since a source ignores a request that it cannot serve at the time. */
+  void recordAbort(ControlMessage.MigrationAborted abort) {
+    Migration migration = migrations.get(abort.task());
+    if (migration != null && migration.attemptId() == abort.attemptId()) {
+      migrations.remove(abort.task());
+      recordFailure(migration.move(), abort.reason());
+      startMigrations();
+    }
+  }
+
+  List<String> describeWaits() {
+    return failures.values().stream()
+        .filter(
+            failure ->
+                isBackingOff(failure.move().source().task())
+                    || migrations.containsKey(failure.move().source().task()))
+        .map(
+            failure ->
+                "the move of %s to %s has failed, and is retried: %s"
+                    .formatted(
+                        failure.move().source().task(),
+                        failure.move().target().node(),
+                        failure.reason()))
+        .toList();
+  }
+
+  /** Asks again, since a request or the report of an abort is lost when a session changes. */
   void repeatRequests() {
-    migrations.values().removeIf(this::hasEnded);
-    migrations.values().forEach(migration -> sendRequest(migration.move()));
+    retireMigrations();
+    migrations.values().forEach(this::sendRequest);
   }
 
   /** Retires the migrations that have ended, and starts those that have room. */
   void startMigrations() {
-    migrations.values().removeIf(this::hasEnded);
+    retireMigrations();
     plannedMoves.removeIf(this::isObsolete);
-    var counts = new MigrationCounts();
-    migrations.values().forEach(migration -> counts.addMove(migration.move()));
+    var counts = new HashMap<Incarnation, Integer>();
+    migrations.values().forEach(migration -> countMove(migration.move(), counts));
     for (Move move : plannedMoves) {
       Route source = move.source();
       if (!migrations.containsKey(source.task())
-          && hasRoom(move, counts)
+          && !isBackingOff(source.task())
+          && counts.getOrDefault(source.owner(), 0) < MAX_MIGRATIONS_PER_WORKER
+          && counts.getOrDefault(move.target(), 0) < MAX_MIGRATIONS_PER_WORKER
           && isMovable(source)
           && isListening(move.target())) {
-        counts.addMove(move);
-        migrations.put(source.task(), new Migration(move, loop.getNanoTime() + TIMEOUT.toNanos()));
-        sendRequest(move);
+        countMove(move, counts);
+        var migration =
+            new Migration(
+                move, loop.getRandom().nextLong(), loop.getNanoTime() + TIMEOUT.toNanos());
+        migrations.put(source.task(), migration);
+        sendRequest(migration);
       }
     }
   }
 
-  private boolean hasRoom(Move move, MigrationCounts counts) {
-    Incarnation source = move.source().owner();
-    Incarnation target = move.target();
-    boolean isTargetOccupied =
-        counts.targets.contains(target) || (isDraining(source) && counts.getCount(target) > 0);
-    return counts.getCount(source) < getSourceLimit(source)
-        && counts.getCount(target) < MAX_MIGRATIONS_PER_WORKER
-        && (!isTargetOccupied || getLoad(target) < BUSY_LOAD);
+  private static void countMove(Move move, Map<Incarnation, Integer> counts) {
+    counts.merge(move.source().owner(), 1, Integer::sum);
+    counts.merge(move.target(), 1, Integer::sum);
   }
 
   private boolean isDraining(Incarnation worker) {
@@ -164,13 +176,6 @@ final class MigrationScheduler {
     return report == null
         ? 0
         : report.executionNanos() / (report.cachedBytes() + MIGRATION_OVERHEAD_BYTES);
-  }
-
-  /** A saturated source is slow at every step of a migration, and has no latency left to lose. */
-  private int getSourceLimit(Incarnation source) {
-    return getLoad(source) > SATURATED_LOAD
-        ? 2 * MAX_MIGRATIONS_PER_WORKER
-        : MAX_MIGRATIONS_PER_WORKER;
   }
 
   private double getLoad(Incarnation worker) {
@@ -200,16 +205,54 @@ final class MigrationScheduler {
         || membership.getStatus(move.target()) != Member.Status.ACTIVE;
   }
 
-  private boolean hasEnded(Migration migration) {
-    if (loop.getNanoTime() - migration.deadlineNanos() >= 0) {
-      LOG.warn("{} has not ended within {}", migration.move(), TIMEOUT);
-      return true;
+  private void retireMigrations() {
+    for (Migration migration : List.copyOf(migrations.values())) {
+      Move move = migration.move();
+      if (isObsolete(move)) {
+        migrations.remove(move.source().task());
+      } else if (getRemainingTime(migration).plus(REPORT_MARGIN).isNegative()) {
+        migrations.remove(move.source().task());
+        recordFailure(move, "its source has not answered");
+      }
     }
-    return isObsolete(migration.move());
+    failures.values().removeIf(failure -> hasLeftSource(failure.move().source()));
   }
 
-  private void sendRequest(Move move) {
-    Route source = move.source();
-    sender.accept(source.owner(), new Migrate(source.task(), source.epoch(), move.target()));
+  private boolean hasLeftSource(Route source) {
+    return !source
+        .owner()
+        .equals(Objects.requireNonNull(ownerships.getRecord(source.task())).owner());
+  }
+
+  private void recordFailure(Move move, String reason) {
+    TaskId task = move.source().task();
+    Failure previous = failures.get(task);
+    Duration backoff =
+        previous == null
+            ? MIN_BACKOFF
+            : Collections.min(List.of(previous.backoff().multipliedBy(2), MAX_BACKOFF));
+    failures.put(task, new Failure(move, reason, backoff, loop.getNanoTime() + backoff.toNanos()));
+    LOG.warn("The move of {} to {} has failed: {}", task, move.target().node(), reason);
+  }
+
+  private boolean isBackingOff(TaskId task) {
+    Failure failure = failures.get(task);
+    return failure != null && loop.getNanoTime() - failure.retryNanos() < 0;
+  }
+
+  private Duration getRemainingTime(Migration migration) {
+    return Duration.ofNanos(migration.deadlineNanos() - loop.getNanoTime());
+  }
+
+  private void sendRequest(Migration migration) {
+    Route source = migration.move().source();
+    sender.accept(
+        source.owner(),
+        new Migrate(
+            source.task(),
+            source.epoch(),
+            migration.move().target(),
+            migration.attemptId(),
+            getRemainingTime(migration).toMillis()));
   }
 }

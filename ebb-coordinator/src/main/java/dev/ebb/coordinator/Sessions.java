@@ -38,6 +38,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -65,6 +66,7 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
   private final FailureDetector detector;
   private final BiConsumer<Incarnation, WorkerReport> onReport;
   private final Supplier<Duration> flushInterval;
+  private final Consumer<ControlMessage.MigrationAborted> onAbort;
   private final Cancellable timer;
   private final Map<Connection<ControlMessage>, Session> sessions = new LinkedHashMap<>();
 
@@ -95,12 +97,14 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
       Proposer proposer,
       FailureDetector detector,
       BiConsumer<Incarnation, WorkerReport> onReport,
+      Consumer<ControlMessage.MigrationAborted> onAbort,
       Supplier<Duration> flushInterval) {
     this.loop = loop;
     this.state = state;
     this.proposer = proposer;
     this.detector = detector;
     this.onReport = onReport;
+    this.onAbort = onAbort;
     this.flushInterval = flushInterval;
     this.timer = loop.schedulePeriodically(IDLE_TIMEOUT, this::closeIdleSessions);
   }
@@ -196,6 +200,7 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
       case ControlMessage.Suspect(Incarnation replica, long silenceMs)
           when session.incarnation != null ->
           detector.recordSuspicion(replica, silenceMs);
+      case ControlMessage.MigrationAborted abort -> onAbort.accept(abort);
       case ControlMessage.Blocked(String call) when session.incarnation != null ->
           detector.recordBlockingCall(session.incarnation, call);
       // Only the leader begins a term. After any other, it would never serve again.

@@ -4,6 +4,7 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.control.ControlMessage;
 import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.control.CoordinatorClient;
 import dev.ebb.cluster.control.CpuTime;
@@ -95,7 +96,10 @@ final class FakeNode implements ControlPlane.Listener {
   }
 
   @Override
-  public void onMigrationRequested(TaskId task, int epoch, Incarnation target) {
+  public void onMigrationRequested(ControlMessage.Migrate request) {
+    TaskId task = request.task();
+    int epoch = request.epoch();
+    Incarnation target = request.target();
     boolean isOwner = new Route(task, epoch, incarnation).equals(client.getRoute(task));
     if (isIgnoringMigrations || !isOwner || !outgoingTasks.add(task)) {
       return;

@@ -7,22 +7,21 @@ import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.ControlMessage.Migrate;
+import dev.ebb.cluster.control.ControlMessage.MigrationAborted;
 import dev.ebb.cluster.control.CpuTime;
 import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.control.WorkerReport;
 import dev.ebb.cluster.metadata.Command;
-import dev.ebb.cluster.metadata.Member;
 import dev.ebb.cluster.trace.TraceReport;
 import dev.ebb.coordinator.state.ClusterState;
 import dev.ebb.simulation.Simulation;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class MigrationSchedulerTest {
   private static final long INTERVAL_NANOS = 1_000_000_000;
@@ -32,7 +31,8 @@ class MigrationSchedulerTest {
 
   private final ClusterState state = new ClusterState();
   private final Reports reports = new Reports();
-  private final List<Integer> requestedShards = new ArrayList<>();
+  private final Simulation simulation = new Simulation(1);
+  private final List<Migrate> requests = new ArrayList<>();
   private MigrationScheduler scheduler;
 
   @BeforeEach
@@ -40,10 +40,10 @@ class MigrationSchedulerTest {
     state.apply(new Command.Deploy("cluster", Fixtures.createDeployment(4)));
     scheduler =
         new MigrationScheduler(
-            new Simulation(1).addMachine("leader").getLoop(),
+            simulation.addMachine("leader").getLoop(),
             state,
             reports,
-            (_, message) -> requestedShards.add(((Migrate) message).task().shard()));
+            (_, message) -> requests.add((Migrate) message));
   }
 
   @Test
@@ -59,23 +59,30 @@ class MigrationSchedulerTest {
 
     startMoves(Map.of(0, B, 1, B, 2, B, 3, B));
 
-    assertThat(requestedShards).containsExactly(3, 2, 1);
+    assertThat(requests).extracting(request -> request.task().shard()).containsExactly(3, 2, 1);
   }
 
-  @ParameterizedTest
-  @CsvSource({"0.7, true", "0.5, false"})
-  void drainWaitsWhileABusyTargetPassesOnATask(double targetLoad, boolean isWaitExpected) {
-    addWorker(A, 0.8, reportTask(0, 0.1, 0));
-    addWorker(B, targetLoad, reportTask(1, 0.1, 0));
-    addWorker(C, 0.1);
-    state.apply(new Command.SetStatus(A, Member.Status.DRAINING));
+  @Test
+  void reportsAnAbortAndDoublesTheDelayBeforeEachRetry() {
+    addWorker(A, 0.5, reportTask(0, 0.1, 0));
+    addWorker(B, 0.1);
+    startMoves(Map.of(0, B));
 
-    startMoves(Map.of(0, B, 1, C));
-    assertThat(requestedShards).isEqualTo(isWaitExpected ? List.of(1) : List.of(1, 0));
+    for (int backoffMs : List.of(500, 1000, 2000)) {
+      Migrate request = requests.removeLast();
+      scheduler.recordAbort(new MigrationAborted(request.task(), request.attemptId(), "no disk"));
+      simulation.runFor(Duration.ofMillis(backoffMs - 10));
+      scheduler.startMigrations();
+      assertThat(requests).isEmpty();
+      assertThat(scheduler.describeWaits())
+          .singleElement()
+          .asString()
+          .contains("task-0-0", "no disk");
 
-    state.apply(new Command.TransferTask(new TaskId(0, 1), 1, C, 0, 0));
-    scheduler.startMigrations();
-    assertThat(requestedShards).containsExactly(1, 0);
+      simulation.runFor(Duration.ofMillis(20));
+      scheduler.startMigrations();
+      assertThat(requests).hasSize(1);
+    }
   }
 
   private void startMoves(Map<Integer, Incarnation> targetsByShard) {

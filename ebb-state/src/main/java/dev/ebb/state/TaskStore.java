@@ -78,7 +78,7 @@ public interface TaskStore extends AutoCloseable {
 
   /**
    * Captures the state at this call, and completes with its runs, oldest first, once all are in the
-   * object store. Only one checkpoint or export may be in progress.
+   * object store. It must not overlap another checkpoint or the start of an export.
    *
    * <p>Every run that the store uploads is listed by this or {@link #startExport}. It is uploaded
    * during that call, or earlier if it is large or the disk is low. A run that one result lists and

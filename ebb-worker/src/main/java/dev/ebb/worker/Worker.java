@@ -1,9 +1,9 @@
 package dev.ebb.worker;
 
 import dev.ebb.cluster.Address;
-import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.background.BackgroundScheduler;
+import dev.ebb.cluster.control.ControlMessage;
 import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.control.WorkerReport;
@@ -17,7 +17,6 @@ import dev.ebb.worker.deploy.PipelineVersions;
 import dev.ebb.worker.format.Compression;
 import dev.ebb.worker.handoff.Handoffs;
 import dev.ebb.worker.migration.Migrations;
-import dev.ebb.worker.migration.WorkerLoad;
 import dev.ebb.worker.operator.OutputLimit;
 import dev.ebb.worker.output.Channel;
 import dev.ebb.worker.ownership.CheckpointStore;
@@ -33,6 +32,8 @@ import dev.ebb.worker.task.Ticker;
 import dev.ebb.worker.task.WorkerMetrics;
 import dev.ebb.worker.topic.TopicService;
 import dev.ebb.worker.trace.Tracer;
+import dev.ebb.worker.warmup.WarmUpController;
+import dev.ebb.worker.warmup.WarmUpRunner;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -55,6 +56,7 @@ public final class Worker implements AutoCloseable {
   private final GroupCommit groupCommit;
   private final Handoffs handoffs;
   private final TaskTable table;
+  private final WarmUpController warmUp;
   private final Migrations migrations;
   private final CutService cutService;
   private final WorkerTopicService topicService;
@@ -66,8 +68,16 @@ public final class Worker implements AutoCloseable {
   private @Nullable IllegalStateException crash;
   private boolean isClosed;
 
-  /** Starts the worker. Call it on the environment's loop, which is also {@code control}'s. */
-  public Worker(WorkerEnvironment environment, ControlPlane control, PipelineVersions versions) {
+  /**
+   * Starts the worker. Call it on the environment's loop, which is also {@code control}'s.
+   *
+   * @param warmUpRunner null unless the JVM is new
+   */
+  public Worker(
+      WorkerEnvironment environment,
+      ControlPlane control,
+      PipelineVersions versions,
+      @Nullable WarmUpRunner warmUpRunner) {
     this.control = control;
     loop = environment.loop();
     ticker = new Ticker(loop, control::getTickSchedule, this::tick);
@@ -79,7 +89,8 @@ public final class Worker implements AutoCloseable {
     handoffs =
         new Handoffs(
             taskServices, network, control, table::getTask, environment.relayThresholdScale());
-    migrations = new Migrations(services, table);
+    warmUp = new WarmUpController(services, table, warmUpRunner);
+    migrations = new Migrations(services, table, warmUp);
     cutService = new CutService(services, table);
     var isolation =
         new IsolationDetector(
@@ -125,6 +136,7 @@ public final class Worker implements AutoCloseable {
     rollout.close();
     topicService.close();
     table.close();
+    warmUp.close();
     migrations.close();
     handoffs.close();
     groupCommit.close();
@@ -226,9 +238,10 @@ public final class Worker implements AutoCloseable {
     TaskServices taskServices = services.taskServices();
     WorkerReport report =
         taskServices.metrics().takeReport(table.takeReports(), taskServices.tracer().takeReport());
-    control.sendReport(report);
+    // The planner must not take a warm-up for load.
+    control.sendReport(warmUp.isRunning() ? WorkerReport.createEmpty(report.coreCount()) : report);
     services.background().setWorkerLoad(report.getTotalLoad());
-    migrations.setWorkerLoad(WorkerLoad.of(report));
+    migrations.observeLoad(report);
   }
 
   /** The error may have interrupted any update, so nothing but the report follows it. */
@@ -284,8 +297,8 @@ public final class Worker implements AutoCloseable {
     }
 
     @Override
-    public void onMigrationRequested(TaskId task, int epoch, Incarnation target) {
-      migrations.startMigration(task, epoch, target);
+    public void onMigrationRequested(ControlMessage.Migrate request) {
+      migrations.startMigration(request);
     }
   }
 }

@@ -173,6 +173,7 @@ class FailingRecordIT {
                       expectedDeadLetters, (line, command) -> assertThat(line).endsWith(command));
               assertThat(ebb.fetchStatus().get("nodes").findValuesAsString("state"))
                   .containsOnly("active");
+              assertThat(ebb.fetchStatus().at("/tasks/stopped").asInt()).isZero();
             });
   }
 

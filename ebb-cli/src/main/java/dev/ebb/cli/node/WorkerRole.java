@@ -1,6 +1,7 @@
 package dev.ebb.cli.node;
 
 import dev.ebb.cli.options.Failures;
+import dev.ebb.cli.warmup.WarmUpRun;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.control.ControlMessage;
 import dev.ebb.cluster.control.ControlPlane;
@@ -20,6 +21,7 @@ import dev.ebb.worker.Worker;
 import dev.ebb.worker.WorkerEnvironment;
 import dev.ebb.worker.deploy.JarLoader;
 import dev.ebb.worker.deploy.PipelineVersions;
+import dev.ebb.worker.warmup.WarmUpRunner;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
@@ -42,6 +44,7 @@ final class WorkerRole {
   private final KafkaGateway gateway;
   private final WorkerEnvironment environment;
   private @Nullable PipelineVersions versions;
+  private @Nullable WarmUpRunner warmUpRunner;
 
   WorkerRole(
       NodeOptions options,
@@ -52,6 +55,9 @@ final class WorkerRole {
       Duration recordTimeout)
       throws IOException {
     this.options = options;
+    warmUpRunner =
+        WarmUpRun.createRunner(
+            options.dataDirectory.resolve("warm-up"), store, options.security.getCredentials());
     gateway =
         KafkaGateway.bind(
             loop, options.bindHost, options.kafkaPort, options.security.getCredentials());
@@ -122,7 +128,9 @@ final class WorkerRole {
 
   /** Starts the worker of one incarnation, and serves its topics. Call it on the loop. */
   Worker startWorker(ControlPlane controlPlane) {
-    var worker = new Worker(environment, controlPlane, Objects.requireNonNull(versions));
+    var worker =
+        new Worker(environment, controlPlane, Objects.requireNonNull(versions), warmUpRunner);
+    warmUpRunner = null;
     gateway.serve(
         worker.getTopicService(),
         options.getNodeId(),

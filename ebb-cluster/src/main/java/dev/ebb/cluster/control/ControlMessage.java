@@ -87,9 +87,21 @@ public sealed interface ControlMessage {
       List<Response> responses)
       implements ControlMessage {}
 
-  /** Asks the owner of {@code task} in {@code epoch} to migrate it. */
-  record Migrate(TaskId task, int epoch, Incarnation target) implements ControlMessage {}
+  /**
+   * Asks the owner of {@code task} in {@code epoch} to migrate it. The leader repeats it until the
+   * epoch changes, or the owner answers {@link MigrationAborted}.
+   *
+   * @param attemptId the same in each repeat
+   * @param timeoutMs the time left until the owner must abort
+   */
+  record Migrate(TaskId task, int epoch, Incarnation target, long attemptId, long timeoutMs)
+      implements ControlMessage {}
+
+  record MigrationAborted(TaskId task, long attemptId, String reason) implements ControlMessage {}
 
   /** Replaces the heartbeat while a worker's loop is blocked in the user code of {@code call}. */
   record Blocked(String call) implements ControlMessage {}
+
+  /** Tells a standby that it is being provisioned. */
+  record Allocated() implements ControlMessage {}
 }

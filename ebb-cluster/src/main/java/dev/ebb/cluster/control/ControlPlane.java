@@ -56,6 +56,9 @@ public interface ControlPlane extends MetadataClient, CatalogClient {
   /** Sends {@code report} to the leader, or discards it if there is none. */
   void sendReport(WorkerReport report);
 
+  /** Sends {@code abort} to the leader, or discards it if there is none. */
+  void reportAbort(ControlMessage.MigrationAborted abort);
+
   /** Probes {@code peer}, and tells the leader for as long as it does not answer. */
   void suspectPeer(Incarnation peer);
 
@@ -71,11 +74,13 @@ public interface ControlPlane extends MetadataClient, CatalogClient {
 
     default void onMembersChanged() {}
 
+    /** Reports that this standby will soon be active. Reports may repeat. */
+    default void onAllocated() {}
+
     /** Reports that the deployment or the candidate may have changed. */
     default void onDeploymentChanged() {}
 
-    /** Asks this node to migrate a task that it owns in {@code epoch}. Requests may repeat. */
-    default void onMigrationRequested(TaskId task, int epoch, Incarnation target) {}
+    default void onMigrationRequested(ControlMessage.Migrate request) {}
 
     /** Reports that this incarnation is fenced, and must stop. */
     default void onFenced() {}

@@ -220,6 +220,11 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
   @Override
   public void reportSilentReplica(Incarnation replica, Duration silence) {
     leader.send(new ControlMessage.Suspect(replica, silence.toMillis()));
+}
+
+@Override
+  public void reportAbort(ControlMessage.MigrationAborted abort) {
+    leader.send(abort);
   }
 
   @Override
@@ -325,8 +330,8 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
       case ControlMessage.DeploymentChange change ->
           applyDeployment(change.deployment(), change.candidate());
       case Update update -> applyUpdate(update);
-      case Migrate(TaskId task, int epoch, Incarnation target) ->
-          notifyListeners(listener -> listener.onMigrationRequested(task, epoch, target));
+      case ControlMessage.Allocated _ -> notifyListeners(Listener::onAllocated);
+      case Migrate request -> notifyListeners(listener -> listener.onMigrationRequested(request));
       default -> throw new IllegalStateException("the leader sent the node's message " + message);
     }
   }

@@ -20,6 +20,7 @@ import io.netty.channel.ChannelOption;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -51,6 +52,7 @@ public final class KafkaGateway implements AutoCloseable {
   private final int port;
   private final Cancellable timeoutCheck;
   private final Cancellable isolationCheck;
+  private volatile @Nullable SocketAddress onlyClient;
   private BooleanSupplier isIsolated = () -> false;
   private @Nullable Function<Channel, ClientConnection> connectionFactory;
 
@@ -151,6 +153,10 @@ public final class KafkaGateway implements AutoCloseable {
         });
   }
 
+  void restrictClients(SocketAddress client) {
+    onlyClient = client;
+  }
+
   void checkTimeouts() {
     forEachConnection(ClientConnection::closeIfTimedOut);
   }
@@ -165,7 +171,9 @@ public final class KafkaGateway implements AutoCloseable {
   }
 
   private void acceptConnection(Channel channel) {
-    if (connectionFactory == null || isIsolated.getAsBoolean()) {
+    if (connectionFactory == null
+        || (onlyClient != null && !onlyClient.equals(channel.remoteAddress()))
+        || isIsolated.getAsBoolean()) {
       var _ = channel.close(); // The client tries its next bootstrap address, or this one again.
     } else if (connections.size() >= Limits.MAX_CONNECTIONS) {
       LOG.warn("Refusing {}: {} connections are open", channel.remoteAddress(), connections.size());

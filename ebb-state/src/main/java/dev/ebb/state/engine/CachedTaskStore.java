@@ -32,7 +32,7 @@ final class CachedTaskStore implements TaskStore {
     INACTIVE,
     ACTIVE,
     CHECKPOINTING,
-    EXPORTING,
+    PREPARING_EXPORT,
     CLOSED
   }
 
@@ -205,7 +205,10 @@ final class CachedTaskStore implements TaskStore {
 
   @Override
   public CompletableFuture<StateExport> startExport() {
-    changePhase(Phase.ACTIVE, Phase.EXPORTING);
+    if (export != null) {
+      throw new IllegalStateException("store of " + runSet + " is being exported");
+    }
+    changePhase(Phase.ACTIVE, Phase.PREPARING_EXPORT);
     merger.disable();
     var result = new CompletableFuture<StateExport>();
     prepareExport(result, 1);
@@ -379,6 +382,7 @@ final class CachedTaskStore implements TaskStore {
   }
 
   private void openExport(List<RunFile> baseRuns, CompletableFuture<StateExport> result) {
+    phase = Phase.ACTIVE;
     flusher.setExporting(true);
     export =
         new StoreExport(
@@ -396,8 +400,7 @@ final class CachedTaskStore implements TaskStore {
 
   private void endExport() {
     export = null;
-    if (phase == Phase.EXPORTING) {
-      phase = Phase.ACTIVE;
+    if (phase != Phase.CLOSED) {
       flusher.setExporting(false);
       resumeBackgroundWork();
     }

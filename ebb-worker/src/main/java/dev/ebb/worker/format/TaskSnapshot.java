@@ -38,6 +38,22 @@ public record TaskSnapshot(
           Map.of(),
           List.of());
 
+  /** Returns a task that has had no input, and can read this one's store. */
+  public TaskSnapshot retainOnlyTables() {
+    return new TaskSnapshot(
+        0,
+        blockTimeMs,
+        List.of(),
+        0,
+        ProducerSnapshot.EMPTY,
+        List.of(),
+        List.of(),
+        List.of(),
+        tableNames,
+        stateSchemas,
+        List.of());
+  }
+
   /**
    * What each producer has written to the task.
    *

@@ -1,6 +1,8 @@
 package dev.ebb.worker.migration;
 
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.background.BackgroundJob;
+import dev.ebb.cluster.background.BackgroundScheduler;
 import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.state.TaskStore;
@@ -8,12 +10,15 @@ import dev.ebb.worker.ownership.OwnedTask;
 import dev.ebb.worker.ownership.TaskTable;
 import dev.ebb.worker.ownership.WorkerServices;
 import dev.ebb.worker.task.Task;
-import dev.ebb.worker.task.WarmUp;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The target's side of a migration. It builds the task's store, then commits the next epoch. */
 final class InboundMigration {
+  /** Lets a busy target slow a copy down, but not beyond what the source's deadline needs. */
+  private static final Duration MAX_ANSWER_DELAY = Duration.ofMillis(50);
+
   private final WorkerServices worker;
   private final TaskTable table;
   private final Connection<MigrationMessage> connection;
@@ -42,6 +47,9 @@ final class InboundMigration {
   }
 
   void start() {
+    if (isEnded) {
+      return;
+    }
     opening =
         worker.stateEngine().open(offer.task(), offer.epoch() + 1, offer.runs(), offer.source());
     worker
@@ -64,28 +72,20 @@ final class InboundMigration {
             });
   }
 
-  void importChunk(MigrationMessage.Chunk chunk, CopyPacer pacer) {
+  void importChunk(MigrationMessage.Chunk chunk) {
     if (store == null) {
       return;
     }
     store.importChunk(chunk.entries());
     Runnable answer = () -> connection.send(new MigrationMessage.Ready());
     if (chunk.pace() == MigrationMessage.Pace.PACED) {
-      pacer.chargeChunk(chunk.entries().length());
-      store.whenWritable(() -> pacer.whenAllowed(/* remainingBytes= */ 0, answer));
+      long costNanos = chunk.entries().length() * BackgroundJob.TRANSFER_NANOS_PER_BYTE;
+      BackgroundJob job = worker.background().createJob(BackgroundScheduler.Priority.MIGRATION);
+      job.setDeadline(MAX_ANSWER_DELAY, costNanos);
+      store.whenWritable(() -> job.submitStep(costNanos, answer));
     } else if (chunk.pace() == MigrationMessage.Pace.UNPACED) {
       store.whenWritable(answer);
     }
-  }
-
-  void runSample(WarmUp.Sample sample, WarmUp warmUp) {
-    if (store != null && table.isEmpty()) {
-      warmUp.addSample(offer.task(), store, sample, () -> isEnded || !table.isEmpty());
-    }
-  }
-
-  void requestAdmission(double taskShare, ArrivalGate gate) {
-    gate.whenAdmitted(taskShare, () -> connection.send(new MigrationMessage.Admitted()));
   }
 
   /** From here on only the command's outcome decides, so {@link #cancel} must not follow. */

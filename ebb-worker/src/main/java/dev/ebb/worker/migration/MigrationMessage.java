@@ -9,17 +9,26 @@ import dev.ebb.cluster.io.Protocol;
 import dev.ebb.cluster.metadata.FailedRecord;
 import dev.ebb.state.RunFile;
 import dev.ebb.worker.format.TaskSnapshot;
-import dev.ebb.worker.task.WarmUp;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The messages of one migration, which has a connection of its own. Closing it aborts. */
 sealed interface MigrationMessage {
   Protocol<MigrationMessage> PROTOCOL =
-      new Protocol<>("migration", 5, Codecs.ofSealed(MigrationMessage.class));
+      new Protocol<>("migration", 6, Codecs.ofSealed(MigrationMessage.class));
 
-  /** Asks the target to open the task's store. It can fetch the runs from {@code source}. */
-  record Offer(TaskId task, int epoch, Incarnation target, Address source, List<RunFile> runs)
+  /**
+   * Asks the target to open the task's store. It can fetch the runs from {@code source}.
+   *
+   * @param isUrgent whether the source is saturated, and so cannot wait for the target's warm-up
+   */
+  record Offer(
+      TaskId task,
+      int epoch,
+      Incarnation target,
+      Address source,
+      List<RunFile> runs,
+      boolean isUrgent)
       implements MigrationMessage {}
 
   /** Asks the source for more. */
@@ -30,9 +39,9 @@ sealed interface MigrationMessage {
 
   /** When the target answers a chunk. */
   enum Pace {
-    /** The task runs freely, so the answer waits for the {@link CopyPacer}. */
+    /** The task runs freely, so the answer waits for the target's background budget. */
     PACED,
-    /** The task is slowed by the copy, so the answer is immediate. */
+    /** The copy must outrun the task, so the answer is immediate. */
     UNPACED,
     /** The task is frozen, and there is no answer. */
     LAST_DELTA
@@ -47,14 +56,6 @@ sealed interface MigrationMessage {
       long logEndIndex,
       List<FailedRecord> recordsToSkip)
       implements MigrationMessage {}
-
-  /** Lets an idle target compile the task's code during the copy. It is not answered. */
-  record Sample(WarmUp.Sample sample) implements MigrationMessage {}
-
-  /** Precedes the pause. The target answers once it has room for the task. */
-  record AdmissionRequest(double taskShare) implements MigrationMessage {}
-
-  record Admitted() implements MigrationMessage {}
 
   /** Says that the task runs on the target. */
   record Resumed() implements MigrationMessage {}

@@ -1,9 +1,11 @@
 package dev.ebb.worker.migration;
 
 import dev.ebb.api.codec.DecodingException;
-import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.control.ControlMessage.Migrate;
+import dev.ebb.cluster.control.ControlMessage.MigrationAborted;
 import dev.ebb.cluster.control.Route;
+import dev.ebb.cluster.control.WorkerReport;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.Receiver;
@@ -11,11 +13,13 @@ import dev.ebb.cluster.metadata.Member;
 import dev.ebb.worker.ownership.OwnedTask;
 import dev.ebb.worker.ownership.TaskTable;
 import dev.ebb.worker.ownership.WorkerServices;
-import dev.ebb.worker.task.WarmUp;
+import dev.ebb.worker.warmup.WarmUpController;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,50 +29,59 @@ public final class Migrations implements AutoCloseable {
 
   private final WorkerServices worker;
   private final TaskTable table;
-  private final Map<OwnedTask, OutboundMigration> outbound = new LinkedHashMap<>();
+  private final Map<TaskId, Attempt> attempts = new LinkedHashMap<>();
   private final Map<Connection<MigrationMessage>, InboundMigration> inbound = new LinkedHashMap<>();
-  private final WarmUp warmUp;
-  private final CopyPacer pacer;
-  private final ArrivalGate gate;
-  private final Cancellable listener;
-  private WorkerLoad load = WorkerLoad.IDLE;
+  private final WarmUpController warmUp;
 
-  public Migrations(WorkerServices worker, TaskTable table) {
+  private final Cancellable listener;
+  private boolean isSaturated;
+
+  public Migrations(WorkerServices worker, TaskTable table, WarmUpController warmUp) {
     this.worker = worker;
     this.table = table;
-    warmUp = new WarmUp(worker.taskServices());
-    pacer = new CopyPacer(worker.loop());
-    gate = new ArrivalGate(worker.loop());
+    this.warmUp = warmUp;
+
     listener =
         worker.network().listen(MigrationMessage.PROTOCOL, worker.loop(), new InboundReceiver());
   }
 
-  /** Starts to move a task to {@code target}, unless the request is stale or a repeat. */
-  public void startMigration(TaskId task, int epoch, Incarnation target) {
-    OwnedTask owned = table.getOwnedTask(task);
-    Member member = worker.control().findLiveMember(target);
-    if (owned == null
-        || member == null
-        || owned.getEpoch() != epoch
-        || !owned.getTask().isRunning()
-        || outbound.containsKey(owned)) {
+  /** Starts to move a task, unless the request is stale or a repeat. */
+  public void startMigration(Migrate request) {
+    OwnedTask owned = table.getOwnedTask(request.task());
+    Member target = worker.control().findLiveMember(request.target());
+    if (owned == null || target == null || owned.getEpoch() != request.epoch()) {
       return;
     }
-    var migration =
-        new OutboundMigration(
-            worker, table, owned, member, pacer, () -> load, () -> outbound.remove(owned));
-    outbound.put(owned, migration);
-    migration.start();
+    Attempt previous = attempts.get(request.task());
+    if (previous != null && previous.request.attemptId() == request.attemptId()) {
+      previous.reportAbort();
+      return;
+    }
+    if (previous != null && previous.migration != null) {
+      previous.migration.abort("the leader has replaced the request");
+    }
+    // Otherwise a repeat of the request will start it.
+    if (owned.getTask().isRunning() && (previous == null || previous.migration == null)) {
+      var attempt = new Attempt(request);
+      attempts.put(request.task(), attempt);
+      attempt.migration =
+          new OutboundMigration(worker, table, owned, target, () -> isSaturated, attempt);
+      attempt.migration.start(Duration.ofMillis(request.timeoutMs()));
+    }
   }
 
-  public void setWorkerLoad(WorkerLoad newLoad) {
-    load = newLoad;
-    pacer.setWorkerLoad(load);
-    gate.setWorkerLoad(load);
+  public void observeLoad(WorkerReport report) {
+    isSaturated = 2 * report.saturatedNanos() > report.intervalNanos() * report.coreCount();
   }
 
   /** Cancels the copies that can no longer commit, such as one whose source has gone silent. */
   public void onRouteChanged(Route route) {
+    Attempt attempt = attempts.get(route.task());
+    if (attempt != null
+        && attempt.abortReason != null
+        && !route.owner().equals(worker.getIncarnation())) {
+      attempts.remove(route.task());
+    }
     cancelInbound(
         migration ->
             migration.getTask().equals(route.task()) && migration.getSourceEpoch() < route.epoch());
@@ -78,13 +91,55 @@ public final class Migrations implements AutoCloseable {
   public void close() {
     listener.cancel();
     cancelInbound(_ -> true);
-    List.copyOf(outbound.values()).forEach(OutboundMigration::end);
+    for (Attempt attempt : attempts.values()) {
+      if (attempt.migration != null) {
+        attempt.migration.end();
+      }
+    }
   }
 
   private void cancelInbound(Predicate<InboundMigration> predicate) {
     List<InboundMigration> cancelled = inbound.values().stream().filter(predicate).toList();
     inbound.values().removeAll(cancelled);
     cancelled.forEach(InboundMigration::cancel);
+  }
+
+  /**
+   * A task's latest outbound migration. It outlasts that, so that a repeated request starts no
+   * other.
+   */
+  private final class Attempt implements OutboundMigration.Listener {
+    final Migrate request;
+    @Nullable OutboundMigration migration;
+    @Nullable String abortReason;
+
+    Attempt(Migrate request) {
+      this.request = request;
+    }
+
+    @Override
+    public void onAborted(String reason) {
+      LOG.warn(
+          "Aborting the migration of {} to {}: {}",
+          request.task(),
+          request.target().node(),
+          reason);
+      abortReason = reason;
+      reportAbort();
+    }
+
+    @Override
+    public void onEnded() {
+      migration = null;
+    }
+
+    void reportAbort() {
+      if (abortReason != null) {
+        worker
+            .control()
+            .reportAbort(new MigrationAborted(request.task(), request.attemptId(), abortReason));
+      }
+    }
   }
 
   private final class InboundReceiver implements Receiver<MigrationMessage> {
@@ -95,10 +150,7 @@ public final class Migrations implements AutoCloseable {
         case MigrationMessage.Offer offer when migration == null -> accept(connection, offer);
         case MigrationMessage.Chunk chunk when migration != null ->
             importChunk(connection, migration, chunk);
-        case MigrationMessage.Sample sample when migration != null ->
-            migration.runSample(sample.sample(), warmUp);
-        case MigrationMessage.AdmissionRequest request when migration != null ->
-            migration.requestAdmission(request.taskShare(), gate);
+
         case MigrationMessage.Handover handover when migration != null -> {
           inbound.remove(connection);
           migration.commit(handover);
@@ -120,7 +172,7 @@ public final class Migrations implements AutoCloseable {
         InboundMigration migration,
         MigrationMessage.Chunk chunk) {
       try {
-        migration.importChunk(chunk, pacer);
+        migration.importChunk(chunk);
       } catch (DecodingException e) {
         LOG.warn("Refusing the migration of {}: {}", migration.getTask(), e.getMessage());
         refuse(connection);
@@ -139,13 +191,13 @@ public final class Migrations implements AutoCloseable {
         connection.close();
         return;
       }
-      if (table.isEmpty() && inbound.isEmpty()) {
-        gate.restartWait();
+      if (offer.isUrgent()) {
+        warmUp.endWarmUp();
       }
       cancelInbound(earlier -> earlier.getTask().equals(offer.task()));
       var migration = new InboundMigration(worker, table, connection, offer);
       inbound.put(connection, migration);
-      migration.start();
+      warmUp.whenEnded(migration::start);
     }
   }
 }

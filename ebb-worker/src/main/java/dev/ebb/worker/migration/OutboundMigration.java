@@ -1,6 +1,10 @@
 package dev.ebb.worker.migration;
 
+import static dev.ebb.cluster.background.BackgroundJob.TRANSFER_NANOS_PER_BYTE;
+
 import dev.ebb.api.codec.Bytes;
+import dev.ebb.cluster.background.BackgroundJob;
+import dev.ebb.cluster.background.BackgroundScheduler;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.Network;
@@ -13,47 +17,58 @@ import dev.ebb.worker.migration.MigrationMessage.Pace;
 import dev.ebb.worker.ownership.OwnedTask;
 import dev.ebb.worker.ownership.TaskTable;
 import dev.ebb.worker.ownership.WorkerServices;
-import dev.ebb.worker.task.GroupCommit;
 import dev.ebb.worker.task.Task;
-import dev.ebb.worker.task.WarmUp;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.Objects;
-import java.util.function.Supplier;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The source's side of a migration. It copies the task's hot entries while the task runs, then
- * freezes it and sends the last delta and the queues.
- *
- * <p>Until the handover is sent, the source may simply resume. After that the target may commit at
- * any time, so the source resumes only by advancing the epoch itself, and exactly one side wins.
+ * The source's side of a migration. It passes through the {@link State}s in order, and aborts from
+ * any of them: at the leader's deadline, on a failure, or if its task has to wait for the target
+ * for longer than {@link #MAX_PAUSE}.
  */
 final class OutboundMigration implements Receiver<MigrationMessage> {
   private static final Logger LOG = LoggerFactory.getLogger(OutboundMigration.class);
-
   private static final Duration SPILL_POLL_INTERVAL = Duration.ofMillis(1);
-  private static final Duration COPY_TIMEOUT = Duration.ofSeconds(15);
-  private static final Duration ADMISSION_TIMEOUT = ArrivalGate.MAX_WAIT_PER_TASK.multipliedBy(4);
-  private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(250);
-  private static final Duration PAUSE_TIMEOUT = Duration.ofMillis(800);
+  private static final Duration MAX_PAUSE = Duration.ofMillis(800);
 
-  // A task takes no checkpoint during its copy, so the log cannot be truncated meanwhile.
-  private static final Duration MAX_PACED_DURATION = Duration.ofSeconds(30);
-  private static final Duration MAX_COPY_DURATION = Duration.ofMinutes(1);
+  /** A copy exceeds the worker's background budget if it would otherwise take longer. */
+  private static final Duration COPY_DURATION = Duration.ofSeconds(15);
+
+  /** A saturated source is late until its tasks leave. */
+  private static final Duration URGENT_COPY_DURATION = Duration.ofSeconds(5);
 
   /** The handover is one message, and one block's outputs can exceed the outbox's limit. */
   private static final long MAX_QUEUED_BYTES = Network.MAX_MESSAGE_BYTES / 2;
 
-  private enum Step {
+  private enum State {
+    /** Uploads the runs that the target will open. */
+    PREPARING,
+    /** Waits until the target is warm and has opened them. */
+    OFFERING,
+    /** Sends cached entries in the background. The task runs, and takes checkpoints. */
     COPYING,
+    /** Sends the rest at full speed. From here on, the task's lock excludes checkpoints. */
+    CONVERGING,
+    /** The task is paused. Sends the last delta, and waits until the log holds its blocks. */
     FROZEN,
+    /** The target may commit at any time, so the task resumes here only in a new epoch. */
     HANDED_OVER,
     ENDED
+  }
+
+  /** Learns how a migration ends. */
+  interface Listener {
+    void onAborted(String reason);
+
+    /** Reports that the migration holds nothing any more. Calls may repeat. */
+    void onEnded();
   }
 
   private final WorkerServices worker;
@@ -61,65 +76,52 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
   private final OwnedTask owned;
   private final Task task;
   private final Member target;
-  private final CopyPacer pacer;
-  private final Supplier<WorkerLoad> load;
-  private final Runnable onEnd;
-  private final List<Cancellable> durationLimits = new ArrayList<>();
-  private Step step = Step.COPYING;
+  private final BooleanSupplier isSaturated;
+  private final BackgroundJob copyJob;
+  private final Listener listener;
+
+  private final Map<State, Long> entryNanos = new EnumMap<>(State.class);
+  private State state = State.PREPARING;
+  private Cancellable pauseTimer = () -> {};
+  private Cancellable deadlineTimer = () -> {};
+  private long backgroundEndNanos;
   private boolean holdsLock;
-  private @Nullable StateExport export;
-  private @Nullable Connection<MigrationMessage> connection;
-  private Cancellable timeout = () -> {};
   private @Nullable StateCopy copy;
-  private long startNanos;
-  private long offerNanos;
-  private boolean hasSentSample;
-  private boolean hasRequestedAdmission;
-  private boolean isAwaitingAdmission;
-  private boolean isChunkPaced;
-  private long freezeNanos;
-  private long handoverNanos;
+  private @Nullable Connection<MigrationMessage> connection;
 
   OutboundMigration(
       WorkerServices worker,
       TaskTable table,
       OwnedTask owned,
       Member target,
-      CopyPacer pacer,
-      Supplier<WorkerLoad> load,
-      Runnable onEnd) {
+      BooleanSupplier isSaturated,
+      Listener listener) {
     this.worker = worker;
     this.table = table;
     this.owned = owned;
     this.target = target;
-    this.pacer = pacer;
-    this.load = load;
-    this.onEnd = onEnd;
+    this.isSaturated = isSaturated;
+    this.listener = listener;
     task = owned.getTask();
+    copyJob = worker.background().createJob(BackgroundScheduler.Priority.MIGRATION);
   }
 
-  void start() {
-    startNanos = worker.loop().getNanoTime();
-    owned.lock(
-        () -> {
-          holdsLock = true;
-          if (step == Step.ENDED || !task.isRunning()) {
-            end();
-          } else {
-            worker.loop().whenSucceeded(task.getStore().startExport(), this::offer);
-          }
-        });
+  void start(Duration timeout) {
+    enterState(State.PREPARING);
+    deadlineTimer = worker.loop().schedule(timeout, () -> abort("the deadline has passed"));
+    backgroundEndNanos = worker.loop().getNanoTime() + timeout.toNanos() * 2 / 3;
+    acquireLock(() -> worker.loop().whenSucceeded(task.getStore().startExport(), this::sendOffer));
   }
 
   @Override
   public void onMessage(Connection<MigrationMessage> source, MigrationMessage message) {
-    if (message instanceof MigrationMessage.Ready && step == Step.COPYING) {
-      continueCopyWhenAllowed();
-    } else if (message instanceof MigrationMessage.Admitted) {
-      endAdmissionWait();
-    } else if (message instanceof MigrationMessage.Resumed && step == Step.HANDED_OVER) {
-      recordMove();
-      end();
+    if (message instanceof MigrationMessage.Resumed && state == State.HANDED_OVER) {
+      finishMove();
+    } else if (message instanceof MigrationMessage.Ready) {
+      if (state == State.OFFERING) {
+        enterState(State.COPYING);
+      }
+      continueCopy();
     }
   }
 
@@ -128,34 +130,62 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
     abort("the connection closed");
   }
 
+  /** Leaves the task running here, unless the target has taken it over already. */
+  void abort(String reason) {
+    State abortedState = state;
+    if (abortedState == State.ENDED) {
+      return;
+    }
+    if (owned.isClosed()) {
+      if (abortedState == State.HANDED_OVER) {
+        finishMove();
+      } else {
+        end();
+      }
+      return;
+    }
+    enterState(State.ENDED);
+    listener.onAborted(reason + ", in state " + abortedState);
+    switch (abortedState) {
+      case HANDED_OVER -> retainTask();
+      case FROZEN -> {
+        recordPause();
+        task.resume();
+        end();
+      }
+      // An upload cannot be cancelled, and excludes checkpoints until sendOffer.
+      case PREPARING -> {
+        if (!holdsLock) {
+          end();
+        }
+      }
+      default -> end();
+    }
+  }
+
   /** Releases what the migration holds. It leaves a frozen task frozen. */
   void end() {
-    step = Step.ENDED;
-    timeout.cancel();
-    durationLimits.forEach(Cancellable::cancel);
+    enterState(State.ENDED);
+    deadlineTimer.cancel();
+    pauseTimer.cancel();
     if (connection != null) {
       connection.close();
     }
-    if (export != null && !owned.isClosed()) {
-      export.close();
+    if (copy != null && !owned.isClosed()) {
+      copy.close();
     }
-    export = null;
-    if (holdsLock) {
-      holdsLock = false;
-      owned.unlock();
-    }
-    onEnd.run();
+    releaseLock();
+    listener.onEnded();
   }
 
-  private void offer(StateExport startedExport) {
-    export = startedExport;
+  private void sendOffer(StateExport export) {
+    copy = new StateCopy(export);
     owned.addUploadedRuns(export.getRuns());
-    if (step == Step.ENDED) {
+    if (state == State.ENDED) {
       end();
       return;
     }
-    copy = new StateCopy(export);
-    offerNanos = worker.loop().getNanoTime();
+    enterState(State.OFFERING);
     connection =
         worker
             .network()
@@ -166,185 +196,118 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
             owned.getEpoch(),
             target.getIncarnation(),
             worker.network().getAddress(),
-            export.getRuns()));
-    setTimeout(COPY_TIMEOUT);
-    durationLimits.add(worker.loop().schedule(MAX_PACED_DURATION, copy::markBehind));
-    durationLimits.add(worker.loop().schedule(MAX_COPY_DURATION, this::abortIfCopying));
-  }
-
-  private void abortIfCopying() {
-    if (step == Step.COPYING) {
-      abort("the copy exceeded " + MAX_COPY_DURATION.toSeconds() + " s");
-    }
-  }
-
-  private void continueCopyWhenAllowed() {
-    if (isChunkPaced && copy != null && !owned.isClosed()) {
-      timeout.cancel();
-      pacer.whenAllowed(copy.getRemainingBytes(), this::continueCopy);
-    } else {
-      continueCopy();
-    }
+            export.getRuns(),
+            isSaturated.getAsBoolean()));
+    releaseLock();
   }
 
   private void continueCopy() {
-    if (step != Step.COPYING || copy == null) {
-      return;
-    }
-    if (owned.isClosed()) {
-      end();
-      return;
-    }
-    if (!hasSentSample) {
-      sendSample();
-    }
-    if (!hasRequestedAdmission && (copy.hasConverged() || !copy.hasBudget())) {
-      // The task writes on while the request waits.
-      hasRequestedAdmission = true;
-      copy.renewBudget();
-      copy.endThrottling();
-      setTimeout(ADMISSION_TIMEOUT);
-      send(new MigrationMessage.AdmissionRequest(ArrivalGate.weighTask(task.getId(), load.get())));
-      isAwaitingAdmission = true;
-      sendSamplesUntilAdmitted();
-    } else if (copy.hasConverged()) {
-      copy.endThrottling();
-      setTimeout(COPY_TIMEOUT);
-      task.runBetweenBlocks(this::freeze);
-    } else if (trySendChunk(
-        copy, copy.hasBudget() ? Pace.PACED : Pace.UNPACED, this::continueCopy)) {
-      setTimeout(copy.isThrottling() ? PAUSE_TIMEOUT : COPY_TIMEOUT);
-    }
-  }
-
-  private void sendSample() {
-    hasSentSample = true;
-    WarmUp.Sample sample = task.getSample();
-    if (sample != null) {
-      send(new MigrationMessage.Sample(sample));
-    }
-  }
-
-  /**
-   * The compiler omits the branches that no sample takes, and must start over when one is taken.
-   */
-  private void sendSamplesUntilAdmitted() {
-    worker
-        .loop()
-        .schedule(
-            SAMPLE_INTERVAL,
-            () -> {
-              if (isAwaitingAdmission && step == Step.COPYING) {
-                sendSample();
-                sendSamplesUntilAdmitted();
-              }
-            });
-  }
-
-  private void endAdmissionWait() {
-    if (isAwaitingAdmission) {
-      isAwaitingAdmission = false;
-      continueCopy();
-    }
-  }
-
-  /**
-   * Returns false if it has aborted, or will run {@code retry} because a spill is being written.
-   */
-  private boolean trySendChunk(StateCopy source, Pace pace, Runnable retry) {
-    boolean wasThrottling = source.isThrottling();
-    Bytes entries;
-    try {
-      entries = source.readChunk();
-    } catch (IOException e) {
-      abort(e.toString());
-      return false;
-    }
-    if (entries.length() > 0) {
-      send(new MigrationMessage.Chunk(entries, pace));
-      if (pace == Pace.PACED) {
-        pacer.chargeChunk(entries.length());
+    if (isIn(State.CONVERGING)) {
+      converge();
+    } else if (isIn(State.COPYING)) {
+      if (getCopy().shouldConverge() || worker.loop().getNanoTime() - backgroundEndNanos > 0) {
+        acquireLock(this::startConvergence);
+      } else {
+        scheduleChunk();
       }
-      isChunkPaced = pace == Pace.PACED;
-      return true;
     }
-    if (step == Step.COPYING && source.isThrottling() && !wasThrottling) {
-      setTimeout(PAUSE_TIMEOUT);
-    }
-    worker.loop().schedule(SPILL_POLL_INTERVAL, retry);
-    return false;
   }
 
-  private void freeze() {
-    if (step != Step.COPYING || export == null || !task.isRunning()) {
+  private void scheduleChunk() {
+    Duration duration = isSaturated.getAsBoolean() ? URGENT_COPY_DURATION : COPY_DURATION;
+    copyJob.setDeadline(
+        duration.minusNanos(worker.loop().getNanoTime() - getEntryNanos(State.COPYING)),
+        getCopy().getRemainingBytes() * TRANSFER_NANOS_PER_BYTE);
+    copyJob.submitStep(StateCopy.CHUNK_BYTES * TRANSFER_NANOS_PER_BYTE, this::copyInBackground);
+  }
+
+  private void copyInBackground() {
+    if (isIn(State.COPYING)) {
+      sendChunk(Pace.PACED, this::continueCopy);
+    }
+  }
+
+  private void startConvergence() {
+    enterState(State.CONVERGING);
+    getCopy().startConvergence();
+    converge();
+  }
+
+  private void converge() {
+    if (getCopy().hasConverged()) {
+      pauseTimer.cancel();
+      getCopy().endThrottling();
+      task.runBetweenBlocks(this::freezeTask);
+      return;
+    }
+    boolean wasThrottling = getCopy().isThrottling();
+    boolean hasProgressed = sendChunk(Pace.UNPACED, this::continueCopy) > 0;
+    if (state == State.CONVERGING
+        && getCopy().isThrottling()
+        && (hasProgressed || !wasThrottling)) {
+      restartPauseTimer();
+    }
+  }
+
+  private void freezeTask() {
+    if (!isIn(State.CONVERGING)) {
       return;
     }
     if (task.getQueuedBytes() > MAX_QUEUED_BYTES) {
       abort("its queues hold " + task.getQueuedBytes() + " bytes, over " + MAX_QUEUED_BYTES);
       return;
     }
-    step = Step.FROZEN;
-    freezeNanos = worker.loop().getNanoTime();
-    setTimeout(PAUSE_TIMEOUT);
+    enterState(State.FROZEN);
+    restartPauseTimer();
     task.freeze();
     sendLastDelta(task.takeSnapshot());
   }
 
   private void sendLastDelta(TaskSnapshot snapshot) {
-    if (step != Step.FROZEN || copy == null || owned.isClosed()) {
+    if (!isIn(State.FROZEN)) {
       return;
     }
-    while (!copy.isComplete()) {
-      if (!trySendChunk(copy, Pace.LAST_DELTA, () -> sendLastDelta(snapshot))) {
+    while (!getCopy().isComplete()) {
+      if (sendChunk(Pace.LAST_DELTA, () -> sendLastDelta(snapshot)) == 0) {
         return;
       }
     }
-    GroupCommit groupCommit = worker.taskServices().groupCommit();
-    groupCommit.commitNow(
-        logEndIndex -> {
-          if (step == Step.FROZEN) {
-            step = Step.HANDED_OVER;
-            handoverNanos = worker.loop().getNanoTime();
-            send(
-                new MigrationMessage.Handover(
-                    snapshot,
-                    owned.getCheckpoint(),
-                    logEndIndex,
-                    task.getCallGuard().listRecordsToSkip()));
-          }
-        });
+    worker
+        .taskServices()
+        .groupCommit()
+        .commitNow(logEndIndex -> sendHandover(snapshot, logEndIndex));
   }
 
-  private void abort(String reason) {
-    if (step == Step.ENDED) {
-      return;
+  private void sendHandover(TaskSnapshot snapshot, long logEndIndex) {
+    if (state == State.FROZEN) {
+      enterState(State.HANDED_OVER);
+      send(
+          new MigrationMessage.Handover(
+              snapshot,
+              owned.getCheckpoint(),
+              logEndIndex,
+              task.getCallGuard().listRecordsToSkip()));
     }
-    Step abortedStep = step;
-    step = Step.ENDED;
-    if (owned.isClosed()) {
-      if (abortedStep == Step.HANDED_OVER) {
-        recordMove();
-      }
-      end();
-      return;
-    }
-    LOG.warn(
-        "Aborting the migration of {} to {} while {}: {}",
-        task.getId(),
-        target.getNodeId(),
-        abortedStep,
-        reason);
-    if (abortedStep == Step.HANDED_OVER) {
-      retainTask();
-      return;
-    }
-    if (abortedStep == Step.FROZEN) {
-      recordPause();
-      task.resume();
-    }
-    end();
   }
 
+  /** Returns the chunk's size. It is 0 after an abort, or if {@code retry} will follow a spill. */
+  private int sendChunk(Pace pace, Runnable retry) {
+    Bytes entries;
+    try {
+      entries = getCopy().readChunk();
+    } catch (IOException e) {
+      abort(e.toString());
+      return 0;
+    }
+    if (entries.length() > 0) {
+      send(new MigrationMessage.Chunk(entries, pace));
+    } else {
+      worker.loop().schedule(SPILL_POLL_INTERVAL, retry);
+    }
+    return entries.length();
+  }
+
+  /** Competes with the target for the next epoch. Exactly one of them gets it. */
   private void retainTask() {
     table.claimNextEpoch(
         task.getId(),
@@ -359,32 +322,79 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
         });
   }
 
-  private void recordMove() {
+  private void finishMove() {
     recordPause();
+    end();
     LOG.info(
-        "Moved {} to {}: upload {} ms, copy {} ms for {} bytes, last commit {} ms, handover {} ms",
+        "Moved {} to {}: upload {} ms, open {} ms, copy {} ms for {} bytes, convergence {} ms, last"
+            + " commit {} ms, handover {} ms",
         task.getId(),
         target.getNodeId(),
-        Duration.ofNanos(offerNanos - startNanos).toMillis(),
-        Duration.ofNanos(freezeNanos - offerNanos).toMillis(),
-        Objects.requireNonNull(copy).getCopiedBytes(),
-        Duration.ofNanos(handoverNanos - freezeNanos).toMillis(),
-        Duration.ofNanos(worker.loop().getNanoTime() - handoverNanos).toMillis());
+        getElapsedMs(State.PREPARING, State.OFFERING),
+        getElapsedMs(State.OFFERING, State.COPYING),
+        getElapsedMs(State.COPYING, State.CONVERGING),
+        getCopy().getCopiedBytes(),
+        getElapsedMs(State.CONVERGING, State.FROZEN),
+        getElapsedMs(State.FROZEN, State.HANDED_OVER),
+        getElapsedMs(State.HANDED_OVER, State.ENDED));
   }
 
   private void recordPause() {
     worker
         .taskServices()
         .metrics()
-        .addMigrationPause(Duration.ofNanos(worker.loop().getNanoTime() - freezeNanos));
+        .addMigrationPause(
+            Duration.ofNanos(worker.loop().getNanoTime() - getEntryNanos(State.FROZEN)));
   }
 
-  private void setTimeout(Duration duration) {
-    timeout.cancel();
-    timeout =
+  /** Runs {@code action} with the task's lock, unless the migration has ended by then. */
+  private void acquireLock(Runnable action) {
+    owned.lock(
+        () -> {
+          holdsLock = true;
+          if (state == State.ENDED || owned.isClosed()) {
+            end();
+          } else {
+            action.run();
+          }
+        });
+  }
+
+  private void releaseLock() {
+    if (holdsLock) {
+      holdsLock = false;
+      owned.unlock();
+    }
+  }
+
+  private void restartPauseTimer() {
+    pauseTimer.cancel();
+    pauseTimer =
         worker
             .loop()
-            .schedule(duration, () -> abort("no progress for " + duration.toMillis() + " ms"));
+            .schedule(
+                MAX_PAUSE, () -> abort("the task has waited for " + MAX_PAUSE.toMillis() + " ms"));
+  }
+
+  private void enterState(State next) {
+    state = next;
+    entryNanos.put(next, worker.loop().getNanoTime());
+  }
+
+  private boolean isIn(State expected) {
+    return state == expected && !owned.isClosed();
+  }
+
+  private long getElapsedMs(State first, State second) {
+    return Duration.ofNanos(getEntryNanos(second) - getEntryNanos(first)).toMillis();
+  }
+
+  private long getEntryNanos(State entered) {
+    return Objects.requireNonNull(entryNanos.get(entered));
+  }
+
+  private StateCopy getCopy() {
+    return Objects.requireNonNull(copy);
   }
 
   private void send(MigrationMessage message) {

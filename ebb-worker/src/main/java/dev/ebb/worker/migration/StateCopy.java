@@ -5,12 +5,17 @@ import dev.ebb.state.StateExport;
 import java.io.IOException;
 
 /**
- * Decides what a running task's copy sends next. A task that writes faster than the copy runs would
- * never get down to a small delta, so after a budget of bytes, or once the rest grows, it may write
- * only half as fast.
+ * The progress of a running task's copy. It starts in the background, and ends with a convergence
+ * at full speed. If even that does not outrun the task, the task may write only half as fast.
  */
 final class StateCopy {
-  private static final int CHUNK_BYTES = 256 << 10;
+  static final int CHUNK_BYTES = 256 << 10;
+
+  /**
+   * A rest of this size is mostly what the task keeps rewriting, so slow passes would not reduce
+   * it.
+   */
+  private static final long MAX_CONVERGENCE_BYTES = 4 << 20;
 
   private static final long MIN_BUDGET_BYTES = 4L * CHUNK_BYTES;
 
@@ -21,7 +26,7 @@ final class StateCopy {
   private long budgetBytes;
   private long maxRemainingBytes = Long.MAX_VALUE;
   private long copiedBytes;
-  private boolean isBehind;
+  private boolean isConverging;
 
   StateCopy(StateExport export) {
     this.export = export;
@@ -29,18 +34,14 @@ final class StateCopy {
     renewBudget();
   }
 
-  /** Allows for copying all that remains three times. */
-  void renewBudget() {
-    budgetBytes = Math.max(3 * export.getRemainingBytes(), MIN_BUDGET_BYTES);
+  /** Returns whether more copying in the background would gain little. */
+  boolean shouldConverge() {
+    return export.getRemainingBytes() <= MAX_CONVERGENCE_BYTES || isOutrun();
   }
 
-  boolean hasBudget() {
-    return budgetBytes > 0 && !isBehind;
-  }
-
-  /** Ends the budget for good. */
-  void markBehind() {
-    isBehind = true;
+  void startConvergence() {
+    isConverging = true;
+    renewBudget();
   }
 
   /** Returns whether the rest is small enough to be sent during the pause. */
@@ -66,8 +67,7 @@ final class StateCopy {
 
   /** Returns the next chunk, which is empty while a spill is being written. */
   Bytes readChunk() throws IOException {
-    isBehind |= export.getRemainingBytes() > initialBytes + MAX_GROWTH_BYTES;
-    boolean throttles = !hasBudget();
+    boolean throttles = isConverging && (isThrottling() || isOutrun());
     Bytes chunk = export.readChunk(CHUNK_BYTES);
     copiedBytes += chunk.length();
     budgetBytes -= chunk.length();
@@ -80,9 +80,22 @@ final class StateCopy {
     return chunk;
   }
 
+  void close() {
+    export.close();
+  }
+
   /** Lets the task write freely, as it must to finish its block. */
   void endThrottling() {
     setLimit(Long.MAX_VALUE);
+  }
+
+  /** Allows for copying all that remains twice. */
+  private void renewBudget() {
+    budgetBytes = Math.max(2 * export.getRemainingBytes(), MIN_BUDGET_BYTES);
+  }
+
+  private boolean isOutrun() {
+    return budgetBytes <= 0 || export.getRemainingBytes() > initialBytes + MAX_GROWTH_BYTES;
   }
 
   private void setLimit(long byteCount) {

@@ -9,7 +9,7 @@ import java.util.List;
 
 /** A checkpoint: the task's snapshot, and the runs that held its store at the same moment. */
 public record Manifest(TaskSnapshot snapshot, List<RunFile> runs) {
-  static final Manifest EMPTY = new Manifest(TaskSnapshot.EMPTY, List.of());
+  public static final Manifest EMPTY = new Manifest(TaskSnapshot.EMPTY, List.of());
 
   private static final ObjectFormat<Manifest> FORMAT =
       new ObjectFormat<>("the manifest", 4, Codecs.ofRecord(Manifest.class));

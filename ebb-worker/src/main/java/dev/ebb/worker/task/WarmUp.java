@@ -5,7 +5,6 @@ import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.metadata.SchemaHistory;
 import dev.ebb.state.TaskStore;
 import dev.ebb.worker.deploy.LoadedPipeline;
-import dev.ebb.worker.deploy.PipelineVersions;
 import dev.ebb.worker.deploy.Topology;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.keyed.TaskState;
@@ -20,9 +19,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
 /**
- * Runs a sample of a task's input without any effect, so that the JVM compiles a chain before it
- * gets the load: on a new worker, or in a new version of the pipeline. No migration waits for it,
- * since the source stays loaded meanwhile.
+ * Runs the tasks' latest inputs through the pipeline's next version without any effect, so that the
+ * JVM compiles it before it gets the load.
  */
 public final class WarmUp {
   /** Enough for the optimizing compiler to compile every method of the chain. */
@@ -51,27 +49,8 @@ public final class WarmUp {
   private final ArrayDeque<Job> jobs = new ArrayDeque<>();
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
 
-  public WarmUp(TaskServices services) {
+  private WarmUp(TaskServices services) {
     this.services = services;
-  }
-
-  /**
-   * Runs {@code sample} in the background, until the chain is warm or {@code isCancelled} holds.
-   */
-  public void addSample(TaskId task, TaskStore store, Sample sample, BooleanSupplier isCancelled) {
-    PipelineVersions versions = services.versions();
-    // The classes of an earlier version may be released at any time.
-    BooleanSupplier isOutdated = () -> sample.version != versions.getLayout().version();
-    Topology topology = isOutdated.getAsBoolean() ? null : versions.findTopology(sample.version, 0);
-    if (topology != null) {
-      addJob(
-          task,
-          0,
-          topology,
-          store,
-          sample,
-          () -> isCancelled.getAsBoolean() || isOutdated.getAsBoolean());
-    }
   }
 
   /**

@@ -66,7 +66,12 @@ class InboundMigrationTest {
         new TaskTable(worker),
         network.connect(source, MigrationMessage.PROTOCOL, loop, (_, _) -> {}),
         new MigrationMessage.Offer(
-            new TaskId(0, 0), 1, new Incarnation(new NodeId(2), 0), source, List.of(run)));
+            new TaskId(0, 0),
+            1,
+            new Incarnation(new NodeId(2), 0),
+            source,
+            List.of(run),
+            /* isUrgent= */ false));
   }
 
   private ObjectStore createEmptyStore() {

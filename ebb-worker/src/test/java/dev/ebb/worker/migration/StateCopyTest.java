@@ -18,18 +18,18 @@ class StateCopyTest {
     export.remainingBytes += 8 << 20;
     copy.readChunk();
 
-    assertThat(copy.hasBudget()).isTrue();
+    assertThat(copy.shouldConverge()).isFalse();
     assertThat(export.maxRemainingBytes).isEqualTo(Long.MAX_VALUE);
   }
 
   @Test
   void throttlesATaskThatOutrunsItsCopy() throws IOException {
     export.remainingBytes += 33 << 20;
+    assertThat(copy.shouldConverge()).isTrue();
+    copy.startConvergence();
     copy.readChunk();
-    copy.renewBudget();
     copy.readChunk();
 
-    assertThat(copy.hasBudget()).isFalse();
     assertThat(export.maxRemainingBytes).isLessThan(export.remainingBytes);
   }
 

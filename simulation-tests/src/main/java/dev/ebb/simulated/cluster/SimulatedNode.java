@@ -215,7 +215,8 @@ public final class SimulatedNode {
       return;
     }
     if (versions != null) {
-      worker = new Worker(createEnvironment(replicaLoop), control, versions);
+      worker =
+          new Worker(createEnvironment(replicaLoop), control, versions, /* warmUpRunner= */ null);
     }
     control.addListener(listener);
   }

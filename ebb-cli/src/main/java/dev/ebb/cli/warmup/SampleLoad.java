@@ -1,0 +1,60 @@
+package dev.ebb.cli.warmup;
+
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.metadata.Deployment;
+import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.gateway.kafka.LoopbackClient;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+
+/** Produces one sample again and again, and consumes all outputs. */
+final class SampleLoad implements Closeable {
+  private final List<Bytes> batches;
+  private final List<LoopbackClient> clients;
+  private final String inputTopic;
+  private final int partition;
+  private final List<TaskId> movableTasks;
+  private int moveCount;
+
+  SampleLoad(
+      Deployment deployment, TaskId task, List<Bytes> batches, List<LoopbackClient> clients) {
+    this.batches = batches;
+    this.clients = clients;
+    inputTopic = deployment.chains().get(task.chain()).stageNames().getFirst();
+    partition = task.shard();
+    movableTasks =
+        deployment.listTasks().stream().filter(each -> each.chain() != task.chain()).toList();
+    for (Layout.StageDescriptor stage : deployment.layout().stages()) {
+      if (stage.kind() == Layout.Kind.OUTPUT_TOPIC) {
+        clients.forEach(
+            client ->
+                client.subscribe(stage.name(), deployment.layout().getShardCount(stage.chain())));
+      }
+    }
+  }
+
+  /** Returns the number of records. It waits for a commit, which leaves time for the compiler. */
+  int sendSample() throws IOException {
+    int recordCount = clients.getFirst().produceBatches(inputTopic, partition, batches);
+    for (LoopbackClient client : clients) {
+      client.fetchRecords();
+    }
+    return recordCount;
+  }
+
+  Optional<TaskId> chooseTaskToMove() {
+    return movableTasks.isEmpty()
+        ? Optional.empty()
+        : Optional.of(movableTasks.get(moveCount++ % movableTasks.size()));
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (LoopbackClient client : clients) {
+      client.close();
+    }
+  }
+}

@@ -1,0 +1,164 @@
+package dev.ebb.cli.warmup;
+
+import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.io.Cancellable;
+import dev.ebb.cluster.io.ObjectStore;
+import dev.ebb.cluster.metadata.Deployment;
+import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.cluster.security.NodeCredentials;
+import dev.ebb.cluster.system.FileOperations;
+import dev.ebb.cluster.system.NettyEventLoop;
+import dev.ebb.state.objects.DirectoryObjectStore;
+import dev.ebb.worker.deploy.LoadedPipeline;
+import dev.ebb.worker.deploy.PipelineVersions;
+import dev.ebb.worker.deploy.Topology;
+import dev.ebb.worker.warmup.InputSample;
+import dev.ebb.worker.warmup.WarmUpRunner;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends a sample through a {@link PrivateCluster}, until the compiler has little left to do. See
+ * {@code journal/moving-tasks-to-a-new-jvm.md}.
+ */
+public final class WarmUpRun implements Cancellable {
+  private static final Logger LOG = LoggerFactory.getLogger(WarmUpRun.class);
+  private static final String LOOP_NAME = "private";
+  private static final int MAX_SHARD_COUNT = 4;
+
+  /** Twice the calls after which {@code bin/jvm.options} has a method optimized. */
+  private static final long MIN_RECORD_COUNT = 100_000;
+
+  private static final Duration STEP_DURATION = Duration.ofMillis(500);
+  private static final double MAX_COMPILER_SHARE = 0.2;
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+
+  private final NettyEventLoop loop = new NettyEventLoop(LOOP_NAME, this::handleFailure);
+  private final PrivateCluster cluster = new PrivateCluster(loop);
+  private final Path directory;
+  private final ObjectStore realStore;
+  private final NodeCredentials credentials;
+  private final AtomicReference<@Nullable String> endReason = new AtomicReference<>();
+  private final CompletableFuture<@Nullable Void> stopped = new CompletableFuture<>();
+  private long recordCount;
+
+  private WarmUpRun(Path directory, ObjectStore realStore, NodeCredentials credentials) {
+    this.directory = directory;
+    this.realStore = realStore;
+    this.credentials = credentials;
+  }
+
+  /** A run replaces {@code directory}, deletes it at its end, and only reads {@code store}. */
+  public static WarmUpRunner createRunner(
+      Path directory, ObjectStore store, NodeCredentials credentials) {
+    return (deployment, topologies, sample, onEnd) -> {
+      ThreadLogFilter.discardOutput(LOOP_NAME);
+      var run = new WarmUpRun(directory, store, credentials);
+      var _ = run.stopped.thenRun(onEnd);
+      Thread.ofPlatform()
+          .name("warm-up")
+          .daemon()
+          .start(() -> run.runToEnd(deployment, topologies, sample));
+      return run;
+    };
+  }
+
+  /** Throws if user code does not return, since it must not run beside the worker's own tasks. */
+  @Override
+  public void cancel() {
+    stopCluster("the worker is needed");
+    stopped.orTimeout(STOP_TIMEOUT.toSeconds(), TimeUnit.SECONDS).join();
+  }
+
+  private void runToEnd(Deployment deployment, List<Topology> topologies, InputSample sample) {
+    long startNanos = System.nanoTime();
+    try {
+      deleteDirectory();
+      sendUntilCompiled(startLoad(deployment, topologies, sample));
+      stopCluster("the code is compiled");
+    } catch (IOException | ExecutionException | RuntimeException failure) {
+      handleFailure(failure);
+    }
+    stopped.join();
+    loop.close();
+    LOG.info(
+        "The warm-up ended after {} records in {} ms: {}",
+        recordCount,
+        Duration.ofNanos(System.nanoTime() - startNanos).toMillis(),
+        endReason);
+    try {
+      deleteDirectory();
+    } catch (IOException failure) {
+      LOG.warn("Cannot delete {}: {}", directory, failure.toString());
+    }
+  }
+
+  private SampleLoad startLoad(Deployment real, List<Topology> topologies, InputSample sample)
+      throws IOException, ExecutionException {
+    TaskId realTask = sample.ownership().task();
+    // With a divisor of the real count, all keys of the sampled task again share a shard.
+    int shardCount =
+        Math.min(
+            Integer.lowestOneBit(real.layout().getShardCount(realTask.chain())), MAX_SHARD_COUNT);
+    var task = new TaskId(realTask.chain(), realTask.shard() % shardCount);
+    Layout layout = real.layout().withShardCount(shardCount);
+    Deployment deployment = real.withLayout(layout);
+    var store =
+        new OverlayObjectStore(realStore, new DirectoryObjectStore(directory.resolve("store")));
+    InitialCheckpoints.writeManifests(
+        store, deployment.listTasks(), task, sample.ownership().checkpoint());
+    var pipeline =
+        new LoadedPipeline(
+            topologies.stream().map(each -> new Topology(each.graph(), layout)).toList(), () -> {});
+    var versions = new PipelineVersions(loop, store, _ -> pipeline, deployment);
+    return new SampleLoad(
+        deployment, task, sample.batches(), cluster.start(versions, store, directory, credentials));
+  }
+
+  private void sendUntilCompiled(SampleLoad load) throws IOException {
+    try (load) {
+      long compilerMs;
+      do {
+        long previousMs = getCompilerTimeMs();
+        for (long endNanos = System.nanoTime() + STEP_DURATION.toNanos();
+            endNanos - System.nanoTime() > 0; ) {
+          recordCount += load.sendSample();
+        }
+        load.chooseTaskToMove().ifPresent(cluster::migrateTask);
+        compilerMs = getCompilerTimeMs() - previousMs;
+      } while (recordCount < MIN_RECORD_COUNT
+          || compilerMs > MAX_COMPILER_SHARE * STEP_DURATION.toMillis());
+    }
+  }
+
+  private void deleteDirectory() throws IOException {
+    if (Files.exists(directory)) {
+      FileOperations.deleteRecursively(directory);
+    }
+  }
+
+  private void handleFailure(Throwable failure) {
+    stopCluster(failure.toString());
+  }
+
+  private void stopCluster(String reason) {
+    if (endReason.compareAndSet(null, reason)) {
+      var _ = cluster.stop().whenComplete((_, _) -> stopped.complete(null));
+    }
+  }
+
+  private static long getCompilerTimeMs() {
+    return ManagementFactory.getCompilationMXBean().getTotalCompilationTime();
+  }
+}

@@ -1,0 +1,36 @@
+package dev.ebb.worker.warmup;
+
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.io.Connection;
+import dev.ebb.cluster.io.Receiver;
+import dev.ebb.worker.format.Input;
+import dev.ebb.worker.ownership.TaskTable;
+import dev.ebb.worker.task.Task;
+import dev.ebb.worker.task.WarmUp;
+import java.util.ArrayList;
+
+/** Answers a new worker's requests for recent inputs. */
+record SampleServer(TaskTable table) implements Receiver<SampleMessage> {
+  /** Each further record may cost the new worker requests to the object store. */
+  static final int MAX_RECORD_COUNT = 1000;
+
+  @Override
+  public void onMessage(Connection<SampleMessage> connection, SampleMessage message) {
+    Task task = message instanceof SampleMessage.Request(TaskId id) ? table.getTask(id) : null;
+    WarmUp.Sample sample = task == null ? null : task.getSample();
+    if (sample == null) {
+      connection.close();
+      return;
+    }
+    var batches = new ArrayList<Bytes>();
+    int recordCount = 0;
+    for (Input input : sample.block().inputs()) {
+      if (input instanceof Input.Produced && recordCount < MAX_RECORD_COUNT) {
+        batches.add(input.payload());
+        recordCount += input.recordCount();
+      }
+    }
+    connection.send(new SampleMessage.Response(sample.block().number(), recordCount, batches));
+  }
+}

@@ -1,0 +1,159 @@
+package dev.ebb.worker.warmup;
+
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.control.ControlPlane;
+import dev.ebb.cluster.control.Route;
+import dev.ebb.cluster.io.Cancellable;
+import dev.ebb.cluster.metadata.Deployment;
+import dev.ebb.cluster.metadata.Member;
+import dev.ebb.worker.deploy.PipelineVersions;
+import dev.ebb.worker.deploy.Topology;
+import dev.ebb.worker.ownership.TaskTable;
+import dev.ebb.worker.ownership.WorkerServices;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Warms up a new JVM between its allocation and its first task, with live records of the cluster.
+ * Planned migrations wait for that. A recovery or a saturated source ends it at once.
+ */
+public final class WarmUpController implements ControlPlane.Listener, AutoCloseable {
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  private enum State {
+    COLD,
+    RUNNING,
+    ENDED
+  }
+
+  private final WorkerServices worker;
+  private final ControlPlane control;
+  private final @Nullable WarmUpRunner runner;
+  private final Cancellable server;
+  private final List<Runnable> waiters = new ArrayList<>();
+  private State state;
+  private Cancellable currentStep = () -> {};
+
+  /** {@code runner} is null if the JVM is not new. */
+  public WarmUpController(WorkerServices worker, TaskTable table, @Nullable WarmUpRunner runner) {
+    this.worker = worker;
+    this.runner = runner;
+    control = worker.control();
+    state = runner == null ? State.ENDED : State.COLD;
+    server =
+        worker.network().listen(SampleMessage.PROTOCOL, worker.loop(), new SampleServer(table));
+    control.addListener(this);
+    onRoutesChanged(listRoutes());
+    onMembersChanged();
+  }
+
+  public boolean isRunning() {
+    return state == State.RUNNING;
+  }
+
+  public void whenEnded(Runnable action) {
+    waiters.add(action);
+    if (!isRunning()) {
+      endWarmUp();
+    }
+  }
+
+  public void endWarmUp() {
+    state = State.ENDED;
+    currentStep.cancel();
+    currentStep = () -> {};
+    while (!waiters.isEmpty()) {
+      waiters.removeFirst().run();
+    }
+  }
+
+  @Override
+  public void onAllocated() {
+    if (state != State.COLD) {
+      return;
+    }
+    state = State.RUNNING;
+    worker.loop().schedule(TIMEOUT, this::endWarmUp);
+    List<Deployment.ChainDescriptor> chains = control.getDeployment().chains();
+    List<Route> sources =
+        listRoutes().stream().filter(route -> chains.get(route.task().chain()).isSource()).toList();
+    Route route =
+        sources.isEmpty() ? null : sources.get(worker.loop().getRandom().nextInt(sources.size()));
+    Member owner = route == null ? null : control.findLiveMember(route.owner());
+    if (route == null || owner == null) {
+      endWarmUp();
+      return;
+    }
+    currentStep =
+        new SampleCollector(
+            worker,
+            route.task(),
+            owner.descriptor().address(),
+            batches -> describeSample(route.task(), batches));
+  }
+
+  @Override
+  public void onMembersChanged() {
+    if (control.getSelf().status() == Member.Status.ACTIVE) {
+      onAllocated();
+    }
+  }
+
+  @Override
+  public void onRoutesChanged(List<Route> routes) {
+    if (state != State.ENDED
+        && routes.stream().anyMatch(route -> route.owner().equals(worker.getIncarnation()))) {
+      endWarmUp();
+    }
+  }
+
+  @Override
+  public void close() {
+    server.cancel();
+    waiters.clear();
+    endWarmUp();
+  }
+
+  private List<Route> listRoutes() {
+    return control.getDeployment().listTasks().stream()
+        .map(control::getRoute)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  private void describeSample(TaskId task, List<Bytes> batches) {
+    if (batches.isEmpty()) {
+      endWarmUp();
+    } else {
+      worker
+          .loop()
+          .whenSucceeded(
+              control.describeTask(task),
+              ownership -> runSample(new InputSample(ownership, batches)));
+    }
+  }
+
+  private void runSample(InputSample sample) {
+    PipelineVersions versions = worker.taskServices().versions();
+    List<Topology> topologies =
+        IntStream.range(0, versions.getCoreCount())
+            .mapToObj(coreIndex -> versions.findTopology(versions.getLayout().version(), coreIndex))
+            .filter(Objects::nonNull)
+            .toList();
+    if (runner != null && isRunning() && !topologies.isEmpty()) {
+      currentStep =
+          runner.start(
+              versions.getDeployment(),
+              topologies,
+              sample,
+              () -> worker.loop().execute(this::endWarmUp));
+    } else {
+      endWarmUp();
+    }
+  }
+}

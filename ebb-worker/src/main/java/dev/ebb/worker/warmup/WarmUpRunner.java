@@ -1,0 +1,19 @@
+package dev.ebb.worker.warmup;
+
+import dev.ebb.cluster.io.Cancellable;
+import dev.ebb.cluster.metadata.Deployment;
+import dev.ebb.worker.deploy.Topology;
+import java.util.List;
+
+/** Sends records along a worker's whole path, with no effect outside the process. */
+@FunctionalInterface
+public interface WarmUpRunner {
+  /**
+   * Starts on other threads. Cancelling returns once they run no more user code.
+   *
+   * @param topologies the worker's own instances of the pipeline, whose code is to be compiled
+   * @param onEnd runs on any thread
+   */
+  Cancellable start(
+      Deployment deployment, List<Topology> topologies, InputSample sample, Runnable onEnd);
+}
