@@ -191,9 +191,11 @@ final class Leader implements AutoCloseable {
   }
 
   private void announceAllocation(Command command) {
-    if (command instanceof Command.AllocateWorker(NodeId node)
-        && state.getMembership().getMember(node) instanceof Member standby) {
-      sessions.send(standby.getIncarnation(), new ControlMessage.Allocated());
+    if (command instanceof Command.AllocateWorker(NodeId node)) {
+      Member standby = state.getMembership().getMember(node);
+      if (standby != null) {
+        sessions.send(standby.getIncarnation(), new ControlMessage.Allocated());
+      }
     }
   }
 

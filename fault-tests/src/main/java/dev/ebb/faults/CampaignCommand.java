@@ -141,6 +141,9 @@ final class CampaignCommand implements Callable<Integer> {
             history);
     var nemesis = new Nemesis(cluster, workload, history, options.seed, timeout);
     var operator = new Operator(cluster, history, options.seed);
+    if (hasFailingRecords) {
+      operator.startSkippingRecords();
+    }
     try {
       if (scalingCycleCount > 0) {
         nemesis.scaleWithoutFaults(scalingCycleCount);

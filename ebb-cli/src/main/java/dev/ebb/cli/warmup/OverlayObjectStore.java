@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntConsumer;
 
 /** Reads the objects of {@code base}, and confines all changes and listings to {@code scratch}. */
 final class OverlayObjectStore implements ObjectStore {
@@ -27,8 +28,8 @@ final class OverlayObjectStore implements ObjectStore {
   }
 
   @Override
-  public void upload(String name, DiskFile file) throws IOException {
-    scratch.upload(name, file);
+  public void upload(String name, DiskFile file, IntConsumer pacer) throws IOException {
+    scratch.upload(name, file, pacer);
     writtenNames.add(name);
   }
 

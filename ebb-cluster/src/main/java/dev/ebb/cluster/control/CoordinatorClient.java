@@ -220,9 +220,9 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
   @Override
   public void reportSilentReplica(Incarnation replica, Duration silence) {
     leader.send(new ControlMessage.Suspect(replica, silence.toMillis()));
-}
+  }
 
-@Override
+  @Override
   public void reportAbort(ControlMessage.MigrationAborted abort) {
     leader.send(abort);
   }

@@ -120,7 +120,7 @@ public final class LoopbackClient implements Closeable {
     var header = new RequestHeader(ApiKeys.forId(body.apiKey()), version, "loopback", 0);
     ByteBuffer frame = RequestUtils.serialize(header.data(), header.headerVersion(), body, version);
     requests.writeBytes(ByteBuffer.allocate(Integer.BYTES).putInt(frame.remaining()).array());
-    requests.write(frame.array(), frame.position(), frame.remaining());
+    requests.write(frame.array(), frame.arrayOffset() + frame.position(), frame.remaining());
   }
 
   private void sendRequests(ByteArrayOutputStream requests) throws IOException {

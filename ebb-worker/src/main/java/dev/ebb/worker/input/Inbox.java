@@ -31,6 +31,7 @@ public final class Inbox {
   private long releasedEndNumber;
   private long blockTimeMs;
   private long sizeBytes;
+  private long recordCount;
 
   public Inbox(TaskSnapshot snapshot) {
     snapshot.blocks().forEach(this::addLogged);
@@ -67,6 +68,7 @@ public final class Inbox {
   public void addLogged(Block block) {
     unprocessedBlocks.add(block);
     sizeBytes += block.getSizeBytes();
+    recordCount += block.countRecords();
     nextBlockNumber = block.number() + 1;
     blockTimeMs = block.timeMs();
   }
@@ -122,7 +124,9 @@ public final class Inbox {
   }
 
   public void removeProcessed() {
-    sizeBytes -= unprocessedBlocks.removeFirst().getSizeBytes();
+    Block block = unprocessedBlocks.removeFirst();
+    sizeBytes -= block.getSizeBytes();
+    recordCount -= block.countRecords();
   }
 
   public void markReleased(long endNumber) {
@@ -146,6 +150,10 @@ public final class Inbox {
 
   public long getBlockTimeMs() {
     return blockTimeMs;
+  }
+
+  public long getRecordCount() {
+    return recordCount;
   }
 
   public long getSizeBytes() {
@@ -172,5 +180,6 @@ public final class Inbox {
     block.inputs().add(input);
     openBytes += Block.getSizeBytes(input);
     sizeBytes += Block.getSizeBytes(input);
+    recordCount += input.recordCount();
   }
 }

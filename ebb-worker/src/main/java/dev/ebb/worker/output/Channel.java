@@ -35,6 +35,9 @@ public final class Channel {
   private final ArrayDeque<Input.Slice> sent = new ArrayDeque<>(4);
   private final ArrayDeque<Input.Slice> unsent = new ArrayDeque<>(2);
   private final NavigableMap<Long, Trace> tracesBySequence = new TreeMap<>();
+  private final CongestionDetector congestion = new CongestionDetector();
+  private long pendingBytes;
+  private boolean isBlocking;
   private long nextSequence;
   private long releasedEndSequence;
   private boolean isQueued;
@@ -64,7 +67,9 @@ public final class Channel {
 
   /** Returns whether this channel, a producer or the outbox's limit waits for acknowledgements. */
   public boolean needsPromptAcknowledgement() {
-    return creditBytes <= RETRY_CREDIT_BYTES || outbox.needsPromptAcknowledgement(target.chain());
+    return creditBytes <= RETRY_CREDIT_BYTES
+        || isBlocking
+        || outbox.needsPromptAcknowledgement(target.chain());
   }
 
   /** Passes the slices that may be sent to {@code owner} now to {@code transmitter}. */
@@ -73,8 +78,10 @@ public final class Channel {
       peer = owner;
       creditBytes = MAX_CREDIT_BYTES;
       retryDelayNanos = 0;
+      congestion.reset();
       rewindTo(0);
     }
+    congestion.advanceTime(nowNanos);
     if (retryDelayNanos > 0 && nowNanos - refusalNanos < retryDelayNanos) {
       return;
     }
@@ -111,6 +118,9 @@ public final class Channel {
 
     creditBytes =
         Math.min(creditBytes + CREDIT_PER_ACKNOWLEDGED_BYTE * freedBytes, MAX_CREDIT_BYTES);
+    pendingBytes -= freedBytes;
+    congestion.recordAcknowledgement(freedBytes);
+    updateBlocking();
     outbox.onSlicesFreed(target.chain(), freedBytes);
   }
 
@@ -122,6 +132,8 @@ public final class Channel {
       retryDelayNanos =
           Math.clamp(2 * retryDelayNanos, MIN_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS);
       refusalNanos = nowNanos;
+      congestion.recordRefusal(pendingBytes, nowNanos);
+      updateBlocking();
       rewindTo(sequence);
     }
   }
@@ -156,6 +168,13 @@ public final class Channel {
     nextSequence = Discontinuity.skipAhead(nextSequence);
   }
 
+  /**
+   * Returns whether the target is so slow that the task must wait until it has admitted all slices.
+   */
+  boolean isBlocking() {
+    return isBlocking;
+  }
+
   long getNextSequence() {
     return nextSequence;
   }
@@ -173,7 +192,16 @@ public final class Channel {
 
   private void addSlice(Input.Slice slice) {
     unsent.add(slice);
+    pendingBytes += Block.getSizeBytes(slice);
+    updateBlocking();
     outbox.onSliceAdded(target.chain(), Block.getSizeBytes(slice));
+  }
+
+  private void updateBlocking() {
+    if (isBlocking != (congestion.isCongested() && pendingBytes > 0)) {
+      isBlocking = !isBlocking;
+      outbox.onBlockingChanged(this);
+    }
   }
 
   private boolean hasSliceToSend() {

@@ -46,6 +46,7 @@ public final class Outbox {
   private long[] recordCountsByChain = {};
   private long[] bytesByChain = {};
   private long downstreamBytes;
+  private int blockingChannelCount;
   private boolean isRetainingSlices;
   private boolean isClosed;
 
@@ -142,7 +143,12 @@ public final class Outbox {
   }
 
   public boolean blocksProcessing() {
-    return downstreamBytes >= limitBytes.getAsLong();
+    return isCongested() || downstreamBytes >= limitBytes.getAsLong();
+  }
+
+  /** Returns whether a later chain {@link Channel#isBlocking is too slow} for this task. */
+  public boolean isCongested() {
+    return blockingChannelCount > 0;
   }
 
   public long getSizeBytes() {
@@ -154,14 +160,16 @@ public final class Outbox {
   }
 
   /**
-   * Returns the ends of the channels on which ingress records are still to reach their key's task.
+   * Returns the ends of the channels on which ingress records are still to reach their key's task,
+   * or wait for a task that is too slow.
    */
   public List<Mark> markIngressInTransit() {
-    if (!hasIngressInTransit()) {
+    if (!hasIngressInTransit() && !isCongested()) {
       return List.of();
     }
     return channels.stream()
-        .filter(channel -> carriesIngressByChain[channel.getTarget().chain()])
+        .filter(
+            channel -> carriesIngressByChain[channel.getTarget().chain()] || channel.isBlocking())
         .map(channel -> new Mark(channel, channel.getNextSequence()))
         .filter(mark -> !mark.isAcknowledged())
         .toList();
@@ -215,6 +223,12 @@ public final class Outbox {
     bytesByChain[targetChain] += sizeBytes;
     if (targetChain != task.chain()) {
       downstreamBytes += sizeBytes;
+    }
+  }
+
+  void onBlockingChanged(Channel channel) {
+    if (channel.getTarget().chain() != task.chain()) {
+      blockingChannelCount += channel.isBlocking() ? 1 : -1;
     }
   }
 

@@ -9,6 +9,7 @@ import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.format.LogRecord;
 import dev.ebb.worker.format.TaskSnapshot;
+import dev.ebb.worker.input.BacklogLimit;
 import dev.ebb.worker.input.Inbox;
 import dev.ebb.worker.input.InputPositions;
 import dev.ebb.worker.keyed.TaskState;
@@ -38,6 +39,7 @@ public final class Task {
   private final TaskLifecycle lifecycle;
   private final TaskTracer tracer;
   private final Inbox inbox;
+  private final BacklogLimit backlogLimit = new BacklogLimit();
   private final Outbox outbox;
   private final TaskOutputs outputs;
   private final Ingress ingress;
@@ -189,8 +191,10 @@ public final class Task {
     ingress.advance();
     long taskTimeMs = inbox.readTimeMs(nowMs);
     Block next = inbox.peekUnprocessed();
+    backlogLimit.recordTick(outbox.isCongested());
+    backlogLimit.recordQueueDelay(next == null ? 0 : taskTimeMs - next.timeMs(), taskTimeMs);
     if (next != null) {
-      execution.retryBinding(next);
+      execution.scheduleIfRunnable(); // Its version may have loaded, or a congestion has ended.
     } else if (hasCapacity() && execution.needsEmptyBlock(taskTimeMs)) {
       inbox.open(nowMs);
       services.groupCommit().onAdmitted(this, 0);
@@ -274,6 +278,8 @@ public final class Task {
     inbox
         .getBatchSizer()
         .setNanosPerRecord(processedRecords == 0 ? 0 : report.executionNanos() / processedRecords);
+
+    backlogLimit.recordThroughput(processedRecords, report.executionNanos());
     admittedBytes = 0;
     reportedExecutionNanos = executionNanos;
     return report;
@@ -283,6 +289,8 @@ public final class Task {
     return isRunning()
         && !outbox.isRetainingSlices()
         && inbox.getSizeBytes() < services.limits().getInboxBytes()
+        && !backlogLimit.isReachedBy(inbox.getRecordCount())
+        && !outbox.isCongested()
         && !isAwaitingUploads()
         && services.groupCommit().hasCapacity();
   }

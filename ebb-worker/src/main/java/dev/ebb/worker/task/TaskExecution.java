@@ -75,13 +75,6 @@ final class TaskExecution {
     return binding.getVersion() != version || binding.getExecutor().getWakeupTimeMs() <= taskTimeMs;
   }
 
-  /** Schedules the task if the version that {@code block} waited for has been loaded meanwhile. */
-  void retryBinding(Block block) {
-    if (!isBoundFor(block)) {
-      scheduleIfRunnable();
-    }
-  }
-
   void runBetweenBlocks(Runnable action) {
     if (runner.isBetweenBlocks()) {
       action.run();

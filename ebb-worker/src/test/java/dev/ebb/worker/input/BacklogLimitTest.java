@@ -1,0 +1,23 @@
+package dev.ebb.worker.input;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class BacklogLimitTest {
+  @Test
+  void limitsATaskToItsThroughputOnlyWhileItIsBehind() {
+    var limit = new BacklogLimit();
+    limit.recordThroughput(/* recordCount= */ 500, /* executionNanos= */ 500_000_000);
+    limit.recordQueueDelay(/* delayMs= */ 100, /* nowMs= */ 0);
+    assertThat(limit.isReachedBy(100_000)).isFalse();
+
+    limit.recordQueueDelay(/* delayMs= */ 600, /* nowMs= */ 1000);
+    limit.recordQueueDelay(/* delayMs= */ 0, /* nowMs= */ 2000);
+    assertThat(limit.isReachedBy(999)).isFalse();
+    assertThat(limit.isReachedBy(1000)).isTrue();
+
+    limit.recordQueueDelay(/* delayMs= */ 0, /* nowMs= */ 7000);
+    assertThat(limit.isReachedBy(100_000)).isFalse();
+  }
+}
