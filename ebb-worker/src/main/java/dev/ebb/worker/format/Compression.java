@@ -2,6 +2,7 @@ package dev.ebb.worker.format;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
@@ -21,8 +22,11 @@ public final class Compression {
   /** Padding enforces this ratio, so that limits on logged bytes also bound a replay's heap. */
   private static final int MAX_RATIO = 3;
 
-  private static final ThreadLocal<ZstdCompressCtx> CONTEXTS =
+  private static final ThreadLocal<ZstdCompressCtx> COMPRESSORS =
       ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(1));
+
+  private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSORS =
+      ThreadLocal.withInitial(ZstdDecompressCtx::new);
 
   private Compression() {}
 
@@ -35,9 +39,12 @@ public final class Compression {
     if (address.isLoopback()) {
       return Compression::copyBytes;
     }
-    ZstdCompressCtx context = CONTEXTS.get();
+    ZstdCompressCtx context = COMPRESSORS.get();
+    var scratch = new Encoder();
     return content ->
-        content.length() < MIN_CONTENT_BYTES ? copyBytes(content) : compress(content, context);
+        content.length() < MIN_CONTENT_BYTES
+            ? copyBytes(content)
+            : compress(content, context, scratch);
   }
 
   /** Returns the bytes that a compressor turned into {@code payload}. */
@@ -52,14 +59,17 @@ public final class Compression {
           "a payload of " + payload.length() + " bytes claims to expand to " + sizeBytes);
     }
     try {
-      return Bytes.wrap(Zstd.decompress(decoder.readBytes().toByteArray(), (int) sizeBytes));
+      return Bytes.wrap(
+          DECOMPRESSORS.get().decompress(decoder.readBytes().toByteArray(), (int) sizeBytes));
     } catch (ZstdException e) {
       throw new DecodingException("a payload has malformed zstd data: " + e);
     }
   }
 
-  private static Bytes compress(Bytes content, ZstdCompressCtx context) {
-    byte[] frame = new byte[(int) Zstd.compressBound(content.length())];
+  private static Bytes compress(Bytes content, ZstdCompressCtx context, Encoder scratch) {
+    scratch.clear();
+    scratch.extend((int) Zstd.compressBound(content.length()));
+    byte[] frame = scratch.getArray();
     int frameBytes =
         context.compressByteArray(
             frame, 0, frame.length, content.array(), content.offset(), content.length());

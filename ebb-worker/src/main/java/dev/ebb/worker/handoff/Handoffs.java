@@ -9,13 +9,11 @@ import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.worker.format.Compression;
-import dev.ebb.worker.format.Input;
 import dev.ebb.worker.output.Channel;
 import dev.ebb.worker.relay.RelayMap;
 import dev.ebb.worker.relay.Tunnels;
 import dev.ebb.worker.task.Task;
 import dev.ebb.worker.task.TaskServices;
-import dev.ebb.worker.task.WorkerMetrics;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,8 +31,7 @@ public final class Handoffs implements AutoCloseable {
 
   private final EventLoop loop;
   private final ControlPlane control;
-  private final WorkerMetrics metrics;
-  private final NodeId self;
+
   private final RelayPolicy policy;
   private final Cancellable listener;
   private final Tunnels<HandoffMessage> tunnels;
@@ -58,8 +55,7 @@ public final class Handoffs implements AutoCloseable {
       double relayThresholdScale) {
     this.control = control;
     loop = services.loop();
-    metrics = services.metrics();
-    self = control.getSelf().getNodeId();
+    NodeId self = control.getSelf().getNodeId();
     policy = new RelayPolicy(relayThresholdScale);
     receiver = new HandoffReceiver(services, self, tasks, this::onReceipt);
     listener = network.listen(HandoffMessage.PROTOCOL, loop, receiver);
@@ -70,6 +66,7 @@ public final class Handoffs implements AutoCloseable {
             loop,
             self,
             policy,
+            services.metrics(),
             Compression.createCompressor(network.getAddress()),
             this::scheduleRetry);
     links = new PeerLinks(context, network, control, tunnels, this::getRelayMap);
@@ -94,13 +91,7 @@ public final class Handoffs implements AutoCloseable {
       Route route = control.getRoute(channel.getTarget());
       PeerLink link = route == null ? null : links.getLink(route.owner());
       if (route != null && link != null && link.isWritable()) {
-        channel.transmit(
-            route.owner(),
-            nowNanos,
-            slice -> {
-              link.add(channel, slice);
-              countRecords(route.owner().node(), slice);
-            });
+        channel.transmit(route.owner(), nowNanos, link);
       }
     }
     readyChannels.removeIf(Channel::dequeueIfIdle);
@@ -151,16 +142,5 @@ public final class Handoffs implements AutoCloseable {
   private void updatePaths() {
     policy.update(getRelayMap().getWorkerCount());
     links.retireObsoleteLinks();
-  }
-
-  private void countRecords(NodeId peer, Input.Slice slice) {
-    if (peer.equals(self)) {
-      metrics.addLocalRecords(slice.recordCount());
-    } else {
-      metrics.addRemoteRecords(slice.recordCount());
-      if (!policy.shouldRelay()) {
-        metrics.addPeer(peer);
-      }
-    }
   }
 }

@@ -10,6 +10,7 @@ import dev.ebb.cluster.trace.Trace;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.format.SliceCodec;
 import dev.ebb.worker.output.Channel;
+import dev.ebb.worker.task.WorkerMetrics;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,7 +21,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The connection on which this worker sends slices to one peer, and the frames in flight on it. */
-final class PeerLink implements Receiver<HandoffMessage> {
+final class PeerLink implements Receiver<HandoffMessage>, Channel.Transmitter {
   private static final int MAX_FRAME_BYTES = 1 << 20;
   private static final int SLICE_HEADER_BYTES = 16;
   private static final int MAX_QUEUED_BYTES = 4 << 20;
@@ -35,6 +36,7 @@ final class PeerLink implements Receiver<HandoffMessage> {
       EventLoop loop,
       NodeId self,
       RelayPolicy policy,
+      WorkerMetrics metrics,
       UnaryOperator<Bytes> compressor,
       Runnable onFailure) {}
 
@@ -46,6 +48,7 @@ final class PeerLink implements Receiver<HandoffMessage> {
   private final EventLoop loop;
   private final Context context;
   private final long id;
+  private final NodeId peer;
   private final boolean isRemote;
 
   private final Connection<HandoffMessage> connection;
@@ -60,6 +63,7 @@ final class PeerLink implements Receiver<HandoffMessage> {
   private final List<HandoffMessage.Receipt> openReceipts = new ArrayList<>();
   private Map<Integer, Trace> tracesByIndex = new HashMap<>();
   private int openBytes;
+  private long openRecordCount;
   private boolean needsPromptReceipt;
 
   PeerLink(
@@ -68,6 +72,7 @@ final class PeerLink implements Receiver<HandoffMessage> {
       long id,
       Function<Receiver<HandoffMessage>, Connection<HandoffMessage>> connector) {
     this.context = context;
+    this.peer = peer;
     this.id = id;
     loop = context.loop;
     isRemote = !peer.equals(context.self);
@@ -103,17 +108,19 @@ final class PeerLink implements Receiver<HandoffMessage> {
             || nowNanos - framesInFlight.getFirst().sendNanos < receiptTimeoutNanos);
   }
 
-  void add(Channel channel, Input.Slice slice) {
-    if (channel.isRetryingOldestSlice()) {
+  @Override
+  public void transmitSlice(Channel channel, Input.Slice slice, @Nullable Trace trace) {
+    if (channel.isRetryingOldestSlice(slice.sequence())) {
       oldestIndexes.add(openSlices.size());
     }
-    Trace trace = channel.findTrace(slice.sequence());
+
     if (trace != null) {
       tracesByIndex.put(openSlices.size(), trace);
     }
     openSlices.add(slice);
     openReferences.add(new SentSlice(channel, slice.sequence(), channel.getAttempt()));
     openBytes += slice.payload().length();
+    openRecordCount += slice.recordCount();
     needsPromptReceipt |= channel.needsPromptAcknowledgement();
     if (openBytes >= MAX_FRAME_BYTES) {
       flush();
@@ -132,11 +139,8 @@ final class PeerLink implements Receiver<HandoffMessage> {
     long sendTimeMs = loop.getWallTimeMs();
     var encoder = new Encoder(openBytes + SLICE_HEADER_BYTES * openSlices.size());
     SliceCodec.encodeSlices(openSlices, sendTimeMs, encoder);
-    Bytes slices = encoder.asBytes();
-    if (isRemote) {
-      context.policy.recordFrame(openBytes);
-      slices = context.compressor.apply(slices);
-    }
+    Bytes slices = isRemote ? context.compressor.apply(encoder.asBytes()) : encoder.asBytes();
+    countFrame();
     lastSendNanos = loop.getNanoTime();
     connection.send(
         new HandoffMessage.Frame(
@@ -155,6 +159,7 @@ final class PeerLink implements Receiver<HandoffMessage> {
     oldestIndexes = new ArrayList<>();
     tracesByIndex = new HashMap<>();
     openBytes = 0;
+    openRecordCount = 0;
     needsPromptReceipt = false;
   }
 
@@ -192,6 +197,18 @@ final class PeerLink implements Receiver<HandoffMessage> {
   @Override
   public void onClose(Connection<HandoffMessage> source) {
     close();
+  }
+
+  private void countFrame() {
+    if (!isRemote) {
+      context.metrics.addLocalRecords(openRecordCount);
+      return;
+    }
+    context.policy.recordFrame(openBytes);
+    context.metrics.addRemoteRecords(openRecordCount);
+    if (!context.policy.shouldRelay()) {
+      context.metrics.addPeer(peer);
+    }
   }
 
   private void applyReceipt() {

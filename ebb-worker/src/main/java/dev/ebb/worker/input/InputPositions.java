@@ -4,7 +4,9 @@ import dev.ebb.cluster.TaskId;
 import dev.ebb.worker.format.Discontinuity;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.format.TaskSnapshot;
-import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** The sequence numbers by which a task admits each input exactly once, and in order. */
@@ -17,16 +19,17 @@ public final class InputPositions {
   }
 
   private final ProducerTable producers;
-  private final Object2LongLinkedOpenHashMap<TaskId> nextSequences =
-      new Object2LongLinkedOpenHashMap<>();
+
+  /** By the source's chain and shard. */
+  private long[][] nextSequences = {};
 
   public InputPositions(TaskSnapshot snapshot, ProducerArchive archive) {
     producers = new ProducerTable(snapshot, archive);
-    snapshot.sources().forEach(source -> nextSequences.put(source.source(), source.nextSequence()));
+    snapshot.sources().forEach(source -> setNextSequence(source.source(), source.nextSequence()));
   }
 
   public Verdict classify(Input.Slice slice, boolean isOldest) {
-    long nextSequence = nextSequences.getLong(slice.source());
+    long nextSequence = getSequences(slice.source())[slice.source().shard()];
     if (slice.sequence() == nextSequence) {
       return Verdict.NEXT;
     }
@@ -46,7 +49,7 @@ public final class InputPositions {
   /** Counts {@code input} as admitted. */
   public void advance(Input input) {
     switch (input) {
-      case Input.Slice slice -> nextSequences.put(slice.source(), slice.sequence() + 1);
+      case Input.Slice slice -> setNextSequence(slice.source(), slice.sequence() + 1);
       case Input.Produced produced -> producers.advance(produced);
       case Input.Derived _ -> {}
     }
@@ -61,8 +64,33 @@ public final class InputPositions {
   }
 
   public List<TaskSnapshot.SourcePosition> listSources() {
-    return nextSequences.object2LongEntrySet().stream()
-        .map(entry -> new TaskSnapshot.SourcePosition(entry.getKey(), entry.getLongValue()))
-        .toList();
+    var sources = new ArrayList<TaskSnapshot.SourcePosition>();
+    for (int chain = 0; chain < nextSequences.length; chain++) {
+      for (int shard = 0; shard < nextSequences[chain].length; shard++) {
+        if (nextSequences[chain][shard] > 0) {
+          sources.add(
+              new TaskSnapshot.SourcePosition(
+                  new TaskId(chain, shard), nextSequences[chain][shard]));
+        }
+      }
+    }
+    return sources;
+  }
+
+  private void setNextSequence(TaskId source, long nextSequence) {
+    getSequences(source)[source.shard()] = nextSequence;
+  }
+
+  /** Returns the numbers of the source's chain, extended to include its shard. */
+  private long[] getSequences(TaskId source) {
+    int chain = source.chain();
+    while (chain >= nextSequences.length) {
+      nextSequences = Arrays.copyOf(nextSequences, nextSequences.length + 1);
+      nextSequences[nextSequences.length - 1] = LongArrays.EMPTY_ARRAY;
+    }
+    if (source.shard() >= nextSequences[chain].length) {
+      nextSequences[chain] = LongArrays.grow(nextSequences[chain], source.shard() + 1);
+    }
+    return nextSequences[chain];
   }
 }

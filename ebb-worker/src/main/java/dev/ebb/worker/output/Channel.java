@@ -1,5 +1,6 @@
 package dev.ebb.worker.output;
 
+import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.trace.Trace;
@@ -8,10 +9,8 @@ import dev.ebb.worker.format.Discontinuity;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.format.TaskSnapshot;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,25 +18,50 @@ import org.jspecify.annotations.Nullable;
  * The sending end of the channel from one task to another. It keeps each slice until the target's
  * log holds it. After a refusal it backs off, and then sends a few bytes. Each acknowledgement
  * earns credit for more, so that an overloaded target is not flooded with retransmissions.
+ *
+ * <p>A worker has thousands of channels, most of them outside the CPU's cache. So an idle one is a
+ * single object, and a busy one allocates its buffer and queue anew.
  */
 public final class Channel {
+  /** Takes the slices that a channel sends. */
+  @FunctionalInterface
+  public interface Transmitter {
+    void transmitSlice(Channel channel, Input.Slice slice, @Nullable Trace trace);
+  }
+
   private static final int SLICE_BYTES = 128 << 10;
+  private static final int MIN_BUFFER_BYTES = 96;
   private static final long MIN_RETRY_DELAY_NANOS = Duration.ofMillis(10).toNanos();
   private static final long MAX_RETRY_DELAY_NANOS = Duration.ofMillis(160).toNanos();
   private static final long MAX_CREDIT_BYTES = 1L << 40;
   private static final long RETRY_CREDIT_BYTES = 4 << 10;
   private static final int CREDIT_PER_ACKNOWLEDGED_BYTE = 4;
 
-  final RecordBuffer openRecords = new RecordBuffer();
+  /** An unacknowledged slice. */
+  final class QueuedSlice {
+    final Input.Slice slice;
+    @Nullable Trace trace;
+    private @Nullable QueuedSlice next;
+
+    private QueuedSlice(Input.Slice slice) {
+      this.slice = slice;
+    }
+
+    /** Lets this slice and all earlier ones be sent. */
+    void release() {
+      releasedEndSequence = slice.sequence() + 1;
+      enqueue();
+    }
+  }
 
   private final Outbox outbox;
   private final TaskId target;
-  private final ArrayDeque<Input.Slice> sent = new ArrayDeque<>(4);
-  private final ArrayDeque<Input.Slice> unsent = new ArrayDeque<>(2);
-  private final NavigableMap<Long, Trace> tracesBySequence = new TreeMap<>();
   private final CongestionDetector congestion = new CongestionDetector();
-  private long pendingBytes;
-  private boolean isBlocking;
+  private @Nullable RecordBuffer openRecords;
+  private int lastSliceBytes;
+  private @Nullable QueuedSlice oldest;
+  private @Nullable QueuedSlice firstUnsent;
+  private @Nullable QueuedSlice newest;
   private long nextSequence;
   private long releasedEndSequence;
   private boolean isQueued;
@@ -47,13 +71,14 @@ public final class Channel {
   private long creditBytes = MAX_CREDIT_BYTES;
   private long retryDelayNanos;
   private long refusalNanos;
+  private long pendingBytes;
+  private boolean isBlocking;
 
   Channel(Outbox outbox, TaskSnapshot.ChannelSnapshot snapshot) {
     this.outbox = outbox;
     target = snapshot.target();
     nextSequence = snapshot.nextSequence();
-    snapshot.unacknowledged().forEach(this::addSlice);
-    release(nextSequence);
+    snapshot.unacknowledged().forEach(slice -> addSlice(slice).release());
   }
 
   public TaskId getTarget() {
@@ -73,7 +98,7 @@ public final class Channel {
   }
 
   /** Passes the slices that may be sent to {@code owner} now to {@code transmitter}. */
-  public void transmit(Incarnation owner, long nowNanos, Consumer<Input.Slice> transmitter) {
+  public void transmit(Incarnation owner, long nowNanos, Transmitter transmitter) {
     if (!owner.equals(peer)) {
       peer = owner;
       creditBytes = MAX_CREDIT_BYTES;
@@ -85,37 +110,34 @@ public final class Channel {
     if (retryDelayNanos > 0 && nowNanos - refusalNanos < retryDelayNanos) {
       return;
     }
-    while (creditBytes > 0 && hasSliceToSend()) {
-      creditBytes -= Block.getSizeBytes(unsent.getFirst());
-      sent.add(unsent.removeFirst());
-      transmitter.accept(sent.getLast());
+    for (QueuedSlice queued = findSendable();
+        queued != null && creditBytes > 0;
+        queued = findSendable()) {
+      creditBytes -= Block.getSizeBytes(queued.slice);
+      firstUnsent = queued.next;
+      transmitter.transmitSlice(this, queued.slice, queued.trace);
     }
   }
 
-  /** Returns whether the slice in transmission follows a refusal, and is the oldest one left. */
-  public boolean isRetryingOldestSlice() {
-    return creditBytes < RETRY_CREDIT_BYTES && sent.size() == 1;
+  /** Returns whether {@code sequence} is sent after a refusal, and is the oldest one left. */
+  public boolean isRetryingOldestSlice(long sequence) {
+    return creditBytes < RETRY_CREDIT_BYTES && sequence == getAcknowledgedEnd();
   }
 
   /** Returns true if nothing is left to send. The channel then queues itself again when needed. */
   public boolean dequeueIfIdle() {
-    isQueued = hasSliceToSend() && !outbox.isClosed();
+    isQueued = findSendable() != null && !outbox.isClosed();
     return !isQueued;
   }
 
   /** Reports that the target's log holds the slices up to and including {@code sequence}. */
   public void onAcknowledged(long sequence) {
-
     retryDelayNanos = 0;
     if (outbox.isRetainingSlices()) {
       outbox.deferAcknowledgement(new Outbox.Mark(this, sequence + 1));
       return;
     }
-    if (!tracesBySequence.isEmpty()) {
-      tracesBySequence.headMap(sequence, true).clear();
-    }
-    long freedBytes = removeThrough(sent, sequence) + removeThrough(unsent, sequence);
-
+    long freedBytes = removeThrough(sequence);
     creditBytes =
         Math.min(creditBytes + CREDIT_PER_ACKNOWLEDGED_BYTE * freedBytes, MAX_CREDIT_BYTES);
     pendingBytes -= freedBytes;
@@ -138,36 +160,6 @@ public final class Channel {
     }
   }
 
-  /** Returns the trace that travels with the slice {@code sequence}, or null. */
-  public @Nullable Trace findTrace(long sequence) {
-    return tracesBySequence.isEmpty() ? null : tracesBySequence.get(sequence);
-  }
-
-  void attachTrace(long sequence, Trace trace) {
-    tracesBySequence.put(sequence, trace);
-  }
-
-  /** Lets the slices before {@code endSequence} be sent. */
-  void release(long endSequence) {
-    releasedEndSequence = endSequence;
-    if (hasSliceToSend()) {
-      enqueue();
-    }
-  }
-
-  void finishBlock(TaskId source, int version, long originTimeMs) {
-    openRecords.drain(
-        SLICE_BYTES,
-        (recordCount, records) ->
-            addSlice(
-                new Input.Slice(
-                    source, target, nextSequence++, version, recordCount, originTimeMs, records)));
-  }
-
-  void skipAhead() {
-    nextSequence = Discontinuity.skipAhead(nextSequence);
-  }
-
   /**
    * Returns whether the target is so slow that the task must wait until it has admitted all slices.
    */
@@ -175,26 +167,68 @@ public final class Channel {
     return isBlocking;
   }
 
+  boolean hasOpenRecords() {
+    return openRecords != null;
+  }
+
+  void appendRecord(Encoder record) {
+    if (openRecords == null) {
+      openRecords = new RecordBuffer(MIN_BUFFER_BYTES + lastSliceBytes + lastSliceBytes / 4);
+    }
+    openRecords.append(record);
+  }
+
+  /** Turns the open records into slices, which {@code consumer} must release. */
+  void finishBlock(TaskId source, int version, long originTimeMs, Consumer<QueuedSlice> consumer) {
+    Objects.requireNonNull(openRecords)
+        .drain(
+            SLICE_BYTES,
+            (recordCount, records) -> {
+              lastSliceBytes = Math.min(records.length(), SLICE_BYTES);
+              var slice =
+                  new Input.Slice(
+                      source, target, nextSequence++, version, recordCount, originTimeMs, records);
+              consumer.accept(addSlice(slice));
+            });
+    openRecords = null;
+  }
+
+  void skipAhead() {
+    nextSequence = Discontinuity.skipAhead(nextSequence);
+  }
+
   long getNextSequence() {
     return nextSequence;
   }
 
-  /** Returns the number after the last acknowledged slice. */
+  /** Returns a number below which all slices are acknowledged. */
   long getAcknowledgedEnd() {
-    return nextSequence - sent.size() - unsent.size();
+    return oldest == null ? nextSequence : oldest.slice.sequence();
   }
 
   TaskSnapshot.ChannelSnapshot takeSnapshot() {
-    var unacknowledged = new ArrayList<>(sent);
-    unacknowledged.addAll(unsent);
+    var unacknowledged = new ArrayList<Input.Slice>();
+    for (QueuedSlice queued = oldest; queued != null; queued = queued.next) {
+      unacknowledged.add(queued.slice);
+    }
     return new TaskSnapshot.ChannelSnapshot(target, nextSequence, unacknowledged);
   }
 
-  private void addSlice(Input.Slice slice) {
-    unsent.add(slice);
+  private QueuedSlice addSlice(Input.Slice slice) {
+    var queued = new QueuedSlice(slice);
+    if (newest == null) {
+      oldest = queued;
+    } else {
+      newest.next = queued;
+    }
+    newest = queued;
+    if (firstUnsent == null) {
+      firstUnsent = queued;
+    }
     pendingBytes += Block.getSizeBytes(slice);
     updateBlocking();
     outbox.onSliceAdded(target.chain(), Block.getSizeBytes(slice));
+    return queued;
   }
 
   private void updateBlocking() {
@@ -204,15 +238,37 @@ public final class Channel {
     }
   }
 
-  private boolean hasSliceToSend() {
-    return !unsent.isEmpty() && unsent.getFirst().sequence() < releasedEndSequence;
+  private @Nullable QueuedSlice findSendable() {
+    return firstUnsent != null && firstUnsent.slice.sequence() < releasedEndSequence
+        ? firstUnsent
+        : null;
+  }
+
+  private long removeThrough(long sequence) {
+    long removedBytes = 0;
+    while (oldest != null && oldest.slice.sequence() <= sequence) {
+      QueuedSlice removed = oldest;
+      removedBytes += Block.getSizeBytes(removed.slice);
+      oldest = removed.next;
+      removed.next = null; // A tenured slice would keep all later ones alive.
+    }
+    if (oldest == null) {
+      newest = null;
+    }
+    if (firstUnsent != null && firstUnsent.slice.sequence() <= sequence) {
+      firstUnsent = oldest;
+    }
+    return removedBytes;
   }
 
   private void rewindTo(long sequence) {
     attempt++;
     rewindSequence = sequence;
-    while (!sent.isEmpty() && sent.getLast().sequence() >= sequence) {
-      unsent.addFirst(sent.removeLast());
+    long firstSequence =
+        firstUnsent == null ? sequence : Math.min(sequence, firstUnsent.slice.sequence());
+    firstUnsent = oldest;
+    while (firstUnsent != null && firstUnsent.slice.sequence() < firstSequence) {
+      firstUnsent = firstUnsent.next;
     }
     enqueue();
   }
@@ -222,13 +278,5 @@ public final class Channel {
       isQueued = true;
       outbox.enqueue(this);
     }
-  }
-
-  private static long removeThrough(ArrayDeque<Input.Slice> slices, long sequence) {
-    long removedBytes = 0;
-    while (!slices.isEmpty() && slices.getFirst().sequence() <= sequence) {
-      removedBytes += Block.getSizeBytes(slices.removeFirst());
-    }
-    return removedBytes;
   }
 }

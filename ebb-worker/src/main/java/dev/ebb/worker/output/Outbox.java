@@ -3,19 +3,15 @@ package dev.ebb.worker.output;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.Layout;
-import dev.ebb.cluster.trace.Trace;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.format.TaskSnapshot;
-import dev.ebb.worker.trace.Reservoir;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
-import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +30,7 @@ public final class Outbox {
     }
   }
 
+  private final Executor loop;
   private final TaskId task;
   private final LongSupplier limitBytes;
   private final Consumer<Channel> onChannelReady;
@@ -48,6 +45,7 @@ public final class Outbox {
   private long downstreamBytes;
   private int blockingChannelCount;
   private boolean isRetainingSlices;
+  private boolean isProgressScheduled;
   private boolean isClosed;
 
   /**
@@ -57,12 +55,14 @@ public final class Outbox {
    * @param onProgress runs when acknowledged slices have been freed
    */
   public Outbox(
+      Executor loop,
       TaskId task,
       Layout layout,
       TaskSnapshot snapshot,
       LongSupplier limitBytes,
       Consumer<Channel> onChannelReady,
       Runnable onProgress) {
+    this.loop = loop;
     this.task = task;
     this.limitBytes = limitBytes;
     this.onChannelReady = onChannelReady;
@@ -90,48 +90,27 @@ public final class Outbox {
 
   public void append(int targetChain, int targetShard, Encoder record) {
     Channel channel = getChannel(targetChain, targetShard);
-    if (channel.openRecords.isEmpty()) {
+    if (!channel.hasOpenRecords()) {
       openChannels.add(channel);
     }
-    channel.openRecords.append(record);
+    channel.appendRecord(record);
     recordCountsByChain[targetChain]++;
   }
 
-  /**
-   * Returns, for each chain to which the unfinished block has sent records, an action that attaches
-   * a trace to the slice with a random one of them.
-   */
-  public List<Consumer<Trace>> sampleTraceTargets(RandomGenerator random) {
-    var reservoirsByChain = new TreeMap<Integer, Reservoir<Channel>>();
-    for (Channel channel : openChannels) {
-      reservoirsByChain
-          .computeIfAbsent(channel.getTarget().chain(), _ -> new Reservoir<>(random))
-          .offer(channel.openRecords.getRecordCount(), () -> channel);
-    }
-    var targets = new ArrayList<Consumer<Trace>>();
-    for (Reservoir<Channel> reservoir : reservoirsByChain.values()) {
-      Channel channel = Objects.requireNonNull(reservoir.getItem());
-      long sequence = channel.getNextSequence();
-      targets.add(
-          trace -> channel.attachTrace(sequence, trace.withWeight(reservoir.getTotalWeight())));
-    }
-    return targets;
-  }
-
-  /** Turns the finished block's records into slices, and returns the action that lets them go. */
-  public Runnable finishBlock(Block block, int version) {
+  /** Turns the finished block's records into slices. */
+  public HeldSlices finishBlock(Block block, int version) {
     long originTimeMs = block.sampleOriginTimeMs(Input.class);
     // Only producers' records travel within the chain. A slice's time would circulate there
     // forever.
     long producedTimeMs = block.sampleOriginTimeMs(Input.Produced.class);
-    var ends = new ArrayList<Mark>(openChannels.size());
+    var slices = new HeldSlices(channelsByTarget.length, openChannels.size());
     for (Channel channel : openChannels) {
       boolean isWithinChain = channel.getTarget().chain() == task.chain();
-      channel.finishBlock(task, version, isWithinChain ? producedTimeMs : originTimeMs);
-      ends.add(new Mark(channel, channel.getNextSequence()));
+      channel.finishBlock(
+          task, version, isWithinChain ? producedTimeMs : originTimeMs, slices::addSlice);
     }
     openChannels.clear();
-    return () -> ends.forEach(end -> end.channel.release(end.endSequence));
+    return slices;
   }
 
   public void skipAhead() {
@@ -234,6 +213,15 @@ public final class Outbox {
 
   void onSlicesFreed(int targetChain, long sizeBytes) {
     onSliceAdded(targetChain, -sizeBytes);
+    if (!isProgressScheduled) {
+      isProgressScheduled = true;
+      loop.execute(this::reportProgress);
+    }
+  }
+
+  /** Runs once for all the slices that a receipt has freed. */
+  private void reportProgress() {
+    isProgressScheduled = false;
     if (!isClosed) {
       onProgress.run();
     }

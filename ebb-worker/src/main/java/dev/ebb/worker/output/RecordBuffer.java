@@ -17,17 +17,21 @@ public final class RecordBuffer {
     void accept(int recordCount, Bytes records);
   }
 
-  private Encoder buffer = new Encoder();
+  private Encoder buffer;
   private int recordCount;
+
+  public RecordBuffer() {
+    buffer = new Encoder();
+  }
+
+  RecordBuffer(int initialBytes) {
+    buffer = new Encoder(initialBytes);
+  }
 
   public void append(Encoder record) {
     buffer.writeVarLong(record.getSize());
     buffer.writeRaw(record.getArray(), 0, record.getSize());
     recordCount++;
-  }
-
-  int getRecordCount() {
-    return recordCount;
   }
 
   boolean isEmpty() {

@@ -62,6 +62,7 @@ public final class Task {
     inbox = new Inbox(snapshot);
     outbox =
         new Outbox(
+            services.loop(),
             id,
             services.versions().getLayout(),
             snapshot,

@@ -10,6 +10,7 @@ import dev.ebb.worker.format.Discontinuity;
 import dev.ebb.worker.format.TaskSnapshot;
 import dev.ebb.worker.keyed.TaskState;
 import dev.ebb.worker.operator.ChainOutput;
+import dev.ebb.worker.output.HeldSlices;
 import dev.ebb.worker.output.Outbox;
 import dev.ebb.worker.output.OutputPartition;
 import dev.ebb.worker.trace.TaskTracer;
@@ -88,9 +89,11 @@ final class TaskOutputs implements ChainOutput {
    *     count
    */
   void finishBlock(Block block, int version, boolean isReplayed) {
-    var traceTargets = new ArrayList<>(outbox.sampleTraceTargets(tracer.getRandom()));
+    HeldSlices slices = outbox.finishBlock(block, version);
+    var traceTargets = new ArrayList<Consumer<Trace>>();
+    traceTargets.add(trace -> slices.attachTrace(trace, tracer.getRandom()));
     var releases = new ArrayList<Runnable>();
-    releases.add(outbox.finishBlock(block, version));
+    releases.add(slices::releaseSlices);
     for (OutputPartition partition : partitions.values()) {
       if (partition.hasOpenRecords()) {
         TaskSnapshot.OutputPosition start = partition.takeSnapshot();

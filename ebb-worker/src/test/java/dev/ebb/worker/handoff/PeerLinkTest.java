@@ -3,9 +3,11 @@ package dev.ebb.worker.handoff;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.control.CpuTime;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.simulation.Machine;
 import dev.ebb.simulation.Simulation;
+import dev.ebb.worker.task.WorkerMetrics;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,6 +34,7 @@ class PeerLinkTest {
                 machine.getLoop(),
                 new NodeId(1),
                 new RelayPolicy(1),
+                new WorkerMetrics(machine.getLoop(), network, () -> CpuTime.ofLoop(0), 1),
                 UnaryOperator.identity(),
                 () -> {}),
             new NodeId(1),
