@@ -1,80 +1,104 @@
-import { createElement, createHeadline, createSvg } from "./dom.js";
-import { formatCompact, formatCount, formatPercent, formatTime } from "./format.js";
+import { createSvg } from "./dom.js";
+import { formatCompact, formatCount, formatTime } from "./format.js";
 
 const WIDTH = 420;
-const HEIGHT = 130;
-const PLOT = { left: 38, top: 8, bottom: HEIGHT - 20 };
+const HEIGHT = 150;
+const PLOT = { left: 38, top: 28, bottom: HEIGHT - 20 };
+const TICK_SECONDS = [5, 15, 30, 60, 120, 300, 900, 1800, 3600, 7200, 21600];
+const MAX_TICK_COUNT = 6;
 
-export function createInputPanel({ status, history }) {
-  return [
-    createHeadline(formatCount(status.input_rate), "records/s"),
-    createCaption(`${formatCount(status.throttled_batches)} batches throttled`),
-    createChart("Input rate", history, "input_rate"),
-  ];
+/**
+ * Plots a series over a period, and marks events above it. `getValue` returns null where a sample has no data,
+ * and `reference` is an optional horizontal line.
+ */
+export function createChart({ title, unit, period, getValue, eventKinds, reference }) {
+  const points = period.samples
+    .map((sample) => ({ startMs: sample.time_ms - 1000 * sample.seconds, endMs: sample.time_ms, value: getValue(sample) }))
+    .filter((point) => point.value != null);
+  const maxValue = roundUpAxis(Math.max(2, ...points.map((point) => point.value), 1.15 * (reference?.value ?? 0)));
+  const durationMs = Math.max(1, period.end_ms - period.start_ms);
+  const scale = {
+    toX: (timeMs) => PLOT.left + ((WIDTH - PLOT.left) * Math.max(0, timeMs - period.start_ms)) / durationMs,
+    toY: (value) => PLOT.bottom - ((PLOT.bottom - PLOT.top) * value) / maxValue,
+  };
+  return createSvg(
+    "svg",
+    { class: "chart", viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": title },
+    createValueAxis(maxValue, scale),
+    createTimeAxis(period, scale),
+    splitAtGaps(points).flatMap((run) => createLine(run, scale)),
+    points.length === 0 && createLabel("no data", (PLOT.left + WIDTH) / 2, scale.toY(0.2 * maxValue), "middle"),
+    reference && createReference(reference, scale),
+    points.map((point) => createHoverTarget(point, unit, scale)),
+    period.events.filter((event) => eventKinds.includes(event.kind)).map((event) => createMarker(event, scale)),
+  );
 }
 
-export function createLatencyPanel({ status, history, latency_limit_ms: limitMs }) {
-  const isOverLimit = (sample) => sample.latency_p99_ms > limitMs;
-  const measured = history.filter((sample) => sample.latency_p99_ms != null);
-  const compliance = 1 - sumSeconds(measured.filter(isOverLimit)) / (sumSeconds(measured) || 1);
-  return [
-    status.latency_p99_ms == null
-      ? createHeadline("–", "no outputs")
-      : createHeadline(formatCount(status.latency_p99_ms), "ms", isOverLimit(status) ? "bad" : ""),
-    createCaption(`within the limit for ${formatPercent(compliance)} of this time`),
-    createChart("p99 latency", measured, "latency_p99_ms", {
-      value: limitMs,
-      label: `limit, ${limitMs} ms`,
-    }),
-  ];
+function createValueAxis(maxValue, { toY }) {
+  return [0, maxValue / 2, maxValue].flatMap((value) => [
+    createRule("grid", toY(value)),
+    createLabel(formatCompact(value), PLOT.left - 6, toY(value) + 4, "end"),
+  ]);
 }
 
-export function createCostPanel({ status, history }) {
-  const peakCount = Math.max(status.workers, ...history.map((sample) => sample.peak_workers));
-  const workerSeconds = history.reduce((sum, sample) => sum + sample.workers * sample.seconds, 0);
-  const share = workerSeconds / (peakCount * sumSeconds(history)) || 1;
-  return [
-    createHeadline(formatCount(status.workers), status.fixed_worker_count ? "fixed" : "allocated"),
-    createCaption(
-      `${(workerSeconds / 3600).toFixed(2)} worker-hours, ${formatPercent(share)} of static provisioning`,
-    ),
-    createChart("Workers", history, "workers", { value: peakCount, label: `static, ${peakCount}` }),
-  ];
-}
-
-const sumSeconds = (samples) => samples.reduce((sum, sample) => sum + sample.seconds, 0);
-const createCaption = (text) => createElement("p", { class: "muted" }, text);
-
-/** Plots one field of the samples over time, with an optional horizontal reference line. */
-function createChart(title, samples, field, reference) {
-  const attributes = { class: "chart", viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img" };
-  const chart = createSvg("svg", { ...attributes, "aria-label": title });
-  if (samples.length < 2) {
-    return chart;
-  }
-  const [startMs, endMs] = [samples[0].time_ms, samples.at(-1).time_ms];
-  const values = samples.map((sample) => sample[field]);
-  const maxValue = roundUpAxis(Math.max(2, ...values, 1.15 * (reference?.value ?? 0)));
-  const toX = (timeMs) => PLOT.left + ((WIDTH - PLOT.left) * (timeMs - startMs)) / (endMs - startMs);
-  const toY = (value) => PLOT.bottom - ((PLOT.bottom - PLOT.top) * value) / maxValue;
-  const points = samples.map((sample) => `${toX(sample.time_ms)},${toY(sample[field])}`).join(" ");
-  for (const value of [0, maxValue / 2, maxValue]) {
-    chart.append(
-      createRule("grid", toY(value)),
-      createLabel(formatCompact(value), PLOT.left - 6, toY(value) + 4, "end"),
+function createTimeAxis({ start_ms: startMs, end_ms: endMs }, { toX }) {
+  const minStepSeconds = (endMs - startMs) / 1000 / MAX_TICK_COUNT;
+  const stepMs = 1000 * (TICK_SECONDS.find((seconds) => seconds >= minStepSeconds) ?? TICK_SECONDS.at(-1));
+  const midnightMs = new Date(startMs).setHours(0, 0, 0, 0);
+  const elements = [];
+  for (let timeMs = midnightMs + Math.ceil((startMs - midnightMs) / stepMs) * stepMs; timeMs < endMs; timeMs += stepMs) {
+    const x = toX(timeMs);
+    elements.push(
+      createSvg("line", { class: "grid", x1: x, x2: x, y1: PLOT.top, y2: PLOT.bottom + 4 }),
+      createLabel(formatTime(timeMs).slice(0, stepMs < 60_000 ? 8 : 5), x, HEIGHT - 4, "middle"),
     );
   }
-  chart.append(
-    createSvg("polygon", { class: "area", points: `${PLOT.left},${toY(0)} ${points} ${WIDTH},${toY(0)}` }),
-    createSvg("polyline", { class: "line", points }),
-    createLabel(formatTime(startMs), PLOT.left, HEIGHT - 4, "start"),
-    createLabel(formatTime(endMs), WIDTH, HEIGHT - 4, "end"),
-  );
-  if (reference) {
-    const y = toY(reference.value);
-    chart.append(createRule("reference", y), createLabel(reference.label, WIDTH, y - 4, "end", "reference-label"));
+  return elements;
+}
+
+/** Returns the runs of adjacent points, so that no line crosses a time without data. */
+function splitAtGaps(points) {
+  const runs = [];
+  for (const point of points) {
+    const previous = runs.at(-1)?.at(-1);
+    if (!previous || point.startMs - previous.endMs > (point.endMs - point.startMs) / 2) {
+      runs.push([]);
+    }
+    runs.at(-1).push(point);
   }
-  return chart;
+  return runs;
+}
+
+function createLine(run, { toX, toY }) {
+  const [startX, endX] = [toX(run[0].startMs), toX(run.at(-1).endMs)];
+  const points = `${startX},${toY(run[0].value)} ${run.map((point) => `${toX(point.endMs)},${toY(point.value)}`).join(" ")}`;
+  return [
+    createSvg("polygon", { class: "area", points: `${startX},${toY(0)} ${points} ${endX},${toY(0)}` }),
+    createSvg("polyline", { class: "line", points }),
+  ];
+}
+
+function createReference({ value, label }, { toY }) {
+  return [createRule("reference", toY(value)), createLabel(label, WIDTH, toY(value) - 4, "end", "reference-label")];
+}
+
+/** The style sheet shows the value on hover, so it also survives a refresh. */
+function createHoverTarget({ startMs, endMs, value }, unit, { toX, toY }) {
+  return createSvg(
+    "g",
+    { class: "point" },
+    createSvg("rect", { x: toX(startMs), y: PLOT.top, width: toX(endMs) - toX(startMs), height: PLOT.bottom - PLOT.top }),
+    createSvg("circle", { cx: toX(endMs), cy: toY(value), r: 3 }),
+    createLabel(`${formatTime(endMs)} · ${formatCount(value)} ${unit}`, WIDTH, 10, "end"),
+  );
+}
+
+function createMarker(event, { toX }) {
+  return createSvg(
+    "path",
+    { class: `marker ${event.kind}`, d: `M${toX(event.time_ms)},${PLOT.top - 2} l-4,-9 h8 z` },
+    createSvg("title", {}, `${formatTime(event.time_ms)} ${event.description}`),
+  );
 }
 
 /** Returns a round number of at least `value`, whose half is round too. */

@@ -1,12 +1,22 @@
-import { createCostPanel, createInputPanel, createLatencyPanel } from "./charts.js";
 import { createElement } from "./dom.js";
 import { formatBytes } from "./format.js";
+import {
+  createCoresPanel,
+  createCostPanel,
+  createEventList,
+  createInputPanel,
+  createLatencyPanel,
+  createLateWindowList,
+  fetchPeriod,
+} from "./history.js";
 import { createNodeTable } from "./nodes.js";
 import { createPipelineGraph } from "./pipeline.js";
+import { createCounterList, createOutputList, createSourceList } from "./progress.js";
 import { createDeadLetterSummary, createMigrationSummary, createPlanSummary } from "./summaries.js";
 
 const REFRESH_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 8000;
+const HEALTH_CLASSES = { healthy: "good", stopped: "bad", failure: "bad" };
 
 /** The function that creates each element's children from the overview, by the element's id. */
 const PANELS = {
@@ -14,11 +24,17 @@ const PANELS = {
   leader: ({ status }) => [
     `${status.tasks.total} tasks · ${formatBytes(status.state_bytes)} of state · node-${status.leader_id} leads`,
   ],
-  waits: ({ status }) => status.waits.map((wait) => createElement("li", {}, wait)),
+  waits: ({ status, period }) => [...status.waits, period.error].filter(Boolean).map((wait) => createElement("li", {}, wait)),
   input: createInputPanel,
   latency: createLatencyPanel,
+  cores: createCoresPanel,
   cost: createCostPanel,
+  events: createEventList,
+  "late-windows": createLateWindowList,
   pipeline: createPipelineGraph,
+  outputs: createOutputList,
+  sources: createSourceList,
+  counters: createCounterList,
   nodes: createNodeTable,
   plan: createPlanSummary,
   migrations: createMigrationSummary,
@@ -27,8 +43,10 @@ const PANELS = {
 
 const main = document.querySelector("main");
 const errorNotice = document.getElementById("error");
+const dayInput = document.getElementById("day");
 
-function showHealth(text, className) {
+function showHealth(text, className, reason = "") {
+  document.getElementById("health-reason").textContent = reason;
   Object.assign(document.getElementById("health"), { textContent: text, className: `badge ${className}` });
 }
 
@@ -36,20 +54,16 @@ function showOverview(overview) {
   for (const [id, createChildren] of Object.entries(PANELS)) {
     document.getElementById(id).replaceChildren(...createChildren(overview));
   }
-  const { is_ready: isReady, tasks, waits } = overview.status;
-  if (tasks.stopped > 0) {
-    showHealth(`${tasks.stopped} stopped`, "bad");
-  } else {
-    showHealth(isReady ? "running" : "recovering", isReady ? "good" : "warning");
-  }
+  const { state, reason } = overview.health;
+  showHealth(state, HEALTH_CLASSES[state] ?? "warning", reason);
   document.title = `${overview.pipeline_name} · Ebb`;
-  document.getElementById("waits").hidden = waits.length === 0;
+  document.getElementById("waits").hidden = !document.getElementById("waits").hasChildNodes();
   main.hidden = false;
 }
 
-async function fetchOverview() {
+async function fetchJson(path) {
   // A relative URL would inherit any credentials in the page's URL, which fetch() refuses.
-  const url = new URL("overview", location.origin + location.pathname);
+  const url = new URL(path, location.origin + location.pathname);
   const response = await fetch(url, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
   const body = await response.json();
   if (!response.ok) {
@@ -58,10 +72,11 @@ async function fetchOverview() {
   return body;
 }
 
-async function refreshPage() {
+async function updatePage() {
   try {
     if (!document.hidden) {
-      showOverview(await fetchOverview());
+      const [overview, period] = await Promise.all([fetchJson("overview"), fetchPeriod(dayInput.value, fetchJson)]);
+      showOverview({ ...overview, period });
       errorNotice.hidden = true;
     }
   } catch (failure) {
@@ -70,7 +85,16 @@ async function refreshPage() {
     errorNotice.hidden = false;
   }
   main.classList.toggle("stale", !errorNotice.hidden);
-  setTimeout(refreshPage, REFRESH_INTERVAL_MS);
 }
 
-refreshPage();
+async function updatePagePeriodically() {
+  await updatePage();
+  setTimeout(updatePagePeriodically, REFRESH_INTERVAL_MS);
+}
+
+dayInput.value = new URLSearchParams(location.hash.slice(1)).get("day") ?? "";
+dayInput.addEventListener("change", () => {
+  location.hash = dayInput.value && `day=${dayInput.value}`;
+  updatePage();
+});
+updatePagePeriodically();

@@ -3,6 +3,7 @@ package dev.ebb.admin;
 import dev.ebb.admin.AdminMessage.Reply;
 import dev.ebb.admin.http.HttpException;
 import dev.ebb.admin.http.Json;
+import dev.ebb.admin.http.QueryParameters;
 import dev.ebb.admin.http.Request;
 import dev.ebb.admin.http.Response;
 import dev.ebb.admin.http.Route;
@@ -10,9 +11,11 @@ import dev.ebb.api.codec.DecodingException;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.security.Right;
 import dev.ebb.coordinator.OperatorRequest;
+import dev.ebb.coordinator.timeline.History;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -37,6 +40,7 @@ final class AdminRoutes {
             request -> relay(new AdminMessage.EstimateCapacity(parseRate(request.pathSuffix())))),
         createOperatorRoute("/scale", RequestParser::parseScale),
         new Route("GET", "/overview", Right.MONITOR, _ -> relay(new AdminMessage.GetOverview())),
+        new Route("GET", "/history", Right.MONITOR, this::readHistory),
         // The parameters of a deployment may be secrets.
         new Route(
             "GET", "/deployment", Right.ADMINISTER, _ -> relay(new AdminMessage.GetDeployment())),
@@ -62,6 +66,18 @@ final class AdminRoutes {
         path,
         Right.ADMINISTER,
         request -> relay(new AdminMessage.Submit(parseRequest(request, parser))));
+  }
+
+  private Response readHistory(Request request) {
+    var query = new QueryParameters(request, Set.of("start_ms", "end_ms"));
+    long startMs = query.getNumber("start_ms", Long.MAX_VALUE);
+    long endMs = query.getNumber("end_ms", Long.MAX_VALUE);
+    if (endMs < startMs || endMs - startMs > History.MAX_DURATION.toMillis()) {
+      throw new HttpException(
+          HttpURLConnection.HTTP_BAD_REQUEST,
+          "end_ms must be from 0 to " + History.MAX_DURATION.toHours() + " hours after start_ms");
+    }
+    return relay(new AdminMessage.GetHistory(startMs, endMs));
   }
 
   private Response proposeDeployment(Request request, boolean mayChangeKeys) throws IOException {

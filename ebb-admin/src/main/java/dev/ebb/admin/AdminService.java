@@ -7,6 +7,7 @@ import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.coordinator.Coordinator;
+import dev.ebb.coordinator.NotLeaderException;
 import dev.ebb.coordinator.OperatorRequest;
 import java.net.HttpURLConnection;
 import java.util.Map;
@@ -31,6 +32,7 @@ public final class AdminService {
     switch (request) {
       case AdminMessage.GetStatus _ -> sendStatus(connection);
       case AdminMessage.GetOverview _ -> sendOverview(connection);
+      case AdminMessage.GetHistory query -> sendHistory(connection, query);
       case AdminMessage.GetDeployment _ -> sendDeployment(connection);
       case AdminMessage.EstimateCapacity query -> sendEstimate(connection, query.rate());
       case AdminMessage.Submit submit -> submitRequest(connection, submit.request());
@@ -55,6 +57,24 @@ public final class AdminService {
         coordinator.getOverview(),
         overview -> {
           overview.ifPresent(value -> connection.send(Reply.createSuccess(value)));
+          connection.close();
+        });
+  }
+
+  private void sendHistory(Connection<AdminMessage> connection, AdminMessage.GetHistory query) {
+    loop.whenComplete(
+        coordinator.readHistory(query.startMs(), query.endMs()),
+        history -> {
+          connection.send(Reply.createSuccess(history));
+          connection.close();
+        },
+        failure -> {
+          if (!(failure instanceof NotLeaderException)) {
+            connection.send(
+                Reply.createError(
+                    HttpURLConnection.HTTP_UNAVAILABLE,
+                    "cannot read the history: " + failure.getMessage()));
+          }
           connection.close();
         });
   }

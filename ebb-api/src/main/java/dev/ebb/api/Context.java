@@ -13,4 +13,10 @@ public interface Context<O> {
 
   /** Returns a generator that yields the same numbers in a replay. */
   RandomGenerator getRandom();
+
+  /**
+   * Adds {@code amount} to this stage's counter {@code name}, which the metrics export. Like an
+   * output, that is undone if the call fails. A context without metrics ignores it.
+   */
+  default void incrementCounter(String name, long amount) {}
 }

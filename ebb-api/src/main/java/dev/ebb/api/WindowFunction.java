@@ -100,9 +100,9 @@ record WindowFunction<K, T, A>(
 
   private void rejectLateRecord(T record, long timeMs, KeyedContext<K, ?> context) {
     if (lateTag == null) {
-      throw new IllegalArgumentException(
-          "event time " + timeMs + " is late, as the watermark is " + context.getWatermarkMs());
+      throw new LateRecordException(timeMs, context.getWatermarkMs());
     }
+    context.incrementCounter(LateRecordException.COUNTER_NAME, 1);
     context.emit(lateTag, record);
   }
 }

@@ -3,6 +3,7 @@ package dev.ebb.cli;
 import dev.ebb.cli.admin.AcceptLossCommand;
 import dev.ebb.cli.admin.DeployCommand;
 import dev.ebb.cli.admin.DrainCommand;
+import dev.ebb.cli.admin.HistoryCommand;
 import dev.ebb.cli.admin.PlanCommand;
 import dev.ebb.cli.admin.ResumeCommand;
 import dev.ebb.cli.admin.ScaleCommand;
@@ -48,6 +49,7 @@ public final class Main {
           NodeCommand.class,
           CredentialsCommand.class,
           StatusCommand.class,
+          HistoryCommand.class,
           DeployCommand.class,
           ProduceCommand.class,
           ConsumeCommand.class,

@@ -1,8 +1,7 @@
 package dev.ebb.coordinator;
 
+import dev.ebb.cluster.control.Counters;
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,16 +9,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param inputRecords the records admitted since this leader's election
  * @param chains by chain number
- * @param history the time since this leader's election, up to about a day, oldest first
+ * @param counters the pipeline's own, since this leader's election
  */
 public record ClusterOverview(
     String pipelineName,
     long latencyLimitMs,
+    Health health,
     ClusterStatus status,
     long inputRecords,
     List<Chain> chains,
     List<Task> tasks,
-    List<Sample> history) {
+    List<Counters.Count> counters) {
 
   /**
    * The totals of one chain's tasks.
@@ -51,34 +51,4 @@ public record ClusterOverview(
    */
   public record Task(
       String name, int chain, int node, String phase, @Nullable Integer targetNode) {}
-
-  /**
-   * The interval of {@code seconds} that ends at {@code timeMs}.
-   *
-   * @param inputRate the mean
-   * @param workers the mean
-   * @param peakWorkers the maximum
-   * @param latencyP99Ms the maximum of its seconds, or null without outputs
-   */
-  public record Sample(
-      long timeMs,
-      double seconds,
-      double inputRate,
-      double workers,
-      int peakWorkers,
-      @Nullable Integer latencyP99Ms) {
-    Sample mergeWith(Sample later) {
-      double totalSeconds = seconds + later.seconds;
-      return new Sample(
-          later.timeMs,
-          totalSeconds,
-          (inputRate * seconds + later.inputRate * later.seconds) / totalSeconds,
-          (workers * seconds + later.workers * later.seconds) / totalSeconds,
-          Math.max(peakWorkers, later.peakWorkers),
-          Stream.of(latencyP99Ms, later.latencyP99Ms)
-              .filter(Objects::nonNull)
-              .max(Integer::compare)
-              .orElse(null));
-    }
-  }
 }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param throttledBatches the batches that were throttled since this leader's election
  * @param discardedRecords the records with {@code acks=0} that could not be stored since then
  * @param deadLetters the dead letters that the reporting tasks have written
+ * @param outputs by topic
  * @param watermarksMs by stage
  * @param waits why tasks, seals, releases or this coordinator's votes are waiting
  */
@@ -43,6 +44,7 @@ public record ClusterStatus(
     long deadLetters,
     Tasks tasks,
     List<Source> sources,
+    Map<String, Output> outputs,
     Map<String, Long> watermarksMs,
     List<String> waits,
     @Nullable PlanSummary plan) {
@@ -99,6 +101,13 @@ public record ClusterStatus(
       long lagRecords,
       @Nullable Long lagMs,
       List<TaskProgress.Source> stoppedPartitions) {}
+
+  /** The records written to an output topic, in all and per second. */
+  public record Output(long records, double rate) {
+    Output add(Output other) {
+      return new Output(records + other.records, rate + other.rate);
+    }
+  }
 
   /** The number of tasks in each phase. */
   public record Tasks(

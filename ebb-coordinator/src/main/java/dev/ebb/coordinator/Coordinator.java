@@ -12,10 +12,12 @@ import dev.ebb.coordinator.consensus.Consensus;
 import dev.ebb.coordinator.consensus.Consensus.Leadership;
 import dev.ebb.coordinator.history.HistoryVerifier;
 import dev.ebb.coordinator.state.ClusterState;
+import dev.ebb.coordinator.timeline.History;
 import dev.ebb.planner.CapacityEstimate;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -121,14 +123,13 @@ public final class Coordinator implements AutoCloseable {
    * future fails with {@link NotLeaderException} on a follower.
    */
   public CompletableFuture<Optional<CapacityEstimate>> estimateCapacity(double rate) {
-    return CompletableFuture.supplyAsync(
-        () -> {
-          if (leader == null) {
-            throw new NotLeaderException(leadership.leader());
-          }
-          return leader.estimateCapacity(rate);
-        },
-        loop);
+    return CompletableFuture.supplyAsync(() -> requireLeader().estimateCapacity(rate), loop);
+  }
+
+  /** The future fails with {@link NotLeaderException} on a follower. */
+  public CompletableFuture<History> readHistory(long startMs, long endMs) {
+    return CompletableFuture.supplyAsync(this::requireLeader, loop)
+        .thenComposeAsync(term -> term.getMonitor().readHistory(startMs, endMs), loop);
   }
 
   /**
@@ -182,6 +183,13 @@ public final class Coordinator implements AutoCloseable {
         .findFirst();
   }
 
+  private Leader requireLeader() {
+    if (leader == null) {
+      throw new NotLeaderException(leadership.leader());
+    }
+    return leader;
+  }
+
   private List<String> listWaits() {
     Optional<String> historyWait = verifier == null ? Optional.empty() : verifier.describeWait();
     return Stream.concat(consensus.describeWait().stream(), historyWait.stream()).toList();
@@ -219,6 +227,9 @@ public final class Coordinator implements AutoCloseable {
       stopServing();
     } else if (leader == null) {
       leader = new Leader(environment, state, proposer, usage, config, previousLeader);
+      leader
+          .getMonitor()
+          .recordElection(Objects.requireNonNull(leadership.leader()), previousLeader);
       server.startServing(leader.getSessions());
     }
   }

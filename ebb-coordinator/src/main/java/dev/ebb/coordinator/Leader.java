@@ -98,12 +98,12 @@ final class Leader implements AutoCloseable {
             loop, membership, proposer, environment.provisioner(), sessions::isConnected);
     scaler = new Scaler(loop, state, proposer, provisioning);
     operatorService = new OperatorService(state, proposer, reports, logMaintenance, config);
-    monitor = new Monitor(loop, state, reports, migrations, config.latencyLimit());
+    monitor = new Monitor(environment, state, reports, migrations, config);
     plan = createPlan();
     timers =
         List.of(
-            loop.schedulePeriodically(Monitor.SAMPLE_INTERVAL, monitor::takeSample),
             loop.schedulePeriodically(Monitor.SAMPLE_INTERVAL, this::evictSlowWorker),
+            loop.schedulePeriodically(Monitor.SAMPLE_INTERVAL, () -> monitor.takeSample(plan)),
             loop.schedulePeriodically(PLAN_INTERVAL, this::executeNextPlan),
             loop.schedulePeriodically(MAINTENANCE_INTERVAL, this::runMaintenance),
             loop.schedulePeriodically(RateHistory.SAMPLE_INTERVAL, () -> recordRate(proposer)),
@@ -131,10 +131,11 @@ final class Leader implements AutoCloseable {
     followDeployment();
     sessions.broadcast(changes);
     commands.forEach(this::announceAllocation);
+    monitor.recordChanges(commands, changes);
     boolean haveMembersChanged = !changes.members().isEmpty();
     if (haveMembersChanged) {
       changes.members().forEach(detector::watch);
-      changes.members().forEach(monitor::recordMemberChange);
+
       reports.removeIf(state.getMembership()::isFenced);
       logMaintenance.reconcile();
     }
@@ -211,14 +212,16 @@ final class Leader implements AutoCloseable {
     migrations.recordAbort(abort);
   }
 
-  private void recordReport(Incarnation worker, WorkerReport report) {
+  
+  private void recordReport(Incarnation worker, ControlMessage.Report message) {
+    WorkerReport report = message.report();
     report.migrationPausesMs().forEach(usage::recordMigrationPause);
     Member.Status status = state.getMembership().getStatus(worker);
     if (status == Member.Status.ACTIVE || status == Member.Status.DRAINING) {
       try {
         planner.observe(worker.node(), loop.getNanoTime(), report);
         reports.add(worker, report);
-        monitor.recordReport(worker.node(), report);
+        monitor.recordReport(worker.node(), report, message.usage());
       } catch (IllegalArgumentException e) {
         LOG.warn("Ignoring a report: {}", e.getMessage());
       }

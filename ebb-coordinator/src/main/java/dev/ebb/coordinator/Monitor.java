@@ -2,29 +2,38 @@ package dev.ebb.coordinator;
 
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.control.BilledUsage;
+import dev.ebb.cluster.control.Counters;
 import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.control.TaskReport.Phase;
 import dev.ebb.cluster.control.WorkerReport;
 import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.Deployment.ChainDescriptor;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.coordinator.latency.LateWindow;
 import dev.ebb.coordinator.latency.LateWindows;
 import dev.ebb.coordinator.state.ClusterState;
+import dev.ebb.coordinator.timeline.Event;
+import dev.ebb.coordinator.timeline.EventRecorder;
+import dev.ebb.coordinator.timeline.History;
+import dev.ebb.coordinator.timeline.Timeline;
+import dev.ebb.planner.Plan;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Turns the reports that one leader receives into a {@link ClusterOverview}. */
+/** Turns the reports that one leader receives into a {@link ClusterOverview} and a history. */
 final class Monitor {
   static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(1);
 
@@ -34,7 +43,10 @@ final class Monitor {
   private final MigrationScheduler migrations;
   private final Duration latencyLimit;
   private final LateWindows lateWindows;
-  private final SampleHistory history = new SampleHistory();
+  private final Timeline timeline;
+  private final EventRecorder events;
+  private final Sampler sampler;
+  private final Counters counters = new Counters();
 
   /** Kept while a task has no report, so that a chain's count does not fall in a migration. */
   private final Map<TaskId, Long> deadLetterCounts = new HashMap<>();
@@ -44,16 +56,19 @@ final class Monitor {
   private record Measurement(TaskReport report, long intervalNanos) {}
 
   Monitor(
-      EventLoop loop,
+      CoordinatorEnvironment environment,
       ClusterState state,
       Reports reports,
       MigrationScheduler migrations,
-      Duration latencyLimit) {
-    this.loop = loop;
+      CoordinatorConfig config) {
+    loop = environment.loop();
     this.state = state;
     this.reports = reports;
     this.migrations = migrations;
-    this.latencyLimit = latencyLimit;
+    latencyLimit = config.latencyLimit();
+    timeline = new Timeline(loop, environment.objectStore());
+    events = new EventRecorder(loop, state, timeline);
+    sampler = new Sampler(loop, state.getMembership(), reports, config.minWorkers());
     lateWindows = new LateWindows(latencyLimit, loop.getWallTimeMs());
   }
 
@@ -61,36 +76,51 @@ final class Monitor {
     return lateWindows.listWindows();
   }
 
-  /** Call it before the report of a fenced {@code member} is removed. */
-  void recordMemberChange(Member member) {
+  /** Follows an applied entry. Call it before the report of a fenced member is removed. */
+  void recordChanges(List<Command> commands, ClusterState.Changes changes) {
+    events.recordChanges(commands, changes.members());
+    changes.members().forEach(this::recordMemberChange);
+    for (Command command : commands) {
+      if (command instanceof Command.TransferTask transfer) {
+        reports.recordMigration(transfer.task(), transfer.target());
+      }
+    }
+  }
+
+  private void recordMemberChange(Member member) {
     WorkerReport report = reports.getWorkerReport(member.getIncarnation());
     if (member.status() == Member.Status.FENCED && report != null && !report.tasks().isEmpty()) {
       lateWindows.addFailure(member.getNodeId());
     }
   }
 
-  void recordReport(NodeId node, WorkerReport report) {
+  void recordReport(NodeId node, WorkerReport report, BilledUsage usage) {
+    sampler.addReport(node, report, usage);
     lateWindows.addReport(node, report);
     for (TaskReport task : report.tasks()) {
       inputRecords += task.ingressRecords();
+      events.recordTask(task);
+      task.progress().newCounts().forEach(counters::addCount);
       if (task.phase() == Phase.RUNNING) {
         deadLetterCounts.put(task.task(), task.deadLetterCount());
       }
     }
   }
 
-  void takeSample() {
-    lateWindows.advanceTime(loop.getWallTimeMs());
-    int workerCount = state.getMembership().getAllocatedNodes().size();
-    Collection<WorkerReport> latest = reports.getWorkerReports();
-    history.add(
-        new ClusterOverview.Sample(
-            loop.getWallTimeMs(),
-            (double) SAMPLE_INTERVAL.toSeconds(),
-            latest.stream().mapToDouble(StatusBuilder::computeInputRate).sum(),
-            workerCount,
-            workerCount,
-            WorkerReport.computeLatencyP99Ms(latest)));
+  void takeSample(Plan plan) {
+    lateWindows
+        .advanceTime(loop.getWallTimeMs())
+        .ifPresent(window -> timeline.addEvent(Event.LATE, window.describeDiagnosis()));
+    events.recordPlan(plan);
+    timeline.addSample(sampler.takeSample(plan));
+  }
+
+  void recordElection(NodeId leader, @Nullable NodeId previousLeader) {
+    events.recordElection(leader, previousLeader);
+  }
+
+  CompletableFuture<History> readHistory(long startMs, long endMs) {
+    return timeline.readHistory(startMs, endMs);
   }
 
   ClusterOverview createOverview(ClusterStatus status) {
@@ -100,13 +130,14 @@ final class Monitor {
     return new ClusterOverview(
         deployment.pipelineName(),
         latencyLimit.toMillis(),
+        Health.assessStatus(status, events.findRecentFailure(), loop.getWallTimeMs()),
         status,
         inputRecords,
         IntStream.range(0, chains.size())
             .mapToObj(chain -> summarizeChain(chain, chains.get(chain), routes))
             .toList(),
         routes.stream().map(this::summarizeTask).toList(),
-        history.getSamples());
+        counters.listCounts());
   }
 
   private ClusterOverview.Chain summarizeChain(
@@ -158,7 +189,7 @@ final class Monitor {
   }
 
   private ClusterOverview.Task summarizeTask(Route route) {
-    TaskReport report = reports.getTaskReport(route);
+    TaskReport report = reports.getLatestTaskReport(route);
     NodeId target = migrations.findTarget(route.task());
     return new ClusterOverview.Task(
         route.task().toString(),

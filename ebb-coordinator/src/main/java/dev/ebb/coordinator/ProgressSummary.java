@@ -31,11 +31,18 @@ final class ProgressSummary {
   private final Map<String, List<TaskProgress.StageWatermark>> watermarksByStage = new TreeMap<>();
   private final List<PartitionWatermark> awaitedPartitions = new ArrayList<>();
   private final Set<String> eventTimeTopics = new HashSet<>();
+  private final Map<String, ClusterStatus.Output> outputs = new TreeMap<>();
   private long latestWatermarkMs;
 
-  void addTask(TaskReport report, Deployment deployment) {
+  void addTask(TaskReport report, double intervalSeconds, Deployment deployment) {
     TaskId task = report.task();
     TaskProgress progress = report.progress();
+    for (TaskProgress.Output output : progress.outputs()) {
+      outputs.merge(
+          output.topic(),
+          new ClusterStatus.Output(output.totalRecords(), output.newRecords() / intervalSeconds),
+          ClusterStatus.Output::add);
+    }
     List<String> stageNames = deployment.chains().get(task.chain()).stageNames();
     if (stageNames.isEmpty()) {
       return; // A deploy has removed the chain.
@@ -57,6 +64,10 @@ final class ProgressSummary {
         }
       }
     }
+  }
+
+  Map<String, ClusterStatus.Output> getOutputs() {
+    return outputs;
   }
 
   List<ClusterStatus.Source> listSources() {

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class Reports {
   private final Map<Incarnation, WorkerReport> workers = new LinkedHashMap<>();
   private final Map<Placement, TaskReport> tasks = new HashMap<>();
+  private final Map<TaskId, TaskReport> latestByTask = new HashMap<>();
+  private final Map<TaskId, Incarnation> migrationTargets = new HashMap<>();
   private long throttledBatches;
   private long discardedRecords;
 
@@ -25,7 +27,11 @@ final class Reports {
   void add(Incarnation worker, WorkerReport report) {
     remove(worker);
     workers.put(worker, report);
-    report.tasks().forEach(task -> tasks.put(new Placement(task.task(), worker), task));
+    for (TaskReport task : report.tasks()) {
+      tasks.put(new Placement(task.task(), worker), task);
+      latestByTask.put(task.task(), task);
+      migrationTargets.remove(task.task(), worker);
+    }
     throttledBatches += report.throttledBatches();
     discardedRecords += report.discardedRecords();
   }
@@ -53,6 +59,20 @@ final class Reports {
 
   long getDiscardedRecords() {
     return discardedRecords;
+  }
+
+  /**
+   * Like {@link #getTaskReport}, but just after a migration it returns the previous owner's report.
+   */
+  @Nullable TaskReport getLatestTaskReport(Route route) {
+    TaskReport report = getTaskReport(route);
+    return report == null && route.owner().equals(migrationTargets.get(route.task()))
+        ? latestByTask.get(route.task())
+        : report;
+  }
+
+  void recordMigration(TaskId task, Incarnation target) {
+    migrationTargets.put(task, target);
   }
 
   long getThrottledBatches() {

@@ -16,7 +16,6 @@ import dev.ebb.cluster.control.ControlMessage.Update;
 import dev.ebb.cluster.control.ControlMessage.View;
 import dev.ebb.cluster.control.Response;
 import dev.ebb.cluster.control.Route;
-import dev.ebb.cluster.control.WorkerReport;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.EventLoop;
@@ -64,7 +63,7 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
   private final ClusterState state;
   private final Proposer proposer;
   private final FailureDetector detector;
-  private final BiConsumer<Incarnation, WorkerReport> onReport;
+  private final BiConsumer<Incarnation, Report> onReport;
   private final Supplier<Duration> flushInterval;
   private final Consumer<ControlMessage.MigrationAborted> onAbort;
   private final Cancellable timer;
@@ -96,7 +95,7 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
       ClusterState state,
       Proposer proposer,
       FailureDetector detector,
-      BiConsumer<Incarnation, WorkerReport> onReport,
+      BiConsumer<Incarnation, Report> onReport,
       Consumer<ControlMessage.MigrationAborted> onAbort,
       Supplier<Duration> flushInterval) {
     this.loop = loop;
@@ -193,7 +192,7 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
   private void handleRequest(Session session, ControlMessage message) {
     switch (message) {
       case Heartbeat _ -> scheduleAnswer(session);
-      case Report(WorkerReport report) when session.incarnation != null ->
+      case Report report when session.incarnation != null ->
           onReport.accept(session.incarnation, report);
       case ControlMessage.Unreachable(Incarnation peer) when session.incarnation != null ->
           detector.recordUnreachable(session.incarnation, peer);

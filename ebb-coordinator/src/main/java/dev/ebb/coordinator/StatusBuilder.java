@@ -99,6 +99,7 @@ final class StatusBuilder {
         deadLetters,
         tasks,
         progressSummary.listSources(),
+        progressSummary.getOutputs(),
         progressSummary.getWatermarksMs(),
         // A follower's waits decide its readiness, so they must concern only itself.
         view == null ? consensusWaits : waits.stream().limit(MAX_WAIT_COUNT).toList(),
@@ -126,13 +127,17 @@ final class StatusBuilder {
   private ClusterStatus.Tasks summarizeTasks() {
     List<Route> routes = state.getOwnerships().listLiveRoutes();
     for (Route route : routes) {
-      TaskReport report = reports.getTaskReport(route);
+      TaskReport report = reports.getLatestTaskReport(route);
       taskCounts.merge(route.owner(), 1, Integer::sum);
       phaseCounts.merge(report == null ? Phase.RECOVERING : report.phase(), 1, Integer::sum);
       if (report != null) {
         stateBytes += report.stateBytes();
         deadLetters += report.deadLetterCount();
-        progressSummary.addTask(report, Objects.requireNonNull(state.getDeployment()));
+        WorkerReport worker = reports.getWorkerReport(route.owner());
+        progressSummary.addTask(
+            report,
+            worker == null || worker.intervalNanos() == 0 ? 1 : worker.intervalNanos() / 1e9,
+            Objects.requireNonNull(state.getDeployment()));
         if (!report.detail().isEmpty()) {
           waits.add(route.task() + " on " + route.owner().node() + ": " + report.detail());
         }

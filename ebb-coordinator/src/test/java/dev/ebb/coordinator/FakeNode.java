@@ -5,6 +5,7 @@ import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.ControlMessage;
+import dev.ebb.cluster.control.BilledUsage;
 import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.control.CoordinatorClient;
 import dev.ebb.cluster.control.CpuTime;
@@ -186,7 +187,8 @@ final class FakeNode implements ControlPlane.Listener {
             List.of(),
             List.copyOf(pausesMs),
             reports,
-            TraceReport.EMPTY));
+            TraceReport.EMPTY),
+        BilledUsage.ZERO);
     pausesMs.clear();
   }
 }

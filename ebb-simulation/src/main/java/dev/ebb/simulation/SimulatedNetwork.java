@@ -97,6 +97,12 @@ final class SimulatedNetwork implements Network {
     return connection;
   }
 
+  /** A simulation bills no traffic. */
+  @Override
+  public long takeByteCount(Address target) {
+    return 0;
+  }
+
   @Override
   public Traffic getTraffic() {
     return traffic;

@@ -39,6 +39,11 @@ class CheckedContext implements Context<Object> {
     return context.getRandom();
   }
 
+  @Override
+  public void incrementCounter(String name, long amount) {
+    context.incrementCounter(name, amount);
+  }
+
   final <T> CheckedCodec<T> checkCodec(Codec<T> codec, String kind, String name) {
     return new CheckedCodec<>(codec, kind + " '" + name + "' of stage '" + stageName + "'");
   }

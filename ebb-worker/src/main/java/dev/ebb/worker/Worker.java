@@ -4,6 +4,7 @@ import dev.ebb.cluster.Address;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.background.BackgroundScheduler;
 import dev.ebb.cluster.control.ControlMessage;
+import dev.ebb.cluster.control.BilledUsage;
 import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.control.WorkerReport;
@@ -52,6 +53,8 @@ public final class Worker implements AutoCloseable {
 
   private final EventLoop loop;
   private final ControlPlane control;
+  private final CountingObjectStore objectStore;
+  private final CrossZoneMeter crossZoneMeter;
   private final WorkerServices services;
   private final GroupCommit groupCommit;
   private final Handoffs handoffs;
@@ -82,6 +85,8 @@ public final class Worker implements AutoCloseable {
     loop = environment.loop();
     ticker = new Ticker(loop, control::getTickSchedule, this::tick);
     Network network = environment.network();
+    objectStore = new CountingObjectStore(environment.objectStore());
+    crossZoneMeter = new CrossZoneMeter(network, control);
     services = createServices(environment, versions);
     TaskServices taskServices = services.taskServices();
     groupCommit = taskServices.groupCommit();
@@ -108,7 +113,7 @@ public final class Worker implements AutoCloseable {
     startTicksUnlessStandby();
     control.addListener(new ControlListener());
     control.getDeployment().listTasks().forEach(table::reconcile);
-    control.sendReport(WorkerReport.createEmpty(versions.getCoreCount()));
+    control.sendReport(WorkerReport.createEmpty(versions.getCoreCount()), BilledUsage.ZERO);
   }
 
   public TopicService getTopicService() {
@@ -164,7 +169,7 @@ public final class Worker implements AutoCloseable {
             background,
             network,
             environment.stateDisk(),
-            environment.objectStore(),
+            objectStore,
             environment.cacheBytes());
     var cores = new ParallelExecutor(loop, versions.getCoreCount(), stateEngine, metrics);
     var scheduler =
@@ -196,7 +201,7 @@ public final class Worker implements AutoCloseable {
         control,
         background,
         stateEngine,
-        new CheckpointStore(loop, environment.objectStore()));
+        new CheckpointStore(loop, objectStore));
   }
 
   /** A standby has no tasks, and an incarnation never becomes one again. */
@@ -239,7 +244,7 @@ public final class Worker implements AutoCloseable {
     WorkerReport report =
         taskServices.metrics().takeReport(table.takeReports(), taskServices.tracer().takeReport());
     // The planner must not take a warm-up for load.
-    control.sendReport(warmUp.isRunning() ? WorkerReport.createEmpty(report.coreCount()) : report);
+    control.sendReport(warmUp.isRunning() ? WorkerReport.createEmpty(report.coreCount()) : report, objectStore.takeUsage(crossZoneMeter.takeByteCount()));
     services.background().setWorkerLoad(report.getTotalLoad());
     migrations.observeLoad(report);
   }

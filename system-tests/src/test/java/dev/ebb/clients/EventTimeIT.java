@@ -1,9 +1,12 @@
 package dev.ebb.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 import static org.awaitility.Awaitility.await;
 
 import dev.ebb.process.EbbProcesses;
+import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -43,7 +46,6 @@ class EventTimeIT {
         0,
         "--pipeline=windowing",
         "--shards=2",
-        "--no-chaining",
         "--jar=" + ebb.writePipelineJar(WindowingPipeline.class));
   }
 
@@ -65,7 +67,13 @@ class EventTimeIT {
         sendTimes(producer, "backlog", partition, LongStream.rangeClosed(0, 20_000).toArray());
       }
     }
-    try (var _ = startConnector("backlog", "--start-time=" + Instant.ofEpochMilli(START_MS))) {
+    // Small polls make the copy outlast the idle timeout.
+    Path config = Files.writeString(directory.resolve("kafka.properties"), "max.poll.records=4000");
+    try (var _ =
+        startConnector(
+            "backlog",
+            "--kafka-config=" + config,
+            "--start-time=" + Instant.ofEpochMilli(START_MS))) {
       waitForCount("backlog", partitionCount * 20_000);
     }
   }
@@ -98,13 +106,21 @@ class EventTimeIT {
   }
 
   @Test
-  void ignoresEventTimeYearsAhead() {
+  void ignoresEventTimeYearsAheadAndCountsLateRecords() {
     try (var producer = createProducer(ebb.getBootstrapAddress())) {
       sendTimes(producer, "future-a", 0, 0, 1000, Duration.ofDays(1000).toMillis());
       await().atMost(Program.TIMEOUT).until(() -> readCount("future") > 0);
       sendTimes(producer, "future-a", 0, 2000, 3000);
       waitForCount("future", 3);
+
+      producer.send(new ProducerRecord<>("future-a", "malformed"));
+      sendTimes(producer, "future-a", 0, 0);
     }
+    waitForMetrics(
+        "ebb_late_records_total{stage=\"count-future\"} 1",
+        "ebb_output_records_total{topic=\"future-counts\"} 3",
+        "ebb_pipeline_counter_total{name=\"parsed\",stage=\"parse-future-a\"} 6",
+        "ebb_watermark_seconds{stage=\"count-future\"} " + (START_MS + 3000) / 1e3);
   }
 
   @Test
@@ -124,7 +140,15 @@ class EventTimeIT {
     }
   }
 
+  private static void waitForMetrics(String... expectedLines) {
+    URI url = URI.create(ebb.getUrlOption().replace("--url=", "") + "/metrics");
+    await()
+        .atMost(Program.TIMEOUT)
+        .untilAsserted(() -> assertThat(contentOf(url.toURL()).lines()).contains(expectedLines));
+  }
+
   private static void waitUntilSourceIsStopped() {
+    waitForMetrics("ebb_source_up{source=\"outage\",topic=\"outage-a\"} 0");
     await()
         .atMost(Program.TIMEOUT)
         .pollInterval(Duration.ofSeconds(1))

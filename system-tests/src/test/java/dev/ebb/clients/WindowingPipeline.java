@@ -1,7 +1,9 @@
 package dev.ebb.clients;
 
+import dev.ebb.api.Context;
 import dev.ebb.api.Format;
 import dev.ebb.api.KeyType;
+import dev.ebb.api.Message;
 import dev.ebb.api.OutputTag;
 import dev.ebb.api.Parameters;
 import dev.ebb.api.Pipeline;
@@ -40,11 +42,15 @@ public final class WindowingPipeline implements PipelineDefinition {
     }
   }
 
+  private static void parseTime(Message message, Context<Long> context) {
+    context.incrementCounter("parsed", 1);
+    context.emit(Long.valueOf(Format.TEXT.readValue(message)));
+  }
+
   private static Stream<Long> readTimes(Pipeline pipeline, String topic) {
     return pipeline
         .readFrom(topic)
-        .map("decode-" + topic, Format.TEXT::readValue, Codecs.STRING)
-        .map("parse-" + topic, Long::valueOf, Codecs.LONG)
+        .flatMap("parse-" + topic, WindowingPipeline::parseTime, Codecs.LONG)
         .trackEventTime("time-" + topic, time -> time, Duration.ZERO, IDLE_TIMEOUT);
   }
 }

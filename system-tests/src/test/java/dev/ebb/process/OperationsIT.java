@@ -1,6 +1,7 @@
 package dev.ebb.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Does what an operator does, with a release archive outside the checkout. */
@@ -77,6 +79,44 @@ class OperationsIT {
   }
 
   @Test
+  void keepsTheHistoryWhenTheLeaderIsKilled() throws Exception {
+    int leader = findLeader();
+    int follower = leader % 3 + 1;
+    long firstTimeMs =
+        await()
+            .atMost(EbbProcesses.TIMEOUT)
+            .until(() -> readHistory(follower).path("samples"), samples -> samples.size() > 4)
+            .path(0)
+            .path("time_ms")
+            .asLong();
+
+    cluster.killCoordinator(leader);
+    cluster.waitForText(follower, "/overview", "\"state\":\"failure\"");
+
+    String failure = "node-" + leader + " stopped responding";
+    String url = cluster.getUrl(follower).toString();
+    assertThat(Browser.renderPage(directory, url))
+        .contains(
+            failure,
+            "marker failure",
+            "marker election",
+            "of static provisioning",
+            "class=\"point\"");
+    assertThat(Browser.renderPage(directory, url + "#day=2020-01-01"))
+        .contains("no data")
+        .doesNotContain("of static provisioning", "NaN");
+    assertThat(cluster.runCommand("bin/ebb", "history", "--url=" + url))
+        .contains(failure, "following node-" + leader, "of static provisioning");
+    JsonNode history = readHistory(follower);
+    assertThat(history.at("/samples/0/time_ms").asLong()).isEqualTo(firstTimeMs);
+    assertThat(history.at("/cost/usage/cross_zone_bytes").asLong()).isPositive();
+    assertThat(history.at("/cost/usage/object_writes").asLong()).isPositive();
+
+    cluster.startCoordinator(leader, "after-kill");
+    cluster.waitForText(leader, "/ready", "ready\n");
+  }
+
+  @Test
   void rendersTheDashboard() throws Exception {
     assertThat(Browser.renderPage(directory, cluster.getUrl(1).toString()))
         .contains("<title>fleet · Ebb</title>", "node-3", "class=\"chain\"", "class=\"task ")
@@ -110,7 +150,12 @@ class OperationsIT {
         exchange -> {
           try (exchange) {
             String path = exchange.getRequestURI().getPath();
-            String body = path.equals("/overview") ? overview : cluster.fetchText(1, path);
+            String body =
+                path.equals("/overview")
+                    ? overview
+                    : cluster
+                        .fetchText(1, exchange.getRequestURI().toString())
+                        .replace("\"description\":\"", "\"description\":\"" + MARKUP);
             String type = path.endsWith(".js") ? "text/javascript" : "text/html";
             exchange.getResponseHeaders().set("Content-Type", type);
             exchange.sendResponseHeaders(200, 0);
@@ -119,6 +164,13 @@ class OperationsIT {
         });
     proxy.start();
     return proxy;
+  }
+
+  private static JsonNode readHistory(int id) {
+    long nowMs = System.currentTimeMillis();
+    return JsonMapper.shared()
+        .readTree(
+            cluster.fetchText(id, "/history?start_ms=" + (nowMs - 3_600_000) + "&end_ms=" + nowMs));
   }
 
   private static int findLeader() throws InterruptedException {

@@ -66,9 +66,14 @@ final class ReleasedCluster implements AutoCloseable {
             "--config=ebb.yaml",
             "--roles=worker,coordinator",
             "--id=" + id,
+            "--zone=zone-" + id,
             "--data=" + dataDirectory,
             "--port=" + (id == 1 ? bootstrapPort : 0),
             "--http-port=" + httpPorts.get(id)));
+  }
+
+  void killCoordinator(int id) {
+    coordinators.get(id).destroyForcibly().onExit().join();
   }
 
   /** Sends SIGTERM, and waits for the exit. */

@@ -1,5 +1,7 @@
 package dev.ebb.admin.monitoring;
 
+import dev.ebb.api.LateRecordException;
+import dev.ebb.cluster.control.Counters;
 import dev.ebb.coordinator.ClusterOverview;
 import dev.ebb.coordinator.ClusterOverview.Chain;
 import dev.ebb.coordinator.ClusterStatus;
@@ -11,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** The exported metrics. All are computed at the time of a scrape. */
 final class Metrics {
@@ -38,6 +41,72 @@ final class Metrics {
     addWorkers(text, overview.status());
     addTasks(text, overview.status());
     addChains(text, overview.chains());
+    addSources(text, overview.status().sources());
+    addOutputs(text, overview.status().outputs());
+    addStages(text, overview);
+  }
+
+  private static void addSources(PrometheusText text, List<ClusterStatus.Source> sources) {
+    Function<ClusterStatus.Source, Map<String, String>> labels =
+        source -> Map.of("topic", source.topic(), "source", source.name());
+    text.add(
+        "source_up",
+        "Whether a source's connector reports.",
+        sources,
+        labels,
+        source -> source.stoppedPartitions().isEmpty() ? 1 : 0);
+    text.add(
+        "source_lag_records",
+        "The records that a source has yet to copy.",
+        sources,
+        labels,
+        ClusterStatus.Source::lagRecords);
+    text.add(
+        "source_lag_seconds",
+        "The time since a source was last fully copied, or NaN if it never was.",
+        sources,
+        labels,
+        source -> source.lagMs() == null ? Double.NaN : source.lagMs() / 1e3);
+  }
+
+  private static void addOutputs(PrometheusText text, Map<String, ClusterStatus.Output> outputs) {
+    Function<Map.Entry<String, ClusterStatus.Output>, Map<String, String>> labels =
+        output -> Map.of("topic", output.getKey());
+    text.add(
+        "output_records_total",
+        "The records written to a topic.",
+        outputs.entrySet(),
+        labels,
+        output -> output.getValue().records());
+    text.add(
+        "output_records_per_second",
+        "The rate of a topic.",
+        outputs.entrySet(),
+        labels,
+        output -> output.getValue().rate());
+  }
+
+  private static void addStages(PrometheusText text, ClusterOverview overview) {
+    text.add(
+        "watermark_seconds",
+        "A stage's earliest watermark, since 1970.",
+        overview.status().watermarksMs().entrySet(),
+        entry -> Map.of("stage", entry.getKey()),
+        entry -> entry.getValue() / 1e3);
+    Predicate<Counters.Count> isLate =
+        count -> count.name().equals(LateRecordException.COUNTER_NAME);
+    text.add(
+        "late_records_total",
+        "The records that missed their window.",
+        overview.counters().stream().filter(isLate).toList(),
+        count -> Map.of("stage", count.stage()),
+        Counters.Count::value);
+    text.add(
+        "pipeline_counter_total",
+        "The pipeline's own counters.",
+        overview.counters().stream().filter(isLate.negate()).toList(),
+        count -> Map.of("stage", count.stage(), "name", count.name()),
+        Counters.Count::value);
   }
 
   private static void addTraffic(PrometheusText text, ClusterOverview overview) {

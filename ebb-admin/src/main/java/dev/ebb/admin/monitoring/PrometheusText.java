@@ -1,6 +1,10 @@
 package dev.ebb.admin.monitoring;
 
+import java.util.Collection;
 import java.util.Map;
+import java.util.StringJoiner;
+import java.util.TreeMap;
+import java.util.function.Function;
 
 /** Writes the text exposition format of Prometheus, version 0.0.4. */
 final class PrometheusText {
@@ -16,10 +20,23 @@ final class PrometheusText {
 
   /** Adds a metric with one series for each of {@code values}, whose keys are label values. */
   void add(String name, String help, String label, Map<String, ? extends Number> values) {
+    add(name, help, values.entrySet(), entry -> Map.of(label, entry.getKey()), Map.Entry::getValue);
+  }
+
+  /** Adds a metric with one series for each of {@code items}. */
+  <T> void add(
+      String name,
+      String help,
+      Collection<T> items,
+      Function<T, Map<String, String>> labelsGetter,
+      Function<T, Number> valueGetter) {
     addHeader(name, help);
-    values.forEach(
-        (key, value) ->
-            text.append("ebb_%s{%s=\"%s\"} %s\n".formatted(name, label, escape(key), value)));
+    for (T item : items) {
+      var labels = new StringJoiner(",");
+      new TreeMap<>(labelsGetter.apply(item))
+          .forEach((label, value) -> labels.add(label + "=\"" + escape(value) + "\""));
+      text.append("ebb_%s{%s} %s\n".formatted(name, labels, valueGetter.apply(item)));
+    }
   }
 
   @Override

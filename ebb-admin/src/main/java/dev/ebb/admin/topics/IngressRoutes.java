@@ -1,5 +1,6 @@
 package dev.ebb.admin.topics;
 
+import dev.ebb.admin.http.QueryParameters;
 import dev.ebb.admin.http.Request;
 import dev.ebb.admin.http.Response;
 import dev.ebb.cluster.catalog.TopicSettings;

@@ -2,6 +2,7 @@ package dev.ebb.admin.topics;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.ebb.admin.http.Json;
+import dev.ebb.admin.http.QueryParameters;
 import dev.ebb.admin.http.Request;
 import dev.ebb.admin.http.Response;
 import dev.ebb.admin.http.Route;

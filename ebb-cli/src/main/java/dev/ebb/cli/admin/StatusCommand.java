@@ -77,6 +77,20 @@ public final class StatusCommand implements Callable<Integer> {
         tasks.unassigned(),
         tasks.stopped());
     System.out.printf("state       %,d MiB%n", status.stateBytes() >> 20);
+    status
+        .sources()
+        .forEach(
+            source ->
+                System.out.printf(
+                    "source      %s into %s: %s, %,d records behind%n",
+                    source.name(), source.topic(), source.state(), source.lagRecords()));
+    status
+        .outputs()
+        .forEach(
+            (topic, output) ->
+                System.out.printf(
+                    "output      %s: %,.0f records/s, %,d in all%n",
+                    topic, output.rate(), output.records()));
     System.out.printf("errors      %,d records written to dead-letters%n", status.deadLetters());
     System.out.printf(
         "migrations  %d completed, longest pause %d ms%n",

@@ -38,7 +38,7 @@ public sealed interface ControlMessage {
   /** Shows that the node is alive. The leader answers with an {@link Update}. */
   record Heartbeat() implements ControlMessage {}
 
-  record Report(WorkerReport report) implements ControlMessage {}
+  record Report(WorkerReport report, BilledUsage usage) implements ControlMessage {}
 
   /** Reports that {@code peer} answers no probe. It is repeated at every heartbeat. */
   record Unreachable(Incarnation peer) implements ControlMessage {}

@@ -54,7 +54,7 @@ public interface ControlPlane extends MetadataClient, CatalogClient {
   }
 
   /** Sends {@code report} to the leader, or discards it if there is none. */
-  void sendReport(WorkerReport report);
+  void sendReport(WorkerReport report, BilledUsage usage);
 
   /** Sends {@code abort} to the leader, or discards it if there is none. */
   void reportAbort(ControlMessage.MigrationAborted abort);

@@ -211,9 +211,9 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
   }
 
   @Override
-  public void sendReport(WorkerReport report) {
+  public void sendReport(WorkerReport report, BilledUsage usage) {
     if (leader.isLeaderResponsive()) {
-      leader.send(new Report(report));
+      leader.send(new Report(report, usage));
     }
   }
 

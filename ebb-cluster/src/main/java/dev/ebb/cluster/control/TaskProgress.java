@@ -4,10 +4,19 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How far a task has come in its sources and in event time. It serves the status and the metrics.
+ * How far a task has come in its sources, its outputs and event time. It serves the status and the
+ * metrics.
  */
-public record TaskProgress(List<Source> sources, List<StageWatermark> watermarks) {
-  public static final TaskProgress EMPTY = new TaskProgress(List.of(), List.of());
+public record TaskProgress(
+    List<Source> sources,
+    List<StageWatermark> watermarks,
+    List<Output> outputs,
+    List<Counters.Count> newCounts) {
+  public static final TaskProgress EMPTY =
+      new TaskProgress(List.of(), List.of(), List.of(), List.of());
+
+  /** The records that the task has written to {@code topic}, in all and since its last report. */
+  public record Output(String topic, long totalRecords, long newRecords) {}
 
   /**
    * One upstream partition that a connector copies into the task.

@@ -23,6 +23,12 @@ public interface Network {
   /** Returns the totals since the start, over all connections to other nodes. */
   Traffic getTraffic();
 
+  /**
+   * Returns the bytes, sent plus received since the last call, on the connections to {@code
+   * target}.
+   */
+  long takeByteCount(Address target);
+
   /** Messages and bytes, sent plus received. */
   record Traffic(long messageCount, long byteCount) {}
 }

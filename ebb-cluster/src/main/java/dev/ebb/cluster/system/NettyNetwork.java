@@ -47,6 +47,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private final Map<String, Listener<?>> listeners = new ConcurrentHashMap<>();
 
   private final TrafficCounter traffic = new TrafficCounter();
+  private final Map<Address, TrafficCounter> trafficByTarget = new ConcurrentHashMap<>();
   private final FrameBudget frameBudget = new FrameBudget();
   private final NodeCredentials credentials;
   private final UnauthenticatedChannels unauthenticatedChannels;
@@ -113,7 +114,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
       var listener = (Listener<M>) listeners.get(createGreeting(protocol));
       return LoopbackConnection.connect(endpoint, listener);
     }
-    var connection = new SocketConnection<>(endpoint, traffic, frameBudget);
+    var connection =
+        new SocketConnection<>(
+            endpoint,
+            trafficByTarget.computeIfAbsent(target, _ -> new TrafficCounter(traffic)),
+            frameBudget);
     loop.whenComplete(
         // Resolving a host name blocks.
         loop.offload(() -> new InetSocketAddress(target.host(), target.port())),
@@ -125,6 +130,12 @@ public final class NettyNetwork implements Network, AutoCloseable {
   @Override
   public Traffic getTraffic() {
     return traffic.getTraffic();
+  }
+
+  @Override
+  public long takeByteCount(Address target) {
+    TrafficCounter counter = trafficByTarget.get(target);
+    return counter == null ? 0 : counter.takeOwnByteCount();
   }
 
   /** Stops listening. Outgoing connections close with their loops. */

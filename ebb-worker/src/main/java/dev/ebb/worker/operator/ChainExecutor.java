@@ -6,6 +6,7 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.control.Counters;
 import dev.ebb.cluster.control.TaskProgress;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.worker.deploy.Edge;
@@ -256,15 +257,25 @@ public final class ChainExecutor {
     return earliest;
   }
 
-  public TaskProgress describeProgress(long nowMs) {
+  /** Adds what the current block has counted to {@code target}. */
+  public void collectCounts(Counters target) {
+    for (Operator operator : operators) {
+      operator.collectCounts(target);
+    }
+  }
+
+  public List<TaskProgress.Source> describeSources(long nowMs) {
+    return chain.sources == null ? List.of() : chain.sources.describeProgress(nowMs);
+  }
+
+  public List<TaskProgress.StageWatermark> describeWatermarks() {
     var watermarks = new ArrayList<TaskProgress.StageWatermark>();
     for (Operator operator : operators) {
       if (operator.watermark != null) {
         watermarks.add(operator.watermark.describeProgress(operator.stage));
       }
     }
-    return new TaskProgress(
-        chain.sources == null ? List.of() : chain.sources.describeProgress(nowMs), watermarks);
+    return watermarks;
   }
 
   /** Returns, for each of the chain's stages, a checksum of what it sent in the current block. */

@@ -1,11 +1,13 @@
 package dev.ebb.worker.operator;
 
 import dev.ebb.api.Context;
+import dev.ebb.api.LateRecordException;
 import dev.ebb.api.Message;
 import dev.ebb.api.OutputTag;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
+import dev.ebb.cluster.control.Counters;
 import dev.ebb.state.StateUnavailableException;
 import dev.ebb.worker.deploy.Edge;
 import dev.ebb.worker.keyed.BatchKeys;
@@ -48,6 +50,7 @@ abstract class Operator implements Context<Object>, CallSite {
   private boolean mustRoute;
   private @Nullable Runnable outputObserver;
   private @Nullable RandomGenerator random;
+  private @Nullable StageCounters counters;
 
   Operator(ChainContext chain, Stage stage) {
     this.chain = chain;
@@ -102,6 +105,7 @@ abstract class Operator implements Context<Object>, CallSite {
   final void beginBlock() {
     callNumber = 0;
     checksum.reset();
+    counters = null;
   }
 
   /**
@@ -175,6 +179,9 @@ abstract class Operator implements Context<Object>, CallSite {
   @Override
   public final void abortCall() {
     chain.state.getStore().rollback();
+    if (counters != null) {
+      counters.undoCall(callNumber);
+    }
     mainOutput.undoCall(callNumber);
     sideOutputs.values().forEach(port -> port.undoCall(callNumber));
     dropRandom();
@@ -210,6 +217,9 @@ abstract class Operator implements Context<Object>, CallSite {
   final void rejectInput(
       @Nullable Object key, Object record, Codec<Object> codec, Throwable cause) {
     failureCount++;
+    if (cause instanceof LateRecordException) {
+      incrementCounter(LateRecordException.COUNTER_NAME, 1);
+    }
     chain.sendDeadLetter(stage, key, record, codec, cause, checksum);
   }
 
@@ -246,6 +256,20 @@ abstract class Operator implements Context<Object>, CallSite {
   @Override
   public final long getTimeMs() {
     return chain.timeMs;
+  }
+
+  @Override
+  public final void incrementCounter(String name, long amount) {
+    if (counters == null) {
+      counters = new StageCounters();
+    }
+    counters.incrementCounter(name, amount, callNumber);
+  }
+
+  final void collectCounts(Counters target) {
+    if (counters != null) {
+      counters.collectCounts(stage.name(), target);
+    }
   }
 
   /** The seed names the call, so a call that is undone and repeated draws the same numbers. */

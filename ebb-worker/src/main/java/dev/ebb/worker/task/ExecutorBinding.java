@@ -1,6 +1,7 @@
 package dev.ebb.worker.task;
 
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.control.Counters;
 import dev.ebb.cluster.control.TaskProgress;
 import dev.ebb.worker.deploy.PipelineVersions;
 import dev.ebb.worker.deploy.Topology;
@@ -23,6 +24,7 @@ final class ExecutorBinding {
   private final TaskState state;
   private final CallGuard callGuard;
   private final ChainOutput output;
+  private final Counters counters = new Counters();
   private int coreIndex;
   private @Nullable ChainExecutor executor;
 
@@ -77,8 +79,17 @@ final class ExecutorBinding {
     coreIndex = index;
   }
 
-  TaskProgress describeProgress(long nowMs) {
-    return executor == null ? TaskProgress.EMPTY : executor.describeProgress(nowMs);
+  /** Adds the counts of the block that has just been processed to the next progress. */
+  void collectCounts() {
+    getExecutor().collectCounts(counters);
+  }
+
+  TaskProgress takeProgress(long nowMs, List<TaskProgress.Output> outputs) {
+    return new TaskProgress(
+        executor == null ? List.of() : executor.describeSources(nowMs),
+        executor == null ? List.of() : executor.describeWatermarks(),
+        outputs,
+        counters.takeCounts());
   }
 
   List<CombineBuffer> takeSnapshot() {

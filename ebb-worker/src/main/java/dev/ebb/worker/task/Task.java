@@ -275,12 +275,13 @@ public final class Task {
             getStore().getCachedBytes(),
             outbox.blocksProcessing(),
             outputs.countDeadLetters(),
-            binding.describeProgress(services.loop().getWallTimeMs()));
+            binding.takeProgress(services.loop().getWallTimeMs(), outputs.takeProgress()));
     inbox
         .getBatchSizer()
         .setNanosPerRecord(processedRecords == 0 ? 0 : report.executionNanos() / processedRecords);
 
     backlogLimit.recordThroughput(processedRecords, report.executionNanos());
+            
     admittedBytes = 0;
     reportedExecutionNanos = executionNanos;
     return report;
@@ -365,6 +366,7 @@ public final class Task {
           new LogRecord.Checksums(
               block.number(), binding.getVersion(), actual, callGuard.listSkippedCalls()));
       services.groupCommit().onProcessed(this);
+      binding.collectCounts();
       finishBlock(block, /* isDurable= */ false);
     } else {
       replay.verifyChecksums(

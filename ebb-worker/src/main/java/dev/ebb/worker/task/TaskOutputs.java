@@ -3,6 +3,7 @@ package dev.ebb.worker.task;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.control.TaskProgress;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.trace.Trace;
 import dev.ebb.worker.format.Block;
@@ -16,6 +17,7 @@ import dev.ebb.worker.output.OutputPartition;
 import dev.ebb.worker.trace.TaskTracer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +36,7 @@ final class TaskOutputs implements ChainOutput {
   private final TaskState state;
   private final Outbox outbox;
   private final Map<String, OutputPartition> partitions = new LinkedHashMap<>();
+  private final Map<String, Long> newRecordCounts = new HashMap<>();
   private final ArrayDeque<HeldBlock> heldBlocks = new ArrayDeque<>();
 
   TaskOutputs(
@@ -77,6 +80,19 @@ final class TaskOutputs implements ChainOutput {
     return partitions.get(topic);
   }
 
+  List<TaskProgress.Output> takeProgress() {
+    var outputs = new ArrayList<TaskProgress.Output>();
+    partitions.forEach(
+        (topic, partition) ->
+            outputs.add(
+                new TaskProgress.Output(
+                    topic,
+                    Discontinuity.countSinceSkip(partition.getEndOffset()),
+                    newRecordCounts.getOrDefault(topic, 0L))));
+    newRecordCounts.clear();
+    return outputs;
+  }
+
   long countDeadLetters() {
     OutputPartition partition = partitions.get(Pipeline.DEAD_LETTER_TOPIC);
     return partition == null ? 0 : Discontinuity.countSinceSkip(partition.getEndOffset());
@@ -106,6 +122,7 @@ final class TaskOutputs implements ChainOutput {
                     .onOutput(
                         start.topic(), task, start.endOffset(), trace.withWeight(recordCount)));
         if (!isReplayed) {
+          newRecordCounts.merge(start.topic(), recordCount, Long::sum);
           releases.add(() -> services.metrics().addOutputs(block, recordCount));
         }
         releases.add(() -> notifyWatchers(partition));

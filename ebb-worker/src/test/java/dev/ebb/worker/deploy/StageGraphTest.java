@@ -3,16 +3,33 @@ package dev.ebb.worker.deploy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ebb.api.Format;
 import dev.ebb.api.KeyType;
 import dev.ebb.api.KeyedStream;
 import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.Stream;
+import dev.ebb.api.codec.Codecs;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class StageGraphTest {
   private final Pipeline pipeline = new Pipeline();
+
+  @Test
+  void tracksEventTimeInTheSourceChainEvenWithoutChaining() {
+    var timed = new Pipeline();
+    timed
+        .readFrom("in")
+        .map("decode", Format.TEXT::readValue, Codecs.STRING)
+        .map("parse", Long::valueOf, Codecs.LONG)
+        .trackEventTime("time", time -> time, Duration.ZERO, Duration.ofSeconds(1));
+
+    Topology topology = Topology.createFirst(timed.getStages(), /* isChainingEnabled= */ false, 4);
+
+    assertThat(topology.graph().getChains()).hasSize(1);
+  }
 
   @Test
   void chainsSourceWithFirstKeyAndSplitsAtEachLaterKey() {

@@ -1,6 +1,6 @@
-package dev.ebb.admin.topics;
+package dev.ebb.admin.http;
 
-import dev.ebb.admin.http.Request;
+import java.net.HttpURLConnection;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
@@ -11,16 +11,17 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The parameters in a request's URL. */
-final class QueryParameters {
+public final class QueryParameters {
   private final Map<String, String> values = new HashMap<>();
 
   /** Refuses other names than {@code knownNames}, since a misspelled one would go unnoticed. */
-  QueryParameters(Request request, Set<String> knownNames) {
+  public QueryParameters(Request request, Set<String> knownNames) {
     String query = Objects.requireNonNullElse(request.exchange().getRequestURI().getRawQuery(), "");
     for (String parameter : query.isEmpty() ? new String[0] : query.split("&", -1)) {
       String[] parts = parameter.split("=", 2);
       if (parts.length != 2 || !knownNames.contains(parts[0])) {
-        throw TopicRoutes.createInvalid(
+        throw new HttpException(
+            HttpURLConnection.HTTP_BAD_REQUEST,
             "the query parameter '"
                 + parameter
                 + "' is not NAME=VALUE with a name of "
@@ -30,22 +31,24 @@ final class QueryParameters {
     }
   }
 
-  @Nullable String find(String name) {
+  public @Nullable String find(String name) {
     return values.get(name);
   }
 
-  String getRequired(String name) {
+  public String getRequired(String name) {
     String value = values.get(name);
     if (value == null) {
-      throw TopicRoutes.createInvalid("the query parameter '" + name + "' is missing");
+      throw new HttpException(
+          HttpURLConnection.HTTP_BAD_REQUEST, "the query parameter '" + name + "' is missing");
     }
     return value;
   }
 
-  long getNumber(String name, long maxValue) {
+  public long getNumber(String name, long maxValue) {
     String value = getRequired(name);
     if (!value.matches("\\d{1,18}") || Long.parseLong(value) > maxValue) {
-      throw TopicRoutes.createInvalid(
+      throw new HttpException(
+          HttpURLConnection.HTTP_BAD_REQUEST,
           name + " must be a number from 0 to " + maxValue + ", but is '" + value + "'");
     }
     return Long.parseLong(value);

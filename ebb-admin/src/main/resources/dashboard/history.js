@@ -1,0 +1,118 @@
+// The panels that show a period: a chosen day, or else the last 24 hours.
+
+import { createChart } from "./charts.js";
+import { createDefinitions, createElement, createHeadline } from "./dom.js";
+import { formatBytes, formatCount, formatPercent, formatTime } from "./format.js";
+
+const HOUR_MS = 3_600_000;
+
+const createCaption = (text) => createElement("p", { class: "muted" }, text);
+const isLateWindow = (event) => event.kind === "late";
+
+/** Returns the history of `day`, as YYYY-MM-DD in the browser's time zone, or of the last 24 hours if it is empty. */
+export async function fetchPeriod(day, fetchJson) {
+  // The rest of the dashboard must work while the object store is down.
+  const fetchRange = (startMs, endMs) =>
+    fetchJson(`history?start_ms=${startMs}&end_ms=${endMs}`).catch((failure) => ({
+      start_ms: startMs,
+      end_ms: endMs,
+      samples: [],
+      events: [],
+      error: `No history: ${failure.message}`,
+    }));
+  if (day) {
+    const start = new Date(`${day}T00:00`);
+    return fetchRange(start.getTime(), new Date(start).setDate(start.getDate() + 1));
+  }
+  // The cluster's clock may be ahead of the browser's.
+  const period = await fetchRange(Date.now() - 24 * HOUR_MS, Date.now() + HOUR_MS);
+  const [first, last] = [period.samples[0], period.samples.at(-1)];
+  return first ? { ...period, start_ms: first.time_ms - 1000 * first.seconds, end_ms: last.time_ms } : period;
+}
+
+export function createInputPanel({ status, period }) {
+  return [
+    createHeadline(formatCount(status.input_rate), "records/s now"),
+    createCaption(`${formatCount(status.throttled_batches)} batches throttled`),
+    createChart({
+      title: "Input rate",
+      unit: "records/s",
+      period,
+      getValue: (sample) => (sample.input_records == null ? null : sample.input_records / sample.seconds),
+      eventKinds: ["deploy", "election", "failure"],
+    }),
+  ];
+}
+
+export function createLatencyPanel({ status, period, latency_limit_ms: limitMs }) {
+  return [
+    status.latency_p99_ms == null
+      ? createHeadline("–", "no outputs now")
+      : createHeadline(formatCount(status.latency_p99_ms), "ms now", status.latency_p99_ms > limitMs ? "bad" : ""),
+    createCaption(period.cost ? `late windows: ${formatCount(period.events.filter(isLateWindow).length)}` : "no data"),
+    createChart({
+      title: "p99 latency",
+      unit: "ms",
+      period,
+      getValue: (sample) => sample.latency_p99_ms,
+      eventKinds: ["late", "deploy", "failure"],
+      reference: { value: limitMs, label: `limit, ${limitMs} ms` },
+    }),
+  ];
+}
+
+export function createCoresPanel({ status, period }) {
+  const { cost } = period;
+  return [
+    createHeadline(formatCount(status.workers), status.fixed_worker_count ? "workers now, fixed" : "workers now"),
+    createCaption("the chart includes the coordinators"),
+    createChart({
+      title: "Cores",
+      unit: "cores",
+      period,
+      getValue: (sample) => sample.cores,
+      eventKinds: ["scaling", "failure"],
+      reference: cost && { value: cost.static_cores, label: `static, ${formatCount(cost.static_cores)}` },
+    }),
+  ];
+}
+
+export function createCostPanel({ period: { cost } }) {
+  if (!cost) {
+    return [createCaption("no data")];
+  }
+  const { object_reads: reads, object_writes: writes, object_deletes: deletes } = cost.usage;
+  return [
+    createHeadline(
+      cost.core_hours.toFixed(2),
+      `core-hours, ${formatPercent(cost.core_hours / cost.static_core_hours)} of static provisioning`,
+    ),
+    createDefinitions([
+      ["Static provisioning", `${cost.static_core_hours.toFixed(2)} core-hours`],
+      ["Object-store reads", formatCount(reads)],
+      ["Object-store writes", formatCount(writes)],
+      ["Object-store deletes", formatCount(deletes)],
+      ["Between zones", formatBytes(cost.usage.cross_zone_bytes)],
+      ["Recorded", `${cost.recorded_hours.toFixed(2)} hours`],
+    ]),
+  ];
+}
+
+export const createEventList = ({ period }) => listEvents(period, (event) => !isLateWindow(event));
+export const createLateWindowList = ({ period }) => listEvents(period, isLateWindow);
+
+function listEvents(period, isListed) {
+  const rows = period.events
+    .filter(isListed)
+    .reverse()
+    .map((event) =>
+      createElement(
+        "p",
+        {},
+        createElement("span", { class: "muted" }, formatTime(event.time_ms)),
+        createElement("span", { class: `badge ${event.kind}` }, event.kind),
+        event.description,
+      ),
+    );
+  return rows.length > 0 ? rows : [createCaption(period.cost ? "none" : "no data")];
+}

@@ -1,0 +1,77 @@
+package dev.ebb.coordinator;
+
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.control.BilledUsage;
+import dev.ebb.cluster.control.TaskReport;
+import dev.ebb.cluster.control.WorkerReport;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.coordinator.state.Membership;
+import dev.ebb.coordinator.timeline.Sample;
+import dev.ebb.planner.Plan;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Adds up the reports and the allocations of one interval, for the history. */
+final class Sampler {
+  private final EventLoop loop;
+  private final Membership membership;
+  private final Reports reports;
+  private final int minWorkers;
+  private final Map<NodeId, Integer> coreCounts = new HashMap<>();
+  private @Nullable Long inputRecords;
+  private BilledUsage usage = BilledUsage.ZERO;
+  private long startNanos;
+
+  Sampler(EventLoop loop, Membership membership, Reports reports, int minWorkers) {
+    this.loop = loop;
+    this.membership = membership;
+    this.reports = reports;
+    this.minWorkers = minWorkers;
+    startNanos = loop.getNanoTime();
+  }
+
+  void addReport(NodeId worker, WorkerReport report, BilledUsage workerUsage) {
+    coreCounts.put(worker, report.coreCount());
+    inputRecords =
+        Objects.requireNonNullElse(inputRecords, 0L)
+            + report.tasks().stream().mapToLong(TaskReport::ingressRecords).sum();
+    usage = usage.add(workerUsage);
+  }
+
+  Sample takeSample(Plan plan) {
+    Set<NodeId> workers = membership.getAllocatedNodes();
+    // A worker that is starting has not reported its cores yet.
+    double coresPerWorker =
+        workers.stream()
+            .map(coreCounts::get)
+            .filter(Objects::nonNull)
+            .mapToInt(Integer::intValue)
+            .average()
+            .orElse(1);
+    long coordinatorCount =
+        membership.getMembers().stream()
+            .filter(
+                member ->
+                    member.descriptor().isCoordinator() && !workers.contains(member.getNodeId()))
+            .count();
+    int requiredCount = plan.explanation() == null ? 0 : plan.explanation().requiredWorkerCount();
+    int neededCount = Math.min(workers.size(), Math.max(minWorkers, requiredCount));
+    long nowNanos = loop.getNanoTime();
+    var sample =
+        new Sample(
+            loop.getWallTimeMs(),
+            Math.max(1, nowNanos - startNanos) / 1e9,
+            inputRecords,
+            coresPerWorker * workers.size() + coordinatorCount,
+            coresPerWorker * neededCount + coordinatorCount,
+            WorkerReport.computeLatencyP99Ms(reports.getWorkerReports()),
+            usage);
+    startNanos = nowNanos;
+    inputRecords = null;
+    usage = BilledUsage.ZERO;
+    return sample;
+  }
+}

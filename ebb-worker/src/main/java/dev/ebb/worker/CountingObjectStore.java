@@ -1,0 +1,64 @@
+package dev.ebb.worker;
+
+import dev.ebb.cluster.control.BilledUsage;
+import dev.ebb.cluster.io.DiskFile;
+import dev.ebb.cluster.io.ObjectStore;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
+
+/** Counts a worker's calls of the object store. */
+final class CountingObjectStore implements ObjectStore {
+  private final ObjectStore store;
+  private final AtomicLong readCount = new AtomicLong();
+  private final AtomicLong writeCount = new AtomicLong();
+  private final AtomicLong deleteCount = new AtomicLong();
+
+  CountingObjectStore(ObjectStore store) {
+    this.store = store;
+  }
+
+  /** Returns the requests since the last call. */
+  BilledUsage takeUsage(long crossZoneBytes) {
+    return new BilledUsage(
+        readCount.getAndSet(0), writeCount.getAndSet(0), deleteCount.getAndSet(0), crossZoneBytes);
+  }
+
+  @Override
+  public void put(String name, byte[] content) throws IOException {
+    writeCount.incrementAndGet();
+    store.put(name, content);
+  }
+
+  @Override
+  public void upload(String name, DiskFile file, IntConsumer pacer) throws IOException {
+    writeCount.incrementAndGet();
+    store.upload(name, file, pacer);
+  }
+
+  @Override
+  public byte[] get(String name) throws IOException {
+    readCount.incrementAndGet();
+    return store.get(name);
+  }
+
+  @Override
+  public void read(String name, ByteBuffer target, long position) throws IOException {
+    readCount.incrementAndGet();
+    store.read(name, target, position);
+  }
+
+  @Override
+  public List<String> listObjects(String prefix) throws IOException {
+    writeCount.incrementAndGet();
+    return store.listObjects(prefix);
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    deleteCount.incrementAndGet();
+    store.delete(name);
+  }
+}
