@@ -7,6 +7,7 @@ import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.catalog.CatalogAnswer;
 import dev.ebb.cluster.catalog.CatalogChange;
 import dev.ebb.cluster.catalog.CatalogQuery;
+import dev.ebb.cluster.control.BilledUsage;
 import dev.ebb.cluster.control.ControlMessage;
 import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.control.Route;
@@ -112,7 +113,7 @@ record PrivateControlPlane(
   }
 
   @Override
-  public void sendReport(WorkerReport report) {}
+  public void sendReport(WorkerReport report, BilledUsage usage) {}
 
   @Override
   public void reportAbort(ControlMessage.MigrationAborted abort) {}

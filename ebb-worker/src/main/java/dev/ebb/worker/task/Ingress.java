@@ -141,12 +141,7 @@ final class Ingress {
     }
     if (verdict == ProducerTable.Verdict.NEXT) {
       task.admit(request.input);
-      task.getTracer()
-          .onBatchAdmitted(
-              inbox.getNextBlockNumber() - 1,
-              request.input,
-              services.batchDecoder().peekTimestampMs(batch.payload()));
-      countRecords(batch);
+      measureBatch(request.input);
     }
     // The other answers rest on earlier inputs, which may not be durable yet, so they wait too.
     unprocessed.add(new Unprocessed(request, result, inbox.getNextBlockNumber()));
@@ -156,13 +151,15 @@ final class Ingress {
     }
   }
 
-  private void countRecords(ProducerBatch batch) {
+  private void measureBatch(Input.Produced input) {
+    ProducerBatch batch = input.batch();
     SourceBatch source = SourceBatch.decode(batch);
     Bytes records = source == null ? batch.payload() : source.records();
     if (records.length() > 0) {
       admittedRecords += batch.recordCount();
-      latestTimestampMs =
-          Math.max(latestTimestampMs, services.batchDecoder().peekTimestampMs(records));
+      long timestampMs = services.batchDecoder().peekTimestampMs(records);
+      latestTimestampMs = Math.max(latestTimestampMs, timestampMs);
+      task.getTracer().onBatchAdmitted(inbox.getNextBlockNumber() - 1, input, timestampMs);
     }
   }
 
