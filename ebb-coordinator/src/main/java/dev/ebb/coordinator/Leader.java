@@ -212,7 +212,6 @@ final class Leader implements AutoCloseable {
     migrations.recordAbort(abort);
   }
 
-  
   private void recordReport(Incarnation worker, ControlMessage.Report message) {
     WorkerReport report = message.report();
     report.migrationPausesMs().forEach(usage::recordMigrationPause);

@@ -3,8 +3,8 @@ package dev.ebb.worker;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.background.BackgroundScheduler;
-import dev.ebb.cluster.control.ControlMessage;
 import dev.ebb.cluster.control.BilledUsage;
+import dev.ebb.cluster.control.ControlMessage;
 import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.control.WorkerReport;
@@ -244,7 +244,9 @@ public final class Worker implements AutoCloseable {
     WorkerReport report =
         taskServices.metrics().takeReport(table.takeReports(), taskServices.tracer().takeReport());
     // The planner must not take a warm-up for load.
-    control.sendReport(warmUp.isRunning() ? WorkerReport.createEmpty(report.coreCount()) : report, objectStore.takeUsage(crossZoneMeter.takeByteCount()));
+    control.sendReport(
+        warmUp.isRunning() ? WorkerReport.createEmpty(report.coreCount()) : report,
+        objectStore.takeUsage(crossZoneMeter.takeByteCount()));
     services.background().setWorkerLoad(report.getTotalLoad());
     migrations.observeLoad(report);
   }

@@ -281,7 +281,7 @@ public final class Task {
         .setNanosPerRecord(processedRecords == 0 ? 0 : report.executionNanos() / processedRecords);
 
     backlogLimit.recordThroughput(processedRecords, report.executionNanos());
-            
+
     admittedBytes = 0;
     reportedExecutionNanos = executionNanos;
     return report;
