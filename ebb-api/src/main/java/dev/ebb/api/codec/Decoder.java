@@ -74,8 +74,11 @@ public final class Decoder {
       return readVarLongByBytes();
     }
     advance((Long.numberOfTrailingZeros(stopBits) >>> 3) + 1);
-    word &= stopBits ^ (stopBits - 1);
-    word = (word & 0x007F007F007F007FL) | ((word & 0x7F007F007F007F00L) >>> 1);
+    return joinGroups(word & (stopBits ^ (stopBits - 1)));
+  }
+
+  private static long joinGroups(long bytes) {
+    long word = (bytes & 0x007F007F007F007FL) | ((bytes & 0x7F007F007F007F00L) >>> 1);
     word = (word & 0x00003FFF00003FFFL) | ((word & 0x3FFF00003FFF0000L) >>> 2);
     return (word & 0x0FFFFFFFL) | ((word & 0x0FFFFFFF00000000L) >>> 4);
   }
@@ -93,7 +96,7 @@ public final class Decoder {
   }
 
   public long readSignedVarLong() {
-    long zigzag = readVarLong();
+    long zigzag = readMultiByteVarLong();
     return (zigzag >>> 1) ^ -(zigzag & 1);
   }
 

@@ -14,8 +14,6 @@ public final class Encoder {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   static final long CONTINUATION_BITS = 0x8080808080808080L;
 
-  private static final int MAX_VAR_LONG_BYTES = 10;
-
   /** The bits that eight bytes of a variable-length integer hold. */
   private static final int MAX_WORD_BITS = 56;
 
@@ -52,13 +50,18 @@ public final class Encoder {
     if (value >>> 7 == 0) {
       writeByte((int) value); // Tags and lengths, whose callers take this branch every time.
     } else {
-      writeMultiByteVarLong(value);
+      writeLongVarLong(value);
     }
   }
 
   /** Writes {@code value} in zigzag form, so that small negative numbers are short too. */
   public void writeSignedVarLong(long value) {
-    writeVarLong((value << 1) ^ (value >> 63));
+    writeLongVarLong((value << 1) ^ (value >> 63));
+  }
+
+  /** Writes the same bytes as {@link #writeSignedVarLong}, with fewer instructions. */
+  void writeSignedVarInt(int value) {
+    writeShortVarLong(Integer.toUnsignedLong((value << 1) ^ (value >> 31)));
   }
 
   /** Writes the length of {@code bytes}, then its content. */
@@ -108,31 +111,33 @@ public final class Encoder {
     return Arrays.copyOf(array, size);
   }
 
-  private void writeMultiByteVarLong(long value) {
-    reserve(MAX_VAR_LONG_BYTES);
-    if (value >>> MAX_WORD_BITS == 0) {
-      writeVarLongAsWord(value);
-      return;
-    }
-    byte[] target = array;
-    int index = size;
-    long remaining = value;
-    while ((remaining & ~0x7FL) != 0) {
-      target[index++] = (byte) (remaining | 0x80);
-      remaining >>>= 7;
-    }
-    target[index++] = (byte) remaining;
-    size = index;
+  /** Has no branch on the length, which varies from value to value and so would be mispredicted. */
+  private void writeShortVarLong(long value) {
+    long word = value + (value & (-1L << 7));
+    word += word & (-1L << 15);
+    word += word & (-1L << 23);
+    writeGroups(word + (word & (-1L << 31)));
   }
 
-  /** Has no branch on the length, which varies from value to value and so would be mispredicted. */
-  private void writeVarLongAsWord(long value) {
+  private void writeLongVarLong(long value) {
     long word = (value & 0x0FFFFFFFL) | ((value & 0x00FFFFFFF0000000L) << 4);
     word = (word & 0x00003FFF00003FFFL) | ((word & 0x0FFFC0000FFFC000L) << 2);
     word = (word & 0x007F007F007F007FL) | ((word & 0x3F803F803F803F80L) << 1);
-    int leadingBytes = (Long.SIZE - 1 - Long.numberOfLeadingZeros(word | 1)) >>> 3;
-    LONG.set(array, size, word | (CONTINUATION_BITS & ~(-1L << (leadingBytes * Byte.SIZE))));
-    size += leadingBytes + 1;
+    if (value >>> MAX_WORD_BITS == 0) {
+      writeGroups(word);
+    } else {
+      writeLong(word | CONTINUATION_BITS);
+      writeShortVarLong(value >>> MAX_WORD_BITS);
+    }
+  }
+
+  /** Writes the bytes of {@code word}, of seven bits each, up to the last that is not zero. */
+  private void writeGroups(long word) {
+    int lastBit = Long.SIZE - 1 - Long.numberOfLeadingZeros(word | 1);
+    reserve(Long.BYTES);
+    int start = size;
+    LONG.set(array, start, word | (CONTINUATION_BITS & ~(-1L << lastBit)));
+    size = start + (lastBit >>> 3) + 1;
   }
 
   private void reserve(int byteCount) {

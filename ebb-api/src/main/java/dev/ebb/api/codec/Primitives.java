@@ -55,7 +55,7 @@ final class Primitives {
   }
 
   static void writeInt(int value, Encoder encoder) {
-    encoder.writeSignedVarLong(value);
+    encoder.writeSignedVarInt(value);
   }
 
   static int readInt(Decoder decoder) {

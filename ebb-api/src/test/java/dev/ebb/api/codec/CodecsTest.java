@@ -131,6 +131,27 @@ class CodecsTest {
   }
 
   @Test
+  void writesVarintsOfEveryLengthAsSevenBitGroups() {
+    for (int shift = 0; shift < Long.SIZE; shift++) {
+      for (long value :
+          new long[] {1L << shift, (1L << shift) - 1, -1L << shift, Long.MIN_VALUE / 3 >> shift}) {
+        var expected = new Encoder();
+        long remaining = (value << 1) ^ (value >> 63);
+        for (; remaining >>> 7 != 0; remaining >>>= 7) {
+          expected.writeByte((int) remaining | 0x80);
+        }
+        expected.writeByte((int) remaining);
+
+        assertThat(Codecs.LONG.toByteArray(value)).isEqualTo(expected.toByteArray());
+        assertThat(Codecs.LONG.decode(new Decoder(expected.asBytes()))).isEqualTo(value);
+        if (value == (int) value) {
+          assertThat(Codecs.INT.toByteArray((int) value)).isEqualTo(expected.toByteArray());
+        }
+      }
+    }
+  }
+
+  @Test
   void decodesBytesAsView() {
     Message message = new Message(null, Bytes.encodeUtf8("value")).withHeader("name", "text");
     byte[] encoded = Message.CODEC.toByteArray(message);

@@ -5,6 +5,7 @@ import static dev.ebb.examples.fleet.event.GeofencedPosition.NO_FENCE;
 import dev.ebb.api.KeyedContext;
 import dev.ebb.api.KeyedProcessFunction;
 import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.state.StatePrefetcher;
 import dev.ebb.api.state.ValueState;
 import dev.ebb.examples.fleet.event.Enriched;
 import dev.ebb.examples.fleet.event.EnrichedPosition;
@@ -13,6 +14,7 @@ import dev.ebb.examples.fleet.event.GeofencedPosition;
 import dev.ebb.examples.fleet.event.LegUpdate;
 import dev.ebb.examples.fleet.geo.Fence;
 import dev.ebb.examples.fleet.geo.FenceIndex;
+import dev.ebb.examples.fleet.geo.FencePrefetcher;
 import dev.ebb.examples.fleet.telemetry.Telemetry.Position;
 
 /** Keyed by truck: detects fence crossings and speeding. */
@@ -23,10 +25,12 @@ final class GeofenceStage implements KeyedProcessFunction<Integer, Enriched, Geo
   private final Work work;
 
   private final FenceIndex fences;
+  private final FencePrefetcher fencePrefetcher;
 
   GeofenceStage(FenceIndex fences, Work work) {
     this.work = work;
     this.fences = fences;
+    fencePrefetcher = new FencePrefetcher(fences);
   }
 
   @Override
@@ -38,11 +42,20 @@ final class GeofenceStage implements KeyedProcessFunction<Integer, Enriched, Geo
         });
   }
 
+  /** The engine prefetches state by itself, but knows nothing of the fences. */
+  @Override
+  public void prefetchState(Enriched event, StatePrefetcher prefetcher) {
+    if (event instanceof EnrichedPosition enriched) {
+      fencePrefetcher.addPosition(enriched.position().lat(), enriched.position().lon());
+    }
+  }
+
   private GeofencedPosition applyFences(EnrichedPosition enriched, ValueState<Integer> state) {
     int previousId = state.get();
     work.runRounds();
 
     Position position = enriched.position();
+    fencePrefetcher.loadAddedPositions();
     Fence fence = fences.findFence(position.lat(), position.lon());
     int limitKmh =
         Math.min(

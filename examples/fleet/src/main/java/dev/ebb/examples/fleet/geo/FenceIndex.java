@@ -84,6 +84,32 @@ public final class FenceIndex {
     return large;
   }
 
+  /**
+   * Reads the memory that {@code count} points need, and returns a meaningless number. Each level
+   * has a short loop of its own, so that the waits overlap.
+   */
+  int loadCandidates(int[] lats, int[] lons, int count) {
+    int[] buckets = new int[count];
+    int bucketCount = 0;
+    for (int point = 0; point < count; point++) {
+      int row = lats[point] >> subcellShift;
+      int column = lons[point] >> subcellShift;
+      int bucket = getBucketIndex(row, column);
+      buckets[bucketCount] = bucket;
+      bucketCount += Integer.bitCount(coveredSubcells[bucket] & getSubcellBit(row, column));
+    }
+    var candidates = new Fence[2 * bucketCount];
+    for (int index = 0; index < bucketCount; index++) {
+      candidates[2 * index] = entryFences[bucketStarts[buckets[index]]];
+      candidates[2 * index + 1] = entryFences[bucketStarts[buckets[index] + 1] - 1];
+    }
+    int sum = 0;
+    for (Fence fence : candidates) {
+      sum += fence.ring()[fence.ring().length - 1];
+    }
+    return sum;
+  }
+
   private void addEntries(Fence fence, List<Entry> entries) {
     var buckets = new HashSet<Integer>();
     for (int row = fence.minLat() >> subcellShift; row <= fence.maxLat() >> subcellShift; row++) {

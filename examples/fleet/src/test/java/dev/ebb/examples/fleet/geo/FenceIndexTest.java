@@ -74,10 +74,13 @@ class FenceIndexTest {
     Collections.shuffle(shuffled, random);
     var index = new FenceIndex(shuffled);
 
+    var prefetcher = new FencePrefetcher(index);
     var foundIds = new HashSet<Integer>();
     for (int iteration = 0; iteration < 20_000; iteration++) {
       int lat = generateCoordinate();
       int lon = generateCoordinate();
+      prefetcher.addPosition(lat, lon);
+      prefetcher.loadAddedPositions();
       Optional<Fence> expected =
           fences.stream().filter(fence -> fence.contains(lat, lon)).findFirst();
       assertThat(index.findFence(lat, lon)).isSameAs(expected.orElse(null));
