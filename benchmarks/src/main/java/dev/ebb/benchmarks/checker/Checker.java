@@ -112,8 +112,9 @@ public final class Checker implements AutoCloseable {
 
   private ReceiptListener stampReceipt() {
     List<ReceiptListener> listeners = listenerFactories.stream().map(Supplier::get).toList();
-    return (truck, timestamp, partition) ->
-        listeners.forEach(listener -> listener.recordReceipt(truck, timestamp, partition));
+    return (truck, timestamp, partition, isLowScore) ->
+        listeners.forEach(
+            listener -> listener.recordReceipt(truck, timestamp, partition, isLowScore));
   }
 
   private void receiveRecords() {

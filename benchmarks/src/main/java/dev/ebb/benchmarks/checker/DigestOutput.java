@@ -77,7 +77,7 @@ final class DigestOutput implements PipelineOutput {
     for (int i = 0; i < branches.size(); i++) {
       if (fields.length == 4 && topic.equals(branches.get(i).getSamplesTopic())) {
         received.get(i).addSample((int) fields[0], (int) fields[1], fields[2], fields[3]);
-        listener.recordReceipt((int) fields[0], fields[2], partition);
+        listener.recordReceipt((int) fields[0], fields[2], partition, /* isLowScore= */ false);
         return true;
       }
       if (fields.length == 2 && topic.equals(branches.get(i).getTotalsTopic())) {

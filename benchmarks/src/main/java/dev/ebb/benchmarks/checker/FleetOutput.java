@@ -1,5 +1,6 @@
 package dev.ebb.benchmarks.checker;
 
+import dev.ebb.benchmarks.reference.Alert;
 import dev.ebb.benchmarks.workload.Input;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -22,7 +23,12 @@ final class FleetOutput implements PipelineOutput {
   public void addRecord(ConsumerRecord<byte[], byte[]> record, ReceiptListener listener) {
     outputs.addRecord(
         record,
-        alert -> listener.recordReceipt(alert.truck(), alert.timestamp(), record.partition()));
+        alert ->
+            listener.recordReceipt(
+                alert.truck(),
+                alert.timestamp(),
+                record.partition(),
+                alert.type() == Alert.Type.LOW_SCORE));
   }
 
   @Override

@@ -32,6 +32,7 @@ public final class LatencyRecorder {
   private final LoadClock clock;
   private final List<Histogram> windows;
   private final Histogram interval = new Histogram(SIGNIFICANT_DIGITS);
+  private final Histogram lowScores = new Histogram(SIGNIFICANT_DIGITS);
   private final StallTimeline stalls = new StallTimeline();
   private long lastReceiptMillis;
 
@@ -47,10 +48,11 @@ public final class LatencyRecorder {
   /** Reads the clock, and returns a listener that records alerts as received at that time. */
   ReceiptListener stampReceipt() {
     long receiptMicros = clock.getMicros();
-    return (truck, timestamp, _) -> recordAlert(truck, timestamp, receiptMicros);
+    return (truck, timestamp, _, isLowScore) ->
+        recordAlert(truck, timestamp, receiptMicros, isLowScore);
   }
 
-  synchronized void recordAlert(int truck, long timestamp, long receiptMicros) {
+  synchronized void recordAlert(int truck, long timestamp, long receiptMicros, boolean isLowScore) {
     long sendMillis = workload.getSendMillis(truck, timestamp);
     if (sendMillis < 0 || sendMillis >= workload.getEndMillis()) {
       return; // No such position exists, which the verifier reports.
@@ -63,6 +65,9 @@ public final class LatencyRecorder {
     long timedMillis = sendMillis - workload.getWarmUpMillis();
     if (timedMillis >= 0) {
       windows.get((int) (timedMillis / WINDOW_MILLIS)).recordValue(latencyMicros);
+      if (isLowScore) {
+        lowScores.recordValue(latencyMicros);
+      }
     }
   }
 
@@ -78,6 +83,11 @@ public final class LatencyRecorder {
     var overall = new Histogram(SIGNIFICANT_DIGITS);
     windows.forEach(overall::add);
     return Summary.of(overall);
+  }
+
+  /** Summarizes the {@code low_score} alerts of the timed phase. */
+  public synchronized Summary getLowScoreSummary() {
+    return Summary.of(lowScores);
   }
 
   public synchronized List<Window> getWindows() {

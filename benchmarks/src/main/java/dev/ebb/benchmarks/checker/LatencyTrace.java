@@ -17,7 +17,7 @@ public record LatencyTrace(
   public ReceiptListener stampReceipt() {
     long receiptMillis = clock.getMillis();
     long receiptEpochMillis = System.currentTimeMillis();
-    return (truck, timestamp, outputPartition) -> {
+    return (truck, timestamp, outputPartition, _) -> {
       long latencyMillis = receiptMillis - workload.getSendMillis(truck, timestamp);
       writeLine(
           receiptEpochMillis - latencyMillis,

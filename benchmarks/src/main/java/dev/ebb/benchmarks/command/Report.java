@@ -52,6 +52,9 @@ final class Report {
     }
     LatencyRecorder.Window worst = latency.getWorstWindow();
     printLine("latency: %s", describeLatency(latency.getOverallSummary()));
+    if (latency.getLowScoreSummary().alertCount() > 0) {
+      printLine("low_score alerts: %s", describeLatency(latency.getLowScoreSummary()));
+    }
     printLine(
         "worst 10 s window: p99 %.0f ms, at %d s",
         worst.summary().p99Millis(), worst.startSeconds());

@@ -44,7 +44,7 @@ public final class Testbed {
   /** Reads the time, and returns a listener that records outputs as received at that time. */
   public ReceiptListener stampReceipt() {
     long receiptNanos = System.nanoTime();
-    return (truck, timestamp, _) ->
+    return (truck, timestamp, _, _) ->
         timeline.addReceipt(
             clock.getNanoTimeAt(workload.getSendMillis(truck, timestamp)), receiptNanos);
   }

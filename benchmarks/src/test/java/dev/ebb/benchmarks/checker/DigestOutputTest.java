@@ -90,7 +90,7 @@ class DigestOutputTest {
 
   private static Verdict verifyRecords(List<OutputRecord> records) {
     PipelineOutput output = PipelineOutput.of(WORKLOAD);
-    records.forEach(record -> output.addRecord(record.toConsumerRecord(0), (_, _, _) -> {}));
+    records.forEach(record -> output.addRecord(record.toConsumerRecord(0), (_, _, _, _) -> {}));
     return output.verifyRecords();
   }
 }

@@ -40,6 +40,7 @@ class LatencyRecorderTest {
   }
 
   private static void recordAlert(LatencyRecorder recorder, long sendMillis, long latencyMillis) {
-    recorder.recordAlert(0, START_TIMESTAMP + sendMillis, (sendMillis + latencyMillis) * 1_000);
+    recorder.recordAlert(
+        0, START_TIMESTAMP + sendMillis, (sendMillis + latencyMillis) * 1_000, false);
   }
 }

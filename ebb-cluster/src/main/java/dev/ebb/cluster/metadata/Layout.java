@@ -2,6 +2,8 @@ package dev.ebb.cluster.metadata;
 
 import dev.ebb.api.codec.Schema;
 import dev.ebb.cluster.TaskId;
+import java.util.Arrays;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -141,6 +143,27 @@ public record Layout(
     return new Layout(other.version, chains, stages, links).equals(other);
   }
 
+  /**
+   * Returns the number of chains on the longest path that must meet the latency limit. A combining
+   * stage delays its records on purpose, so a chain that only such stages feed counts by its
+   * shortest path.
+   */
+  public int getPromptDepth() {
+    int[] depths = new int[chains.size()];
+    for (int chain = 0; chain < depths.length; chain++) {
+      var prompt = new IntSummaryStatistics();
+      var combined = new IntSummaryStatistics();
+      for (Link link : links) {
+        if (link.targetChain == chain && link.sourceChain != chain && !link.isRemoved) {
+          (isCombined(link) ? combined : prompt).accept(depths[link.sourceChain]);
+        }
+      }
+      depths[chain] =
+          1 + Math.max(prompt.getMax(), combined.getCount() == 0 ? 0 : combined.getMin());
+    }
+    return Arrays.stream(depths).max().orElse(1);
+  }
+
   public List<Integer> listShardCounts() {
     return chains.stream().map(Deployment.ChainDescriptor::shardCount).toList();
   }
@@ -154,5 +177,12 @@ public record Layout(
         && task.chain() < chains.size()
         && task.shard() >= 0
         && task.shard() < getShardCount(task.chain());
+  }
+
+  private boolean isCombined(Link link) {
+    return stages.stream()
+        .anyMatch(
+            stage ->
+                stage.kind == Kind.COMBINING && link.name.startsWith("stage '" + stage.name + "'"));
   }
 }

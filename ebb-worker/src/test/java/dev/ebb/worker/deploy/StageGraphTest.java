@@ -10,6 +10,7 @@ import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.Stream;
 import dev.ebb.api.codec.Codecs;
+import dev.ebb.cluster.metadata.Layout;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -36,6 +37,21 @@ class StageGraphTest {
     defineTwoKeys();
 
     assertThat(listChains(true)).containsExactly("in parse first second", "third out");
+  }
+
+  @Test
+  void countsOnlyTheShortestOfAChainsCombinedPaths() {
+    var first = addStage(keyStream(pipeline.readFrom("in")), "first");
+    var second = addStage(keyStream(first), "second");
+    var third = addStage(keyStream(second), "third");
+    var early = second.combine("early", _ -> 0, (_, later) -> later, Duration.ofSeconds(1));
+    var late = third.combine("late", _ -> 0, (_, later) -> later, Duration.ofSeconds(1));
+    addStage(keyStream(early.union(late)), "totals");
+
+    Layout layout = Topology.createFirst(pipeline.getStages(), true, 4).layout();
+
+    assertThat(layout.chains()).hasSize(4);
+    assertThat(layout.getPromptDepth()).isEqualTo(3);
   }
 
   @Test
