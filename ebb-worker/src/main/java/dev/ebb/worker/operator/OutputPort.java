@@ -12,6 +12,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A stage's main output or one of its side outputs. It gathers a batch, and then routes it. */
 final class OutputPort {
+  /** Set in the record count of an encoded batch whose records are packed. */
+  private static final long PACKED_FLAG = 1L << Integer.SIZE;
+
+  private final ColumnPacker packer = new ColumnPacker();
   private final List<Router> routers = new ArrayList<>();
   private @Nullable RecordBatch batch;
   private int capacity;
@@ -58,24 +62,37 @@ final class OutputPort {
         .noneMatch(part -> part instanceof Schema.MapOf || part instanceof Schema.Document);
   }
 
-  /** Appends the batch so far, unless no stage reads it. */
-  void encodeBatch(Encoder encoder) {
+  /** Appends the batch so far, unless no stage reads it. {@code scratch} must be empty. */
+  void encodeBatch(Encoder encoder, Encoder scratch) {
     if (batch == null || routers.isEmpty()) {
       encoder.writeVarLong(0);
       return;
     }
     Codec<Object> codec = routers.getFirst().getCodec();
-    encoder.writeVarLong(batch.size());
+    var offsets = new int[batch.size() + 1];
     for (int index = 0; index < batch.size(); index++) {
-      codec.encode(batch.getRecord(index), encoder);
+      codec.encode(batch.getRecord(index), scratch);
+      offsets[index + 1] = scratch.getSize();
+    }
+    int startSize = encoder.getSize();
+    encoder.writeVarLong(batch.size() | PACKED_FLAG);
+    if (!packer.tryPack(scratch.getArray(), offsets, encoder)) {
+      encoder.truncate(startSize);
+      encoder.writeVarLong(batch.size());
+      encoder.writeRaw(scratch.getArray(), 0, scratch.getSize());
     }
   }
 
   /** Adds what {@link #encodeBatch} wrote, without keys, and returns the number of records. */
   int decodeBatch(Decoder decoder) {
-    int recordCount = Math.toIntExact(decoder.readVarLong());
+    long header = decoder.readVarLong();
+    int recordCount = Math.toIntExact(header & ~PACKED_FLAG);
+    Decoder records =
+        header == recordCount
+            ? decoder
+            : new Decoder(ColumnPacker.unpackRecords(decoder, recordCount));
     for (int index = 0; index < recordCount; index++) {
-      add(routers.getFirst().getCodec().decode(decoder), BatchKeys.NO_KEY, 0);
+      add(routers.getFirst().getCodec().decode(records), BatchKeys.NO_KEY, 0);
     }
     return recordCount;
   }

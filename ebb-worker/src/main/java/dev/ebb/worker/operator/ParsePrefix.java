@@ -80,7 +80,7 @@ public final class ParsePrefix {
     }
     var encoder = new Encoder(previousBatchBytes + 64);
     try {
-      last.listOutputs().forEach(port -> port.encodeBatch(encoder));
+      last.listOutputs().forEach(port -> port.encodeBatch(encoder, last.chain.beginRecord()));
     } catch (Exception | AssertionError _) {
       recordedBatches = null; // Only a handoff may fail for a codec.
       return;

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class ChainExecutorTest {
@@ -161,6 +162,31 @@ class ChainExecutorTest {
     assertThat(outputs).hasSize(3).isEqualTo(expectedOutputs);
     assertThat(deadLetters).hasSize(2).allMatch(deadLetters.getFirst()::equals);
     assertThat(replay.getChecksums()).isEqualTo(original.getChecksums());
+  }
+
+  @Test
+  void replaysPackedBatch() {
+    words
+        .map("number", Long::valueOf, Codecs.LONG)
+        .sinkTo("results", number -> new Message(null, Bytes.encodeUtf8(number.toString())));
+    String[] inputs =
+        LongStream.range(0, 100)
+            .mapToObj(index -> Long.toString((1L << 40) + index))
+            .toArray(String[]::new);
+    ChainExecutor original = createExecutor(List.of());
+    ParsePrefix prefix = Objects.requireNonNull(original.findParsePrefix());
+    prefix.startRecording();
+    runBlock(original, 0, inputs);
+    Bytes batch = prefix.finishRecording().getFirst();
+    outputs.clear();
+
+    ChainExecutor replay = createExecutor(List.of());
+    replay.beginBlock(0, 0);
+    replay.offerParsed(batch);
+    replay.drain(() -> false);
+
+    assertThat(batch.length()).isLessThan(2 * inputs.length);
+    assertThat(listOutputs()).containsExactly(inputs);
   }
 
   @Test
