@@ -90,8 +90,10 @@ final class NodeStalls {
   private static long estimateEffectMs(
       Stall stall, WaitKind kind, LongSummaryStatistics durationsMs) {
     return switch (stall) {
-      case GARBAGE_COLLECTION, STOLEN_TIME, COMPILATION, CPU_CONTENTION ->
-          computeExcessMs(durationsMs);
+      case GARBAGE_COLLECTION, STOLEN_TIME -> computeExcessMs(durationsMs);
+      // Other threads get short time slices, which matter only if they take much of the CPU.
+      case COMPILATION, CPU_CONTENTION ->
+          explainsWait(durationsMs.getMax(), REPORT_INTERVAL_MS) ? durationsMs.getMax() : 0;
       // A commit takes a write and a sync.
       case DISK -> kind == WaitKind.COMMIT ? 2 * durationsMs.getMax() : 0;
       case COLD_STATE ->

@@ -8,12 +8,13 @@ import dev.ebb.cluster.metadata.Ownership;
 import dev.ebb.cluster.metadata.TaskFaults;
 import dev.ebb.cluster.metadata.Waiver;
 import dev.ebb.log.recovery.LogReader;
+import dev.ebb.log.recovery.PrefetchingReader;
 import dev.ebb.worker.format.LogParts;
 import dev.ebb.worker.format.LogRecord;
 import dev.ebb.worker.task.Task;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -41,8 +42,7 @@ final class TaskRecovery implements AutoCloseable {
   private final Route route;
   private final WorkerServices worker;
   private final Listener listener;
-  private final ArrayDeque<LogRange> ranges = new ArrayDeque<>();
-  private @Nullable LogReader reader;
+  private @Nullable PrefetchingReader reader;
   private @Nullable Task loadedTask;
   private @Nullable Cancellable poller;
   private @Nullable String manifestFailure;
@@ -150,8 +150,6 @@ final class TaskRecovery implements AutoCloseable {
 
   private void loadCheckpoint(Ownership ownership) {
     hasStartedLoading = true;
-    // The last range is in this worker's own log, and has nothing for the task yet.
-    ranges.addAll(ownership.ranges().subList(0, ownership.ranges().size() - 1));
     worker
         .checkpointStore()
         .readManifest(
@@ -165,6 +163,9 @@ final class TaskRecovery implements AutoCloseable {
     if (isClosed) {
       return;
     }
+    // The last range is in this worker's own log, and has nothing for the task yet.
+    List<LogRange> ranges = ownership.ranges().subList(0, ownership.ranges().size() - 1);
+    reader = new PrefetchingReader(worker.loop(), ranges.stream().map(this::createReader).toList());
     whenSucceeded(
         worker.stateEngine().open(route.task(), route.epoch(), manifest.runs(), null),
         store -> {
@@ -175,41 +176,27 @@ final class TaskRecovery implements AutoCloseable {
           loadMs = getElapsedMs();
           applyWaiver();
           listener.onLoaded(new OwnedTask(task, route.epoch(), ownership.checkpoint()));
-          replayNextRange(task);
+          readBlocks(task);
         });
   }
 
-  private void replayNextRange(Task task) {
-    LogRange range = ranges.poll();
-    if (range == null) {
-      task.getReplay().markEndOfLog();
-      isLogRead = true;
-
-      return;
-    }
-    reader =
-        new LogReader(
-            worker.loop(),
-            worker.network(),
-            worker.control(),
-            range,
-            LogParts.getTag(task.getId()));
-    applyWaiver();
-    readBlocks(task, reader);
+  private LogReader createReader(LogRange range) {
+    return new LogReader(
+        worker.loop(), worker.network(), worker.control(), range, LogParts.getTag(route.task()));
   }
 
-  private void readBlocks(Task task, LogReader rangeReader) {
+  private void readBlocks(Task task) {
     long startMs = getElapsedMs();
     whenSucceeded(
-        rangeReader.readNext(),
+        Objects.requireNonNull(reader).readNext(),
         payloads -> {
           logReadMs += getElapsedMs() - startMs;
           if (payloads.isEmpty()) {
-            rangeReader.close();
-            replayNextRange(task);
+            task.getReplay().markEndOfLog();
+            isLogRead = true;
           } else {
             List<LogRecord> records = LogParts.decodeRecords(task.getId(), payloads);
-            task.getReplay().addRecords(records, () -> readBlocks(task, rangeReader));
+            task.getReplay().addRecords(records, () -> readBlocks(task));
           }
         });
   }
