@@ -3,7 +3,6 @@ package dev.ebb.backup;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.metadata.ClusterDescription;
-import dev.ebb.state.RunFile;
 import dev.ebb.worker.deploy.ContentStore;
 import dev.ebb.worker.ownership.Manifest;
 import java.io.IOException;
@@ -37,7 +36,7 @@ public final class Backup {
   private final ObjectStore store;
   private final ObjectStore destination;
   private final Transfers transfers;
-  private final Set<RunFile> copiedRuns = ConcurrentHashMap.newKeySet();
+  private final Set<String> copiedRuns = ConcurrentHashMap.newKeySet();
 
   /** Prepares a copy from the cluster's object {@code store} to the empty {@code destination}. */
   public Backup(
@@ -82,9 +81,11 @@ public final class Backup {
         cut,
         manifestNames.entrySet(),
         name -> {
-          byte[] content = store.get(name.getValue());
-          manifests.put(name.getKey(), Manifest.decode(content));
-          manifestHashes.put(name.getKey(), new ContentStore(destination).putContent(content));
+          Manifest manifest = Manifest.decode(Manifest.readContent(store, name.getValue()));
+          manifests.put(name.getKey(), manifest);
+          manifestHashes.put(
+              name.getKey(),
+              new ContentStore(destination).putContent(manifest.withoutBundles().encode()));
         });
     var checkpoints = new Checkpoints(manifests);
     checkpoints.verifyConsistency();
@@ -92,18 +93,18 @@ public final class Backup {
         cut,
         checkpoints.listRuns(),
         run -> {
-          if (!copiedRuns.contains(run)) {
+          if (!copiedRuns.contains(run.name())) {
             transfers.copyRun(store, run, destination, run.name());
-            copiedRuns.add(run);
+            copiedRuns.add(run.name());
           }
         });
     List<String> contentHashes = new ContentStore(store).listHashes();
     copyAll(cut, contentHashes, hash -> new ContentStore(store).copyContent(hash, destination));
     var obsoleteRuns = new HashSet<>(copiedRuns);
-    checkpoints.listRuns().forEach(obsoleteRuns::remove);
-    for (RunFile run : obsoleteRuns) {
-      copiedRuns.remove(run);
-      destination.delete(run.name());
+    checkpoints.listRuns().forEach(run -> obsoleteRuns.remove(run.name()));
+    for (String name : obsoleteRuns) {
+      copiedRuns.remove(name);
+      destination.delete(name);
     }
     new BackupIndex(description, contentHashes, manifestHashes).writeIndex(destination);
     return checkpoints.getSizeBytes();

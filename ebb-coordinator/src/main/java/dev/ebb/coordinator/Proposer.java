@@ -112,7 +112,7 @@ final class Proposer implements MetadataClient, AutoCloseable {
 
   /** Leaves out RecordUsage, since followers count on from the time at which they apply it. */
   private static boolean isPeriodic(Command command) {
-    return command instanceof Command.CommitCheckpoint
+    return command instanceof Command.CommitCheckpoints
         || command instanceof Command.RecordRate
         || command instanceof Command.ChangeLog(LogCommand.RecordDurableEnd _);
   }

@@ -1,11 +1,12 @@
 package dev.ebb.simulation;
 
-import dev.ebb.cluster.io.DiskFile;
 import dev.ebb.cluster.io.ObjectStore;
+import dev.ebb.cluster.io.ReadableFile;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -18,6 +19,7 @@ public final class SimulatedObjectStore implements ObjectStore {
   private final Map<String, byte[]> objects = new TreeMap<>();
   private final Map<String, Long> uploadEndNanos = new TreeMap<>();
   private boolean isAvailable = true;
+  private final List<String> writtenNames = new ArrayList<>();
   private boolean losesResponses;
   private double uploadBytesPerSecond = Double.POSITIVE_INFINITY;
   private long busyUntilNanos = Long.MIN_VALUE;
@@ -43,6 +45,16 @@ public final class SimulatedObjectStore implements ObjectStore {
     losesResponses = newValue;
   }
 
+  /** Returns the name of each write so far. */
+  public List<String> listWrittenNames() {
+    return List.copyOf(writtenNames);
+  }
+
+  /** Like {@link #listObjects}, even while the store is unavailable. */
+  public List<String> inspectNames(String prefix) {
+    return objects.keySet().stream().filter(name -> name.startsWith(prefix)).toList();
+  }
+
   /** Returns the content of {@code name}, or null, even while the store is unavailable. */
   public byte @Nullable [] inspectObject(String name) {
     return objects.get(name);
@@ -51,11 +63,12 @@ public final class SimulatedObjectStore implements ObjectStore {
   @Override
   public void put(String name, byte[] content) throws IOException {
     getObjects().put(name, content.clone());
+    writtenNames.add(name);
     checkResponse();
   }
 
   @Override
-  public void upload(String name, DiskFile file, IntConsumer pacer) throws IOException {
+  public void upload(String name, ReadableFile file, IntConsumer pacer) throws IOException {
     requireUploadEnded(name, file.getSize());
     var content = new byte[Math.toIntExact(file.getSize())];
     file.read(ByteBuffer.wrap(content), 0);

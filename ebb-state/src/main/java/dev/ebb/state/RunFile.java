@@ -5,7 +5,10 @@ import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.state.format.RunIndex;
 import dev.ebb.state.storage.LocalFile;
 import java.io.IOException;
+import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * An immutable, sorted file of one task's entries.
@@ -44,6 +47,14 @@ public record RunFile(
   /** Describes a run that is an object by itself. */
   public RunFile(String name, long sizeBytes, int indexBytes, int indexChecksum) {
     this(name, sizeBytes, indexBytes, indexChecksum, name, 0);
+  }
+
+  /** Returns the names of the {@code runs} that are objects by themselves. */
+  public static Set<String> listUnbundledNames(List<RunFile> runs) {
+    return runs.stream()
+        .filter(run -> !run.isBundled())
+        .map(RunFile::name)
+        .collect(Collectors.toSet());
   }
 
   public RunFile withLocation(String newObjectName, long newPosition) {

@@ -1,6 +1,7 @@
 package dev.ebb.state;
 
 import dev.ebb.api.codec.Bytes;
+import dev.ebb.cluster.io.ObjectRange;
 import java.io.IOException;
 import java.util.List;
 
@@ -8,6 +9,9 @@ import java.util.List;
 public interface StateExport extends AutoCloseable {
   /** Returns the runs beneath the exported entries, oldest first. All are in the object store. */
   List<RunFile> getRuns();
+
+  /** See {@link TaskStore#adoptWorkingSet}. */
+  List<ObjectRange> getWorkingSet();
 
   /**
    * Returns the next entries: the recently used clean ones, the dirty ones, then those modified or

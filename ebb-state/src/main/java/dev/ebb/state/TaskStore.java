@@ -2,9 +2,12 @@ package dev.ebb.state;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.state.cache.CacheEntry;
+import dev.ebb.state.storage.Bundle;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * One task's state: a map from byte strings to byte strings, used only from the engine's loop.
@@ -77,14 +80,27 @@ public interface TaskStore extends AutoCloseable {
   UploadBacklog getUploadBacklog();
 
   /**
-   * Captures the state at this call, and completes with its runs, oldest first, once all are in the
-   * object store. It must not overlap another checkpoint or the start of an export.
+   * Captures the state at this call. Completes once its large runs are in the object store, and the
+   * rest has been appended to {@code bundle}. No other checkpoint or export may start until that is
+   * uploaded.
    *
    * <p>Every run that the store uploads is listed by this or {@link #startExport}. It is uploaded
-   * during that call, or earlier if it is large or the disk is low. A run that one result lists and
-   * the next omits is in no later result.
+   * during that call, or earlier if it is large or the disk is low. An object that one result lists
+   * and the next omits is in no later result.
    */
-  CompletableFuture<List<RunFile>> checkpoint();
+  CompletableFuture<StoredState> checkpoint(Bundle bundle);
+
+  /**
+   * Starts the background work for later checkpoints: to save the working set, and to fetch what
+   * they should copy out of the bundles that {@code isSparse} accepts. Call it once per round.
+   */
+  void prepareCheckpoints(Predicate<String> isSparse);
+
+  /**
+   * Takes over the working set of the checkpoint that this store continues, before {@link
+   * #activate}.
+   */
+  void adoptWorkingSet(List<ObjectRange> parts);
 
   /** Returns whether a checkpoint would differ from the last one, or none has been taken. */
   boolean hasChanges();

@@ -1,8 +1,8 @@
 package dev.ebb.worker;
 
 import dev.ebb.cluster.control.BilledUsage;
-import dev.ebb.cluster.io.DiskFile;
 import dev.ebb.cluster.io.ObjectStore;
+import dev.ebb.cluster.io.ReadableFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -33,7 +33,7 @@ final class CountingObjectStore implements ObjectStore {
   }
 
   @Override
-  public void upload(String name, DiskFile file, IntConsumer pacer) throws IOException {
+  public void upload(String name, ReadableFile file, IntConsumer pacer) throws IOException {
     writeCount.incrementAndGet();
     store.upload(name, file, pacer);
   }

@@ -72,6 +72,8 @@ final class Scenario {
     scenario.verifyCompletion();
     if (random.nextInt(4) == 0) {
       scenario.verifySafetyBeyondFaultLimit();
+    } else if (random.nextInt(8) == 0) {
+      scenario.verifyGarbageCollection();
     }
   }
 
@@ -126,6 +128,13 @@ final class Scenario {
     cluster.waitForStatus("all tasks run", ClusterStatus::isReady);
     cluster.waitUntil("all outputs can be read again", client.startConsumers());
     require(client.isComplete(), "further outputs arrived after the expected ones");
+  }
+
+  /** It takes minutes of virtual time, since a survey of other workers' bundles is rare. */
+  void verifyGarbageCollection() {
+    require(
+        cluster.tryWaitUntil(() -> !cluster.hasUnusedBundle(), Duration.ofMinutes(3)),
+        "a bundle remains that no checkpoint refers to");
   }
 
   private void runDeploys(Workload workload) {

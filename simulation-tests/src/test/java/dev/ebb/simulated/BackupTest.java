@@ -138,7 +138,6 @@ class BackupTest {
   @Test
   void defersDeletionsDuringASlowCopyAndOnlyThen() throws Exception {
     startSource(4);
-    SimulatedObjectStore store = source.getSimulation().getObjectStore();
 
     writeBackup(Duration.ofSeconds(40));
 
@@ -146,9 +145,7 @@ class BackupTest {
     assertThat(source.getSimulation().getElapsedTime()).isLessThan(Duration.ofSeconds(4 * 40));
     client.setActiveKeyCount(0);
     source.getSimulation().runFor(Duration.ofMinutes(1));
-    assertThat(store.listObjects("tasks/"))
-        .filteredOn(name -> name.endsWith(".manifest"))
-        .hasSameSizeAs(source.readMetadata().getDeployment().listTasks());
+    assertThat(source.hasUnusedBundle()).isFalse();
     verifyRestore(4, 2);
   }
 

@@ -8,6 +8,8 @@ import dev.ebb.api.Message;
 import dev.ebb.api.Stream;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.state.BlobState;
+import dev.ebb.cluster.io.ObjectRange;
+import dev.ebb.cluster.metadata.Ownership;
 import dev.ebb.simulated.client.SimulatedClient;
 import dev.ebb.simulated.cluster.ClusterConfig;
 import dev.ebb.simulated.cluster.SimulatedCluster;
@@ -16,9 +18,11 @@ import dev.ebb.simulated.workload.Workload;
 import dev.ebb.simulation.Machine;
 import dev.ebb.simulation.SimulatedObjectStore;
 import dev.ebb.simulation.Simulation;
+import dev.ebb.state.storage.Bundle;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,21 +73,23 @@ class ObjectStoreFaultTest {
 
   @ParameterizedTest
   @CsvSource({
-    ".run, true, .run is truncated in the object store",
-    ".run, false, .run is corrupt in the object store",
-    ".manifest, false, .manifest: the manifest does not match its checksum"
+    "false, is corrupt in the object store",
+    "true, the manifest does not match its checksum"
   })
-  void statusNamesALostObjectUntilItIsRestored(
-      String suffix, boolean isTruncated, String expectedReason) throws IOException {
+  void statusNamesALostObjectUntilItIsRestored(boolean damagesManifests, String expectedReason)
+      throws IOException {
     simulation.runFor(Duration.ofSeconds(2));
     verifyCompletion(Duration.ofSeconds(1));
     simulation.runFor(Duration.ofSeconds(25));
     var originals = new TreeMap<String, byte[]>();
-    for (String name : store.listObjects("tasks/")) {
-      if (name.endsWith(suffix)) {
+    for (String name : store.listObjects("")) {
+      if (name.endsWith(".run") || name.startsWith(Bundle.PREFIX)) {
         originals.put(name, store.get(name));
-        store.put(name, new byte[isTruncated ? 0 : store.get(name).length]);
+        store.put(name, new byte[store.get(name).length]);
       }
+    }
+    if (!damagesManifests) {
+      restoreManifests(originals);
     }
 
     var owner = cluster.readMetadata().getOwnerships().listLiveRoutes().getFirst().owner();
@@ -96,6 +102,16 @@ class ObjectStoreFaultTest {
     client.setActiveKeyCount(Event.KEY_COUNT);
     cluster.waitForStatus("nothing waits", status -> status.isReady() && status.waits().isEmpty());
     verifyCompletion(Duration.ofSeconds(10));
+  }
+
+  private void restoreManifests(Map<String, byte[]> originals) throws IOException {
+    for (Ownership record : cluster.readMetadata().getOwnerships().getRecords()) {
+      ObjectRange range = ObjectRange.parseText(record.checkpoint()).orElseThrow();
+      byte[] content = store.get(range.name());
+      int start = (int) range.position();
+      System.arraycopy(originals.get(range.name()), start, content, start, range.length());
+      store.put(range.name(), content);
+    }
   }
 
   private void waitForReason(String reason) {

@@ -75,7 +75,7 @@ class OperatorRequestTest {
     startCluster(1);
     simulation.getObjectStore().setAvailable(false);
     restartWorkers(_ -> {});
-    waitForNames("cannot read (.*manifest): the object store is unavailable");
+    waitForNames("cannot read (bundles/.*): the object store is unavailable");
     restartWorkers(node -> node.getLogDisk().wipe());
     simulation.getObjectStore().setAvailable(true);
 
@@ -91,7 +91,7 @@ class OperatorRequestTest {
     simulation.getObjectStore().setAvailable(false);
     var sealedFiles = new LinkedHashMap<Disk, List<String>>();
     restartWorkers(node -> sealedFiles.put(node.getLogDisk(), node.getLogDisk().listFiles()));
-    waitForNames("cannot read (.*manifest): the object store is unavailable");
+    waitForNames("cannot read (bundles/.*): the object store is unavailable");
     for (var entry : sealedFiles.entrySet()) {
       overwriteFiles(entry.getKey(), entry.getValue());
     }

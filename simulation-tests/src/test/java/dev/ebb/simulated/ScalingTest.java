@@ -8,7 +8,6 @@ import dev.ebb.simulated.cluster.SimulatedCluster;
 import dev.ebb.simulated.workload.HashChainWorkload;
 import dev.ebb.simulated.workload.WriteHeavyWorkload;
 import dev.ebb.simulation.Simulation;
-import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,7 +37,7 @@ class ScalingTest {
   }
 
   @Test
-  void deletesSupersededCheckpoints() throws IOException {
+  void deletesSupersededCheckpoints() {
     Scenario scenario = startScenario(true);
 
     scenario.getCluster().scale(6);
@@ -46,9 +45,7 @@ class ScalingTest {
     scenario.verifyCompletion();
     simulation.runFor(Duration.ofSeconds(30));
 
-    assertThat(simulation.getObjectStore().listObjects("tasks/"))
-        .filteredOn(name -> name.endsWith(".manifest"))
-        .hasSize(scenario.getCluster().findStatus().orElseThrow().tasks().total());
+    assertThat(scenario.getCluster().hasUnusedBundle()).isFalse();
   }
 
   @Test

@@ -19,7 +19,10 @@ final class InitialCheckpoints {
   static void writeManifests(
       ObjectStore store, List<TaskId> tasks, TaskId sampledTask, @Nullable String checkpoint)
       throws IOException {
-    Manifest real = checkpoint == null ? Manifest.EMPTY : Manifest.decode(store.get(checkpoint));
+    Manifest real =
+        checkpoint == null
+            ? Manifest.EMPTY
+            : Manifest.decode(Manifest.readContent(store, checkpoint));
     var sampled = new Manifest(real.snapshot().retainOnlyTables(), real.runs());
     for (TaskId task : tasks) {
       store.put(

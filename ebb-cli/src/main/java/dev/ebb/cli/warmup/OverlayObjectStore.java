@@ -1,7 +1,7 @@
 package dev.ebb.cli.warmup;
 
-import dev.ebb.cluster.io.DiskFile;
 import dev.ebb.cluster.io.ObjectStore;
+import dev.ebb.cluster.io.ReadableFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -28,7 +28,7 @@ final class OverlayObjectStore implements ObjectStore {
   }
 
   @Override
-  public void upload(String name, DiskFile file, IntConsumer pacer) throws IOException {
+  public void upload(String name, ReadableFile file, IntConsumer pacer) throws IOException {
     scratch.upload(name, file, pacer);
     writtenNames.add(name);
   }

@@ -5,12 +5,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 
 /** An open file. Several threads may use it at once. */
-public interface DiskFile extends Closeable {
+public interface DiskFile extends ReadableFile, Closeable {
   /** The alignment that {@link Disk#openDirect} requires. */
   int ALIGNMENT = 4096;
-
-  /** Fills {@code target} from {@code position}, or throws {@link java.io.EOFException}. */
-  void read(ByteBuffer target, long position) throws IOException;
 
   /** Like {@link #read}, but returns false where that would wait for the device. */
   default boolean tryRead(ByteBuffer target, long position) throws IOException {
@@ -23,6 +20,4 @@ public interface DiskFile extends Closeable {
 
   /** Makes all earlier writes durable. */
   void sync() throws IOException;
-
-  long getSize() throws IOException;
 }

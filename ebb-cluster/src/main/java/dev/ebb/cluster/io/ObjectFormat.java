@@ -5,10 +5,24 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import java.io.IOException;
+import java.util.Map;
+import java.util.function.Function;
 import java.util.zip.CRC32C;
 
-/** The format of a small object: a version, a value, and a CRC32C of both. */
-public record ObjectFormat<T>(String description, int version, Codec<T> codec) {
+/**
+ * The format of a small object: a version, a value, and a CRC32C of both.
+ *
+ * @param earlierDecoders read the values of earlier versions
+ */
+public record ObjectFormat<T>(
+    String description,
+    int version,
+    Codec<T> codec,
+    Map<Integer, Function<Decoder, T>> earlierDecoders) {
+  public ObjectFormat(String description, int version, Codec<T> codec) {
+    this(description, version, codec, Map.of());
+  }
+
   public byte[] encode(T value) {
     var encoder = new Encoder();
     encoder.writeInt(version);
@@ -26,6 +40,10 @@ public record ObjectFormat<T>(String description, int version, Codec<T> codec) {
     }
     var decoder = new Decoder(new Bytes(content, 0, length));
     int storedVersion = decoder.readInt();
+    Function<Decoder, T> earlierDecoder = earlierDecoders.get(storedVersion);
+    if (earlierDecoder != null) {
+      return earlierDecoder.apply(decoder);
+    }
     if (storedVersion != version) {
       throw new IOException(
           description + " has format version " + storedVersion + ", expected " + version);

@@ -25,12 +25,12 @@ public interface ObjectStore {
   void put(String name, byte[] content) throws IOException;
 
   /** Stores the whole of {@code file} durably under {@code name}. */
-  default void upload(String name, DiskFile file) throws IOException {
+  default void upload(String name, ReadableFile file) throws IOException {
     upload(name, file, _ -> {});
   }
 
   /** Passes the size of each chunk to {@code pacer}, which may block, before it sends the chunk. */
-  void upload(String name, DiskFile file, IntConsumer pacer) throws IOException;
+  void upload(String name, ReadableFile file, IntConsumer pacer) throws IOException;
 
   byte[] get(String name) throws IOException;
 

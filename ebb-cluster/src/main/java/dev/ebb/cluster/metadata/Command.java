@@ -100,7 +100,11 @@ public sealed interface Command {
       @Nullable String checkpoint,
       long startIndex,
       int version)
-      implements Command {}
+      implements Command {
+    public CommitCheckpoint withCheckpoint(String name) {
+      return new CommitCheckpoint(task, expectedEpoch, owner, parent, name, startIndex, version);
+    }
+  }
 
   /** Counts {@code node} as a worker that is paid for, before it is asked to start. */
   record AllocateWorker(NodeId node) implements Command {}
@@ -157,4 +161,7 @@ public sealed interface Command {
 
   /** Resumes a stopped task, and turns the record that stopped it into a dead letter. */
   record SkipRecord(TaskId task) implements Command {}
+
+  /** Applies each of a worker's {@code commits}. Rejected if any is, and the others still apply. */
+  record CommitCheckpoints(List<CommitCheckpoint> commits) implements Command {}
 }

@@ -149,6 +149,7 @@ public final class ClusterState {
       case Command.TransferTask transfer -> ownerships.transfer(transfer);
       case Command.RetainTask retain -> ownerships.retain(retain);
       case Command.CommitCheckpoint commit -> commitCheckpoint(commit);
+      case Command.CommitCheckpoints(var commits) -> commitCheckpoints(commits);
       case Command.AllocateWorker allocate -> membership.allocate(allocate.node());
       case Command.ReleaseWorker release -> releaseWorker(release.node());
       case Command.SetWorkerCount change -> setWorkerCount(change.workerCount());
@@ -261,6 +262,15 @@ public final class ClusterState {
     return deployment == null || deployment.equals(proposed)
         ? ACCEPTED
         : reject("the cluster already has a deployment, of " + deployment.pipelineName());
+  }
+
+  private Outcome commitCheckpoints(List<Command.CommitCheckpoint> commits) {
+    Outcome result = ACCEPTED;
+    for (Command.CommitCheckpoint commit : commits) {
+      Outcome outcome = commitCheckpoint(commit);
+      result = outcome.isAccepted() ? result : outcome;
+    }
+    return result;
   }
 
   private Outcome commitCheckpoint(Command.CommitCheckpoint commit) {

@@ -2,22 +2,26 @@ package dev.ebb.state.engine;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.state.AccessHistory;
 import dev.ebb.state.KeyBatch;
 import dev.ebb.state.RunFile;
 import dev.ebb.state.StateExport;
 import dev.ebb.state.StateUnavailableException;
+import dev.ebb.state.StoredState;
 import dev.ebb.state.TaskStore;
 import dev.ebb.state.UploadBacklog;
 import dev.ebb.state.cache.CacheEntry;
 import dev.ebb.state.cache.TaskCache;
 import dev.ebb.state.format.EntryCursor;
+import dev.ebb.state.storage.Bundle;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A task's cache over its runs. */
@@ -175,9 +179,9 @@ final class CachedTaskStore implements TaskStore {
   }
 
   @Override
-  public CompletableFuture<List<RunFile>> checkpoint() {
+  public CompletableFuture<StoredState> checkpoint(Bundle bundle) {
     changePhase(Phase.ACTIVE, Phase.CHECKPOINTING);
-    var result = new CompletableFuture<List<RunFile>>();
+    var result = new CompletableFuture<StoredState>();
     flusher.flush();
     long flushedBytes = flusher.getTotalBytes();
     uploads.startUpload();
@@ -185,22 +189,39 @@ final class CachedTaskStore implements TaskStore {
         () -> {
           List<Run> runs = runSet.getRuns();
           runs.forEach(run -> run.awaitsListing = false);
-          uploader.upload(
-              runs,
-              () -> {
-                uploads.finishUpload(flushedBytes);
-                phase = Phase.ACTIVE;
-                checkpointFiles = Run.listFiles(runs);
-                workingSet.saveIfDue();
-                result.complete(checkpointFiles);
-              });
+          var state =
+              new StoredState(
+                  uploader.bundleSmallRuns(runs, bundle, export == null),
+                  workingSet.bundleParts(bundle));
+          bundle.whenUploaded(() -> finishCheckpoint(state, flushedBytes));
+          uploader.upload(runs, () -> result.complete(state));
         });
     return result;
   }
 
   @Override
+  public void prepareCheckpoints(Predicate<String> isSparse) {
+    for (Run run : getRuns()) {
+      if (run.file.isBundled() && isSparse.test(run.file.objectName())) {
+        run.needsRelocation = true;
+        run.demand.requireDownload();
+      }
+    }
+    workingSet.saveIfDue(isSparse);
+  }
+
+  @Override
+  public void adoptWorkingSet(List<ObjectRange> parts) {
+    requirePhase(Phase.INACTIVE);
+    workingSet.adoptParts(parts);
+  }
+
+  @Override
   public boolean hasChanges() {
-    return getPinnedBytes() > 0 || !Run.listFiles(runSet.getRuns()).equals(checkpointFiles);
+    return getPinnedBytes() > 0
+        || workingSet.hasChanges()
+        || getRuns().stream().anyMatch(Run::isRelocatable)
+        || !Run.listFiles(runSet.getRuns()).equals(checkpointFiles);
   }
 
   @Override
@@ -342,6 +363,14 @@ final class CachedTaskStore implements TaskStore {
             key, stored.getArray(), stored.getValueOffset(), stored.getValueLength());
   }
 
+  private void finishCheckpoint(StoredState state, long flushedBytes) {
+    if (phase != Phase.CLOSED) {
+      uploads.finishUpload(flushedBytes);
+      phase = Phase.ACTIVE;
+      checkpointFiles = state.runs();
+    }
+  }
+
   private void loadWorkingSet() {
     isLoadingWorkingSet = true;
     var key = new Encoder();
@@ -359,7 +388,7 @@ final class CachedTaskStore implements TaskStore {
           isLoadingWorkingSet = false;
           wakeWriters();
         };
-    new WorkingSetLoader(services, runSet, onEntry, onDone).start();
+    new WorkingSetLoader(services, runSet, onEntry, onDone).loadParts(workingSet.listParts());
   }
 
   private void prepareExport(CompletableFuture<StateExport> result, int round) {
@@ -387,6 +416,7 @@ final class CachedTaskStore implements TaskStore {
     export =
         new StoreExport(
             baseRuns,
+            workingSet.listParts(),
             services,
             runSet,
             flusher,

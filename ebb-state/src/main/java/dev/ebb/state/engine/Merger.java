@@ -15,9 +15,6 @@ final class Merger {
   private static final Logger LOG = LoggerFactory.getLogger(Merger.class);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
 
-  /** Output of at least this fraction of the largest run, 8 MiB, is uploaded by the merge. */
-  private static final int LARGE_RUN_DIVISOR = 32;
-
   /** A merge must end before any store has this many small runs. Each checkpoint adds one. */
   private static final int MAX_BACKLOG = 44;
 
@@ -147,9 +144,7 @@ final class Merger {
       long sizeBytes = Run.sumSizes(runs);
       // A checkpoint during the upload must upload the missing inputs too.
       long missingBytes = Run.sumSizes(inputs.stream().filter(run -> !run.isUploaded).toList());
-      if (sizeBytes >= services.maxRunBytes() / LARGE_RUN_DIVISOR
-          && !isUrgent()
-          && missingBytes < sizeBytes / 2) {
+      if (sizeBytes >= services.getLargeRunBytes() && !isUrgent() && missingBytes < sizeBytes / 2) {
         new MergeUpload(services, runs, this).start(() -> replaceInputs(runs), Merger.this::resume);
       } else {
         replaceInputs(runs);

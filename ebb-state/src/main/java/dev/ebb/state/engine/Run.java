@@ -39,6 +39,11 @@ final class Run {
    */
   boolean awaitsListing;
 
+  boolean isBeingBundled;
+
+  /** Whether the run keeps a sparse bundle from being deleted. */
+  boolean needsRelocation;
+
   /** Whether a merge replaced this run, or its store was closed. */
   boolean isReleased;
 
@@ -69,6 +74,10 @@ final class Run {
 
   boolean isLocal() {
     return localBlockCount == index.getBlockCount();
+  }
+
+  boolean isRelocatable() {
+    return needsRelocation && isLocal();
   }
 
   /** Returns whether the local file is only a cache, and no merge, download or peer uses it. */

@@ -10,10 +10,12 @@ import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.state.RunFile;
 import dev.ebb.state.TaskStore;
+import dev.ebb.state.UploadBacklog;
 import dev.ebb.state.cache.SharedCache;
 import dev.ebb.state.cache.TaskCache;
 import dev.ebb.state.storage.AsyncSemaphore;
 import dev.ebb.state.storage.Background;
+import dev.ebb.state.storage.Bundle;
 import dev.ebb.state.storage.LocalFiles;
 import dev.ebb.state.storage.PeerClient;
 import dev.ebb.state.storage.PeerMessage;
@@ -23,6 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -95,6 +98,7 @@ public final class StateEngine implements AutoCloseable {
             new AsyncSemaphore(MAX_UPLOAD_COUNT),
             new AsyncSemaphore(MAX_WORKING_SET_READ_COUNT),
             new AsyncSemaphore(MAX_WORKING_SET_SAVE_COUNT),
+            new AtomicLong(),
             new ParallelAccess(cache),
             maxRunBytes);
     memory = new MemoryManager(cache, cacheBytes);
@@ -130,6 +134,24 @@ public final class StateEngine implements AutoCloseable {
               result.complete(store);
             });
     return result;
+  }
+
+  /** Uploads a finished bundle, with retries, and then runs {@code onUploaded}. */
+  public void uploadBundle(Bundle bundle, Runnable onUploaded) {
+    bundle.whenUploaded(onUploaded);
+    var request =
+        new RetriedUpload.Request(
+            bundle.getName(),
+            bundle.getSize(),
+            () -> {
+              bundle.verifySections();
+              return bundle;
+            },
+            () ->
+                memory.listStores().stream()
+                    .anyMatch(store -> store.getUploadBacklog() != UploadBacklog.LOW),
+            /* isCancelled= */ () -> false);
+    new RetriedUpload(services, request, _ -> bundle.markUploaded()).start();
   }
 
   /** Stops waiting for the peers that {@code hasLeft} accepts. */

@@ -7,6 +7,7 @@ import dev.ebb.state.storage.AsyncSemaphore;
 import dev.ebb.state.storage.Background;
 import dev.ebb.state.storage.LocalFiles;
 import dev.ebb.state.storage.RemoteReader;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * What the stores of one engine share.
@@ -27,5 +28,11 @@ record StateServices(
     AsyncSemaphore uploadPermits,
     AsyncSemaphore workingSetReadPermits,
     AsyncSemaphore workingSetSavePermits,
+    AtomicLong unbundledWorkingSetBytes,
     ParallelAccess parallelAccess,
-    int maxRunBytes) {}
+    int maxRunBytes) {
+  /** Returns the size from which a run is an object by itself: 8 MiB, except in tests. */
+  int getLargeRunBytes() {
+    return maxRunBytes / 32;
+  }
+}

@@ -2,6 +2,7 @@ package dev.ebb.state.engine;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.state.RunFile;
 import dev.ebb.state.StateExport;
 import dev.ebb.state.cache.CacheExport;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class StoreExport implements StateExport {
   private final List<RunFile> baseRuns;
+  private final List<ObjectRange> workingSet;
   private final StateServices services;
   private final RunSet runSet;
   private final Flusher flusher;
@@ -30,6 +32,7 @@ final class StoreExport implements StateExport {
   /** Merges must be disabled until {@code onClose}, so that the runs only grow at their end. */
   StoreExport(
       List<RunFile> baseRuns,
+      List<ObjectRange> workingSet,
       StateServices services,
       RunSet runSet,
       Flusher flusher,
@@ -37,6 +40,7 @@ final class StoreExport implements StateExport {
       Runnable onProgress,
       Runnable onClose) {
     this.baseRuns = baseRuns;
+    this.workingSet = workingSet;
     this.services = services;
     this.runSet = runSet;
     this.flusher = flusher;
@@ -49,6 +53,11 @@ final class StoreExport implements StateExport {
   @Override
   public List<RunFile> getRuns() {
     return baseRuns;
+  }
+
+  @Override
+  public List<ObjectRange> getWorkingSet() {
+    return workingSet;
   }
 
   @Override

@@ -1,24 +1,18 @@
 package dev.ebb.state.engine;
 
-import dev.ebb.cluster.background.BackgroundJob;
-import dev.ebb.cluster.background.BackgroundScheduler.Priority;
+import dev.ebb.cluster.io.ObjectRange;
+import dev.ebb.state.RunFile;
 import dev.ebb.state.UploadBacklog;
-import dev.ebb.state.storage.Background;
-import java.io.IOException;
-import java.time.Duration;
+import dev.ebb.state.storage.Bundle;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Uploads the runs of one task, and retries until it is closed. */
 final class Uploader {
-  private static final Logger LOG = LoggerFactory.getLogger(Uploader.class);
-  private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   private final StateServices services;
   private final Supplier<UploadBacklog> backlog;
@@ -33,13 +27,26 @@ final class Uploader {
     this.backlog = backlog;
   }
 
-  /** Returns a job for an upload that a checkpoint waits for. With a backlog, it is not paced. */
-  static BackgroundJob createJob(StateServices services, long byteCount, UploadBacklog backlog) {
-    BackgroundJob job = services.scheduler().createJob(Priority.CHECKPOINT);
-    job.setDeadline(
-        backlog == UploadBacklog.LOW ? TIMEOUT : Duration.ZERO,
-        byteCount * BackgroundJob.TRANSFER_NANOS_PER_BYTE);
-    return job;
+  /**
+   * Appends the small runs that need an upload to {@code bundle}, and returns all locations.
+   *
+   * @param mayRelocate false during an export, whose target has the present locations
+   */
+  List<RunFile> bundleSmallRuns(List<Run> runs, Bundle bundle, boolean mayRelocate) {
+    var files = new ArrayList<RunFile>();
+    for (Run run : runs) {
+      RunFile file = run.file;
+      boolean isSmall = file.sizeBytes() < services.getLargeRunBytes();
+      if ((mayRelocate && run.isRelocatable())
+          || (isSmall && isUploadMissing(run) && !run.awaitsListing)) {
+        ObjectRange location =
+            bundle.appendSection(
+                (int) file.sizeBytes(), new BundledRun(run, services.objectStore()));
+        file = file.withLocation(location.name(), location.position());
+      }
+      files.add(file);
+    }
+    return List.copyOf(files);
   }
 
   /** Runs {@code onDone} once all of {@code runs} are uploaded, which may be at once. */
@@ -49,7 +56,7 @@ final class Uploader {
         // A merge may replace the run before its upload ends.
         run.localFile.retain();
         waiters.put(run, new ArrayList<>());
-        new Upload(run).start();
+        startUpload(run);
       }
     }
     runs.stream()
@@ -61,64 +68,33 @@ final class Uploader {
 
   /** Returns whether {@code run} is neither uploaded nor being uploaded. */
   boolean isUploadMissing(Run run) {
-    return !run.isUploaded && !waiters.containsKey(run);
+    return !run.isUploaded && !run.isBeingBundled && !waiters.containsKey(run);
   }
 
   void close() {
     isClosed = true;
   }
 
-  private final class Upload {
-    private final Run run;
+  private void startUpload(Run run) {
+    var request =
+        new RetriedUpload.Request(
+            run.file.name(),
+            run.file.sizeBytes(),
+            () -> {
+              RunScanner.verifyFile(run);
+              return run.localFile.open();
+            },
+            () -> backlog.get() != UploadBacklog.LOW,
+            () -> isClosed);
+    new RetriedUpload(services, request, isUploaded -> finishUpload(run, isUploaded)).start();
+  }
 
-    private int failureCount;
-
-    Upload(Run run) {
-      this.run = run;
-    }
-
-    void start() {
-      services.uploadPermits().acquire(this::startAttempt);
-    }
-
-    private void startAttempt() {
-      if (isClosed) {
-        services.uploadPermits().release();
-        run.localFile.release();
-      } else {
-        BackgroundJob job = createJob(services, run.file.sizeBytes(), backlog.get());
-        services.background().run(() -> verifyAndUpload(job), _ -> onSuccess(), this::onFailure);
-      }
-    }
-
-    /** A damaged file must never become part of a checkpoint, after which the log is deleted. */
-    private Run verifyAndUpload(BackgroundJob job) throws IOException {
-      RunScanner.verifyFile(run);
-      services.objectStore().upload(run.file.name(), run.localFile.open(), job::awaitTransfer);
-      return run;
-    }
-
-    private void onSuccess() {
-      services.uploadPermits().release();
-      run.localFile.release();
-      run.isUploaded = true;
-
-      List<Runnable> actions = Objects.requireNonNull(waiters.remove(run));
-      if (!isClosed) {
-        actions.forEach(Runnable::run);
-      }
-    }
-
-    private void onFailure(IOException failure) {
-      services.uploadPermits().release();
-
-      if (Background.shouldLog(++failureCount)) {
-        LOG.warn("Cannot upload {}, retrying: {}", run.file.name(), failure.toString());
-      }
-      if (failure instanceof Run.DamagedRunException damage && !isClosed) {
-        damage.recover(services.loop());
-      }
-      services.background().scheduleRetry(failureCount, this::start);
+  private void finishUpload(Run run, boolean isUploaded) {
+    run.localFile.release();
+    run.isUploaded = isUploaded;
+    List<Runnable> actions = Objects.requireNonNull(waiters.remove(run));
+    if (!isClosed) {
+      actions.forEach(Runnable::run);
     }
   }
 }

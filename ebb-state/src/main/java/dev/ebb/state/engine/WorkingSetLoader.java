@@ -1,6 +1,7 @@
 package dev.ebb.state.engine;
 
 import dev.ebb.api.codec.DecodingException;
+import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.state.format.EntryCursor;
 import java.util.List;
 import java.util.function.Consumer;
@@ -26,41 +27,29 @@ final class WorkingSetLoader {
     this.onDone = onDone;
   }
 
-  void start() {
-    services
-        .background()
-        .run(
-            () -> WorkingSetPart.listNames(services.objectStore(), runSet),
-            this::loadParts,
-            failure -> {
-              logFailure(runSet.getPrefix(), failure);
-              onDone.run();
-            });
-  }
-
-  private void loadParts(List<String> names) {
-    pendingPartCount = names.size();
-    if (names.isEmpty()) {
+  void loadParts(List<ObjectRange> parts) {
+    pendingPartCount = parts.size();
+    if (parts.isEmpty()) {
       onDone.run();
     }
-    names.forEach(name -> services.workingSetReadPermits().acquire(() -> loadPart(name)));
+    parts.forEach(part -> services.workingSetReadPermits().acquire(() -> loadPart(part)));
   }
 
-  private void loadPart(String name) {
+  private void loadPart(ObjectRange part) {
     services
         .background()
         .run(
-            () -> services.objectStore().get(name),
+            () -> part.readContent(services.objectStore()),
             content -> {
               try {
                 WorkingSetPart.readCurrentEntries(content, runSet.getRuns(), onEntry);
               } catch (DecodingException failure) {
-                logFailure(name, failure);
+                logFailure(part, failure);
               }
               finishPart();
             },
             failure -> {
-              logFailure(name, failure);
+              logFailure(part, failure);
               finishPart();
             });
   }
@@ -72,7 +61,7 @@ final class WorkingSetLoader {
     }
   }
 
-  private static void logFailure(String name, Exception failure) {
-    LOG.warn("Recovering without the working set in {}: {}", name, failure.toString());
+  private static void logFailure(ObjectRange part, Exception failure) {
+    LOG.warn("Recovering without the working set in {}: {}", part, failure.toString());
   }
 }

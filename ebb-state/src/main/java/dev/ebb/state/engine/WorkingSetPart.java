@@ -3,23 +3,20 @@ package dev.ebb.state.engine;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.state.format.EntryCursor;
 import dev.ebb.state.format.KeyHash;
 import dev.ebb.state.format.RunIndex;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * One object of a saved working set: copies of entries, each with a signature of the runs in which
- * a lookup would have searched for it. Runs never change, so a copy is correct for any checkpoint
- * that gives its key the same signature. No manifest therefore needs to refer to a part.
+ * One part of a saved working set: copies of entries, each with a signature of the runs in which a
+ * lookup would have searched for it. Runs never change, so a copy is correct for any checkpoint
+ * that gives its key the same signature.
  */
-public final class WorkingSetPart {
-  static final String SUFFIX = ".hot";
+final class WorkingSetPart {
 
   private static final int VERSION = 1;
   private static final int HEADER_BYTES = 3 * Integer.BYTES;
@@ -30,18 +27,6 @@ public final class WorkingSetPart {
 
   private final Encoder entries = new Encoder();
   private final LongArrayList signatures = new LongArrayList();
-
-  /** Returns the names of the task's parts, from all epochs. It blocks. */
-  static List<String> listNames(ObjectStore objectStore, RunSet runSet) throws IOException {
-    return objectStore.listObjects(runSet.getPrefix()).stream()
-        .filter(WorkingSetPart::isPartName)
-        .toList();
-  }
-
-  /** Returns whether the object is a part. Stores delete those themselves. */
-  public static boolean isPartName(String objectName) {
-    return objectName.endsWith(SUFFIX);
-  }
 
   /** Returns a hash of the key of {@code entry}, and of the runs that may contain it. */
   static long computeSignature(EntryCursor entry, List<Run> runs) {

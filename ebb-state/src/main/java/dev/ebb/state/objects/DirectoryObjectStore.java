@@ -1,7 +1,7 @@
 package dev.ebb.state.objects;
 
-import dev.ebb.cluster.io.DiskFile;
 import dev.ebb.cluster.io.ObjectStore;
+import dev.ebb.cluster.io.ReadableFile;
 import dev.ebb.cluster.system.FileOperations;
 import java.io.EOFException;
 import java.io.IOException;
@@ -65,7 +65,7 @@ public final class DirectoryObjectStore implements ObjectStore {
   }
 
   @Override
-  public void upload(String name, DiskFile file, IntConsumer pacer) throws IOException {
+  public void upload(String name, ReadableFile file, IntConsumer pacer) throws IOException {
     long size = file.getSize();
     var buffer = ByteBuffer.allocate((int) Math.min(size, COPY_BUFFER_BYTES));
     writeObject(

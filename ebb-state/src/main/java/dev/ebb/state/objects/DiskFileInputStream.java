@@ -1,6 +1,6 @@
 package dev.ebb.state.objects;
 
-import dev.ebb.cluster.io.DiskFile;
+import dev.ebb.cluster.io.ReadableFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -8,14 +8,14 @@ import java.util.function.IntConsumer;
 
 /** Reads the first {@code size} bytes of a file in chunks. Closing it leaves the file open. */
 final class DiskFileInputStream extends InputStream {
-  private final DiskFile file;
+  private final ReadableFile file;
   private final long size;
   private final IntConsumer onChunk;
   private final ByteBuffer chunk;
   private long position;
 
   /** {@code onChunk} receives the size of each chunk before it is read. */
-  DiskFileInputStream(DiskFile file, long size, IntConsumer onChunk) {
+  DiskFileInputStream(ReadableFile file, long size, IntConsumer onChunk) {
     this.file = file;
     this.size = size;
     this.onChunk = onChunk;

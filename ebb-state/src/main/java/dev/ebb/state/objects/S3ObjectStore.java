@@ -1,7 +1,7 @@
 package dev.ebb.state.objects;
 
-import dev.ebb.cluster.io.DiskFile;
 import dev.ebb.cluster.io.ObjectStore;
+import dev.ebb.cluster.io.ReadableFile;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -103,7 +103,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   }
 
   @Override
-  public void upload(String name, DiskFile file, IntConsumer pacer) throws IOException {
+  public void upload(String name, ReadableFile file, IntConsumer pacer) throws IOException {
     long size = file.getSize();
     String contentMd5 = Md5Utils.md5AsBase64(new DiskFileInputStream(file, size, _ -> {}));
     // Each attempt gets a new stream, so that a retry starts at position 0.

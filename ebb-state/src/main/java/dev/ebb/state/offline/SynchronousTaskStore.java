@@ -2,11 +2,13 @@ package dev.ebb.state.offline;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.state.KeyBatch;
-import dev.ebb.state.RunFile;
 import dev.ebb.state.StateExport;
+import dev.ebb.state.StoredState;
 import dev.ebb.state.TaskStore;
 import dev.ebb.state.UploadBacklog;
+import dev.ebb.state.storage.Bundle;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A store that needs no engine and no loop. A subclass holds the committed entries. */
@@ -98,9 +101,15 @@ public abstract class SynchronousTaskStore implements TaskStore {
   }
 
   @Override
-  public CompletableFuture<List<RunFile>> checkpoint() {
+  public CompletableFuture<StoredState> checkpoint(Bundle bundle) {
     throw createNoFilesException();
   }
+
+  @Override
+  public void prepareCheckpoints(Predicate<String> isSparse) {}
+
+  @Override
+  public void adoptWorkingSet(List<ObjectRange> parts) {}
 
   @Override
   public boolean hasChanges() {

@@ -87,7 +87,7 @@ final class CacheTest {
     client.store.put(encodeKey(0), new byte[500], 0, 500);
     client.store.remove(encodeKey(1));
     client.store.put(encodeKey(2), new byte[1], 0, 1);
-    assertThatThrownBy(client.store::checkpoint).hasMessageContaining("uncommitted writes");
+    assertThatThrownBy(client::startCheckpoint).hasMessageContaining("uncommitted writes");
     client.store.rollback();
 
     assertThat(client.store.hasChanges()).isFalse();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.simulation.Simulation;
 import dev.ebb.state.RunFile;
+import dev.ebb.state.StoredState;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -42,14 +43,14 @@ final class FullDiskTest {
   void outageOnFullDiskBlocksWritersUntilItEnds() {
     node.getDisk().setCapacityBytes(DiskReserves.FLUSH_BYTES + FREE_BYTES);
     cluster.setObjectStoreAvailable(false);
-    CompletableFuture<List<RunFile>> checkpoint = null;
+    CompletableFuture<StoredState> checkpoint = null;
 
     int writtenCount = 0;
     for (int second = 0; second < 120; second++) {
       for (; client.store.isWritable() && writtenCount < KEY_COUNT; writtenCount++) {
         client.putRange(writtenCount, writtenCount + 1, VALUE_LENGTH);
       }
-      checkpoint = second == 60 ? client.store.checkpoint() : checkpoint;
+      checkpoint = second == 60 ? client.startCheckpoint() : checkpoint;
       simulation.runFor(Duration.ofSeconds(1));
     }
 
@@ -59,7 +60,7 @@ final class FullDiskTest {
     assertThat(node.engine.getCachedBytes()).isLessThan(1 << 20);
 
     cluster.setObjectStoreAvailable(true);
-    List<RunFile> runs = simulation.await(checkpoint);
+    List<RunFile> runs = simulation.await(checkpoint).runs();
     cluster
         .addNode(1 << 20)
         .open(TestCluster.TASK, runs)

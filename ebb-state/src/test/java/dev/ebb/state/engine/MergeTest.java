@@ -98,12 +98,12 @@ final class MergeTest {
   void checkpointNeedNotUploadALargeMerge() throws IOException {
     uploadLargeMerge();
     cluster.simulation.runFor(Duration.ofSeconds(1));
-    cluster.setObjectStoreAvailable(false);
+    int writeCount = cluster.simulation.getObjectStore().listWrittenNames().size();
 
     List<RunFile> runs = client.checkpoint();
 
-    cluster.setObjectStoreAvailable(true);
-    assertThat(runs).hasSize(1);
+    assertThat(cluster.simulation.getObjectStore().listWrittenNames()).hasSize(writeCount + 1);
+    assertThat(runs).singleElement().matches(run -> !run.isBundled());
     reopenStore(runs).assertRange(0, 40, 2048);
   }
 

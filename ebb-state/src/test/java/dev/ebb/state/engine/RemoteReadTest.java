@@ -47,6 +47,13 @@ final class RemoteReadTest {
     assertThat(target.engine.describeLostObject(TASK))
         .contains(name + " is missing from the object store");
 
+    simulation.getObjectStore().put(name, new byte[0]);
+    Node other = cluster.addNode(4 << 10);
+    var _ = other.engine.open(TASK, 2, runs, null);
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(other.engine.describeLostObject(TASK))
+        .contains(name + " is truncated in the object store");
+
     simulation.getObjectStore().put(name, content);
     simulation.await(opening);
     assertThat(target.engine.describeLostObject(TASK)).isEmpty();
@@ -250,15 +257,16 @@ final class RemoteReadTest {
   void corruptRunWithoutACopyStopsTheNodeAndIsNotUploaded() throws IOException {
     StoreClient client = source.open(new TaskId(9, 9), List.of());
     client.putRange(0, 10, 10);
+    List<String> objects = simulation.getObjectStore().listObjects("");
     cluster.setObjectStoreAvailable(false);
-    var checkpoint = client.store.checkpoint();
+    var checkpoint = client.startCheckpoint();
     simulation.runFor(Duration.ofSeconds(1));
     source.corruptFile(
         new RunFile(source.getDisk().listFiles().getLast().replace('_', '/'), 2, 1, 0), 3);
     cluster.setObjectStoreAvailable(true);
 
     assertThatThrownBy(() -> simulation.await(checkpoint)).hasMessageContaining("no other copy");
-    assertThat(simulation.getObjectStore().listObjects("tasks/task-9-9/")).isEmpty();
+    assertThat(simulation.getObjectStore().listObjects("")).isEqualTo(objects);
   }
 
   @Test

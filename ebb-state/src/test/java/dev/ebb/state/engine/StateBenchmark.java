@@ -9,7 +9,7 @@ import dev.ebb.cluster.security.NodeCredentials;
 import dev.ebb.cluster.system.LocalDisk;
 import dev.ebb.cluster.system.NettyEventLoop;
 import dev.ebb.cluster.system.NettyNetwork;
-import dev.ebb.state.RunFile;
+import dev.ebb.state.StoredState;
 import dev.ebb.state.TaskStore;
 import dev.ebb.state.objects.DirectoryObjectStore;
 import java.io.IOException;
@@ -32,6 +32,7 @@ final class StateBenchmark {
       (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
 
   private final EventLoop loop;
+  private final StateEngine engine;
   private final TaskStore store;
   private final RandomGenerator random = new SplittableRandom();
   private final Encoder key = new Encoder();
@@ -41,7 +42,8 @@ final class StateBenchmark {
   private long loopNanos;
   private long allocatedBytes;
 
-  private StateBenchmark(EventLoop loop, TaskStore store) {
+  private StateBenchmark(EventLoop loop, StateEngine engine, TaskStore store) {
+    this.engine = engine;
     this.loop = loop;
     this.store = store;
   }
@@ -55,16 +57,16 @@ final class StateBenchmark {
         var network =
             new NettyNetwork(
                 loop, new Address("127.0.0.1", 0), "127.0.0.1", NodeCredentials.NONE)) {
-      Supplier<TaskStore> opener =
+      Supplier<StateBenchmark> opener =
           () -> {
             var engine =
                 new StateEngine(
                     loop, new BackgroundScheduler(loop), network, disk, objects, 256 << 20);
             TaskStore store = engine.open(new TaskId(0, 0), 1, List.of(), null).join();
             store.activate();
-            return store;
+            return new StateBenchmark(loop, engine, store);
           };
-      new StateBenchmark(loop, CompletableFuture.supplyAsync(opener, loop).join()).runAll();
+      CompletableFuture.supplyAsync(opener, loop).join().runAll();
     }
   }
 
@@ -153,10 +155,10 @@ final class StateBenchmark {
 
   private void takeCheckpoint(String entryCount) {
     long start = System.nanoTime();
-    Supplier<CompletableFuture<List<RunFile>>> starter =
+    Supplier<CompletableFuture<StoredState>> starter =
         () -> {
           loopNanos = -System.nanoTime();
-          var result = store.checkpoint();
+          var result = StoreClient.uploadCheckpoint(engine, store, random.nextLong());
           loopNanos += System.nanoTime();
           return result;
         };

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.simulation.Simulation;
 import dev.ebb.state.RunFile;
 import dev.ebb.state.StateExport;
+import dev.ebb.state.StoredState;
 import dev.ebb.state.engine.TestCluster.Node;
+import dev.ebb.state.storage.Bundle;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -114,8 +117,9 @@ final class StateModelTest {
     private StoreClient client;
     private Map<Integer, Bytes> model = new HashMap<>();
     private List<RunFile> committedRuns = List.of();
+    private List<ObjectRange> workingSet = List.of();
     private Map<Integer, Bytes> committedModel = Map.of();
-    private CompletableFuture<List<RunFile>> pendingRuns;
+    private CompletableFuture<StoredState> pendingState;
     private Map<Integer, Bytes> pendingModel;
 
     ModelTask(int shard) {
@@ -186,29 +190,35 @@ final class StateModelTest {
 
     void startCheckpoint() throws IOException {
       finishCheckpoint();
-      pendingRuns = client.store.checkpoint();
+      client.store.prepareCheckpoints(_ -> random.nextInt(8) == 0);
+      pendingState = client.startCheckpoint();
       pendingModel = new HashMap<>(model);
     }
 
     /** Commits the pending checkpoint, and deletes the objects that the store's contract allows. */
     void finishCheckpoint() throws IOException {
-      if (pendingRuns == null) {
+      if (pendingState == null) {
         return;
       }
-      committedRuns = simulation.await(pendingRuns);
+      StoredState state = simulation.await(pendingState);
+      committedRuns = state.runs();
+      workingSet = state.workingSet();
       committedModel = pendingModel;
-      pendingRuns = null;
+      pendingState = null;
       cluster.setObjectStoreAvailable(true);
       var garbage = new ArrayList<>(simulation.getObjectStore().listObjects("tasks/" + id + "/"));
-      for (RunFile run : committedRuns) {
-        assertThat(garbage.remove(run.name())).as("%s is uploaded", run).isTrue();
-      }
+      simulation.getObjectStore().listObjects(Bundle.PREFIX).forEach(garbage::add);
+      List<String> neededNames = committedRuns.stream().map(RunFile::objectName).toList();
+      assertThat(garbage).containsAll(neededNames);
+      garbage.removeAll(neededNames);
+      workingSet.forEach(part -> garbage.remove(part.name()));
       for (String name : garbage) {
-        if (listedNames.contains(name) || !name.contains("/" + epoch + "-")) {
+        if (listedNames.contains(name)
+            || (name.startsWith("tasks/") && !name.contains("/" + epoch + "-"))) {
           simulation.getObjectStore().delete(name);
         }
       }
-      committedRuns.forEach(run -> listedNames.add(run.name()));
+      listedNames.addAll(neededNames);
     }
 
     void saveWorkingSet() throws IOException {
@@ -222,12 +232,15 @@ final class StateModelTest {
     void recover() throws IOException {
       if (random.nextBoolean()) {
         finishCheckpoint();
+      } else if (pendingState != null) {
+        pendingState.cancel(false);
       }
-      pendingRuns = null;
+      pendingState = null;
       client.store.close();
       Node peer = random.nextBoolean() ? node : null;
       node = choose(nodes);
       client = node.openInactive(id, ++epoch, committedRuns, peer);
+      client.store.adoptWorkingSet(workingSet);
       client.store.activate();
       model = new HashMap<>(committedModel);
     }

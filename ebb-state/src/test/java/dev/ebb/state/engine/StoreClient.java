@@ -8,7 +8,9 @@ import dev.ebb.simulation.Simulation;
 import dev.ebb.state.RunFile;
 import dev.ebb.state.StateExport;
 import dev.ebb.state.StateUnavailableException;
+import dev.ebb.state.StoredState;
 import dev.ebb.state.TaskStore;
+import dev.ebb.state.storage.Bundle;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -20,9 +22,11 @@ import java.util.function.Consumer;
 final class StoreClient {
   final TaskStore store;
   private final Simulation simulation;
+  private final StateEngine engine;
   int retryCount;
 
-  StoreClient(Simulation simulation, TaskStore store) {
+  StoreClient(Simulation simulation, StateEngine engine, TaskStore store) {
+    this.engine = engine;
     this.simulation = simulation;
     this.store = store;
   }
@@ -114,7 +118,28 @@ final class StoreClient {
   }
 
   List<RunFile> checkpoint() {
-    return simulation.await(store.checkpoint());
+    return simulation.await(startCheckpoint()).runs();
+  }
+
+  CompletableFuture<StoredState> startCheckpoint() {
+    return uploadCheckpoint(engine, store, simulation.getRandom().nextLong());
+  }
+
+  /** Takes a checkpoint with a bundle of its own. Cancel it if the store closes first. */
+  static CompletableFuture<StoredState> uploadCheckpoint(
+      StateEngine engine, TaskStore store, long bundleId) {
+    var bundle = new Bundle(Bundle.PREFIX + bundleId);
+    var result = new CompletableFuture<StoredState>();
+    CompletableFuture<StoredState> capture = store.checkpoint(bundle);
+    var _ = capture.thenAccept(state -> engine.uploadBundle(bundle, () -> result.complete(state)));
+    var _ =
+        result.whenComplete(
+            (_, _) -> {
+              if (capture.cancel(false)) {
+                bundle.releaseSections();
+              }
+            });
+    return result;
   }
 
   private void awaitCallback(Consumer<Runnable> registrar) {

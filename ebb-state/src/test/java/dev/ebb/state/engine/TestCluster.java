@@ -68,7 +68,8 @@ final class TestCluster {
 
     StoreClient openInactive(TaskId task, int epoch, List<RunFile> runs, Node peer) {
       Address address = peer == null ? null : peer.machine.getNetwork().getAddress();
-      return new StoreClient(simulation, simulation.await(engine.open(task, epoch, runs, address)));
+      return new StoreClient(
+          simulation, engine, simulation.await(engine.open(task, epoch, runs, address)));
     }
 
     StoreClient open(TaskId task, List<RunFile> runs) {

@@ -4,11 +4,14 @@ import static dev.ebb.state.engine.StoreClient.encodeKey;
 import static dev.ebb.state.engine.TestCluster.TASK;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.state.RunFile;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -20,6 +23,9 @@ final class WorkingSetTest {
   private final TestCluster cluster = new TestCluster(1);
   private final ObjectStore objectStore = cluster.simulation.getObjectStore();
   private final StoreClient owner = cluster.addNode(8 << 20).open(TASK, List.of());
+
+  private final Set<String> sparseBundles = new HashSet<>();
+  private List<ObjectRange> parts;
 
   @BeforeEach
   void saveWorkingSet() {
@@ -43,7 +49,7 @@ final class WorkingSetTest {
 
     StoreClient recovered = recoverOnNewNode();
 
-    assertThat(listParts()).isNotEmpty();
+    assertThat(parts).isNotEmpty();
     recovered.assertRange(0, HOT_KEY_COUNT / 2, VALUE_BYTES + 1);
     recovered.assertRange(HOT_KEY_COUNT / 2, KEY_COUNT, VALUE_BYTES);
   }
@@ -57,7 +63,7 @@ final class WorkingSetTest {
 
     StoreClient recovered = recoverOnNewNode();
 
-    assertThat(listParts()).isNotEmpty();
+    assertThat(parts).isNotEmpty();
     for (int id = 0; id < HOT_KEY_COUNT; id++) {
       assertThat(recovered.get(encodeKey(id))).isNull();
     }
@@ -65,27 +71,35 @@ final class WorkingSetTest {
 
   @Test
   void damagedPartIsIgnored() throws IOException {
-    String name = listParts().getFirst();
-    byte[] content = objectStore.get(name);
-    content[content.length - 1] ^= 1;
-    objectStore.delete(name);
-    objectStore.put(name, content);
+    ObjectRange part = parts.getFirst();
+    byte[] content = objectStore.get(part.name());
+    content[(int) part.position() + part.length() - 1] ^= 1;
+    objectStore.put(part.name(), content);
 
     recoverOnNewNode().assertRange(0, KEY_COUNT, VALUE_BYTES);
   }
 
   @Test
   void partsAreReplacedOnlyWhenTheHotKeysOrTheOwnerChange() throws IOException {
-    List<String> firstParts = listParts();
+    List<ObjectRange> firstParts = parts;
     keepReading(owner, 0);
-    assertThat(listParts()).hasSize(1).isEqualTo(firstParts);
+    assertThat(parts).hasSize(1).isEqualTo(firstParts);
 
     keepReading(owner, HOT_KEY_COUNT);
-    List<String> secondParts = listParts();
+    List<ObjectRange> secondParts = parts;
     assertThat(secondParts).hasSize(1).isNotEqualTo(firstParts);
 
     keepReading(recoverOnNewNode(), HOT_KEY_COUNT);
-    assertThat(listParts()).hasSize(1).isNotEqualTo(secondParts);
+    assertThat(parts).hasSize(1).isNotEqualTo(secondParts);
+  }
+
+  @Test
+  void partInASparseBundleIsWrittenAgain() {
+    sparseBundles.add(parts.getFirst().name());
+
+    keepReading(owner, 0);
+
+    assertThat(parts).singleElement().extracting(ObjectRange::name).isNotIn(sparseBundles);
   }
 
   /** Ends with a save, so that the next one is not due for a while. */
@@ -95,8 +109,9 @@ final class WorkingSetTest {
       for (int pass = 0; pass < 3; pass++) {
         client.assertRange(firstId, firstId + HOT_KEY_COUNT, VALUE_BYTES);
       }
-      client.checkpoint();
+      client.store.prepareCheckpoints(sparseBundles::contains);
       cluster.simulation.runFor(Duration.ofSeconds(2));
+      parts = cluster.simulation.await(client.startCheckpoint()).workingSet();
     }
   }
 
@@ -104,12 +119,9 @@ final class WorkingSetTest {
     List<RunFile> runs = owner.checkpoint();
     owner.store.close();
     StoreClient recovered = cluster.addNode(8 << 20).openInactive(TASK, 2, runs, null);
+    recovered.store.adoptWorkingSet(parts);
     recovered.store.activate();
     recovered.awaitWritable();
     return recovered;
-  }
-
-  private List<String> listParts() throws IOException {
-    return objectStore.listObjects("tasks/").stream().filter(WorkingSetPart::isPartName).toList();
   }
 }

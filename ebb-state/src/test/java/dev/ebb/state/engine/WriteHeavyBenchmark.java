@@ -12,6 +12,7 @@ import dev.ebb.cluster.system.NettyEventLoop;
 import dev.ebb.cluster.system.NettyNetwork;
 import dev.ebb.state.RunFile;
 import dev.ebb.state.StateUnavailableException;
+import dev.ebb.state.StoredState;
 import dev.ebb.state.TaskStore;
 import dev.ebb.state.objects.DirectoryObjectStore;
 import java.io.IOException;
@@ -79,7 +80,7 @@ final class WriteHeavyBenchmark {
 
   private void startWriters(StateEngine engine) {
     for (int shard = 0; shard < TASK_COUNT; shard++) {
-      var writer = new Writer(engine.open(new TaskId(0, shard), 1, List.of(), null).join());
+      var writer = new Writer(engine, engine.open(new TaskId(0, shard), 1, List.of(), null).join());
       writers.add(writer);
       writer.store.activate();
       writer.runBatch();
@@ -99,13 +100,15 @@ final class WriteHeavyBenchmark {
   }
 
   private final class Writer {
+    private final StateEngine engine;
     private final TaskStore store;
     private final byte[] updateCounts = new byte[KEY_COUNT];
     private final byte[] value = new byte[VALUE_BYTES];
     private List<RunFile> committedRuns = List.of();
     private int id;
 
-    Writer(TaskStore store) {
+    Writer(StateEngine engine, TaskStore store) {
+      this.engine = engine;
       this.store = store;
     }
 
@@ -124,7 +127,8 @@ final class WriteHeavyBenchmark {
 
     void takeCheckpoint() {
       loop.whenSucceeded(
-          store.checkpoint(),
+          StoreClient.uploadCheckpoint(engine, store, loop.getRandom().nextLong())
+              .thenApply(StoredState::runs),
           runs -> {
             uploadedBytes +=
                 TestCluster.sumSizes(

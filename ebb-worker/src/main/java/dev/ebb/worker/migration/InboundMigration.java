@@ -51,7 +51,9 @@ final class InboundMigration {
       return;
     }
     opening =
-        worker.stateEngine().open(offer.task(), offer.epoch() + 1, offer.runs(), offer.source());
+        worker
+            .stateEngine()
+            .open(offer.task(), offer.epoch() + 1, offer.state().runs(), offer.source());
     worker
         .loop()
         .whenComplete(
@@ -111,6 +113,7 @@ final class InboundMigration {
             cancel();
             return;
           }
+          filledStore.adoptWorkingSet(offer.state().workingSet());
           filledStore.activate();
           var task =
               new Task(offer.task(), worker.taskServices(), filledStore, handover.snapshot());

@@ -7,7 +7,7 @@ import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.Protocol;
 import dev.ebb.cluster.metadata.FailedRecord;
-import dev.ebb.state.RunFile;
+import dev.ebb.state.StoredState;
 import dev.ebb.worker.format.TaskSnapshot;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +27,7 @@ sealed interface MigrationMessage {
       int epoch,
       Incarnation target,
       Address source,
-      List<RunFile> runs,
+      StoredState state,
       boolean isUrgent)
       implements MigrationMessage {}
 

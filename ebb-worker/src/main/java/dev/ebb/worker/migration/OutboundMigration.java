@@ -12,6 +12,7 @@ import dev.ebb.cluster.io.Receiver;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.state.StateExport;
+import dev.ebb.state.StoredState;
 import dev.ebb.worker.format.TaskSnapshot;
 import dev.ebb.worker.migration.MigrationMessage.Pace;
 import dev.ebb.worker.ownership.OwnedTask;
@@ -196,7 +197,7 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
             owned.getEpoch(),
             target.getIncarnation(),
             worker.network().getAddress(),
-            export.getRuns(),
+            new StoredState(export.getRuns(), export.getWorkingSet()),
             isSaturated.getAsBoolean()));
     releaseLock();
   }

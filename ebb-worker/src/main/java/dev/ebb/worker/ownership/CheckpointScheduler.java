@@ -1,39 +1,140 @@
 package dev.ebb.worker.ownership;
 
+import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.background.BackgroundJob;
+import dev.ebb.cluster.background.BackgroundScheduler.Priority;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
-/** Starts the tasks' checkpoints one by one, so that they never compete for the core at once. */
+/**
+ * Starts a worker's checkpoint rounds. It captures the tasks one by one, so that their copies never
+ * stall the loop together. A task that ends its block too late for a round gets a further one.
+ */
 final class CheckpointScheduler {
-  private static final int MAX_CONCURRENT_CHECKPOINTS = 4;
+  /** Bounds how long a task pins the shared log, and so how long a drain takes. */
+  private static final long MAX_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
 
+  /** Bounds the rate of object-store writes, unless a task is urgent. */
+  private static final long MIN_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private static final Duration CAPTURE_TIMEOUT = Duration.ofMillis(500);
+  private static final long CAPTURE_COST_NANOS = Duration.ofMillis(1).toNanos();
+  private static final long BLOCK_END_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private final WorkerServices worker;
+  private final BundleCollector collector;
   private final List<TaskCheckpointer> checkpointers = new ArrayList<>();
-  private final List<OwnedTask> startedTasks = new ArrayList<>();
+  private final Set<TaskCheckpointer> awaitedTasks = new HashSet<>();
+  private final List<CheckpointRound> closedRounds = new ArrayList<>();
+  private @Nullable CheckpointRound openRound;
+  private long roundCount;
+  private long startNanos;
+  private long intervalNanos;
 
-  void add(TaskCheckpointer checkpointer) {
-    checkpointers.add(checkpointer);
+  CheckpointScheduler(WorkerServices worker, Predicate<TaskId> isLocal) {
+    this.worker = worker;
+    collector = new BundleCollector(worker, isLocal);
+    startNanos = worker.loop().getNanoTime();
+  }
+
+  void addTask(OwnedTask owned) {
+    checkpointers.add(new TaskCheckpointer(owned, worker));
   }
 
   List<TaskCheckpointer> listCheckpointers() {
     return List.copyOf(checkpointers);
   }
 
-  /** Starts the checkpoint that has been due for longest, if any. */
+  /** Adds a task to the open round. Call it between blocks, with the lock, which it releases. */
+  void captureTask(TaskCheckpointer checkpointer) {
+    if (openRound == null) {
+      openRound = new CheckpointRound(worker, collector, roundCount++);
+    }
+    openRound.captureTask(checkpointer);
+  }
+
   void tick(long nowNanos) {
     checkpointers.removeIf(checkpointer -> checkpointer.getOwnedTask().isClosed());
-    // A task that is stopped within a block keeps its lock for good.
-    startedTasks.removeIf(owned -> !owned.isLocked() || !owned.getTask().isRunning());
-    if (startedTasks.size() >= MAX_CONCURRENT_CHECKPOINTS) {
-      return;
+    if (nowNanos - startNanos > BLOCK_END_TIMEOUT_NANOS) {
+      awaitedTasks.clear();
     }
-    checkpointers.stream()
-        .filter(checkpointer -> checkpointer.isDue(nowNanos))
-        .min(Comparator.comparingLong(checkpointer -> checkpointer.getDueNanos() - nowNanos))
-        .ifPresent(
-            checkpointer -> {
-              startedTasks.add(checkpointer.getOwnedTask());
-              checkpointer.start();
-            });
+    closeRoundIfCaptured();
+    closedRounds.removeIf(CheckpointRound::isFinished);
+    closedRounds.forEach(CheckpointRound::uploadIfComplete);
+    if (closedRounds.isEmpty() && awaitedTasks.isEmpty() && isRoundDue(nowNanos - startNanos)) {
+      startRound(nowNanos);
+    }
+    collector.startSurveyIfDue(nowNanos);
+  }
+
+  private boolean isRoundDue(long elapsedNanos) {
+    for (TaskCheckpointer task : checkpointers) {
+      long dueNanos = task.isDueEarly() ? MIN_INTERVAL_NANOS : intervalNanos;
+      if (task.canStart() && (elapsedNanos >= dueNanos || task.isUrgent())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void startRound(long nowNanos) {
+    startNanos = nowNanos;
+    // The jitter spreads the rounds of workers that started together.
+    intervalNanos =
+        worker.loop().getRandom().nextLong(MAX_INTERVAL_NANOS * 9 / 10, MAX_INTERVAL_NANOS);
+    BackgroundJob job = worker.background().createJob(Priority.CHECKPOINT);
+    job.setDeadline(CAPTURE_TIMEOUT, checkpointers.size() * CAPTURE_COST_NANOS);
+    awaitedTasks.addAll(checkpointers);
+    submitCaptures(job, listCheckpointers().iterator());
+  }
+
+  private void submitCaptures(BackgroundJob job, Iterator<TaskCheckpointer> remaining) {
+    job.submitStep(
+        CAPTURE_COST_NANOS,
+        () -> {
+          long endNanos = worker.loop().getNanoTime() + CAPTURE_COST_NANOS;
+          do {
+            requestCapture(remaining.next());
+          } while (remaining.hasNext() && worker.loop().getNanoTime() - endNanos < 0);
+          if (remaining.hasNext()) {
+            submitCaptures(job, remaining);
+          }
+        });
+  }
+
+  private void requestCapture(TaskCheckpointer checkpointer) {
+    OwnedTask owned = checkpointer.getOwnedTask();
+    if (checkpointer.canStart()) {
+      owned.lock(
+          () ->
+              owned
+                  .getTask()
+                  .runBetweenBlocks(
+                      () -> {
+                        captureTask(checkpointer);
+                        stopAwaitingTask(checkpointer);
+                      }));
+    } else {
+      stopAwaitingTask(checkpointer);
+    }
+  }
+
+  private void stopAwaitingTask(TaskCheckpointer checkpointer) {
+    awaitedTasks.remove(checkpointer);
+    closeRoundIfCaptured();
+  }
+
+  private void closeRoundIfCaptured() {
+    if (openRound != null && awaitedTasks.isEmpty()) {
+      closedRounds.add(openRound);
+      openRound = null;
+      closedRounds.getLast().endCaptures();
+    }
   }
 }

@@ -4,7 +4,6 @@ import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.ObjectStore;
-import dev.ebb.state.engine.WorkingSetPart;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
@@ -20,8 +19,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The tasks' objects, which are named {@code tasks/<task>/<epoch>-<number>.<kind>}. Every operation
- * is retried until it succeeds or the store is closed.
+ * Reads manifests and deletes objects. Those of one task are named {@code
+ * tasks/<task>/<epoch>-<number>.<kind>}. Every operation is retried until it succeeds or the store
+ * is closed.
  */
 public final class CheckpointStore implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointStore.class);
@@ -46,8 +46,8 @@ public final class CheckpointStore implements AutoCloseable {
     isClosed = true;
   }
 
-  static String getManifestName(TaskId task, int epoch, long number) {
-    return getPrefix(task) + epoch + "-" + number + ".manifest";
+  ObjectStore getObjectStore() {
+    return objectStore;
   }
 
   /** Reads a manifest. {@code onFailure} receives the reason of each failed attempt. */
@@ -55,7 +55,10 @@ public final class CheckpointStore implements AutoCloseable {
       @Nullable String name, Consumer<Manifest> callback, Consumer<String> onFailure) {
     runWithRetries(
         "read " + name,
-        () -> name == null ? Manifest.EMPTY : Manifest.decode(objectStore.get(name)),
+        () ->
+            name == null
+                ? Manifest.EMPTY
+                : Manifest.decode(Manifest.readContent(objectStore, name)),
         callback,
         failure ->
             onFailure.accept(
@@ -64,18 +67,10 @@ public final class CheckpointStore implements AutoCloseable {
                     : "cannot read " + name + ": " + failure.getMessage()));
   }
 
-  void writeManifest(String name, Manifest manifest, Runnable callback) {
-    runWithRetries(
-        "write " + name,
-        () -> {
-          objectStore.put(name, manifest.encode());
-          return name;
-        },
-        _ -> callback.run());
-  }
-
   void deleteObjects(List<String> names) {
-    runDeletion("delete " + names, () -> deleteAll(names));
+    if (!names.isEmpty()) {
+      runDeletion("delete " + names, () -> deleteAll(names));
+    }
   }
 
   /**
@@ -88,7 +83,6 @@ public final class CheckpointStore implements AutoCloseable {
     Predicate<String> isGarbage =
         name ->
             !retained.contains(name)
-                && !WorkingSetPart.isPartName(name)
                 && Integer.parseInt(name, prefix.length(), name.indexOf('-', prefix.length()), 10)
                     < epoch;
     runDeletion(

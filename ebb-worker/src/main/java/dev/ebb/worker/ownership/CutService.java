@@ -94,7 +94,7 @@ public final class CutService {
 
   private void lockTasks() {
     participants.values().removeIf(participant -> participant.owned.isClosed());
-    for (TaskCheckpointer checkpointer : table.listCheckpointers()) {
+    for (TaskCheckpointer checkpointer : table.getCheckpoints().listCheckpointers()) {
       Task task = checkpointer.getOwnedTask().getTask();
       if (task.isRunning()) {
         participants.computeIfAbsent(task.getId(), _ -> new Participant(checkpointer));
@@ -112,7 +112,7 @@ public final class CutService {
     participants.values().forEach(Participant::releaseTask);
   }
 
-  private static final class Participant {
+  private final class Participant {
     private final TaskCheckpointer checkpointer;
     private final OwnedTask owned;
     private final Task task;
@@ -169,7 +169,8 @@ public final class CutService {
     private void captureTask() {
       if (phase == Phase.AWAITING_BLOCK_END) {
         phase = Phase.CAPTURED;
-        checkpointer.captureLocked(name -> checkpoint = name);
+        checkpointer.requireManifest(name -> checkpoint = name);
+        table.getCheckpoints().captureTask(checkpointer);
         task.setSuspended(false);
       }
     }

@@ -50,7 +50,7 @@ public final class OwnedTask {
 
   /** Takes note of uploaded runs, so that they are deleted once a checkpoint omits them. */
   public void addUploadedRuns(List<RunFile> runs) {
-    runs.forEach(run -> knownObjects.add(run.name()));
+    knownObjects.addAll(RunFile.listUnbundledNames(runs));
   }
 
   /** Runs {@code action} once no checkpoint or migration is in progress. It must unlock. */

@@ -169,6 +169,7 @@ final class TaskRecovery implements AutoCloseable {
     whenSucceeded(
         worker.stateEngine().open(route.task(), route.epoch(), manifest.runs(), null),
         store -> {
+          store.adoptWorkingSet(manifest.workingSet());
           store.activate();
           var task = new Task(route.task(), worker.taskServices(), store, manifest.snapshot());
           task.getCallGuard().addRecordsToSkip(faults.recordsToSkip());

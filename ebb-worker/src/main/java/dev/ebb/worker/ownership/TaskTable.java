@@ -24,11 +24,12 @@ public final class TaskTable implements AutoCloseable {
   private final Map<TaskId, OwnedTask> tasks = new LinkedHashMap<>();
   private final Map<TaskId, TaskRecovery> recoveries = new LinkedHashMap<>();
   private final Set<TaskId> tasksAwaitingOutcome = new HashSet<>();
-  private final CheckpointScheduler checkpoints = new CheckpointScheduler();
+  private final CheckpointScheduler checkpoints;
   private boolean isClosed;
 
   public TaskTable(WorkerServices worker) {
     this.worker = worker;
+    checkpoints = new CheckpointScheduler(worker, tasks::containsKey);
   }
 
   public @Nullable OwnedTask getOwnedTask(TaskId id) {
@@ -40,8 +41,8 @@ public final class TaskTable implements AutoCloseable {
     return owned == null ? null : owned.getTask();
   }
 
-  List<TaskCheckpointer> listCheckpointers() {
-    return checkpoints.listCheckpointers();
+  CheckpointScheduler getCheckpoints() {
+    return checkpoints;
   }
 
   public List<Task> listTasks() {
@@ -65,9 +66,7 @@ public final class TaskTable implements AutoCloseable {
 
   public void add(OwnedTask owned) {
     tasks.put(owned.getTask().getId(), owned);
-    checkpoints.add(
-        new TaskCheckpointer(
-            owned, worker.taskServices(), worker.control(), worker.checkpointStore()));
+    checkpoints.addTask(owned);
   }
 
   /**

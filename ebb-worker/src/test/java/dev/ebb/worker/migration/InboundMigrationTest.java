@@ -13,6 +13,7 @@ import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.simulation.Machine;
 import dev.ebb.simulation.Simulation;
 import dev.ebb.state.RunFile;
+import dev.ebb.state.StoredState;
 import dev.ebb.state.engine.StateEngine;
 import dev.ebb.worker.ownership.TaskTable;
 import dev.ebb.worker.ownership.WorkerServices;
@@ -70,7 +71,7 @@ class InboundMigrationTest {
             1,
             new Incarnation(new NodeId(2), 0),
             source,
-            List.of(run),
+            new StoredState(List.of(run), List.of()),
             /* isUrgent= */ false));
   }
 

@@ -3,6 +3,7 @@ package dev.ebb.worker.migration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.codec.Bytes;
+import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.state.RunFile;
 import dev.ebb.state.StateExport;
 import java.io.IOException;
@@ -36,6 +37,11 @@ class StateCopyTest {
   private static final class FakeExport implements StateExport {
     long remainingBytes = 64 << 20;
     long maxRemainingBytes = Long.MAX_VALUE;
+
+    @Override
+    public List<ObjectRange> getWorkingSet() {
+      return List.of();
+    }
 
     @Override
     public List<RunFile> getRuns() {

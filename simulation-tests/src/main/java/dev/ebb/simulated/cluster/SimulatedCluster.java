@@ -37,6 +37,7 @@ public final class SimulatedCluster {
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(90);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
+  private final MetadataChecker checker;
   private final Simulation simulation;
   private final ClusterConfig config;
   private final EventLoop loop;
@@ -74,9 +75,13 @@ public final class SimulatedCluster {
               index >= firstWorker));
     }
     nodes.forEach(SimulatedNode::start);
-    var checker = new MetadataChecker(simulation.getObjectStore());
+    checker = new MetadataChecker(simulation.getObjectStore());
     loop.schedulePeriodically(MetadataChecker.PERIOD, () -> checker.verifyState(readMetadata()));
     waitForStatus("the cluster starts", ClusterStatus::isReady);
+  }
+
+  public boolean hasUnusedBundle() {
+    return checker.hasUnusedBundle(readMetadata());
   }
 
   public Simulation getSimulation() {

@@ -61,9 +61,12 @@ public enum MigrationStep {
               && update.routes().stream().anyMatch(route -> route.task().equals(migration.task()));
       case RESUMED -> isMessage(sent, "Resumed", target, source);
       case FIRST_CHECKPOINT ->
-          sent.message() instanceof ControlMessage.Submit(_, Command.CommitCheckpoint commit)
-              && commit.task().equals(migration.task())
-              && commit.owner().node().equals(target.getId());
+          sent.message() instanceof ControlMessage.Submit(_, Command.CommitCheckpoints(var commits))
+              && commits.stream()
+                  .anyMatch(
+                      commit ->
+                          commit.task().equals(migration.task())
+                              && commit.owner().node().equals(target.getId()));
     };
   }
 

@@ -213,7 +213,7 @@ public final class Schedules {
     chooser.changeWorkerCount();
     Triggers.runUntilMessage(
             cluster,
-            sent -> sent.message() instanceof ControlMessage.Submit(_, Command.CommitCheckpoint _))
+            sent -> sent.message() instanceof ControlMessage.Submit(_, Command.CommitCheckpoints _))
         .ifPresent(
             commit -> {
               SimulatedNode owner = Triggers.getNode(cluster, commit.sourceHost());
