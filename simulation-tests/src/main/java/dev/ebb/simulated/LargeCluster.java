@@ -1,6 +1,6 @@
 package dev.ebb.simulated;
 
-import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.cluster.metadata.ShardCounts;
 import dev.ebb.coordinator.ClusterStatus;
 import dev.ebb.coordinator.state.ClusterState;
 import dev.ebb.simulated.cluster.ClusterConfig;
@@ -36,7 +36,7 @@ public final class LargeCluster {
             3,
             false,
             workerCount + CRASHED_WORKER_COUNT,
-            Layout.chooseShardCount(workerCount),
+            ShardCounts.chooseShardCount(workerCount),
             true,
             1 << 20,
             workerCount,

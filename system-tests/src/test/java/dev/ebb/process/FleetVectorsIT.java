@@ -48,7 +48,12 @@ class FleetVectorsIT {
   private final Map<String, List<ConsumerRecord<String, String>>> received = new HashMap<>();
 
   @ParameterizedTest(name = "{0}, default partitioner: {1}")
-  @CsvSource({"--workers=3, true", "--workers=1, false", "--workers=3 --no-chaining, false"})
+  @CsvSource({
+    "--workers=3, true",
+    "--workers=1, false",
+    "--workers=3 --no-chaining, false",
+    "--workers=2 --partitions=3, true"
+  })
   void givesExpectedOutput(
       String arguments, boolean usesDefaultPartitioner, @TempDir Path directory) throws Exception {
     List<String> input = Files.readAllLines(VECTORS.resolve("input.tsv"));

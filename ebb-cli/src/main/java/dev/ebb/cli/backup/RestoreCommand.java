@@ -56,7 +56,7 @@ public final class RestoreCommand implements Callable<Integer> {
     var restore =
         new Restore(backup, storeOptions.openLocation(storeOptions.getLocation()), transfers);
     Deployment deployment = restore.getSource().deployment();
-    if (shardCount == null || shardCount == deployment.chains().getFirst().shardCount()) {
+    if (shardCount == null || shardCount == deployment.layout().getShardCounts().shardCount()) {
       restore.copyTasks();
     } else {
       Path jarDirectory = Files.createTempDirectory(transfers.temporaryDirectory(), "jar");

@@ -5,7 +5,7 @@ import dev.ebb.cluster.control.ControlMessage;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.metadata.ClusterSeed;
 import dev.ebb.cluster.metadata.Deployment;
-import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.cluster.metadata.ShardCounts;
 import dev.ebb.cluster.system.ConfigurationException;
 import dev.ebb.worker.deploy.PipelineSource;
 import java.io.IOException;
@@ -31,6 +31,12 @@ public final class PipelineOptions {
       paramLabel = "N",
       description = "Shards per chain, fixed at the first start. Default: from --max-workers.")
   private @Nullable Integer shardCount;
+
+  @Option(
+      names = "--partitions",
+      paramLabel = "N",
+      description = "Partitions per input topic, fixed at the first start. Default: from --shards.")
+  private @Nullable Integer partitionCount;
 
   /** Returns what a new cluster starts with: a restore in {@code store}, or else this pipeline. */
   public Supplier<ClusterSeed> prepareSeed(ObjectStore store, int maxWorkers) throws IOException {
@@ -82,8 +88,14 @@ public final class PipelineOptions {
     if (shardCount != null && shardCount < 1) {
       throw new ConfigurationException("--shards must be at least 1, but is " + shardCount);
     }
-    int count = shardCount != null ? shardCount : Layout.chooseShardCount(maxWorkers);
-    return code.createDraft(!isChainingDisabled, source -> source.draftFirstVersion(count));
+    int count = shardCount != null ? shardCount : ShardCounts.chooseShardCount(maxWorkers);
+    if (partitionCount != null && (partitionCount < 1 || partitionCount > count)) {
+      throw new ConfigurationException(
+          "--partitions must be from 1 to --shards, " + count + ", but is " + partitionCount);
+    }
+    ShardCounts counts =
+        partitionCount != null ? new ShardCounts(count, partitionCount) : ShardCounts.of(count);
+    return code.createDraft(!isChainingDisabled, source -> source.draftFirstVersion(counts));
   }
 
   private static void checkEqual(String subject, Object stored, Object given) {

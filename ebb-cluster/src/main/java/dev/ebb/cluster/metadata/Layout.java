@@ -3,6 +3,7 @@ package dev.ebb.cluster.metadata;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.cluster.TaskId;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
@@ -22,8 +23,6 @@ public record Layout(
     List<Link> links) {
   /** What precedes version 1. */
   public static final Layout EMPTY = new Layout(0, List.of(), List.of(), List.of());
-
-  private static final int MAX_FINE_SHARD_COUNT = 24;
 
   /** What a stage keeps between two records. */
   public enum Kind {
@@ -101,37 +100,32 @@ public record Layout(
     }
   }
 
-  /**
-   * Returns a source shard count that lets {@code maxWorkers} workers share the load evenly: two
-   * for each, and four in a small cluster. Channels grow with the square of the count, and clients'
-   * batches shrink with it.
-   */
-  public static int chooseShardCount(int maxWorkers) {
-    return Math.clamp(MAX_FINE_SHARD_COUNT, 2 * maxWorkers, 4 * maxWorkers);
+  /** Returns the counts of the first version, which all later ones keep. */
+  public ShardCounts getShardCounts() {
+    return new ShardCounts(Collections.max(listShardCounts()), getShardCount(0));
   }
 
   /**
-   * Returns the shard count of a chain if source chains have {@code sourceShardCount}. The others
-   * get half as many, because the number of channels, and with it the cost of handoffs, is the
-   * product of both counts.
+   * Returns this layout with another {@link ShardCounts#shardCount}.
+   *
+   * @throws IllegalArgumentException if that would change the chains
    */
-  public static int deriveShardCount(int sourceShardCount, boolean isSource) {
-    if (sourceShardCount < 1) {
+  public Layout withShardCount(int shardCount) {
+    ShardCounts counts = getShardCounts();
+    int minShardCount = counts.hasTopicChains() ? counts.partitionCount() + 1 : 1;
+    if (shardCount < minShardCount) {
       throw new IllegalArgumentException(
-          "the shard count must be positive, but is " + sourceShardCount);
+          "the shard count must be at least %d, but is %d".formatted(minShardCount, shardCount));
     }
-    return isSource ? sourceShardCount : Math.ceilDiv(sourceShardCount, 2);
-  }
-
-  /** Returns this layout with {@code sourceShardCount} shards in each source chain. */
-  public Layout withShardCount(int sourceShardCount) {
+    var newCounts =
+        new ShardCounts(shardCount, counts.hasTopicChains() ? counts.partitionCount() : shardCount);
     List<Deployment.ChainDescriptor> resharded =
         chains.stream()
             .map(
                 chain ->
                     new Deployment.ChainDescriptor(
                         chain.stageNames(),
-                        deriveShardCount(sourceShardCount, chain.isSource()),
+                        translateShardCount(chain, newCounts),
                         chain.isSource(),
                         chain.downstreamChains()))
             .toList();
@@ -184,5 +178,24 @@ public record Layout(
         .anyMatch(
             stage ->
                 stage.kind == Kind.COMBINING && link.name.startsWith("stage '" + stage.name + "'"));
+  }
+
+  private int translateShardCount(Deployment.ChainDescriptor chain, ShardCounts newCounts) {
+    if (chain.isSource()) {
+      return newCounts.partitionCount();
+    }
+    if (!newCounts.hasTopicChains()) {
+      return newCounts.getDownstreamShardCount();
+    }
+    boolean hasOnlyTopics =
+        stages.stream()
+            .filter(stage -> chains.get(stage.chain()).equals(chain))
+            .allMatch(stage -> stage.kind().isTopic());
+    if (hasOnlyTopics) {
+      return chain.shardCount();
+    }
+    return chain.shardCount() == getShardCounts().shardCount()
+        ? newCounts.shardCount()
+        : newCounts.getDownstreamShardCount();
   }
 }

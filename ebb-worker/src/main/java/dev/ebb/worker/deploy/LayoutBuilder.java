@@ -14,6 +14,7 @@ import dev.ebb.cluster.metadata.Layout.Link;
 import dev.ebb.cluster.metadata.Layout.StageDescriptor;
 import dev.ebb.cluster.metadata.Layout.StateDescriptor;
 import dev.ebb.cluster.metadata.SchemaHistory;
+import dev.ebb.cluster.metadata.ShardCounts;
 import dev.ebb.worker.schema.SchemaConversion;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -39,17 +40,14 @@ final class LayoutBuilder {
     version = previous.version() + 1;
   }
 
-  /** Gives a new source chain {@code sourceShardCount} shards. */
-  Layout buildLayout(int sourceShardCount) {
+  /** Derives the shard count of each new chain from {@code counts}. */
+  Layout buildLayout(ShardCounts counts) {
     return new Layout(
-        version,
-        describeChains(sourceShardCount),
-        describeStages(),
-        describeLinks(/* samplesKeys= */ true));
+        version, describeChains(counts), describeStages(), describeLinks(/* samplesKeys= */ true));
   }
 
-  List<Deployment.ChainDescriptor> describeChains(int sourceShardCount) {
-    return graph.getChains().stream().map(chain -> describeChain(chain, sourceShardCount)).toList();
+  List<Deployment.ChainDescriptor> describeChains(ShardCounts counts) {
+    return graph.getChains().stream().map(chain -> describeChain(chain, counts)).toList();
   }
 
   /** Runs no key selector, so each link keeps the sample keys that it has in {@code previous}. */
@@ -70,7 +68,7 @@ final class LayoutBuilder {
     return List.copyOf(links);
   }
 
-  private Deployment.ChainDescriptor describeChain(Chain chain, int sourceShardCount) {
+  private Deployment.ChainDescriptor describeChain(Chain chain, ShardCounts counts) {
     List<Integer> downstreamChains =
         graph.listEdgesFrom(chain.index()).stream()
             .map(edge -> graph.getChainIndex(edge.target()))
@@ -82,9 +80,27 @@ final class LayoutBuilder {
         chain.stages().stream().map(Stage::name).toList(),
         chain.index() < previous.chains().size()
             ? previous.getShardCount(chain.index())
-            : Layout.deriveShardCount(sourceShardCount, chain.isSource()),
+            : chooseShardCount(chain, counts),
         chain.isSource(),
         downstreamChains);
+  }
+
+  private int chooseShardCount(Chain chain, ShardCounts counts) {
+    if (chain.isSource()) {
+      return counts.partitionCount();
+    }
+    if (!counts.hasTopicChains()) {
+      return counts.getDownstreamShardCount();
+    }
+    if (chain.stages().getFirst().isTopic()) {
+      return counts.getOutputPartitionCount();
+    }
+    boolean assignsFirstKey =
+        graph.getEdges().stream()
+            .anyMatch(
+                edge ->
+                    edge.assignsFirstKey() && graph.getChainIndex(edge.target()) == chain.index());
+    return assignsFirstKey ? counts.shardCount() : counts.getDownstreamShardCount();
   }
 
   /**

@@ -4,6 +4,7 @@ import dev.ebb.api.Pipeline;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.cluster.metadata.ShardCounts;
 import java.io.IOException;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
@@ -42,16 +43,16 @@ public record PipelineSource(
   }
 
   /** Checks the pipeline by defining it, and describes it as version 1 of a new cluster. */
-  public Draft draftFirstVersion(int shardCount) throws IOException {
-    return createDraft(null, shardCount);
+  public Draft draftFirstVersion(ShardCounts counts) throws IOException {
+    return createDraft(null, counts);
   }
 
   /** Checks the pipeline by defining it, and describes it as the successor of {@code current}. */
   public Draft draftNextVersion(Deployment current) throws IOException {
-    return createDraft(current, current.layout().getShardCount(0));
+    return createDraft(current, current.layout().getShardCounts());
   }
 
-  private Draft createDraft(@Nullable Deployment previous, int shardCount) throws IOException {
+  private Draft createDraft(@Nullable Deployment previous, ShardCounts counts) throws IOException {
     var contents = new ArrayList<byte[]>();
     String jarHash = addContent(contents, Files.readAllBytes(jar));
     String previousHash =
@@ -66,7 +67,7 @@ public record PipelineSource(
                   pipeline.getStages(),
                   isChainingEnabled,
                   previous == null ? Layout.EMPTY : previous.layout(),
-                  shardCount)
+                  counts)
               .layout();
     }
     recording.requireAllRead();

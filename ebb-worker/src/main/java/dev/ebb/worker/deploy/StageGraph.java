@@ -20,7 +20,7 @@ public final class StageGraph {
   private final boolean[] needsWatermarksByStage;
 
   /** A chain that has a stage of {@code known} gets its number there. */
-  StageGraph(List<Stage> stages, boolean isChainingEnabled, Layout known) {
+  StageGraph(List<Stage> stages, boolean isChainingEnabled, boolean hasTopicChains, Layout known) {
     this.stages = stages;
     chainIndexByStage = new int[stages.size()];
     var groups = new ArrayList<List<Stage>>();
@@ -35,7 +35,9 @@ public final class StageGraph {
               ? -1
               : chainIndexByStage[stage.inputs().getFirst().upstreamIndex()];
       boolean mayChain = isChainingEnabled || attachedIndexes.contains(stage.index());
-      if (chainIndex < 0 || !canJoin(stage, groups.get(chainIndex), mayChain)) {
+      if (chainIndex < 0
+          || !canJoin(stage, groups.get(chainIndex), mayChain)
+          || (hasTopicChains && mixesTopicsAndKeys(stage, groups.get(chainIndex)))) {
         chainIndex = groups.size();
         groups.add(new ArrayList<>());
       }
@@ -171,6 +173,11 @@ public final class StageGraph {
       group.forEach(stage -> chainIndexByStage[stage.index()] = number);
     }
     return List.copyOf(numbered);
+  }
+
+  /** Returns whether {@code stage} would add a key to a source chain, or a topic to another. */
+  private static boolean mixesTopicsAndKeys(Stage stage, List<Stage> chain) {
+    return chain.getFirst().isTopic() ? stage.keyType() != null : stage.isTopic();
   }
 
   private boolean canJoin(Stage stage, List<Stage> chain, boolean isChainingEnabled) {

@@ -5,33 +5,43 @@ import dev.ebb.api.Stage;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.cluster.metadata.ShardCounts;
 import java.util.List;
 
 /** One instance of one version of a pipeline: its stages with their code, and its layout. */
 public record Topology(StageGraph graph, Layout layout) {
   /**
-   * Returns the first version of a pipeline, whose source chains have {@code shardCount} shards.
+   * Returns the first version of a pipeline, whose input topics have {@code shardCount} partitions.
    */
   public static Topology createFirst(
       List<Stage> stages, boolean isChainingEnabled, int shardCount) {
-    return createSuccessor(stages, isChainingEnabled, Layout.EMPTY, shardCount);
+    return createSuccessor(
+        stages, isChainingEnabled, Layout.EMPTY, new ShardCounts(shardCount, shardCount));
   }
 
   /**
    * Returns the version after {@code previous}. {@link LayoutComparison} tells whether it may run.
    */
   public static Topology createSuccessor(
-      List<Stage> stages, boolean isChainingEnabled, Layout previous, int shardCount) {
-    var graph = new StageGraph(stages, isChainingEnabled, previous);
-    return new Topology(graph, new LayoutBuilder(graph, previous).buildLayout(shardCount));
+      List<Stage> stages, boolean isChainingEnabled, Layout previous, ShardCounts requested) {
+    // Without keys, the source chains do all the work, and so need all the shards.
+    boolean isStateless =
+        previous.chains().isEmpty() && stages.stream().allMatch(stage -> stage.keyType() == null);
+    ShardCounts counts =
+        isStateless ? new ShardCounts(requested.shardCount(), requested.shardCount()) : requested;
+    var graph = new StageGraph(stages, isChainingEnabled, counts.hasTopicChains(), previous);
+    return new Topology(graph, new LayoutBuilder(graph, previous).buildLayout(counts));
   }
 
   /** Returns an instance of {@code deployment}, whose code has just defined {@code pipeline}. */
   public static Topology of(Pipeline pipeline, Deployment deployment) {
     Layout layout = deployment.layout();
-    var graph = new StageGraph(pipeline.getStages(), deployment.isChainingEnabled(), layout);
+    ShardCounts counts = layout.getShardCounts();
+    var graph =
+        new StageGraph(
+            pipeline.getStages(), deployment.isChainingEnabled(), counts.hasTopicChains(), layout);
     var builder = new LayoutBuilder(graph, layout);
-    if (!builder.describeChains(layout.getShardCount(0)).equals(layout.chains())
+    if (!builder.describeChains(counts).equals(layout.chains())
         || !builder.describeLinks().equals(layout.links())) {
       throw new IllegalStateException(
           "pipeline '"

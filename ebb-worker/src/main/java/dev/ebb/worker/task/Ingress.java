@@ -86,10 +86,14 @@ final class Ingress {
         break;
       }
     }
+    List<Outbox.Mark> marks = null;
     while (!unprocessed.isEmpty()
         && unprocessed.getFirst().endBlockNumber <= inbox.getReleasedEndNumber()) {
       Unprocessed batch = unprocessed.removeFirst();
-      inTransit.add(new InTransit(batch.request, batch.result, outbox.markIngressInTransit()));
+      if (marks == null) {
+        marks = outbox.markIngressInTransit();
+      }
+      inTransit.add(new InTransit(batch.request, batch.result, marks));
     }
     while (!inTransit.isEmpty() && areAcknowledged(inTransit.getFirst().marks)) {
       InTransit batch = inTransit.removeFirst();

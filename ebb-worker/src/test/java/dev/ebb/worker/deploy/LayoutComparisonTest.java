@@ -12,6 +12,7 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.state.ListState;
 import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.cluster.metadata.ShardCounts;
 import dev.ebb.worker.schema.Change;
 import dev.ebb.worker.schema.Change.Severity;
 import java.time.Duration;
@@ -226,7 +227,8 @@ class LayoutComparisonTest {
 
   private void deployPipeline(Pipeline pipeline) {
     Layout previous = layout;
-    layout = Topology.createSuccessor(pipeline.getStages(), true, previous, 4).layout();
+    layout =
+        Topology.createSuccessor(pipeline.getStages(), true, previous, ShardCounts.of(4)).layout();
     changes = LayoutComparison.listChanges(previous, layout);
   }
 

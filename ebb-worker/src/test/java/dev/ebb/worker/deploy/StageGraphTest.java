@@ -11,6 +11,7 @@ import dev.ebb.api.Pipeline;
 import dev.ebb.api.Stream;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.cluster.metadata.ShardCounts;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -52,6 +53,24 @@ class StageGraphTest {
 
     assertThat(layout.chains()).hasSize(4);
     assertThat(layout.getPromptDepth()).isEqualTo(3);
+  }
+
+  @Test
+  void givesTopicsFewPartitionsInALargeCluster() {
+    defineTwoKeys();
+    Layout layout =
+        Topology.createSuccessor(
+                pipeline.getStages(),
+                true,
+                Layout.EMPTY,
+                ShardCounts.of(ShardCounts.chooseShardCount(1000)))
+            .layout();
+    assertThat(layout.chains())
+        .map(chain -> String.join(" ", chain.stageNames()))
+        .containsExactly("in parse", "first second", "third", "out");
+    assertThat(layout.listShardCounts()).containsExactly(250, 2000, 1000, 63);
+    assertThat(layout.withShardCount(600).listShardCounts()).containsExactly(250, 600, 300, 63);
+    assertThatThrownBy(() -> layout.withShardCount(250)).hasMessageContaining("at least 251");
   }
 
   @Test

@@ -11,6 +11,7 @@ import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.cluster.metadata.ShardCounts;
 import dev.ebb.worker.deploy.Topology;
 import dev.ebb.worker.keyed.ShardSelector;
 import dev.ebb.worker.keyed.TaskStates;
@@ -81,7 +82,8 @@ class VersionChangeTest {
   private Topology defineVersion(Consumer<Stream<Message>> definition) {
     var pipeline = new Pipeline();
     definition.accept(pipeline.readFrom("in"));
-    Topology topology = Topology.createSuccessor(pipeline.getStages(), true, layout, 4);
+    Topology topology =
+        Topology.createSuccessor(pipeline.getStages(), true, layout, ShardCounts.of(4));
     layout = topology.layout();
     return topology;
   }

@@ -3,6 +3,7 @@ package dev.ebb.simulated.cluster;
 import dev.ebb.api.Pipeline;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.cluster.metadata.ShardCounts;
 import dev.ebb.worker.deploy.ContentStore;
 import dev.ebb.worker.deploy.LoadedPipeline;
 import dev.ebb.worker.deploy.Topology;
@@ -29,7 +30,7 @@ final class SimulatedJars {
             definition.get().getStages(),
             config.isChainingEnabled(),
             previous == null ? Layout.EMPTY : previous.layout(),
-            config.shardCount());
+            ShardCounts.of(config.shardCount()));
     return new Deployment(
         "test",
         Integer.toString(definitions.size() - 1),

@@ -1,0 +1,55 @@
+package dev.ebb.cluster.metadata;
+
+/**
+ * The two numbers from which every chain's shard count follows. Channels grow with the product of
+ * two chains' counts, and clients' batches shrink with the partition count, so both are kept low.
+ *
+ * @param shardCount of the chains that give records their first key
+ * @param partitionCount of each input topic
+ */
+public record ShardCounts(int shardCount, int partitionCount) {
+  private static final int SMALL_CLUSTER_SHARD_COUNT = 24;
+
+  /** Up to here, a connection from each client to each worker costs less than further handoffs. */
+  private static final int MAX_DIRECT_SHARD_COUNT = 512;
+
+  private static final int SHARDS_PER_INPUT_PARTITION = 8;
+  private static final int INPUT_PARTITIONS_PER_OUTPUT_PARTITION = 4;
+
+  public ShardCounts {
+    if (partitionCount < 1 || partitionCount > shardCount) {
+      throw new IllegalArgumentException(
+          "the partition count must be from 1 to the shard count, %d, but is %d"
+              .formatted(shardCount, partitionCount));
+    }
+  }
+
+  /** Returns two shards for each of {@code maxWorkers}, or up to four in a small cluster. */
+  public static int chooseShardCount(int maxWorkers) {
+    return Math.clamp(SMALL_CLUSTER_SHARD_COUNT, 2 * maxWorkers, 4 * maxWorkers);
+  }
+
+  /** Adds the default partition count to {@code shardCount}. */
+  public static ShardCounts of(int shardCount) {
+    return new ShardCounts(
+        shardCount,
+        shardCount <= MAX_DIRECT_SHARD_COUNT
+            ? shardCount
+            : shardCount / SHARDS_PER_INPUT_PARTITION);
+  }
+
+  /** Returns whether topics are kept out of keyed chains, so that clients reach few workers. */
+  public boolean hasTopicChains() {
+    return partitionCount < shardCount;
+  }
+
+  /** Returns the count of a chain whose inputs have a key already. */
+  public int getDownstreamShardCount() {
+    return Math.ceilDiv(shardCount, 2);
+  }
+
+  /** Returns the count of a chain that has only an output topic. */
+  public int getOutputPartitionCount() {
+    return Math.ceilDiv(partitionCount, INPUT_PARTITIONS_PER_OUTPUT_PARTITION);
+  }
+}
