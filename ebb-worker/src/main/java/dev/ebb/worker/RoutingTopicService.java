@@ -126,7 +126,7 @@ public sealed class RoutingTopicService implements TopicService permits WorkerTo
 
   @Override
   public InputSchedule getInputSchedule() {
-    return loop::execute;
+    return InputSchedule.UNTIMED;
   }
 
   @Override

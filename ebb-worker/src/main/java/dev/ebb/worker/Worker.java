@@ -104,7 +104,13 @@ public final class Worker implements AutoCloseable {
         loop.schedulePeriodically(IsolationDetector.CHECK_INTERVAL, isolation::checkConnectivity);
     topicService =
         new WorkerTopicService(
-            loop, control, table, isolation, taskServices.metrics(), ticker, taskServices.tracer());
+            loop,
+            control,
+            table,
+            isolation,
+            taskServices.metrics(),
+            ticker.getInputSchedule(),
+            taskServices.tracer());
     reporting = new AlignedTimer(loop, REPORT_INTERVAL, this::publishReport);
     rollout = new Rollout(services, table, topicService::updateTopics);
     rollout.followDeployment();

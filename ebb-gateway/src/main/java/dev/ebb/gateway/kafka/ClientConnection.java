@@ -234,8 +234,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       exchanges.getLast().interrupt();
     }
     var exchange = new PendingExchange(request.header(), request.version(), reservation);
-    if (request.hasResponse()) {
-      pacer.addRequest(request.maxBatchBytes());
+    if (request.content().hasResponse()) {
+      pacer.addRequest(request.content());
       exchanges.add(exchange);
       requestsInFlight++;
     } else {

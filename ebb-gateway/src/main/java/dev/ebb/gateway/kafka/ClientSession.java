@@ -68,7 +68,7 @@ final class ClientSession implements Authenticator {
     if (user == null || ApiRights.isAllowed(request.header().apiKey(), user)) {
       return request;
     }
-    if (!request.hasResponse()) {
+    if (!request.content().hasResponse()) {
       throw new InvalidRequestException("the user may not write, and acks=0 allows no response");
     }
     ApiMessage denial = ApiRights.createDenial(frame);
@@ -76,8 +76,7 @@ final class ClientSession implements Authenticator {
         request.header(),
         request.version(),
         request.heapBytes(),
-        /* hasResponse= */ true,
-        /* maxBatchBytes= */ 0,
+        RequestContent.NO_RECORDS,
         exchange -> exchange.sendResponse(denial));
   }
 

@@ -15,8 +15,12 @@ final class ProducerPacer {
   /** A full batch of the default {@code batch.size} is rarely compressed to less. */
   private static final int MIN_FULL_BATCH_BYTES = 4 << 10;
 
+  /** A late request with fewer records may have waited for the application. */
+  private static final int MIN_QUEUED_RECORD_COUNT = 8;
+
   // Each response is evidence for or against pacing, and one late request must not end it.
   private static final int PROMPT_REQUEST_SCORE = 2;
+  private static final int PACING_SCORE = 4;
   private static final int STREAMING_SCORE = 12;
   private static final int MAX_SCORE = 16;
 
@@ -34,6 +38,7 @@ final class ProducerPacer {
   private boolean combinesPartitions;
   private int largestBatchBytes;
   private boolean wasFull;
+  private boolean isProgressCheckScheduled;
   private int score;
   private boolean isAwaitingRequest;
   private long responseNanos;
@@ -50,27 +55,24 @@ final class ProducerPacer {
     combinesPartitions = name.equals("apache-kafka-java");
   }
 
-  /** Counts a request of any API, with its {@link Request#maxBatchBytes}. */
-  void addRequest(int maxBatchBytes) {
+  /** Counts a request of any API. */
+  void addRequest(RequestContent content) {
     // The client's batch.size is unknown, but no less than its largest batch so far.
-    largestBatchBytes = Math.max(largestBatchBytes, maxBatchBytes);
-    boolean isFull = maxBatchBytes >= Math.max(MIN_FULL_BATCH_BYTES, largestBatchBytes / 2);
-    boolean isPaceable = maxBatchBytes > 0 && !(isFull && wasFull);
+    largestBatchBytes = Math.max(largestBatchBytes, content.maxBatchBytes());
+    boolean isFull =
+        content.maxBatchBytes() >= Math.max(MIN_FULL_BATCH_BYTES, largestBatchBytes / 2);
+    boolean isPaceable = content.recordCount() > 0 && !(isFull && wasFull);
     wasFull = isFull;
     if (isFull) {
       releaseAll(); // The rest of this interval's records need another request.
     }
-    if (isAwaitingRequest) {
-      isAwaitingRequest = false;
-      boolean isPrompt =
-          receivedCount > answeredCount
-              || loop.getNanoTime() - responseNanos <= InputSchedule.REACTION_TIME.toNanos();
-      score =
-          Math.clamp(score + (isPrompt && isPaceable ? PROMPT_REQUEST_SCORE : -1L), 0, MAX_SCORE);
+    if (isAwaitingRequest && isPaceable) {
+      recordReaction(content);
     }
+    isAwaitingRequest = false;
     long requestCount = ++receivedCount;
     windowSize = Math.max(windowSize, receivedCount - answeredCount);
-    if (isPaceable && score > PROMPT_REQUEST_SCORE) {
+    if (isPaceable && score >= PACING_SCORE) {
       schedule.whenInputIsDue(
           () -> {
             dueCount = requestCount;
@@ -96,6 +98,15 @@ final class ProducerPacer {
     releaseResponses(receivedCount);
   }
 
+  private void recordReaction(RequestContent content) {
+    long reactionNanos = loop.getNanoTime() - responseNanos;
+    boolean isPrompt = receivedCount > answeredCount || reactionNanos <= schedule.getLeadNanos();
+    score = Math.clamp(score + (isPrompt ? PROMPT_REQUEST_SCORE : -1L), 0, MAX_SCORE);
+    if (score >= STREAMING_SCORE && content.recordCount() >= MIN_QUEUED_RECORD_COUNT) {
+      schedule.recordReactionTime(reactionNanos);
+    }
+  }
+
   /**
    * A window of two would allow a second request after each tick, so one response is held for a
    * further interval. Larger windows are not narrowed: each step delays acknowledgements as much.
@@ -107,13 +118,18 @@ final class ProducerPacer {
     }
     long requestCount = receivedCount;
     releaseResponses(Math.min(dueCount, requestCount - 1));
-    schedule.whenInputIsDue(
-        () -> {
-          if (receivedCount == requestCount) { // The client may be waiting for the held response.
-            score = Math.min(score, STREAMING_SCORE / 3);
-            releaseAll();
-          }
-        });
+    if (!isProgressCheckScheduled) {
+      isProgressCheckScheduled = true;
+      schedule.whenInputIsDue(() -> checkProgress(requestCount));
+    }
+  }
+
+  private void checkProgress(long previousRequestCount) {
+    isProgressCheckScheduled = false;
+    if (receivedCount == previousRequestCount) { // The client may be waiting for the held response.
+      score = Math.min(score, PACING_SCORE);
+    }
+    releaseDueResponses();
   }
 
   private void releaseResponses(long count) {

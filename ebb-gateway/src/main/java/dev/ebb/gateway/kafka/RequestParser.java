@@ -45,8 +45,6 @@ import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
-import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
-import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
@@ -138,22 +136,10 @@ final class RequestParser {
     }
     if (header.apiKey() == ApiKeys.API_VERSIONS) {
       return new Request(
-          header, (short) 0, 0, /* hasResponse= */ true, 0, apiVersions::handleUnsupportedVersion);
+          header, (short) 0, 0, RequestContent.NO_RECORDS, apiVersions::handleUnsupportedVersion);
     }
     throw new InvalidRequestException(
         "version " + version + " of API " + header.apiKey().name + " is not supported");
-  }
-
-  private static int getMaxBatchBytes(ProduceRequestData request) {
-    int maxBytes = 0;
-    for (TopicProduceData topic : request.topicData()) {
-      for (PartitionProduceData partition : topic.partitionData()) {
-        if (partition.records() != null) {
-          maxBytes = Math.max(maxBytes, partition.records().sizeInBytes());
-        }
-      }
-    }
-    return maxBytes;
   }
 
   private void addGroupApis(MembershipHandler membership, OffsetHandler offsets) {
@@ -197,13 +183,15 @@ final class RequestParser {
     Request parseBody(RequestHeader header, RequestReader reader) {
       try {
         T body = parser.apply(reader, header.apiVersion());
-        boolean hasResponse = !(body instanceof ProduceRequestData produce && produce.acks() == 0);
+        RequestContent content =
+            body instanceof ProduceRequestData produce
+                ? RequestContent.of(produce)
+                : RequestContent.NO_RECORDS;
         return new Request(
             header,
             header.apiVersion(),
             reader.estimateHeapBytes(),
-            hasResponse,
-            body instanceof ProduceRequestData produce ? getMaxBatchBytes(produce) : 0,
+            content,
             exchange -> handler.accept(body, exchange));
       } catch (RuntimeException e) { // The generated parsers throw no more specific type.
         throw new InvalidRequestException("the request body is malformed: " + e, e);

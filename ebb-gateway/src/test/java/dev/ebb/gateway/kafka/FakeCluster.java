@@ -243,7 +243,7 @@ public final class FakeCluster implements AfterEachCallback {
 
     @Override
     public InputSchedule getInputSchedule() {
-      return action -> loop.schedule(Duration.ofMillis(5), action);
+      return InputSchedule.UNTIMED;
     }
 
     @Override

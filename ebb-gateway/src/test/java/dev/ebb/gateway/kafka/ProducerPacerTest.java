@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.simulation.Simulation;
 import dev.ebb.worker.topic.InputSchedule;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -11,10 +12,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ProducerPacerTest {
+  private static final Duration LEAD_TIME = Duration.ofMillis(8);
+
   private final Simulation simulation = new Simulation(0);
   private final List<Runnable> inputActions = new ArrayList<>();
   private final ProducerPacer pacer =
-      new ProducerPacer(simulation.addMachine("worker").getLoop(), inputActions::add, () -> {});
+      new ProducerPacer(simulation.addMachine("worker").getLoop(), new ManualSchedule(), () -> {});
 
   @ParameterizedTest
   @CsvSource({
@@ -33,11 +36,24 @@ class ProducerPacerTest {
   }
 
   @Test
+  void promptsForTheNextTickAfterARequestHasMissedOne() {
+    pacer.setSoftwareName("apache-kafka-java");
+    streamRequests(2);
+    runInputActions();
+    assertThat(takeResponses()).isEqualTo(1);
+
+    List<Runnable> actionsAtTick = List.copyOf(inputActions);
+    sendRequests(1);
+    actionsAtTick.forEach(Runnable::run);
+    assertThat(takeResponses()).isEqualTo(1);
+  }
+
+  @Test
   void holdsNothingWhileBatchesAreFull() {
     streamRequests(4);
-    pacer.addRequest(/* maxBatchBytes= */ 16_000);
+    pacer.addRequest(new RequestContent(true, 1, 16_000));
     assertThat(takeResponses()).isEqualTo(4);
-    pacer.addRequest(/* maxBatchBytes= */ 15_000);
+    pacer.addRequest(new RequestContent(true, 1, 15_000));
     assertThat(takeResponses()).isEqualTo(2);
   }
 
@@ -55,7 +71,7 @@ class ProducerPacerTest {
     for (int index = 0; index < 20; index++) {
       sendRequests(2);
       assertThat(takeResponses()).isEqualTo(2);
-      simulation.runFor(InputSchedule.REACTION_TIME.multipliedBy(2));
+      simulation.runFor(LEAD_TIME.multipliedBy(2));
     }
   }
 
@@ -70,7 +86,7 @@ class ProducerPacerTest {
 
   private void sendRequests(int count) {
     for (int index = 0; index < count; index++) {
-      pacer.addRequest(/* maxBatchBytes= */ 100);
+      pacer.addRequest(new RequestContent(true, 1, 100));
     }
   }
 
@@ -86,5 +102,20 @@ class ProducerPacerTest {
     List<Runnable> actions = List.copyOf(inputActions);
     inputActions.clear();
     actions.forEach(Runnable::run);
+  }
+
+  private final class ManualSchedule implements InputSchedule {
+    @Override
+    public long getLeadNanos() {
+      return LEAD_TIME.toNanos();
+    }
+
+    @Override
+    public void recordReactionTime(long reactionNanos) {}
+
+    @Override
+    public void whenInputIsDue(Runnable action) {
+      inputActions.add(action);
+    }
   }
 }

@@ -1,13 +1,30 @@
 package dev.ebb.worker.topic;
 
-import java.time.Duration;
-
 /** Tells a gateway when producers should send, so that their records just make a tick. */
-@FunctionalInterface
 public interface InputSchedule {
-  /** The time that a producer has from a response until its next request must have arrived. */
-  Duration REACTION_TIME = Duration.ofMillis(8);
+  /** For a node without ticks, where input is always due. */
+  InputSchedule UNTIMED =
+      new InputSchedule() {
+        @Override
+        public long getLeadNanos() {
+          return 0;
+        }
 
-  /** Runs {@code action} after the next tick, when producers should send for the one after it. */
+        @Override
+        public void recordReactionTime(long reactionNanos) {}
+
+        @Override
+        public void whenInputIsDue(Runnable action) {
+          action.run();
+        }
+      };
+
+  /** Returns how long before a tick producers are prompted to send. */
+  long getLeadNanos();
+
+  /** Reports how long a producer with queued records took to send them when it was prompted. */
+  void recordReactionTime(long reactionNanos);
+
+  /** Runs {@code action} after the next tick, {@link #getLeadNanos} before the one after it. */
   void whenInputIsDue(Runnable action);
 }
