@@ -14,6 +14,7 @@ import dev.ebb.worker.input.ProducerTable;
 import dev.ebb.worker.keyed.EntryResharder;
 import dev.ebb.worker.keyed.TaskState;
 import dev.ebb.worker.operator.EventTimeTables;
+import dev.ebb.worker.operator.ReplicatedTables;
 import dev.ebb.worker.output.OutputPartition;
 import dev.ebb.worker.ownership.Manifest;
 import java.io.IOException;
@@ -97,6 +98,8 @@ final class ChainResharder {
                 eventTimeValues
                     .computeIfAbsent(tableName, _ -> new HashMap<>())
                     .put(old.id().shard(), value.toByteArray());
+              } else if (ReplicatedTables.containsTable(tableName)) {
+                spillToAllShards(tableName, key, value);
               } else if (keyed != null) {
                 keyed.moveEntry(key, value);
               } else if (droppedTables.add(tableName)) {
@@ -106,6 +109,18 @@ final class ChainResharder {
               }
             });
     old.store().releaseIndexes();
+  }
+
+  private void spillToAllShards(String tableName, Bytes oldKey, Bytes value) {
+    var decoder = new Decoder(oldKey);
+    decoder.readVarLong();
+    Bytes suffix = decoder.readRaw(decoder.getRemaining());
+    var key = new Encoder();
+    key.writeVarLong(tableNames.indexOf(tableName));
+    key.writeRaw(suffix.array(), suffix.offset(), suffix.length());
+    for (int shard = 0; shard < shardCount; shard++) {
+      spill.addEntry(shard, key.asBytes(), value);
+    }
   }
 
   private void spillEventTime(int shard) {

@@ -15,6 +15,7 @@ import dev.ebb.cli.config.ConfigFile;
 import dev.ebb.cli.connect.ConnectCommand;
 import dev.ebb.cli.connect.SourcesCommand;
 import dev.ebb.cli.credentials.CredentialsCommand;
+import dev.ebb.cli.deadletter.DeadLettersCommand;
 import dev.ebb.cli.local.LocalCommand;
 import dev.ebb.cli.node.JvmThreadPriority;
 import dev.ebb.cli.node.NodeCommand;
@@ -57,6 +58,7 @@ public final class Main {
           SourcesCommand.class,
           TopicsCommand.class,
           StateCommand.class,
+          DeadLettersCommand.class,
           PlanCommand.class,
           ScaleCommand.class,
           DrainCommand.class,

@@ -13,6 +13,7 @@ import dev.ebb.worker.deploy.Edge;
 import dev.ebb.worker.deploy.RecordingParameters;
 import dev.ebb.worker.deploy.Topology;
 import dev.ebb.worker.keyed.ShardSelector;
+import dev.ebb.worker.topic.ReplayHeader;
 import dev.ebb.worker.topic.SourceReport;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
@@ -255,6 +257,7 @@ public final class TestDriver implements AutoCloseable {
 
   private static String formatHeaders(Message message) {
     return message.headers().stream()
+        .filter(header -> !Set.of("stack", ReplayHeader.NAME).contains(header.name()))
         .map(
             header ->
                 header.name()

@@ -36,7 +36,20 @@ public final class ReadRoute {
       @Nullable String key,
       @Nullable String value,
       List<HeaderView> headers,
-      @Nullable Boolean base64) {}
+      @Nullable Boolean base64) {
+    public Message toMessage() {
+      return new Message(
+          parseBytes(key, base64 == null),
+          parseBytes(value, base64 == null),
+          headers.stream()
+              .map(
+                  header ->
+                      new Message.Header(
+                          header.name, parseBytes(header.value, header.base64 == null)))
+              .toList(),
+          timestampMs);
+    }
+  }
 
   /** A header. Its value is in Base64 if it is not UTF-8. */
   public record HeaderView(
@@ -119,6 +132,13 @@ public final class ReadRoute {
 
   private static boolean isUtf8(@Nullable Bytes bytes) {
     return bytes == null || Bytes.encodeUtf8(bytes.decodeUtf8()).equals(bytes);
+  }
+
+  private static @Nullable Bytes parseBytes(@Nullable String text, boolean isText) {
+    if (text == null) {
+      return null;
+    }
+    return isText ? Bytes.encodeUtf8(text) : Bytes.wrap(Base64.getDecoder().decode(text));
   }
 
   private static @Nullable String formatBytes(@Nullable Bytes bytes, boolean isText) {

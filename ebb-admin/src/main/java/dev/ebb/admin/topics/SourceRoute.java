@@ -4,6 +4,7 @@ import dev.ebb.admin.http.QueryParameters;
 import dev.ebb.admin.http.Request;
 import dev.ebb.admin.http.Response;
 import dev.ebb.api.Message;
+import dev.ebb.api.Pipeline;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
@@ -12,13 +13,18 @@ import dev.ebb.api.codec.DecodingException;
 import dev.ebb.gateway.relay.RelayMessage;
 import dev.ebb.gateway.relay.SourceWriter;
 import dev.ebb.gateway.relay.TopicClient;
+import dev.ebb.worker.topic.ReplayBatch;
+import dev.ebb.worker.topic.ReplayHeader;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 
-/** Accepts the records of {@code ebb connect source}, encoded by {@link #BATCH_CODEC}. */
+/**
+ * Accepts the records of {@code ebb connect source}, and the commands that an operator sends to
+ * tasks. {@link #BATCH_CODEC} encodes the records.
+ */
 public final class SourceRoute {
   public static final String CONTENT_TYPE = "application/vnd.ebb.records.v2";
   public static final Codec<List<Message>> BATCH_CODEC = Codecs.ofList(Message.CODEC);
@@ -79,6 +85,29 @@ public final class SourceRoute {
         source.id,
         source.partition);
     return Response.createJson(source);
+  }
+
+  Response replayDeadLetters(Request request) throws IOException {
+    List<Message> deadLetters =
+        decodeBatch(request.readBody(CONTENT_TYPE, SourceWriter.MAX_BATCH_BYTES));
+    if (!deadLetters.stream().allMatch(SourceRoute::isReplayable)) {
+      throw TopicRoutes.createInvalid(
+          "a dead letter has no valid header '" + ReplayHeader.NAME + "'");
+    }
+    RelayMessage.Topic topic = client.getTopic(Pipeline.DEAD_LETTER_TOPIC);
+    long partition =
+        new QueryParameters(request, Set.of("partition"))
+            .getNumber("partition", topic.partitions().size() - 1L);
+    SourceWriter.appendCommand(client, topic, (int) partition, new ReplayBatch(deadLetters));
+    return Response.createJson(Map.of("records", deadLetters.size()));
+  }
+
+  private static boolean isReplayable(Message deadLetter) {
+    try {
+      return ReplayHeader.find(deadLetter).isPresent();
+    } catch (DecodingException _) {
+      return false;
+    }
   }
 
   private static List<Message> decodeBatch(byte[] body) {

@@ -61,6 +61,7 @@ public final class TopicRoutes {
         createRoute("POST", "/topics/*", Right.PRODUCE, ingress::writeLines),
         createRoute("POST", "/sources/*", Right.PRODUCE, sources::appendRecords),
         createRoute("POST", "/retired-sources/*", Right.ADMINISTER, sources::retireSource),
+        createRoute("POST", "/replays", Right.ADMINISTER, sources::replayDeadLetters),
         createRoute("POST", "/reads/*", Right.CONSUME, reads::readRecords),
         createRoute("GET", "/topics", Right.MONITOR, _ -> topics.listTopics()),
         createRoute("POST", "/topic-settings/*", Right.ADMINISTER, topics::configureTopic),

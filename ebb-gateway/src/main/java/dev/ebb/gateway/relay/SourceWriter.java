@@ -8,10 +8,12 @@ import dev.ebb.gateway.relay.RelayMessage.Body;
 import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;
 import dev.ebb.worker.topic.SourceBatch;
+import dev.ebb.worker.topic.SourcePayload;
 import dev.ebb.worker.topic.SourceReport;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Copies an outside log, such as a Kafka partition, into one input partition. The task stores the
@@ -94,15 +96,27 @@ public final class SourceWriter {
    */
   public static void retireSource(
       TopicClient client, RelayMessage.Topic topic, long sourceId, int upstreamPartition) {
-    var operator = new SourceWriter(client, topic, OPERATOR_SOURCE_NAME, "", upstreamPartition);
+    appendCommand(
+        client,
+        topic,
+        upstreamPartition,
+        new SourceBatch(SourceReport.createRetirement(sourceId), Bytes.EMPTY));
+  }
+
+  /** Logs an operator's {@code command} in the task of a partition. A retry may log it again. */
+  public static void appendCommand(
+      TopicClient client, RelayMessage.Topic topic, int partition, SourcePayload command) {
+    var operator = new SourceWriter(client, topic, OPERATOR_SOURCE_NAME, "", partition);
     long offset = Math.max(0, operator.readOffset());
-    var retirement = new SourceBatch(SourceReport.createRetirement(sourceId), Bytes.EMPTY);
-    if (operator.appendBatch(offset, offset + 1, 0, retirement) == offset) {
-      throw new RelayException(Kind.UNAVAILABLE, "the source is not retired: repeat the request");
+    // A random offset tells this command from a concurrent one.
+    long commandId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+    if (operator.appendBatch(offset, commandId, 0, command) != commandId) {
+      throw new RelayException(Kind.UNAVAILABLE, "another command came first: repeat the request");
     }
   }
 
-  private long appendBatch(long startOffset, long endOffset, int recordCount, SourceBatch content) {
+  private long appendBatch(
+      long startOffset, long endOffset, int recordCount, SourcePayload content) {
     ProduceResult.Position position = readPosition();
     if (position.lastFingerprint() != startOffset) {
       return position.lastFingerprint();

@@ -1,5 +1,6 @@
 package dev.ebb.gateway.relay;
 
+import dev.ebb.api.Pipeline;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.catalog.CatalogChange;
@@ -112,7 +113,8 @@ public final class TopicServer implements Receiver<RelayMessage> {
   }
 
   private void produce(RelayMessage.Produce request, Consumer<Body> respond) {
-    TopicDescriptor topic = findTopic(request.topic(), request.partition(), true);
+    boolean isReplay = request.topic().equals(Pipeline.DEAD_LETTER_TOPIC);
+    TopicDescriptor topic = findTopic(request.topic(), request.partition(), !isReplay);
     int sizeBytes = request.batch().payload().length();
     if (topic == null) {
       respond.accept(new RelayMessage.Invalid("the pipeline has no such input partition"));

@@ -16,7 +16,7 @@ public record Edge(int id, Stage upstream, Stage.Input input, Stage target, int 
   }
 
   /** Returns a name that distinguishes this edge from the other inputs of its target. */
-  String getOutputName() {
+  public String getOutputName() {
     OutputTag<?> tag = input.tag();
     long earlierUseCount =
         target.inputs().stream()

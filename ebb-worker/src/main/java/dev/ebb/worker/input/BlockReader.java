@@ -8,7 +8,9 @@ import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.operator.ChainExecutor;
 import dev.ebb.worker.topic.BatchDecoder;
+import dev.ebb.worker.topic.ReplayBatch;
 import dev.ebb.worker.topic.SourceBatch;
+import dev.ebb.worker.topic.SourcePayload;
 import dev.ebb.worker.topic.SourceReport;
 import java.util.Collections;
 import java.util.Iterator;
@@ -80,7 +82,7 @@ public final class BlockReader {
         if (input instanceof Input.BatchEnd) {
           break;
         }
-        openInput(input, executor);
+        count += openInput(input, executor);
       } else {
         isAtEnd = true;
         break;
@@ -100,26 +102,32 @@ public final class BlockReader {
     return count;
   }
 
-  private void openInput(Input input, ChainExecutor executor) {
+  /** Returns the number of records that it has offered at once. */
+  private int openInput(Input input, ChainExecutor executor) {
     Bytes payload = input.payload();
     if (input instanceof Input.Slice slice) {
       sliceVersion = slice.version();
       handoffs.reset(payload.array(), payload.offset(), payload.length());
-      return;
+      return 0;
     }
-    SourceBatch batch =
-        input instanceof Input.Produced produced ? SourceBatch.decode(produced.batch()) : null;
-    if (batch != null) {
+    SourcePayload content =
+        input instanceof Input.Produced produced ? SourcePayload.decode(produced.batch()) : null;
+    if (content instanceof ReplayBatch replay) {
+      executor.offerDeadLetters(replay.deadLetters());
+      return replay.deadLetters().size();
+    }
+    if (content instanceof SourceBatch batch) {
       sourceReport = batch.report();
       payload = batch.records();
     }
     if (payload.length() == 0) {
-      return;
+      return 0;
     }
     try {
       messages = batchDecoder.decodeBatch(payload).iterator();
     } catch (DecodingException e) {
       executor.rejectBatch(payload, e);
     }
+    return 0;
   }
 }

@@ -4,7 +4,6 @@ import dev.ebb.api.KeyType;
 import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.Stage;
-import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.LegacyReplay;
 import dev.ebb.cluster.TaskId;
@@ -50,6 +49,7 @@ final class ChainContext {
   @Nullable BiConsumer<Edge, Object> keyObserver;
 
   CallGuard guard = new CallGuard(Runnable::run);
+  final DeadLetters deadLetters = new DeadLetters(this);
   final ShardSelector shardSelector = new ShardSelector();
   long blockNumber;
   long timeMs;
@@ -162,41 +162,14 @@ final class ChainContext {
     output.appendMessage(sink.name(), timestampMs, scratch);
   }
 
-  /** Writes {@code original} to the dead-letter topic. An exception's text may vary in a replay. */
-  void sendDeadLetter(Stage stage, Message original, Throwable cause, CRC32C checksum) {
-    if (!isSpeculative) {
-      checksum.update(stage.index());
-      appendDeadLetter(stage.name(), original, cause);
-    }
-  }
-
-  /** Writes a record that failed in {@code stage} to the dead-letter topic, in its codec's form. */
-  void sendDeadLetter(
-      Stage stage,
-      @Nullable Object key,
-      Object record,
-      Codec<Object> codec,
-      Throwable cause,
-      CRC32C checksum) {
-    sendDeadLetter(stage, new Call(stage.name(), key, record, codec).toMessage(), cause, checksum);
-  }
-
-  /** Writes a record whose stage or link this version lacks to the dead-letter topic. */
-  void rejectOrphanedRecord(String removedName, Message original) {
-    appendDeadLetter(
-        removedName,
-        original,
-        new IllegalStateException(
-            "version " + topology.getVersion() + " has no stage that reads this record"));
-  }
-
-  private void appendDeadLetter(String stageName, Message original, Throwable cause) {
-    long timestampMs =
-        encodeMessage(
-            original.withHeader("stage", stageName).withHeader("error", cause.toString()),
-            null,
-            null);
+  void appendDeadLetter(Message deadLetter) {
+    long timestampMs = encodeMessage(deadLetter, null, null);
     output.appendMessage(Pipeline.DEAD_LETTER_TOPIC, timestampMs, scratch);
+  }
+
+  boolean ownsKey(KeyType<Object> keyType, Object key) {
+    return shardSelector.selectShard(keyType, key, topology.getShardCount(task.chain()))
+        == task.shard();
   }
 
   private long encodeMessage(

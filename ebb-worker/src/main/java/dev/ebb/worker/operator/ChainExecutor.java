@@ -12,6 +12,7 @@ import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.worker.deploy.Edge;
 import dev.ebb.worker.deploy.Topology;
 import dev.ebb.worker.keyed.TaskState;
+import dev.ebb.worker.topic.ReplayHeader;
 import dev.ebb.worker.topic.SourceReport;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -41,6 +42,7 @@ public final class ChainExecutor {
   private final Map<Integer, Operator> operatorsByStage = new HashMap<>();
   private final @Nullable HandoffReader[] readersByLink;
   private final List<Router> routers = new ArrayList<>();
+  private final DeadLetterReplayer replayer;
   private final boolean isSource;
   private final @Nullable ParsePrefix prefix;
   private final Decoder decoder = new Decoder(Bytes.EMPTY);
@@ -96,6 +98,7 @@ public final class ChainExecutor {
     }
     isSource = topology.getChain(chain.task).isSource();
     prefix = isSource ? ParsePrefix.find(operators, topology.graph().getEdges()) : null;
+    replayer = new DeadLetterReplayer(chain, operatorsByStage, routers);
     unrestoredBuffers = combineBuffers;
   }
 
@@ -131,6 +134,7 @@ public final class ChainExecutor {
   /** Starts a block. A {@link #drain} must precede its first input, so that time passes first. */
   public void beginBlock(long blockNumber, long timeMs) {
     chain.blockNumber = blockNumber;
+    chain.deadLetters.beginBlock();
     chain.timeMs = timeMs;
     chain.timerClockMs = timeMs;
     for (Operator operator : operators) {
@@ -153,10 +157,18 @@ public final class ChainExecutor {
     }
   }
 
+  /** Offers dead letters of this task that have a {@link ReplayHeader}. */
+  public void offerDeadLetters(List<Message> deadLetters) {
+    replayer.offerDeadLetters(deadLetters);
+    if (prefix != null) {
+      prefix.discardRecording();
+    }
+  }
+
   /** Offers a record of the input topic of a source chain. */
   public void offerMessage(Message message) {
     if (!isSource) {
-      chain.rejectOrphanedRecord(REMOVED_SOURCE_NAME, message);
+      chain.deadLetters.addOrphanedRecord(REMOVED_SOURCE_NAME, message);
       return;
     }
     operators[0].addMessage(message);
@@ -180,7 +192,7 @@ public final class ChainExecutor {
     HandoffReader reader = readersByLink[linkIndex];
     if (reader == null) {
       if (!HandoffHeader.isWatermark(header)) {
-        chain.rejectOrphanedRecord(
+        chain.deadLetters.addOrphanedRecord(
             chain.topology.layout().links().get(linkIndex).name(), new Message(null, encoded));
       }
       return;
@@ -205,7 +217,7 @@ public final class ChainExecutor {
     if (isSource) {
       operators[0].rejectInput(payload, cause);
     } else {
-      chain.rejectOrphanedRecord(REMOVED_SOURCE_NAME, new Message(null, payload));
+      chain.deadLetters.addOrphanedRecord(REMOVED_SOURCE_NAME, new Message(null, payload));
     }
   }
 
@@ -223,6 +235,7 @@ public final class ChainExecutor {
     unrestoredBuffers.forEach(this::restoreBuffer);
     unrestoredBuffers = List.of();
     chain.storeSourceReport();
+    replayer.replayPending();
 
     while (true) {
       for (Operator operator : operators) {
@@ -358,7 +371,8 @@ public final class ChainExecutor {
     buffer
         .records()
         .forEach(
-            record -> chain.rejectOrphanedRecord(buffer.stageName(), new Message(null, record)));
+            record ->
+                chain.deadLetters.addOrphanedRecord(buffer.stageName(), new Message(null, record)));
   }
 
   private static Operator createOperator(ChainContext chain, Stage stage) {

@@ -110,9 +110,7 @@ final class HandoffReader implements CallSite {
   }
 
   private void requireOwnKey(Object key) {
-    int shardCount = chain.topology.getShardCount(chain.task.chain());
-    if (chain.shardSelector.selectShard(Objects.requireNonNull(keyType), key, shardCount)
-        != chain.task.shard()) {
+    if (!chain.ownsKey(Objects.requireNonNull(keyType), key)) {
       throw new IllegalStateException(
           "version " + version + " selects the key " + key + ", which differs from the sender's");
     }

@@ -207,7 +207,7 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
       var failed =
           new Message(Bytes.encodeUtf8(getKey().toString()), null)
               .withHeader("timer", Long.toString(timeMs));
-      chain.sendDeadLetter(stage, failed, e, checksum);
+      chain.deadLetters.addMessage(stage, failed, e, checksum);
     }
   }
 }

@@ -6,7 +6,6 @@ import dev.ebb.api.Message;
 import dev.ebb.api.OutputTag;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
-import dev.ebb.api.codec.Codec;
 import dev.ebb.cluster.control.Counters;
 import dev.ebb.state.StateUnavailableException;
 import dev.ebb.worker.deploy.Edge;
@@ -214,18 +213,17 @@ abstract class Operator implements Context<Object>, CallSite {
     return failureCount;
   }
 
-  final void rejectInput(
-      @Nullable Object key, Object record, Codec<Object> codec, Throwable cause) {
+  final void rejectInput(Edge edge, @Nullable Object key, Object record, Throwable cause) {
     failureCount++;
     if (cause instanceof LateRecordException) {
       incrementCounter(LateRecordException.COUNTER_NAME, 1);
     }
-    chain.sendDeadLetter(stage, key, record, codec, cause, checksum);
+    chain.deadLetters.addRecord(edge, key, record, cause, checksum);
   }
 
   final void rejectInput(Bytes undecodable, Throwable cause) {
     failureCount++;
-    chain.sendDeadLetter(stage, new Message(null, undecodable), cause, checksum);
+    chain.deadLetters.addMessage(stage, new Message(null, undecodable), cause, checksum);
   }
 
   final void routeOutputs() {
@@ -301,8 +299,11 @@ abstract class Operator implements Context<Object>, CallSite {
       }
     } catch (Exception | AssertionError e) {
       abortCall();
-      Codec<Object> codec = chain.getEdge(batch.getEdgeId(index)).input().codec();
-      rejectInput(chain.findKey(keyIndex), batch.getRecord(index), codec, e);
+      rejectInput(
+          chain.getEdge(batch.getEdgeId(index)),
+          chain.findKey(keyIndex),
+          batch.getRecord(index),
+          e);
     } catch (StackOverflowError e) {
       chain.handleOverflow(this, e, () -> call(batch, index));
     } catch (OutOfMemoryError e) {

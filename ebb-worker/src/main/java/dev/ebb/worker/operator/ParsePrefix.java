@@ -54,6 +54,10 @@ public final class ParsePrefix {
     return countFailures() == failureCountAtStart ? batches : null;
   }
 
+  void discardRecording() {
+    recordedBatches = null;
+  }
+
   /** Makes a recording include the next batch even if that has no outputs. */
   void recordNextBatch() {
     last.routeAtNextDrain();

@@ -39,6 +39,10 @@ final class Router implements CallSite {
     shardCount = chain.topology.getShardCount(targetChain);
   }
 
+  Edge getEdge() {
+    return edge;
+  }
+
   Codec<Object> getCodec() {
     return codec;
   }
@@ -89,7 +93,8 @@ final class Router implements CallSite {
       chain.checkCall(this);
       routeRecord(record, keyIndex);
     } catch (Exception | AssertionError e) {
-      chain.sendDeadLetter(edge.target(), null, record, codec, e, checksum);
+      chain.deadLetters.addRecord(
+          edge, keySelector == null ? chain.findKey(keyIndex) : null, record, e, checksum);
     } catch (StackOverflowError e) {
       chain.handleOverflow(this, e, () -> tryRouteRecord(record, keyIndex));
     }

@@ -37,7 +37,7 @@ public final class Schemas {
   }
 
   /** Returns what {@code schema} refers to within {@code root}, or itself if it is no reference. */
-  static Schema resolveReference(Schema schema, Schema root) {
+  public static Schema resolveReference(Schema schema, Schema root) {
     return schema instanceof Reference(String typeName)
         ? listParts(root)
             .filter(

@@ -10,7 +10,7 @@ import dev.ebb.worker.input.ProducerTable;
 import dev.ebb.worker.output.Outbox;
 import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;
-import dev.ebb.worker.topic.SourceBatch;
+import dev.ebb.worker.topic.SourcePayload;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -157,7 +157,7 @@ final class Ingress {
 
   private void measureBatch(Input.Produced input) {
     ProducerBatch batch = input.batch();
-    SourceBatch source = SourceBatch.decode(batch);
+    SourcePayload source = SourcePayload.decode(batch);
     Bytes records = source == null ? batch.payload() : source.records();
     if (records.length() > 0) {
       admittedRecords += batch.recordCount();

@@ -64,7 +64,8 @@ class ChainExecutorTest {
               assertThat(Codecs.STRING.decode(new Decoder(letter.value()))).isEqualTo("x");
               assertThat(letter.headers())
                   .extracting(header -> header.name() + "=" + header.value().decodeUtf8())
-                  .containsExactly("stage=count", "error=java.lang.IllegalStateException: no x");
+                  .hasSize(4)
+                  .startsWith("stage=count", "error=java.lang.IllegalStateException: no x");
             });
   }
 

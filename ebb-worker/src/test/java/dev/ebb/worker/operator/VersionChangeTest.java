@@ -126,12 +126,7 @@ class VersionChangeTest {
     public void appendMessage(String topic, long timestampMs, Encoder message) {
       assertThat(topic).isEqualTo(Pipeline.DEAD_LETTER_TOPIC);
       errors.add(
-          Message.CODEC
-              .fromByteArray(message.toByteArray())
-              .headers()
-              .getLast()
-              .value()
-              .decodeUtf8());
+          Message.CODEC.fromByteArray(message.toByteArray()).headers().get(1).value().decodeUtf8());
     }
   }
 }

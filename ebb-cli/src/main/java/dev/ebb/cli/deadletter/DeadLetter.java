@@ -1,0 +1,64 @@
+package dev.ebb.cli.deadletter;
+
+import dev.ebb.api.Message;
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.Schema;
+import dev.ebb.worker.schema.Schemas;
+import dev.ebb.worker.topic.ReplayHeader;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A record of the dead-letter topic. */
+record DeadLetter(int partition, long offset, Message message) {
+  /** What {@code ebb dead-letters} prints. */
+  record View(
+      String id,
+      String time,
+      String stage,
+      @Nullable Object key,
+      @Nullable Object record,
+      String error,
+      List<String> stack,
+      boolean replayable) {}
+
+  String getId() {
+    return partition + ":" + offset;
+  }
+
+  boolean isReplayable() {
+    return ReplayHeader.find(message).isPresent();
+  }
+
+  /**
+   * Returns the last header {@code name}, since the record's own come first, or an empty string.
+   */
+  String getHeader(String name) {
+    return message.headers().reversed().stream()
+        .filter(header -> header.name().equals(name))
+        .findFirst()
+        .map(Message.Header::value)
+        .map(Bytes::decodeUtf8)
+        .orElse("");
+  }
+
+  View createView() {
+    return new View(
+        getId(),
+        Instant.ofEpochMilli(message.timestampMs()).toString(),
+        getHeader("stage"),
+        message.key() == null ? null : JsonRenderer.renderBytes(message.key()),
+        message.value() == null ? null : renderRecord(message.value()),
+        getHeader("error"),
+        getHeader("stack").lines().toList(),
+        isReplayable());
+  }
+
+  private @Nullable Object renderRecord(Bytes value) {
+    Schema schema = ReplayHeader.find(message).map(ReplayHeader::schema).orElse(null);
+    return schema == null || Schemas.listParts(schema).anyMatch(Schema.Opaque.class::isInstance)
+        ? JsonRenderer.renderBytes(value)
+        : new JsonRenderer(schema, new Decoder(value)).readValue(schema);
+  }
+}

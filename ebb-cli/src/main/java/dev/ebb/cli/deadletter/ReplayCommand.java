@@ -1,0 +1,68 @@
+package dev.ebb.cli.deadletter;
+
+import dev.ebb.admin.topics.SourceRoute;
+import dev.ebb.api.Message;
+import dev.ebb.cli.client.RetryingClient;
+import dev.ebb.cli.client.UrlOption;
+import dev.ebb.cluster.system.ConfigurationException;
+import dev.ebb.gateway.batch.BatchEncoder;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Queue;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code ebb dead-letters replay}. */
+@Command(
+    name = "replay",
+    description = "Give dead letters back to their stages. Each is replayed at most once.")
+final class ReplayCommand implements Callable<Integer> {
+  private static final int BATCH_BYTES = 128 << 10;
+
+  @Option(names = "--all", description = "Replay the dead letters of all stages.")
+  private boolean isAll;
+
+  @Mixin private DeadLetterFilter filter = new DeadLetterFilter();
+  @Mixin private UrlOption urlOption = new UrlOption();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (filter.isEmpty() && !isAll) {
+      throw new ConfigurationException("choose dead letters by --id, --stage, --error or --all");
+    }
+    try (var client = new RetryingClient(urlOption.createClient())) {
+      // All are read first, or one that fails again would be replayed without end.
+      var chosen = new ArrayList<DeadLetter>();
+      filter.readDeadLetters(client, chosen::add);
+      var remaining = new ArrayDeque<>(chosen.stream().filter(DeadLetter::isReplayable).toList());
+      int replayableCount = remaining.size();
+      while (!remaining.isEmpty()) {
+        sendBatch(client, remaining);
+      }
+      System.out.printf(
+          "%d dead letters are replayed, now or earlier; %d cannot be%n",
+          replayableCount, chosen.size() - replayableCount);
+    }
+    return 0;
+  }
+
+  private static void sendBatch(RetryingClient client, Queue<DeadLetter> remaining)
+      throws IOException, InterruptedException {
+    int partition = remaining.element().partition();
+    var batch = new ArrayList<Message>();
+    for (int sizeBytes = 0;
+        sizeBytes < BATCH_BYTES
+            && !remaining.isEmpty()
+            && remaining.element().partition() == partition; ) {
+      batch.add(remaining.remove().message());
+      sizeBytes += BatchEncoder.estimateSize(batch.getLast());
+    }
+    client.post(
+        "/replays?partition=" + partition,
+        SourceRoute.CONTENT_TYPE,
+        SourceRoute.BATCH_CODEC.toByteArray(batch));
+  }
+}

@@ -1,0 +1,107 @@
+package dev.ebb.worker.operator;
+
+import dev.ebb.api.KeyType;
+import dev.ebb.api.Message;
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.worker.deploy.Edge;
+import dev.ebb.worker.keyed.BatchKeys;
+import dev.ebb.worker.keyed.TaskState;
+import dev.ebb.worker.schema.SchemaConversion;
+import dev.ebb.worker.topic.ReplayHeader;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Gives dead letters back to their stages. It stores their ids, so a second replay has no effect.
+ */
+final class DeadLetterReplayer {
+  static final String TABLE_NAME = "replayed-dead-letters/";
+
+  private final ChainContext chain;
+  private final Map<Integer, Operator> operatorsByStage;
+  private final List<Router> routers;
+  private final ArrayDeque<Message> pending = new ArrayDeque<>();
+
+  DeadLetterReplayer(
+      ChainContext chain, Map<Integer, Operator> operatorsByStage, List<Router> routers) {
+    this.chain = chain;
+    this.operatorsByStage = operatorsByStage;
+    this.routers = routers;
+  }
+
+  void offerDeadLetters(List<Message> deadLetters) {
+    if (!chain.isSpeculative) {
+      pending.addAll(deadLetters);
+    }
+  }
+
+  /** Call it again after a {@link dev.ebb.state.StateUnavailableException}. */
+  void replayPending() {
+    while (!pending.isEmpty()) {
+      Message deadLetter = pending.getFirst();
+      ReplayHeader header = ReplayHeader.find(deadLetter).orElseThrow();
+      if (tryMarkReplayed(header.id())) {
+        try {
+          deliverRecord(deadLetter, header);
+        } catch (Exception | AssertionError e) {
+          chain.deadLetters.addFailedReplay(deadLetter, header, e);
+        }
+      }
+      pending.removeFirst();
+    }
+  }
+
+  private boolean tryMarkReplayed(ReplayHeader.Id id) {
+    TaskState state = chain.state;
+    ReplayHeader.Id.CODEC.encode(id, state.beginKey(state.openTable(TABLE_NAME)));
+    if (state.get(Codecs.BOOLEAN) != null) {
+      return false;
+    }
+    state.put(Codecs.BOOLEAN, true);
+    state.getStore().commit();
+    return true;
+  }
+
+  private void deliverRecord(Message deadLetter, ReplayHeader header) {
+    Edge edge = findEdge(header);
+    Object record =
+        header.schema() == null
+            ? header.removeFailureHeaders(deadLetter)
+            : SchemaConversion.createReader(header.schema(), edge.input().codec())
+                .apply(new Decoder(Objects.requireNonNull(deadLetter.value())));
+    KeyType<Object> keyType = edge.target().keyType();
+    Object key =
+        header.key() == null || keyType == null
+            ? null
+            : keyType.codec().decode(new Decoder(header.key()));
+    Operator target = operatorsByStage.get(edge.target().index());
+    var batch = new RecordBatch(1);
+    batch.add(record, key == null ? BatchKeys.NO_KEY : chain.getKeys().add(key));
+    if (target != null && (keyType == null || (key != null && chain.ownsKey(keyType, key)))) {
+      target.addInputs(batch, edge, /* isLastReader= */ true);
+    } else {
+      routers.stream()
+          .filter(
+              router ->
+                  router.getEdge().id() == edge.id() && chain.topology.graph().crossesTasks(edge))
+          .findAny()
+          .orElseThrow(chain.deadLetters::createOrphanError)
+          .route(batch, /* isLastReader= */ true);
+    }
+  }
+
+  /** A stage that has only one input need not get it from the same stage as before. */
+  private Edge findEdge(ReplayHeader header) {
+    List<Edge> inputs =
+        chain.topology.graph().getEdges().stream()
+            .filter(edge -> edge.target().name().equals(header.stage()))
+            .toList();
+    return inputs.stream()
+        .filter(edge -> inputs.size() == 1 || edge.getOutputName().equals(header.input()))
+        .findAny()
+        .orElseThrow(chain.deadLetters::createOrphanError);
+  }
+}

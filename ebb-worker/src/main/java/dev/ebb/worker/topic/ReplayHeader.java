@@ -1,0 +1,67 @@
+package dev.ebb.worker.topic;
+
+import dev.ebb.api.Message;
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.Schema;
+import dev.ebb.cluster.io.VersionedCodec;
+import java.util.ArrayList;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a dead letter needs to be decoded, and to be replayed by any later version.
+ *
+ * @param input the stage's input on which the record arrived
+ * @param key in the form of the stage's key codec, or null if the record had none yet
+ * @param schema that of the dead letter's value, or null if the record is the message itself
+ * @param headerCount the number of the record's own headers, which come first
+ */
+public record ReplayHeader(
+    Id id,
+    String stage,
+    String input,
+    @Nullable Bytes key,
+    @Nullable Schema schema,
+    int headerCount) {
+  public static final String NAME = "replay";
+
+  private static final Codec<ReplayHeader> CODEC =
+      new VersionedCodec<>("a replay header", 1, Codecs.ofRecord(ReplayHeader.class));
+
+  /** Unique within a chain. Unlike an offset, it is the same after a restore. */
+  public record Id(int shard, long blockNumber, long timeMs, int index) {
+    public static final Codec<Id> CODEC = Codecs.ofRecord(Id.class);
+  }
+
+  /** Returns nothing if {@code deadLetter} holds no record of a stage, as for a failed timer. */
+  public static Optional<ReplayHeader> find(Message deadLetter) {
+    return deadLetter.headers().reversed().stream()
+        .limit(1)
+        .filter(header -> header.name().equals(NAME))
+        .findAny()
+        .map(Message.Header::value)
+        .map(value -> CODEC.decode(new Decoder(value)));
+  }
+
+  public Message appendTo(Message deadLetter) {
+    var headers = new ArrayList<>(deadLetter.headers());
+    headers.add(new Message.Header(NAME, Bytes.wrap(CODEC.toByteArray(this))));
+    return new Message(deadLetter.key(), deadLetter.value(), headers, deadLetter.timestampMs());
+  }
+
+  /** Returns {@code deadLetter} without the headers that describe its failure. */
+  public Message removeFailureHeaders(Message deadLetter) {
+    return new Message(
+        deadLetter.key(),
+        deadLetter.value(),
+        deadLetter.headers().stream().limit(Math.max(0, headerCount)).toList(),
+        deadLetter.timestampMs());
+  }
+
+  public ReplayHeader withId(Id newId) {
+    return new ReplayHeader(newId, stage, input, key, schema, headerCount);
+  }
+}

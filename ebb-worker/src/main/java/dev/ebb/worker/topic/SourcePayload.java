@@ -1,0 +1,34 @@
+package dev.ebb.worker.topic;
+
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.cluster.io.VersionedCodec;
+import org.jspecify.annotations.Nullable;
+
+/** The payload of a {@link ProducerBatch} from a source connector or an operator. */
+public sealed interface SourcePayload permits SourceBatch, ReplayBatch {
+  /** Version 0 is a bare Kafka batch, which starts with a base offset of 0. */
+  Codec<SourcePayload> CODEC =
+      new VersionedCodec<>("a source's payload", 1, Codecs.ofSealed(SourcePayload.class));
+
+  /**
+   * Returns records for the input topic, in the form that the {@link BatchDecoder} reads, or none.
+   */
+  Bytes records();
+
+  /** Returns null if the payload of {@code batch} has only records. */
+  static @Nullable SourcePayload decode(ProducerBatch batch) {
+    Bytes payload = batch.payload();
+    return batch.producerId() < ProducerBatch.NO_PRODUCER_ID
+            && payload.length() > 0
+            && payload.array()[payload.offset()] != 0
+        ? CODEC.decode(new Decoder(payload))
+        : null;
+  }
+
+  default Bytes encode() {
+    return Bytes.wrap(CODEC.toByteArray(this));
+  }
+}
