@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import software.amazon.awssdk.http.AbortableInputStream;
 import software.amazon.awssdk.http.ContentStreamProvider;
 import software.amazon.awssdk.http.ExecutableHttpRequest;
@@ -135,7 +136,8 @@ final class S3HttpClient implements SdkHttpClient {
               ? connection.getInputStream()
               : connection.getErrorStream();
       if (status == HttpURLConnection.HTTP_OK
-          && request.httpRequest().method() != SdkHttpMethod.GET) {
+          && Set.of(SdkHttpMethod.PUT, SdkHttpMethod.DELETE)
+              .contains(request.httpRequest().method())) {
         byte[] content = body.readAllBytes();
         body.close();
         body = new ByteArrayInputStream(content);
