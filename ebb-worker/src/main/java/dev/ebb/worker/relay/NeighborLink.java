@@ -7,10 +7,9 @@ import dev.ebb.cluster.io.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** The connection to one neighbor, and the packets that wait for its one bundle per tick. */
+/** The connection to one neighbor, and the packets that wait for its next bundle. */
 final class NeighborLink {
 
   private static final long IDLE_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
@@ -20,24 +19,21 @@ final class NeighborLink {
 
   private final EventLoop loop;
   private final NodeId self;
-  private final LongSupplier nextFlushNanos;
+
   private final long creationNanos;
   private Connection<RelayMessage> connection;
   private List<RelayMessage.Packet> packets = new ArrayList<>();
   private int packetBytes;
   private @Nullable Cancellable flushTimer;
 
+  private long flushNanos;
   private long lastUseNanos;
 
-  NeighborLink(
-      EventLoop loop,
-      NodeId self,
-      Connection<RelayMessage> connection,
-      LongSupplier nextFlushNanos) {
+  NeighborLink(EventLoop loop, NodeId self, Connection<RelayMessage> connection) {
     this.loop = loop;
     this.connection = connection;
     this.self = self;
-    this.nextFlushNanos = nextFlushNanos;
+
     creationNanos = loop.getNanoTime();
     lastUseNanos = creationNanos;
   }
@@ -68,13 +64,15 @@ final class NeighborLink {
     }
   }
 
-  void add(RelayMessage.Packet packet) {
+  void add(RelayMessage.Packet packet, long deadlineNanos) {
     packets.add(packet);
     packetBytes += PACKET_HEADER_BYTES + (packet.content() == null ? 0 : packet.content().length());
     if (packetBytes >= MAX_BUNDLE_BYTES) {
       flush();
-    } else if (flushTimer == null) {
-      long delayNanos = nextFlushNanos.getAsLong() - loop.getNanoTime();
+    } else if (flushTimer == null || deadlineNanos - flushNanos < 0) {
+      cancelFlush();
+      flushNanos = deadlineNanos;
+      long delayNanos = deadlineNanos - loop.getNanoTime();
       flushTimer = loop.schedule(Duration.ofNanos(delayNanos), this::flush);
     }
   }

@@ -3,6 +3,7 @@ package dev.ebb.worker.relay;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.control.ControlPlane;
+import dev.ebb.cluster.control.TickSchedule;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.EventLoop;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class PacketRouter implements Receiver<RelayMessage>, AutoCloseable {
   /** Above the limit at which a sender stops, so that only a slow neighbor causes drops. */
   private static final long MAX_QUEUED_BYTES = 8 << 20;
+
+  /** Late packets leave at this many times per interval, so that they still share bundles. */
+  private static final int CATCH_UP_SLOT_COUNT = 10;
 
   private final EventLoop loop;
   private final Network network;
@@ -63,7 +67,7 @@ final class PacketRouter implements Receiver<RelayMessage>, AutoCloseable {
     }
     NeighborLink link = getLink(path.get(index + 1), this::connectTo);
     if (link != null && link.getQueuedBytes() < MAX_QUEUED_BYTES) {
-      link.add(packet);
+      link.add(packet, findFlushNanos(path.get(index + 1), packet));
     }
   }
 
@@ -121,18 +125,22 @@ final class PacketRouter implements Receiver<RelayMessage>, AutoCloseable {
     }
   }
 
-  private long findFlushNanos(NodeId neighbor) {
-    return control
-        .getTickSchedule()
-        .findPhaseNanos(relayMap.get().getPhase(self, neighbor), loop.getNanoTime());
+  /** Returns the link's next turn, unless waiting for it would cost {@code packet} a whole tick. */
+  private long findFlushNanos(NodeId neighbor, RelayMessage.Packet packet) {
+    TickSchedule ticks = control.getTickSchedule();
+    long nowNanos = loop.getNanoTime();
+    long turnNanos = ticks.findPhaseNanos(relayMap.get().getPhase(self, neighbor), nowNanos);
+    boolean isLate = !packet.isReply() && turnNanos - ticks.findPhaseNanos(0, nowNanos) > 0;
+    return isLate
+        ? ticks.divideInterval(CATCH_UP_SLOT_COUNT).findPhaseNanos(0, nowNanos)
+        : turnNanos;
   }
 
   private @Nullable NeighborLink getLink(
       NodeId neighbor, Function<NodeId, Connection<RelayMessage>> connector) {
     NeighborLink link = links.get(neighbor);
     if (link == null && isAlive(neighbor)) {
-      link =
-          new NeighborLink(loop, self, connector.apply(neighbor), () -> findFlushNanos(neighbor));
+      link = new NeighborLink(loop, self, connector.apply(neighbor));
       links.put(neighbor, link);
     }
     return link;
