@@ -59,13 +59,17 @@ final class Watchdog implements AutoCloseable {
     loop = environment.watchdogLoop();
     recordTimeout = environment.recordTimeout();
     worker = control.getSelf().getIncarnation();
+    candidate = control.getCandidate();
     checks = loop.schedulePeriodically(CHECK_INTERVAL, this::checkProgress);
   }
 
   /** Shows that the worker's loop, which must be the caller, is not blocked. */
   void recordTick() {
     tickCount.incrementAndGet();
-    candidate = control.getCandidate();
+  }
+
+  void setCandidate(@Nullable Candidate next) {
+    candidate = next;
   }
 
   @Override

@@ -295,6 +295,7 @@ public final class Worker implements AutoCloseable {
     @Override
     public void onDeploymentChanged() {
       if (!isClosed) {
+        watchdog.setCandidate(control.getCandidate());
         rollout.followDeployment();
       }
     }

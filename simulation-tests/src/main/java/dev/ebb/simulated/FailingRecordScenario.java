@@ -45,11 +45,7 @@ final class FailingRecordScenario {
   }
 
   private void blockWorker(Duration duration) {
-    cluster
-        .listNodes(node -> node.getMachine().getHost().equals(simulation.getRunningHost()))
-        .getFirst()
-        .getMachine()
-        .blockLoop(duration);
+    cluster.blockRunningWorker(duration);
   }
 
   /**

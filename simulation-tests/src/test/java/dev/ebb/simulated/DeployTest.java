@@ -11,6 +11,7 @@ import dev.ebb.coordinator.ClusterStatus;
 import dev.ebb.simulated.cluster.ClusterConfig;
 import dev.ebb.simulated.cluster.SimulatedCluster;
 import dev.ebb.simulated.cluster.SimulatedNode;
+import dev.ebb.simulated.fault.Faults;
 import dev.ebb.simulation.Machine;
 import dev.ebb.simulation.Simulation;
 import java.time.Duration;
@@ -133,6 +134,32 @@ class DeployTest {
         "both tasks of the faulty stage stop", status -> status.tasks().stopped() == 2);
 
     deployOriginalAndVerifyOutputs(3);
+  }
+
+  @Test
+  void refusesAVersionThatNeverReturnsOnARecentRecord() {
+    startCluster();
+    for (SimulatedNode node : cluster.listNodes(SimulatedNode::isWorker)) {
+      node.getMachine()
+          .handleFailuresContaining(
+              "record timeout", () -> new Faults(cluster).crashNode(node, Duration.ofSeconds(1)));
+    }
+    cluster.deployPipeline(
+        _ ->
+            createPipeline(
+                numbers ->
+                    numbers.process(
+                        "endless",
+                        (_, _) -> cluster.blockRunningWorker(Duration.ofMinutes(10)),
+                        Codecs.LONG)));
+
+    cluster.waitForStatus(
+        "the version is refused",
+        status ->
+            status.isReady()
+                && status.pipeline().toString().contains("exceeded the record timeout"));
+
+    deployOriginalAndVerifyOutputs(2);
   }
 
   @Test

@@ -12,6 +12,7 @@ import dev.ebb.simulated.workload.Event;
 import dev.ebb.simulated.workload.WriteHeavyWorkload;
 import dev.ebb.simulation.Simulation;
 import java.time.Duration;
+import java.util.HashSet;
 import org.junit.jupiter.api.Test;
 
 /** Fixed cases for state that is many times larger than the cache. */
@@ -35,6 +36,28 @@ class StateFaultTest {
     migration.target().getMachine().pause();
 
     assertThat(tryProcessEvents(Duration.ofSeconds(6))).isTrue();
+  }
+
+  @Test
+  void taskTakesCheckpointsDuringAStalledMigrationWhoseAbortIsReported() {
+    simulation.runFor(Duration.ofSeconds(5));
+    cluster.scale(4);
+    MigrationStep.Migration migration = MigrationStep.OFFER.runUntilReached(cluster).orElseThrow();
+    // The target stays a member, but cannot open the task's runs.
+    migration.target().getMachine().delayIo(Duration.ofDays(100));
+
+    var checkpoints = new HashSet<String>();
+    String expectedWait =
+        "the move of " + migration.task() + " .* the deadline has passed, in state OFFERING";
+    cluster.waitForStatus(
+        "the abort is reported",
+        status -> {
+          checkpoints.add(
+              cluster.readMetadata().getOwnerships().getRecord(migration.task()).checkpoint());
+          return status.waits().stream().anyMatch(wait -> wait.matches(expectedWait));
+        });
+
+    assertThat(checkpoints).hasSizeGreaterThan(2);
   }
 
   @Test

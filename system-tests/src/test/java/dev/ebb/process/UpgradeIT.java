@@ -222,7 +222,7 @@ class UpgradeIT {
   private void buildJar(
       String name, String fields, String values, String countType, String keyField, String stages)
       throws IOException {
-    Path root = directory.resolve(name);
+    Path root = Files.createDirectories(directory.resolve(name));
 
     Files.writeString(directory.resolve(name + ".txt"), name);
     // The upload then has several parts.

@@ -10,12 +10,12 @@ public final class BacklogLimit {
   private static final long MAX_QUEUE_DELAY_MS = 500;
 
   /** Throttled senders have a backlog of their own, which would fill the inbox at once. */
-  private static final long HOLD_MS = 5000;
+  private static final long HOLD_MS = 20_000;
 
   /** A task that waits for reads, and not for the CPU, needs queued records to overlap them. */
   private static final long MIN_EXECUTION_NANOS = Duration.ofMillis(250).toNanos();
 
-  private static final long MAX_WINDOW_RECORDS = 1L << 40;
+  private static final long MAX_WINDOW_RECORDS = 1 << 20;
 
   private long maxRecordCount = Long.MAX_VALUE;
   private long holdEndMs = Long.MIN_VALUE;
@@ -39,15 +39,29 @@ public final class BacklogLimit {
     isActive = nowMs < holdEndMs;
   }
 
-  /**
-   * After a congestion of later tasks, the input doubles with each tick, starting from one batch.
-   */
+  /** After a congestion of later tasks, the input falls quickly, and rises slowly. */
   public void recordTick(boolean isOutboxCongested) {
-    windowRecordCount = isOutboxCongested ? 1 : Math.min(2 * windowRecordCount, MAX_WINDOW_RECORDS);
+    windowRecordCount =
+        Math.clamp(
+            isOutboxCongested ? windowRecordCount / 4 : windowRecordCount * 5 / 4 + 1,
+            1,
+            MAX_WINDOW_RECORDS);
+  }
+
+  /** Returns the bound on the records, or {@link Long#MAX_VALUE} while none applies. */
+  public long getActiveLimit() {
+    return isActive ? maxRecordCount : Long.MAX_VALUE;
+  }
+
+  /** Continues with the {@link #getActiveLimit} of the task's previous owner. */
+  public void adoptLimit(long recordCount, long nowMs) {
+    if (recordCount != Long.MAX_VALUE) {
+      maxRecordCount = recordCount;
+      recordQueueDelay(Long.MAX_VALUE, nowMs);
+    }
   }
 
   public boolean isReachedBy(long queuedRecordCount) {
-    return queuedRecordCount >= windowRecordCount
-        || (isActive && queuedRecordCount >= maxRecordCount);
+    return queuedRecordCount >= Math.min(windowRecordCount, getActiveLimit());
   }
 }

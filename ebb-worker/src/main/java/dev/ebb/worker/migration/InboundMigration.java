@@ -117,7 +117,7 @@ final class InboundMigration {
           filledStore.activate();
           var task =
               new Task(offer.task(), worker.taskServices(), filledStore, handover.snapshot());
-          task.getCallGuard().addRecordsToSkip(handover.recordsToSkip());
+          task.restoreTransientState(handover.transientState());
           table.add(new OwnedTask(task, offer.epoch() + 1, handover.checkpoint()));
           task.resume();
           connection.send(new MigrationMessage.Resumed());

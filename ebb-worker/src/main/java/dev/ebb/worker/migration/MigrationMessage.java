@@ -8,7 +8,9 @@ import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.Protocol;
 import dev.ebb.cluster.metadata.FailedRecord;
 import dev.ebb.state.StoredState;
+import dev.ebb.state.RunFile;
 import dev.ebb.worker.format.TaskSnapshot;
+import dev.ebb.worker.task.TransientState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +56,7 @@ sealed interface MigrationMessage {
       TaskSnapshot snapshot,
       @Nullable String checkpoint,
       long logEndIndex,
-      List<FailedRecord> recordsToSkip)
+      TransientState transientState)
       implements MigrationMessage {}
 
   /** Says that the task runs on the target. */

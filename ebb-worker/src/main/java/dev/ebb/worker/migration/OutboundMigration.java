@@ -284,10 +284,7 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
       enterState(State.HANDED_OVER);
       send(
           new MigrationMessage.Handover(
-              snapshot,
-              owned.getCheckpoint(),
-              logEndIndex,
-              task.getCallGuard().listRecordsToSkip()));
+              snapshot, owned.getCheckpoint(), logEndIndex, task.getTransientState()));
     }
   }
 

@@ -56,7 +56,7 @@ public final class Channel {
 
   private final Outbox outbox;
   private final TaskId target;
-  private final CongestionDetector congestion = new CongestionDetector();
+  private @Nullable Backlog backlog;
   private @Nullable RecordBuffer openRecords;
   private int lastSliceBytes;
   private @Nullable QueuedSlice oldest;
@@ -72,7 +72,6 @@ public final class Channel {
   private long retryDelayNanos;
   private long refusalNanos;
   private long pendingBytes;
-  private boolean isBlocking;
 
   Channel(Outbox outbox, TaskSnapshot.ChannelSnapshot snapshot) {
     this.outbox = outbox;
@@ -92,9 +91,7 @@ public final class Channel {
 
   /** Returns whether this channel, a producer or the outbox's limit waits for acknowledgements. */
   public boolean needsPromptAcknowledgement() {
-    return creditBytes <= RETRY_CREDIT_BYTES
-        || isBlocking
-        || outbox.needsPromptAcknowledgement(target.chain());
+    return creditBytes <= RETRY_CREDIT_BYTES || outbox.needsPromptAcknowledgement(target.chain());
   }
 
   /** Passes the slices that may be sent to {@code owner} now to {@code transmitter}. */
@@ -103,10 +100,10 @@ public final class Channel {
       peer = owner;
       creditBytes = MAX_CREDIT_BYTES;
       retryDelayNanos = 0;
-      congestion.reset();
+      setBacklog(null);
       rewindTo(0);
     }
-    congestion.advanceTime(nowNanos);
+
     if (retryDelayNanos > 0 && nowNanos - refusalNanos < retryDelayNanos) {
       return;
     }
@@ -141,8 +138,13 @@ public final class Channel {
     creditBytes =
         Math.min(creditBytes + CREDIT_PER_ACKNOWLEDGED_BYTE * freedBytes, MAX_CREDIT_BYTES);
     pendingBytes -= freedBytes;
-    congestion.recordAcknowledgement(freedBytes);
-    updateBlocking();
+    if (backlog != null && freedBytes > 0) {
+      backlog.recordAcknowledgement(freedBytes);
+      outbox.extendThrottling();
+      if (pendingBytes == 0) {
+        setBacklog(null);
+      }
+    }
     outbox.onSlicesFreed(target.chain(), freedBytes);
   }
 
@@ -154,17 +156,9 @@ public final class Channel {
       retryDelayNanos =
           Math.clamp(2 * retryDelayNanos, MIN_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS);
       refusalNanos = nowNanos;
-      congestion.recordRefusal(pendingBytes, nowNanos);
-      updateBlocking();
+      recordRefusal(nowNanos);
       rewindTo(sequence);
     }
-  }
-
-  /**
-   * Returns whether the target is so slow that the task must wait until it has admitted all slices.
-   */
-  boolean isBlocking() {
-    return isBlocking;
   }
 
   boolean hasOpenRecords() {
@@ -226,16 +220,26 @@ public final class Channel {
       firstUnsent = queued;
     }
     pendingBytes += Block.getSizeBytes(slice);
-    updateBlocking();
     outbox.onSliceAdded(target.chain(), Block.getSizeBytes(slice));
     return queued;
   }
 
-  private void updateBlocking() {
-    if (isBlocking != (congestion.isCongested() && pendingBytes > 0)) {
-      isBlocking = !isBlocking;
-      outbox.onBlockingChanged(this);
+  private void recordRefusal(long nowNanos) {
+    if (!outbox.isDownstream(this)) {
+      return;
     }
+    Backlog current = Objects.requireNonNullElseGet(backlog, Backlog::new);
+    setBacklog(current);
+    current.recordRefusal(nowNanos);
+    if (current.isTargetOverloaded(pendingBytes)) {
+      outbox.startThrottling();
+      setBacklog(new Backlog()); // A target that fails now must not count as overloaded for good.
+    }
+  }
+
+  private void setBacklog(@Nullable Backlog next) {
+    outbox.addBacklogCount(Boolean.compare(next != null, backlog != null));
+    backlog = next;
   }
 
   private @Nullable QueuedSlice findSendable() {

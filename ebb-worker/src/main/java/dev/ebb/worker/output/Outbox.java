@@ -21,8 +21,15 @@ import org.jspecify.annotations.Nullable;
  * <p>Channels within the chain, which carry records that arrived at the wrong partition, form
  * cycles. They are limited separately, and block ingress but never processing, so that backpressure
  * cannot deadlock.
+ *
+ * <p>The limit may be minutes of work for a costly stage. While a later task is overloaded, the
+ * outbox therefore <em>throttles</em>: any refusal blocks it, and producers wait until their
+ * records are admitted there.
  */
 public final class Outbox {
+  /** Throttled producers have a backlog of their own, which would fill the outbox at once. */
+  private static final long THROTTLING_HOLD_MS = 20_000;
+
   /** The end of a channel at some moment. */
   public record Mark(Channel channel, long endSequence) {
     public boolean isAcknowledged() {
@@ -43,7 +50,10 @@ public final class Outbox {
   private long[] recordCountsByChain = {};
   private long[] bytesByChain = {};
   private long downstreamBytes;
-  private int blockingChannelCount;
+  private int backlogCount;
+  private boolean isThrottling;
+  private long throttlingEndMs;
+  private long timeMs;
   private boolean isRetainingSlices;
   private boolean isProgressScheduled;
   private boolean isClosed;
@@ -125,9 +135,23 @@ public final class Outbox {
     return isCongested() || downstreamBytes >= limitBytes.getAsLong();
   }
 
-  /** Returns whether a later chain {@link Channel#isBlocking is too slow} for this task. */
+  /** Returns whether the outbox throttles, and a later task has refused some of its slices. */
   public boolean isCongested() {
-    return blockingChannelCount > 0;
+    return isThrottling && backlogCount > 0;
+  }
+
+  public boolean isThrottling() {
+    return isThrottling;
+  }
+
+  public void startThrottling() {
+    isThrottling = true;
+    extendThrottling();
+  }
+
+  public void advanceTime(long nowMs) {
+    timeMs = nowMs;
+    isThrottling &= nowMs < throttlingEndMs;
   }
 
   public long getSizeBytes() {
@@ -140,15 +164,14 @@ public final class Outbox {
 
   /**
    * Returns the ends of the channels on which ingress records are still to reach their key's task,
-   * or wait for a task that is too slow.
+   * or of all while it throttles.
    */
   public List<Mark> markIngressInTransit() {
-    if (!hasIngressInTransit() && !isCongested()) {
+    if (!hasIngressInTransit() && !isThrottling) {
       return List.of();
     }
     return channels.stream()
-        .filter(
-            channel -> carriesIngressByChain[channel.getTarget().chain()] || channel.isBlocking())
+        .filter(channel -> carriesIngressByChain[channel.getTarget().chain()] || isThrottling)
         .map(channel -> new Mark(channel, channel.getNextSequence()))
         .filter(mark -> !mark.isAcknowledged())
         .toList();
@@ -191,7 +214,9 @@ public final class Outbox {
   }
 
   boolean needsPromptAcknowledgement(int targetChain) {
-    return carriesIngressByChain[targetChain] || downstreamBytes > limitBytes.getAsLong() / 4;
+    return carriesIngressByChain[targetChain]
+        || isThrottling
+        || downstreamBytes > limitBytes.getAsLong() / 4;
   }
 
   void enqueue(Channel channel) {
@@ -205,10 +230,16 @@ public final class Outbox {
     }
   }
 
-  void onBlockingChanged(Channel channel) {
-    if (channel.getTarget().chain() != task.chain()) {
-      blockingChannelCount += channel.isBlocking() ? 1 : -1;
-    }
+  boolean isDownstream(Channel channel) {
+    return channel.getTarget().chain() != task.chain();
+  }
+
+  void addBacklogCount(int difference) {
+    backlogCount += difference;
+  }
+
+  void extendThrottling() {
+    throttlingEndMs = timeMs + THROTTLING_HOLD_MS;
   }
 
   void onSlicesFreed(int targetChain, long sizeBytes) {

@@ -192,6 +192,7 @@ public final class Task {
     ingress.advance();
     long taskTimeMs = inbox.readTimeMs(nowMs);
     Block next = inbox.peekUnprocessed();
+    outbox.advanceTime(taskTimeMs);
     backlogLimit.recordTick(outbox.isCongested());
     backlogLimit.recordQueueDelay(next == null ? 0 : taskTimeMs - next.timeMs(), taskTimeMs);
     if (next != null) {
@@ -222,6 +223,21 @@ public final class Task {
         state.getTableNames(),
         state.getSchemas().takeSnapshot(),
         binding.takeSnapshot());
+  }
+
+  public TransientState getTransientState() {
+    return new TransientState(
+        callGuard.listRecordsToSkip(), backlogLimit.getActiveLimit(), outbox.isThrottling());
+  }
+
+  public void restoreTransientState(TransientState restored) {
+    long taskTimeMs = inbox.readTimeMs(services.loop().getWallTimeMs());
+    callGuard.addRecordsToSkip(restored.recordsToSkip());
+    backlogLimit.adoptLimit(restored.maxQueuedRecords(), taskTimeMs);
+    outbox.advanceTime(taskTimeMs);
+    if (restored.isThrottling()) {
+      outbox.startThrottling();
+    }
   }
 
   /** Returns the latest inputs that the task has processed, or null if there were none. */

@@ -17,7 +17,7 @@ class BacklogLimitTest {
     assertThat(limit.isReachedBy(999)).isFalse();
     assertThat(limit.isReachedBy(1000)).isTrue();
 
-    limit.recordQueueDelay(/* delayMs= */ 0, /* nowMs= */ 7000);
+    limit.recordQueueDelay(/* delayMs= */ 0, /* nowMs= */ 22_000);
     assertThat(limit.isReachedBy(100_000)).isFalse();
   }
 }

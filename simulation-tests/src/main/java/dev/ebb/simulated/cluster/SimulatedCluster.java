@@ -173,6 +173,14 @@ public final class SimulatedCluster {
     simulation.await(Objects.requireNonNull(getLeader().getCoordinator()).submit(request));
   }
 
+  /** Blocks the worker whose user code calls it. */
+  public void blockRunningWorker(Duration duration) {
+    listNodes(node -> node.getMachine().getHost().equals(simulation.getRunningHost()))
+        .getFirst()
+        .getMachine()
+        .blockLoop(duration);
+  }
+
   /** Runs until no deploy is in progress. */
   public void waitForDeploy() {
     waitForStatus(
