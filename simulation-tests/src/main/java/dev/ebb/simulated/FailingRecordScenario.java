@@ -14,12 +14,12 @@ import java.util.List;
 
 /** Records that block or crash their workers among other faults, and an operator who skips them. */
 final class FailingRecordScenario {
-  private final Simulation simulation;
+
   private final Scenario scenario;
   private final SimulatedCluster cluster;
 
   FailingRecordScenario(Simulation simulation, ClusterConfig config) {
-    this.simulation = simulation;
+
     scenario = new Scenario(simulation, config, new FailingRecordWorkload(this::blockWorker));
     cluster = scenario.getCluster();
   }

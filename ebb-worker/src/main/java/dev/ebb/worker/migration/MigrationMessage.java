@@ -6,12 +6,9 @@ import dev.ebb.cluster.Address;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.Protocol;
-import dev.ebb.cluster.metadata.FailedRecord;
 import dev.ebb.state.StoredState;
-import dev.ebb.state.RunFile;
 import dev.ebb.worker.format.TaskSnapshot;
 import dev.ebb.worker.task.TransientState;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The messages of one migration, which has a connection of its own. Closing it aborts. */

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * are logged with the block's checksums. A replay repeats them, and makes no others.
  */
 public final class CallGuard {
+  /** A producer may have given up on the record, and the search for it slows every call. */
+  private static final int MAX_SEARCHED_BLOCKS = 5000;
+
   /** Identifies a call among all of the task. */
   public record Position(long blockCount, int siteId, long callNumber) {}
 
@@ -73,6 +76,9 @@ public final class CallGuard {
   /** {@code loggedSkips} is null unless an earlier owner has logged the block's outcome. */
   public void beginBlock(@Nullable List<SkippedCall> loggedSkips) {
     blockCount++;
+    if (blockCount > MAX_SEARCHED_BLOCKS) {
+      recordsToSkip.clear();
+    }
     isReplay = loggedSkips != null;
     hasLoggedSkips &= isReplay;
     skippedCalls.clear();

@@ -294,7 +294,7 @@ abstract class Operator implements Context<Object>, CallSite {
     } catch (StateUnavailableException e) {
       abortCall();
       if (!chain.isSpeculative) {
-        startReads(batch, index + 1);
+        startReads(batch, index);
         throw e;
       }
     } catch (Exception | AssertionError e) {
@@ -314,13 +314,15 @@ abstract class Operator implements Context<Object>, CallSite {
   }
 
   /** Runs the rest of a stalled batch without effect, so that its remote reads overlap. */
-  private void startReads(RecordBatch batch, int startIndex) {
+  private void startReads(RecordBatch batch, int stalledIndex) {
     chain.isSpeculative = true;
     try {
-      for (int index = startIndex; index < batch.size(); index++) {
-        call(batch, index);
+      // The field lets describeCall name the record if one of these calls fails.
+      for (nextInputIndex = stalledIndex + 1; nextInputIndex < batch.size(); nextInputIndex++) {
+        call(batch, nextInputIndex);
         abortCall();
       }
+      nextInputIndex = stalledIndex;
     } finally {
       chain.isSpeculative = false;
     }
