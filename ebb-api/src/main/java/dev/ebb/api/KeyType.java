@@ -28,8 +28,11 @@ public record KeyType<K>(Codec<K> codec, BiConsumer<K, Encoder> textWriter) {
     return new KeyType<>(
         codec,
         (key, text) -> {
-          byte[] utf8 = formatter.apply(key).getBytes(StandardCharsets.UTF_8);
-          text.writeRaw(utf8, 0, utf8.length);
+          String formatted = formatter.apply(key);
+          if (!text.tryWriteAscii(formatted)) {
+            byte[] utf8 = formatted.getBytes(StandardCharsets.UTF_8);
+            text.writeRaw(utf8, 0, utf8.length);
+          }
         });
   }
 

@@ -17,6 +17,8 @@ public final class Encoder {
   /** The bits that eight bytes of a variable-length integer hold. */
   private static final int MAX_WORD_BITS = 56;
 
+  private static final int MAX_SHORT_TEXT_LENGTH = 48;
+
   private byte[] array;
   private int size;
 
@@ -75,6 +77,27 @@ public final class Encoder {
     reserve(length);
     System.arraycopy(source, offset, array, size, length);
     size += length;
+  }
+
+  /**
+   * Writes a short ASCII {@code text} without a length, and without the array that {@link
+   * String#getBytes} allocates. Returns false, and writes nothing, for any other text.
+   */
+  public boolean tryWriteAscii(String text) {
+    int length = text.length();
+    if (length > MAX_SHORT_TEXT_LENGTH) {
+      return false;
+    }
+    reserve(length);
+    int allBits = 0;
+    for (int index = 0; index < length; index++) {
+      char character = text.charAt(index);
+      array[size + index] = (byte) character;
+      allBits |= character;
+    }
+    boolean isAscii = allBits <= Byte.MAX_VALUE;
+    size += isAscii ? length : 0;
+    return isAscii;
   }
 
   /** Appends {@code length} bytes for the caller to fill, and returns their offset in the array. */

@@ -18,6 +18,12 @@ record StringCodec() implements Codec<String> {
 
   @Override
   public void encode(String text, Encoder encoder) {
+    int startSize = encoder.getSize();
+    encoder.writeVarLong(text.length());
+    if (encoder.tryWriteAscii(text)) {
+      return;
+    }
+    encoder.truncate(startSize);
     boolean isUtf8 = findUnpairedSurrogate(text, 0) < 0 || LegacyReplay.isActive();
     encoder.writeBytes(isUtf8 ? Bytes.encodeUtf8(text) : encodeWithSurrogates(text));
   }

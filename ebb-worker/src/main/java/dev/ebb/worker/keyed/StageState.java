@@ -69,7 +69,7 @@ public final class StageState implements StatePrefetcher {
     return false;
   }
 
-  /** Hints at the map and blob entries that the keys with the given hash codes have last read. */
+  /** Hints at the entries that the keys with the given hash codes have last read. */
   public void prefetchRecentEntries(int keyCount, IntUnaryOperator hashCodes) {
     historiesByTable.values().forEach(history -> history.prefetchEntries(keyCount, hashCodes));
   }
@@ -115,23 +115,21 @@ public final class StageState implements StatePrefetcher {
     return ttl == null
         ? stored
         : new ExpiringStates.ExpiringValue<>(
-            stored, expiry.openTtl(StateExpiry.Kind.VALUE, stageName, descriptor.name(), ttl));
+            stored, openTtl(StateExpiry.Kind.VALUE, descriptor.name(), ttl));
   }
 
   private <M, V> MapState<M, V> createHandle(MapState.Descriptor<M, V> descriptor) {
     checkKeyCodec("map", descriptor.name(), descriptor.keyCodec());
     var stored =
         new StoredMap<>(
-            openPredictedTable("map", descriptor.name()),
+            openTable("map", descriptor.name()),
             descriptor.keyCodec(),
             addTag("map", descriptor.name(), descriptor.valueCodec()));
     Duration ttl = descriptor.ttl();
     return ttl == null
         ? stored
         : new ExpiringStates.ExpiringMap<>(
-            stored,
-            descriptor.keyCodec(),
-            expiry.openTtl(StateExpiry.Kind.MAP, stageName, descriptor.name(), ttl));
+            stored, descriptor.keyCodec(), openTtl(StateExpiry.Kind.MAP, descriptor.name(), ttl));
   }
 
   private <V> ListState<V> createHandle(ListState.Descriptor<V> descriptor) {
@@ -143,18 +141,17 @@ public final class StageState implements StatePrefetcher {
     return ttl == null
         ? stored
         : new ExpiringStates.ExpiringList<>(
-            stored, expiry.openTtl(StateExpiry.Kind.LIST, stageName, descriptor.name(), ttl));
+            stored, openTtl(StateExpiry.Kind.LIST, descriptor.name(), ttl));
   }
 
   private <M> BlobState<M> createHandle(BlobState.Descriptor<M> descriptor) {
     checkKeyCodec("blob", descriptor.name(), descriptor.nameCodec());
-    var stored =
-        new StoredBlobs<>(openPredictedTable("blob", descriptor.name()), descriptor.nameCodec());
+    var stored = new StoredBlobs<>(openTable("blob", descriptor.name()), descriptor.nameCodec());
     Duration ttl = descriptor.ttl();
     return ttl == null
         ? stored
         : new ExpiringStates.ExpiringBlobs<>(
-            stored, expiry.openTtl(StateExpiry.Kind.BLOB, stageName, descriptor.name(), ttl));
+            stored, openTtl(StateExpiry.Kind.BLOB, descriptor.name(), ttl));
   }
 
   /** Expiry moves stored values as they are, with their tags. */
@@ -175,17 +172,17 @@ public final class StageState implements StatePrefetcher {
     return kind + '/' + stageName + '/' + stateName;
   }
 
-  private KeyedTable openPredictedTable(String kind, String stateName) {
+  private KeyedTable openTable(String kind, String stateName) {
     int table = state.openTable(getTableName(kind, stateName));
-    return new KeyedTable(
-        state,
-        table,
-        keys,
-        historiesByTable.computeIfAbsent(table, _ -> state.getStore().createAccessHistory()));
+    return new KeyedTable(state, table, keys, openHistory(table));
   }
 
-  private KeyedTable openTable(String kind, String stateName) {
-    return new KeyedTable(state, state.openTable(getTableName(kind, stateName)), keys);
+  private StateExpiry.Ttl openTtl(StateExpiry.Kind kind, String stateName, Duration ttl) {
+    return expiry.openTtl(kind, stageName, stateName, ttl, this::openHistory);
+  }
+
+  private AccessHistory openHistory(int table) {
+    return historiesByTable.computeIfAbsent(table, _ -> state.getStore().createAccessHistory());
   }
 
   // A descriptor fixes its handle's type, and a miss on an equal descriptor only costs time.

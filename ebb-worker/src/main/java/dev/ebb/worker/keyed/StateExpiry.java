@@ -9,12 +9,14 @@ import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
 import dev.ebb.api.state.ValueState;
+import dev.ebb.state.AccessHistory;
 import dev.ebb.state.StateUnavailableException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -40,8 +42,10 @@ public final class StateExpiry {
   final class Ttl {
     private final int deadlineTable;
     private final long ttlMs;
+    private final AccessHistory history;
 
-    private Ttl(int deadlineTable, long ttlMs) {
+    private Ttl(int deadlineTable, long ttlMs, AccessHistory history) {
+      this.history = history;
       this.deadlineTable = deadlineTable;
       this.ttlMs = ttlMs;
     }
@@ -50,7 +54,8 @@ public final class StateExpiry {
     void renewEntry(byte[] encodedName) {
       var entry = new Entry(deadlineTable, Bytes.wrap(encodedName));
       long deadlineMs = clock.getAsLong() + ttlMs;
-      Long previousMs = selectDeadline(entry).get(Codecs.LONG);
+      history.recordAccess(keys.getCurrent().hashCode(), encodeDeadlineKey(entry), 0);
+      Long previousMs = state.get(Codecs.LONG);
       state.put(Codecs.LONG, deadlineMs);
       if (previousMs == null || previousMs > deadlineMs) {
         addWakeup(deadlineMs, entry);
@@ -133,12 +138,18 @@ public final class StateExpiry {
     ENTRY_CODEC.encode(new Entry(tableNumbers[entry.deadlineTable], entry.encodedName), target);
   }
 
-  Ttl openTtl(Kind kind, String stageName, String stateName, Duration ttl) {
+  Ttl openTtl(
+      Kind kind,
+      String stageName,
+      String stateName,
+      Duration ttl,
+      IntFunction<AccessHistory> historiesByTable) {
     if (queue == null) {
       queue = new WakeupQueue(state, QUEUE_NAME);
     }
     String tableName = TABLE_PREFIX + kind.name() + "/" + stageName + "/" + stateName;
-    return new Ttl(state.openTable(tableName), ttl.toMillis());
+    int table = state.openTable(tableName);
+    return new Ttl(table, ttl.toMillis(), historiesByTable.apply(table));
   }
 
   private void expireEntry(Entry entry, long timeMs) {
@@ -186,7 +197,13 @@ public final class StateExpiry {
   }
 
   private TaskState selectDeadline(Entry entry) {
-    keys.beginKey(entry.deadlineTable).writeBytes(entry.encodedName);
+    encodeDeadlineKey(entry);
     return state;
+  }
+
+  private Encoder encodeDeadlineKey(Entry entry) {
+    Encoder key = keys.beginKey(entry.deadlineTable);
+    key.writeBytes(entry.encodedName);
+    return key;
   }
 }

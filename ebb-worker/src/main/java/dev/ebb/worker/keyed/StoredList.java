@@ -152,7 +152,11 @@ record StoredList<V>(KeyedTable table, Codec<V> codec) implements ListState<V> {
           new Decoder(
               chunkEnd > header.end
                   ? header.lastChunk
-                  : Bytes.wrap(Objects.requireNonNull(selectChunk(position).getRaw())));
+                  : Bytes.wrap(
+                      Objects.requireNonNull(
+                          table
+                              .selectAndRecord(CHUNKS, Codecs.LONG, position / CHUNK_LENGTH, 0)
+                              .getRaw())));
       for (; position < Math.min(chunkEnd, end); position++) {
         int length = cells.readByte();
         Bytes content = length == LARGE_ELEMENT_MARKER ? null : cells.readRaw(length);
