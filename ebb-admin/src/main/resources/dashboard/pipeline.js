@@ -26,15 +26,15 @@ export function createPipelineGraph({ chains }) {
 
 /**
  * Puts each chain one column after its deepest predecessor. An edge that skips a column keeps its
- * row there free, so that it does not pass behind a box. Chains are in topological order.
+ * row there free, so that it does not pass behind a box.
  */
 function computePositions(chains) {
-  const columns = chains.map(() => 0);
-  chains.forEach((chain, index) => {
-    for (const { target_chain: target } of chain.edges) {
-      columns[target] = Math.max(columns[target], columns[index] + 1);
-    }
-  });
+  const columns = [];
+  const computeColumn = (target) =>
+    (columns[target] ??= Math.max(
+      ...chains.map((chain, index) => (chain.edges.some((edge) => edge.target_chain === target) ? computeColumn(index) + 1 : 0)),
+    ));
+  chains.forEach((_, index) => computeColumn(index));
   const usedCells = new Set();
   return chains.map((chain, index) => {
     const column = columns[index];

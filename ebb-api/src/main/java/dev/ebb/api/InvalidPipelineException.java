@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A mistake in a pipeline's definition. The message names the stage or topic. */
 public final class InvalidPipelineException extends IllegalArgumentException {
-  InvalidPipelineException(String message) {
+  public InvalidPipelineException(String message) {
     super(message);
   }
 

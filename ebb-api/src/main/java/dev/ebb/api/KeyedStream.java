@@ -5,10 +5,12 @@ import dev.ebb.api.state.ListState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A stream whose records each have a key. A stage's outputs keep the key of the input that caused
@@ -69,6 +71,23 @@ public final class KeyedStream<K, T> extends Stream<T> {
     return new WindowedStream<>(this, windows, timeSelector, null);
   }
 
+  /**
+   * Adds a stage that keeps the latest value of each key, for {@link #lookUp}.
+   *
+   * @param valueSelector returns null to remove the record's key
+   */
+  public <V> Table<Map<K, V>> toTable(
+      String name, Function<T, @Nullable V> valueSelector, Codec<V> valueCodec) {
+    InvalidPipelineException.requireArgument(name, "valueSelector", valueSelector);
+    InvalidPipelineException.requireArgument(name, "valueCodec", valueCodec);
+    KeyedProcessFunction<K, T, TableUpdate> function =
+        (record, context) ->
+            context.emit(new TableUpdate(context.getKey(), valueSelector.apply(record)));
+    Codec<TableUpdate> codec =
+        TableUpdate.createCodec(Stage.eraseType(keyType.codec()), Stage.eraseType(valueCodec));
+    return new Table<>(process(name, function, codec).inputs.getFirst(), null);
+  }
+
   /** Returns the records of both streams, each under its own key. */
   public KeyedStream<K, T> union(KeyedStream<K, T> other) {
     return new KeyedStream<>(pipeline, concatenateInputs(other), keyType);
@@ -83,6 +102,12 @@ public final class KeyedStream<K, T> extends Stream<T> {
   @Override
   public <O> KeyedStream<K, O> map(String name, Function<T, O> function, Codec<O> codec) {
     return keepKey(super.map(name, function, codec));
+  }
+
+  @Override
+  public <V, O> KeyedStream<K, O> lookUp(
+      String name, Table<V> table, LookupFunction<T, V, O> function, Codec<O> codec) {
+    return keepKey(super.lookUp(name, table, function, codec));
   }
 
   @Override

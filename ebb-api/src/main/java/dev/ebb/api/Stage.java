@@ -52,6 +52,16 @@ public record Stage(
     }
   }
 
+  /**
+   * See {@link Stream#lookUp}.
+   *
+   * @param updates not among the stage's inputs, since they go to all its tasks
+   * @param views null if the function reads the table as a map
+   */
+  public record Lookup(
+      LookupFunction<Object, Object, Object> function, Input updates, @Nullable DerivedViews views)
+      implements Operation {}
+
   /** See {@link Stream#sinkTo}. */
   public record Sink(Function<Object, Message> formatter) implements Operation {}
 

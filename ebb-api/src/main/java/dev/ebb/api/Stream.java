@@ -104,6 +104,15 @@ public sealed class Stream<T> permits KeyedStream {
     return new Stream<>(pipeline, addStage(name, eventTime, getCodec()));
   }
 
+  /** Adds a stateless stage that reads its task's copy of {@code table}. */
+  public <V, O> Stream<O> lookUp(
+      String name, Table<V> table, LookupFunction<T, V, O> function, Codec<O> codec) {
+    requireArgument(name, "table", table);
+    requireArgument(name, "function", function);
+    var lookup = new Stage.Lookup(Stage.eraseType(function), table.updates, table.views);
+    return new Stream<>(pipeline, addStage(name, lookup, codec));
+  }
+
   /** Sends each record to the task that owns its key. */
   public <K> KeyedStream<K, T> keyBy(Function<T, K> keySelector, KeyType<K> keyType) {
     String description =

@@ -99,7 +99,9 @@ final class ChainResharder {
                     .computeIfAbsent(tableName, _ -> new HashMap<>())
                     .put(old.id().shard(), value.toByteArray());
               } else if (ReplicatedTables.containsTable(tableName)) {
-                spillToAllShards(tableName, key, value);
+                if (old.id().shard() == 0 || !ReplicatedTables.isInEveryShard(tableName)) {
+                  spillToAllShards(tableName, key, value);
+                }
               } else if (keyed != null) {
                 keyed.moveEntry(key, value);
               } else if (droppedTables.add(tableName)) {

@@ -82,7 +82,8 @@ public final class Restore {
     var offsets = new OffsetTranslator(catalog.getOffsetsByGroup(), topology, newTopology);
     var drain = new PipelineDrain(topology, batchDecoder, checkpoints);
     beginRestore();
-    for (Chain chain : topology.graph().getChains()) {
+    for (int chainIndex : topology.layout().sortChainsTopologically()) {
+      Chain chain = topology.graph().getChains().get(chainIndex);
       try (var directory = TemporaryDirectory.createIn(transfers.temporaryDirectory())) {
         List<DrainedTask> tasks =
             drain.drainChain(chain.index(), fetchRuns(chain, directory.path().resolve("old")));

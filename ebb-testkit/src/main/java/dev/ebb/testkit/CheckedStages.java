@@ -51,6 +51,19 @@ final class CheckedStages {
                       () ->
                           function.process(
                               record, new CheckedContext(stage.name(), context, outputCheck))));
+      case Stage.Lookup(var function, var updates, var views) ->
+          new Stage.Lookup(
+              (record, table, context) ->
+                  runWithoutModification(
+                      stage,
+                      record,
+                      () ->
+                          function.process(
+                              record,
+                              table,
+                              new CheckedContext(stage.name(), context, outputCheck))),
+              updates,
+              views);
       case Stage.KeyedProcess(var function) ->
           new Stage.KeyedProcess(new CheckedFunction(stage, function, outputCheck));
       case Stage.Combine(var groupSelector, var merger, var maxDelay) ->

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -36,6 +37,15 @@ class RepairIT {
 
         public void define(Pipeline pipeline, Parameters parameters) {
           Stream<Order> orders = readOrders(pipeline, "orders");
+          if (IS_NEW) {
+            var rates = readOrders(pipeline, "rates").keyBy(Order::customer, KeyType.STRING)
+                .toTable("rate-table", Order::amount, Codecs.LONG);
+            LookupFunction<Order, java.util.Map<String, Long>, Order> convert = (order, table, context) ->
+                context.emit(new Order(
+                    VALUES order.customer, order.amount * table.getOrDefault(order.customer, 1L)));
+            orders = orders.lookUp("convert", rates, convert, ORDER)
+                .union(readOrders(pipeline, "partner"));
+          }
           orders.keyBy(Order::customer, KeyType.STRING)
               .process("total", (Order order, KeyedContext<String, String> context) -> {
                 var total = context.getState(TOTAL);
@@ -68,7 +78,7 @@ class RepairIT {
   }
 
   @Test
-  void replaysDeadLettersOnce() throws Exception {
+  void replaysDeadLettersOnceAndAddsATableAndAnInput() throws Exception {
     ebb = new EbbProcesses(directory);
     ebb.startCluster(0, "--pipeline=orders", buildJar(false));
     sendLines("orders", "ann 1", "ann 10", "bob,2");
@@ -85,10 +95,34 @@ class RepairIT {
     runCommand("dead-letters", "replay", "--all");
     waitForTotals("ann 1", "ann 11", "bob 2");
 
+    sendLines("partner", "ann 100");
+    sendLines("rates", "bob 3", "cy 0");
+    waitUntilConverted("cy");
     killWorker();
     runCommand("dead-letters", "replay", "--all");
-    sendLines("orders", "ann 100", "bob 100");
-    waitForTotals("ann 1", "ann 11", "bob 2", "ann 111", "bob 102");
+    sendLines("orders", "bob 100");
+    waitForTotals("ann 1", "ann 11", "bob 2", "ann 111", "bob 302");
+
+    runCommand("backup", "backup", "--store=data-0/store");
+    ebb.stopProcesses();
+    ebb.runEbb("restore", "backup", "--shards=3", "--store=data-1/store");
+    ebb.startCluster(1);
+    runCommand("dead-letters", "replay", "--all");
+    sendLines("orders", "bob 1");
+    sendLines("partner", "ann 1");
+    waitForTotals("ann 1", "ann 11", "bob 2", "ann 111", "bob 302", "bob 305", "ann 112");
+  }
+
+  /** Waits until an order of {@code customer}, whose rate is 0, leaves the total as it was. */
+  private void waitUntilConverted(String customer) {
+    await()
+        .atMost(EbbProcesses.TIMEOUT)
+        .until(
+            () -> {
+              sendLines("orders", customer + " 1");
+              List<String> totals = readTopic("totals");
+              return Set.copyOf(totals).size() < totals.size();
+            });
   }
 
   private void killWorker() throws Exception {
@@ -101,7 +135,12 @@ class RepairIT {
     assertThat(
             await()
                 .atMost(EbbProcesses.TIMEOUT)
-                .until(() -> readTopic("totals"), lines -> lines.size() >= expected.length))
+                .until(
+                    () ->
+                        readTopic("totals").stream()
+                            .filter(line -> !line.startsWith("cy"))
+                            .toList(),
+                    lines -> lines.size() >= expected.length))
         .containsExactlyInAnyOrder(expected);
   }
 

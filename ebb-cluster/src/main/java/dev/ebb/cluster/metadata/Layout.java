@@ -5,8 +5,10 @@ import dev.ebb.cluster.TaskId;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.IntSummaryStatistics;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * previous version and keeps what was removed, so an index means the same in all versions.
  *
  * @param version 1 at the cluster's first start, and one more at each deploy
- * @param chains in topological order; a task's chain number indexes this list
+ * @param chains a task's chain number indexes this list
  */
 public record Layout(
     int version,
@@ -156,6 +158,26 @@ public record Layout(
           1 + Math.max(prompt.getMax(), combined.getCount() == 0 ? 0 : combined.getMin());
     }
     return Arrays.stream(depths).max().orElse(1);
+  }
+
+  /**
+   * Returns the chain numbers, each after those that ever fed it. It omits any on or after a cycle.
+   */
+  public List<Integer> sortChainsTopologically() {
+    var sorted = new LinkedHashSet<Integer>();
+    for (int round = 0; round < chains.size(); round++) {
+      IntStream.range(0, chains.size())
+          .filter(
+              chain ->
+                  links.stream()
+                      .allMatch(
+                          link ->
+                              link.targetChain != chain
+                                  || link.sourceChain == chain
+                                  || sorted.contains(link.sourceChain)))
+          .forEach(sorted::add);
+    }
+    return List.copyOf(sorted);
   }
 
   public List<Integer> listShardCounts() {

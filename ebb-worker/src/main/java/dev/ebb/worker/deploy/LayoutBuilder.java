@@ -141,7 +141,7 @@ final class LayoutBuilder {
         edge.getOutputName(),
         sourceChain,
         graph.getChainIndex(edge.target()),
-        edge.target().keyType() != null && edge.input().keySelector() == null,
+        edge.getKeyType() != null && edge.input().keySelector() == null,
         carriesIngress || (earlier != null && earlier.carriesIngress()),
         records,
         // The first schema gives every version the same samples.

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds what a new version of a pipeline means for the state and the records that exist. */
@@ -178,10 +179,15 @@ public final class LayoutComparison {
   }
 
   private void checkAddedLink(Link link) {
-    if (link.targetChain() < link.sourceChain()) {
+    boolean replacesLink =
+        IntStream.range(0, previous.links().size())
+            .filter(index -> !previous.links().get(index).isRemoved())
+            .mapToObj(next.links()::get)
+            .anyMatch(other -> other.isRemoved() && other.targetChain() == link.targetChain());
+    if (link.targetChain() < link.sourceChain() && replacesLink) {
       addChange(
           Severity.INCOMPATIBLE,
-          "%s feeds stage '%s', but a chain cannot feed one that precedes it or existed before it"
+          "%s feeds stage '%s', but a later chain can only add an input to it, and not replace one"
               .formatted(
                   link.name(), next.chains().get(link.targetChain()).stageNames().getFirst()));
     }

@@ -1,5 +1,6 @@
 package dev.ebb.worker.deploy;
 
+import dev.ebb.api.InvalidPipelineException;
 import dev.ebb.api.Stage;
 import dev.ebb.cluster.metadata.Layout;
 import java.util.ArrayList;
@@ -11,7 +12,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
-/** A pipeline's stages, grouped into chains. Every edge between chains leads to a later chain. */
+/** A pipeline's stages, grouped into chains. */
 public final class StageGraph {
   private final List<Stage> stages;
   private final List<Edge> edges = new ArrayList<>();
@@ -30,13 +31,11 @@ public final class StageGraph {
         Stage.Input input = stage.inputs().get(index);
         edges.add(new Edge(edges.size(), stages.get(input.upstreamIndex()), input, stage, index));
       }
-      int chainIndex =
-          stage.inputs().isEmpty()
-              ? -1
-              : chainIndexByStage[stage.inputs().getFirst().upstreamIndex()];
+      List<Stage.Input> inputs = selectChainedInputs(stage, groups, known);
+      int chainIndex = inputs.isEmpty() ? -1 : chainIndexByStage[inputs.getFirst().upstreamIndex()];
       boolean mayChain = isChainingEnabled || attachedIndexes.contains(stage.index());
       if (chainIndex < 0
-          || !canJoin(stage, groups.get(chainIndex), mayChain)
+          || !canJoin(stage, inputs, groups.get(chainIndex), mayChain)
           || (hasTopicChains && mixesTopicsAndKeys(stage, groups.get(chainIndex)))) {
         chainIndex = groups.size();
         groups.add(new ArrayList<>());
@@ -51,6 +50,7 @@ public final class StageGraph {
           needsWatermarksByStage[edge.target().index()]
               && !(edge.upstream().operation() instanceof Stage.EventTime);
     }
+    addBroadcastEdges();
     chains = numberChains(groups, known);
   }
 
@@ -74,7 +74,7 @@ public final class StageGraph {
    * Returns whether {@code edge} lies between a stage that tracks event time and one that uses it.
    */
   public boolean carriesWatermarks(Edge edge) {
-    return needsWatermarksByStage[edge.target().index()];
+    return needsWatermarksByStage[edge.target().index()] && !edge.isBroadcast();
   }
 
   /** Returns the edges that start at a stage of the chain. */
@@ -120,7 +120,7 @@ public final class StageGraph {
     return switch (stage.operation()) {
       case Stage.Source _ -> Layout.Kind.INPUT_TOPIC;
       case Stage.Sink _ -> Layout.Kind.OUTPUT_TOPIC;
-      case Stage.FlatMap _, Stage.EventTime _ -> Layout.Kind.STATELESS;
+      case Stage.FlatMap _, Stage.Lookup _, Stage.EventTime _ -> Layout.Kind.STATELESS;
       case Stage.Combine _ -> Layout.Kind.COMBINING;
       case Stage.KeyedProcess _ -> Layout.Kind.KEYED;
     };
@@ -151,6 +151,52 @@ public final class StageGraph {
         .findFirst();
   }
 
+  /**
+   * Returns the inputs that decide whether {@code stage} joins a chain. That is all of them, unless
+   * a deploy has added inputs from other chains: the stage then stays where its state is.
+   */
+  private List<Stage.Input> selectChainedInputs(
+      Stage stage, List<List<Stage>> groups, Layout known) {
+    OptionalInt knownChain = findChain(stage, known);
+    if (knownChain.isEmpty() || (stage.keyType() == null && !stage.isTopic())) {
+      return stage.inputs();
+    }
+    List<Stage.Input> localInputs =
+        stage.inputs().stream()
+            .filter(
+                input ->
+                    groups.get(chainIndexByStage[input.upstreamIndex()]).stream()
+                        .anyMatch(member -> findChain(member, known).equals(knownChain)))
+            .toList();
+    return localInputs.isEmpty() ? stage.inputs() : localInputs;
+  }
+
+  private static OptionalInt findChain(Stage stage, Layout layout) {
+    return findStage(stage, layout).stream()
+        .map(index -> layout.stages().get(index).chain())
+        .findAny();
+  }
+
+  /** The stages of a chain share one copy of a table, which the first of them updates. */
+  private void addBroadcastEdges() {
+    for (Stage stage : stages) {
+      if (stage.operation() instanceof Stage.Lookup(_, Stage.Input updates, _)
+          && edges.stream()
+              .noneMatch(
+                  edge ->
+                      edge.input().equals(updates)
+                          && getChainIndex(edge.target()) == getChainIndex(stage))) {
+        Stage table = stages.get(updates.upstreamIndex());
+        if (getChainIndex(table) == getChainIndex(stage)) {
+          throw new InvalidPipelineException(
+              "stage '%s' is in the chain that feeds table '%s'; call startNewChain before it"
+                  .formatted(stage.name(), table.name()));
+        }
+        edges.add(new Edge(edges.size(), table, updates, stage, stage.inputs().size()));
+      }
+    }
+  }
+
   private List<Chain> numberChains(List<List<Stage>> groups, Layout known) {
     var numbered = new ArrayList<Chain>();
     while (numbered.size() < known.chains().size()) {
@@ -159,8 +205,7 @@ public final class StageGraph {
     for (List<Stage> group : groups) {
       int number =
           group.stream()
-              .flatMapToInt(stage -> findStage(stage, known).stream())
-              .map(index -> known.stages().get(index).chain())
+              .flatMapToInt(stage -> findChain(stage, known).stream())
               .filter(chain -> numbered.get(chain).stages().isEmpty())
               .findFirst()
               .orElse(numbered.size());
@@ -180,7 +225,8 @@ public final class StageGraph {
     return chain.getFirst().isTopic() ? stage.keyType() != null : stage.isTopic();
   }
 
-  private boolean canJoin(Stage stage, List<Stage> chain, boolean isChainingEnabled) {
+  private boolean canJoin(
+      Stage stage, List<Stage.Input> inputs, List<Stage> chain, boolean isChainingEnabled) {
     // A source's partitions can match one key: the first that the chain uses.
     boolean canAdoptKey =
         chain.getFirst().operation() instanceof Stage.Source
@@ -190,7 +236,7 @@ public final class StageGraph {
         stage.isTopic()
             || stage.operation() instanceof Stage.Combine
             || stage.operation() instanceof Stage.EventTime;
-    for (Stage.Input input : stage.inputs()) {
+    for (Stage.Input input : inputs) {
       Stage upstream = stages.get(input.upstreamIndex());
       if (input.startsNewChain()
           || getChainIndex(upstream) != getChainIndex(chain.getFirst())

@@ -1,11 +1,13 @@
 package dev.ebb.worker.deploy;
 
+import dev.ebb.api.InvalidPipelineException;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.Stage;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.metadata.ShardCounts;
+import java.util.HashSet;
 import java.util.List;
 
 /** One instance of one version of a pipeline: its stages with their code, and its layout. */
@@ -30,7 +32,9 @@ public record Topology(StageGraph graph, Layout layout) {
     ShardCounts counts =
         isStateless ? new ShardCounts(requested.shardCount(), requested.shardCount()) : requested;
     var graph = new StageGraph(stages, isChainingEnabled, counts.hasTopicChains(), previous);
-    return new Topology(graph, new LayoutBuilder(graph, previous).buildLayout(counts));
+    var topology = new Topology(graph, new LayoutBuilder(graph, previous).buildLayout(counts));
+    topology.validateLinks();
+    return topology;
   }
 
   /** Returns an instance of {@code deployment}, whose code has just defined {@code pipeline}. */
@@ -66,5 +70,22 @@ public record Topology(StageGraph graph, Layout layout) {
   /** Returns the index in {@link Layout#links} of {@code edge}, or -1 if it stays within a task. */
   public int getLinkIndex(Edge edge) {
     return graph.crossesTasks(edge) ? graph.findLink(edge, layout).orElseThrow() : -1;
+  }
+
+  private void validateLinks() {
+    List<Integer> acyclicChains = layout.sortChainsTopologically();
+    var usedLinks = new HashSet<Integer>();
+    for (Edge edge : graph.listHandoffEdges().reversed()) {
+      if (!acyclicChains.contains(graph.getChainIndex(edge.target()))) {
+        throw new InvalidPipelineException(
+            "the chains before stage '%s' feed each other; call startNewChain before it"
+                .formatted(edge.target().name()));
+      }
+      if (!usedLinks.add(getLinkIndex(edge))) {
+        throw new InvalidPipelineException(
+            "%s feeds stage '%s' and a later one of its chain; pass it through a map for one of them"
+                .formatted(edge.getOutputName(), edge.target().name()));
+      }
+    }
   }
 }

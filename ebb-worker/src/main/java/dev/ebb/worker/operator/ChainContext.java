@@ -14,7 +14,9 @@ import dev.ebb.worker.keyed.ShardSelector;
 import dev.ebb.worker.keyed.StateExpiry;
 import dev.ebb.worker.keyed.TaskState;
 import dev.ebb.worker.topic.SourceReport;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -49,6 +51,7 @@ final class ChainContext {
   @Nullable BiConsumer<Edge, Object> keyObserver;
 
   CallGuard guard = new CallGuard(Runnable::run);
+  final Map<String, TableReplica> tablesByName = new HashMap<>();
   final DeadLetters deadLetters = new DeadLetters(this);
   final ShardSelector shardSelector = new ShardSelector();
   long blockNumber;

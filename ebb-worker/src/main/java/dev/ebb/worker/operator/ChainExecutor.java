@@ -385,6 +385,7 @@ public final class ChainExecutor {
       case Stage.KeyedProcess process -> new KeyedOperator(chain, stage, process);
       case Stage.EventTime eventTime -> new EventTimeOperator(chain, stage, eventTime);
       case Stage.Combine combine -> new CombineOperator(chain, stage, combine);
+      case Stage.Lookup lookup -> new LookupOperator(chain, stage, lookup);
       case Stage.Sink sink -> new SinkOperator(chain, stage, sink);
     };
   }

@@ -72,7 +72,7 @@ final class DeadLetterReplayer {
             ? header.removeFailureHeaders(deadLetter)
             : SchemaConversion.createReader(header.schema(), edge.input().codec())
                 .apply(new Decoder(Objects.requireNonNull(deadLetter.value())));
-    KeyType<Object> keyType = edge.target().keyType();
+    KeyType<Object> keyType = edge.getKeyType();
     Object key =
         header.key() == null || keyType == null
             ? null
@@ -93,15 +93,16 @@ final class DeadLetterReplayer {
     }
   }
 
-  /** A stage that has only one input need not get it from the same stage as before. */
+  /** All inputs of a stage have one type, so any will do if a deploy has renamed the original. */
   private Edge findEdge(ReplayHeader header) {
     List<Edge> inputs =
         chain.topology.graph().getEdges().stream()
             .filter(edge -> edge.target().name().equals(header.stage()))
             .toList();
     return inputs.stream()
-        .filter(edge -> inputs.size() == 1 || edge.getOutputName().equals(header.input()))
+        .filter(edge -> edge.getOutputName().equals(header.input()))
         .findAny()
+        .or(() -> inputs.stream().findFirst())
         .orElseThrow(chain.deadLetters::createOrphanError);
   }
 }

@@ -35,7 +35,7 @@ final class HandoffReader implements CallSite {
     this.chain = chain;
     this.edge = edge;
     this.target = target;
-    keyType = edge.target().keyType();
+    keyType = edge.getKeyType();
     keySelector = edge.input().keySelector();
     codec = edge.input().codec();
     version = chain.topology.getVersion();

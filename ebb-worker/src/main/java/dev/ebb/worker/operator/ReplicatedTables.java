@@ -5,6 +5,11 @@ public final class ReplicatedTables {
   private ReplicatedTables() {}
 
   public static boolean containsTable(String tableName) {
-    return tableName.equals(DeadLetterReplayer.TABLE_NAME);
+    return tableName.equals(DeadLetterReplayer.TABLE_NAME) || isInEveryShard(tableName);
+  }
+
+  /** Returns whether one old shard has all entries, which must not be mixed with another's. */
+  public static boolean isInEveryShard(String tableName) {
+    return tableName.startsWith(TableReplica.TABLE_PREFIX);
   }
 }

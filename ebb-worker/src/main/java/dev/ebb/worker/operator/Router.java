@@ -32,7 +32,7 @@ final class Router implements CallSite {
     this.localTarget = localTarget;
     this.checksum = checksum;
     keySelector = edge.input().keySelector();
-    keyType = edge.target().keyType();
+    keyType = edge.getKeyType();
     codec = edge.input().codec();
     header = HandoffHeader.ofRecord(chain.topology.getLinkIndex(edge));
     targetChain = chain.topology.graph().getChainIndex(edge.target());
@@ -102,7 +102,7 @@ final class Router implements CallSite {
 
   private void routeRecord(Object record, int keyIndex) {
     if (keyType == null) {
-      sendHandoff(beginHandoff(), record, chain.task.shard() % shardCount);
+      routeUnkeyedRecord(record);
       return;
     }
     Object key = keySelector == null ? chain.findKey(keyIndex) : keySelector.apply(record);
@@ -117,6 +117,17 @@ final class Router implements CallSite {
         keyType.codec().encode(key, handoff);
       }
       sendHandoff(handoff, record, shard);
+    }
+  }
+
+  private void routeUnkeyedRecord(Object record) {
+    if (!edge.isBroadcast()) {
+      sendHandoff(beginHandoff(), record, chain.task.shard() % shardCount);
+      return;
+    }
+    codec.encode(record, beginHandoff());
+    for (int shard = 0; shard < shardCount; shard++) {
+      chain.sendHandoff(targetChain, shard, checksum);
     }
   }
 

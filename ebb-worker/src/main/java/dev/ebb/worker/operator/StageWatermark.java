@@ -98,7 +98,7 @@ final class StageWatermark {
     StageGraph graph = chain.topology.graph();
     int inputCount = 0;
     for (Edge edge : graph.getEdges()) {
-      if (edge.target().index() == stage.index()) {
+      if (edge.target().index() == stage.index() && !edge.isBroadcast()) {
         firstInputIndexesByEdge.put(edge.id(), inputCount);
         inputCount +=
             graph.crossesTasks(edge)

@@ -103,6 +103,7 @@ public final class ChainRunner {
         combinersByStage.put(stage.index(), combiner);
         yield combiner::addRecord;
       }
+      case Stage.Lookup _ -> throw new UnsupportedOperationException("tables");
       case Stage.Sink(var formatter) ->
           record -> output.sendMessage(stage.name(), formatter.apply(record));
     };
