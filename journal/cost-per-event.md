@@ -120,6 +120,57 @@ and fences and geometry 5. The loop's other work takes 18%, log replicas 9%, com
 prefetch loops, which Java cannot overlap with computation. The next lever is a longer flush interval, since the p99 uses
 half of its limit.
 
+## The plain pipeline
+
+The chain now read LZ4 batches of one worker's twelfth of 400,000 trucks, and encoded the parsed records for the log: 1.7 to 2.3 µs a
+position on a busy machine. The variants ran in one JVM, each in its own class loader, and took turns every 80,000 positions. Their
+outputs had equal checksums. A figure is the median ratio of a run, and runs differ by about 3%.
+
+| Variant | Cost against the tuned pipeline of 0.1.0 |
+| --- | --- |
+| The [direct JSON reader](json-reader.md), and no `prefetchState` | 1.64 |
+| The engine prefetches the entry that each key read last (`HintTable`) | 1.17 |
+| Rows copied in words that do not overlap, a hash's last bytes as one word, and fence subcells (built together) | 1.13 |
+| The reader's straight path and the varints below, against the tuned pipeline without those varints | 1.04; 1.08 |
+| Fences prefetched per batch, as the example ships | 0.96; 0.99 |
+
+| Change | Gain by itself | Kept |
+| --- | --- | --- |
+| Varints of an `int` spread by additions, and no branch for signed ones of one byte | 2 to 3% | yes |
+| A mask of covered subcells before the fences' boxes | The lookup fell from 14 or 15% of the profile to 11%; within noise in the ratio | yes, it is less code |
+| No loop over `prefetchState` for functions without one | none | no |
+| The JDK's default inlining | 2 to 5%, for 3 to 5 more CPU-seconds of warm-up | no |
+| The serial collector; with a young generation of 4 MB | none; a loss of 20% | no |
+| `prefetchnta` for allocation, or the default `PerMethodTrapLimit` | a loss of 2 to 5% | no |
+
+- **Wrong guess: an index with fewer loads makes the fence hint unnecessary.** A lookup still took 9% of a cluster's CPU, since 1.3 kB of
+  allocation per position evicts even a table of 256 kB. The engine cannot prefetch a pipeline's own objects, so the example keeps that hint.
+- **`HintTable` holds hashes.** Addresses would save a load, but every freed page invalidates them.
+
+Small pipelines with string keys ran over the same input.
+
+| Stage | Before | Short strings encoded in place | Also deadlines and list chunks in `HintTable` |
+| --- | --- | --- | --- |
+| A counter | 0.6 µs | 0.92 | |
+| A counter with a TTL | 1.2 µs | 0.95 | 0.89 |
+| A tumbling window | 1.3 µs | 0.95 | |
+| A list of the last 20 records | 2.6 µs | 0.93 | 0.87 |
+
+A map with a TTL and a new entry per record costs 8 µs, more than half of it in cache misses that no history predicts.
+
+## Packing logged numbers
+
+zstd finds few repeats in varints. `ColumnPacker` stores each column of a parsed batch in the bits of its range.
+
+| Form of a position | Bytes | Time |
+| --- | --- | --- |
+| Varints | 24.0 | |
+| Varints and zstd | 18.1 | 87 ns |
+| Packed | 13.5 | 100 ns |
+
+It reads the records' bytes and no schema, so a custom codec cannot break it. The handoff to scoring would pack to 15 bytes,
+against 10 to 14 with zstd, since the benchmark's digests repeat. It stays as it is.
+
 ## Collection pauses under overload
 
 A queued batch was three objects per record, which each young collection copied. These are single runs of three

@@ -1,7 +1,7 @@
 # The cost of the fleet stages
 
 The budget is about 0.9 µs a position for all stages with their state, and bytes that cross to another task are logged three
-times. The timings were taken as described in [fleet-json-parser.md](fleet-json-parser.md), without the engine.
+times. The timings were taken as described in [json-reader.md](json-reader.md), without the engine.
 
 ## Finding a fence
 

@@ -3,6 +3,7 @@ package dev.ebb.state.cache;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.state.AccessHistory;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -31,6 +32,21 @@ class PrefetcherTest {
   @Test
   void findsNoHintedEntryThatWasEvicted() {
     shared.evictEntries();
+
+    assertThat(cache.find(key)).isEqualTo(CacheEntry.NONE);
+  }
+
+  @Test
+  void ignoresPredictionOfAnEvictedEntry() {
+    AccessHistory history = cache.createAccessHistory();
+    history.recordAccess(5, key, Integer.MAX_VALUE);
+    history.recordAccess(5, key, Integer.MAX_VALUE);
+    history.prefetchEntries(1, _ -> 5);
+    cache.runPrefetches();
+    shared.evictEntries();
+
+    history.prefetchEntries(1000, _ -> 5);
+    cache.runPrefetches();
 
     assertThat(cache.find(key)).isEqualTo(CacheEntry.NONE);
   }

@@ -1,4 +1,4 @@
-# Parsing the fleet's JSON
+# Reading JSON
 
 Parsing is the largest part of the fleet pipeline's user code, and it must be exact: invalid JSON goes to `rejects`.
 The plan was dsl-json or fastjson2, which took 150 to 200 ns a position at design time, against 480 ns or more for Jackson.
@@ -14,7 +14,7 @@ Thirteen invalid documents went through each library's streaming reader. Jackson
 
 Making either strict takes our own number grammar and our own skipping, which is most of a parser.
 
-## Decision
+## First decision: a scanner in the example
 
 Jackson defines what is valid and writes every syntax error. In front of it, `FlatJsonScanner` reads flat objects of
 numbers and plain ASCII strings, and gives up on anything else. Both fill the same `FieldValues`, so the input rules exist
@@ -38,3 +38,20 @@ average above 20. The ranges are the medians of three runs. Trust the ratios: se
   stays, since producers that print full-precision doubles would otherwise always take the Jackson path.
 - Failed: matching a field name with one 8-byte load and a hash lookup in place of a byte loop. It took 253 to 287 ns against
   207 to 219. The likely cause is that the next offset then waits for the table lookup, while the loop's branches are predicted.
+
+## Second decision: the scanner moves into `ebb-json`
+
+Users do not write 600 lines of parser, and with `ebb-json` the pipeline cost 1.5 to 1.9 times as much. The faster libraries were
+still too lax, so Jackson remains the definition, and `DirectReaders` derives a reader for plain records. It returns Jackson's value or
+gives up, and `DirectReadersTest` compares the two (400,000 inputs for each of its three generators). That test found
+that Jackson reads `-0` as positive zero.
+
+| Reader | Share of the [chain's](cost-per-event.md#the-plain-pipeline) profile, without fence hints |
+| --- | --- |
+| One general path for numbers, with the position in a field | 10.8% |
+| Also a straight path for integers and fractions of up to seven digits | 8.2% |
+| That, with `Unsafe` in place of a `VarHandle` | 8.7%, not kept |
+
+- The fleet needs `17.0` as an integer, a default type and the refusal of unknown types. `@JsonTypeInfo` takes an unknown type
+  for the default one, and a flat record would reject `"driver":"text"` in a position. Hence `createUnionFormat`.
+- Writing stays with Jackson: about 0.5 µs for four fields. Binary codecs between stages avoid it.
