@@ -75,3 +75,14 @@ from 15 s to between 26 and 45 s. Deploys on saturated workers, and with more st
 - Chain numbers are both identities and a topological order, which the planner relies on. So a new chain cannot feed an older one.
 - The tasks of a removed chain stay, as they hold output records and receive the slices that were in flight.
 - Nothing deletes the state of a removed stage, earlier jars, or the parts of an upload that was interrupted.
+
+## A field that returns
+
+A value was converted directly from the schema that wrote it. After a rollback and a second deploy, a key that was not written in between
+therefore got the removed field back, and a key that was written did not.
+
+- Converting through every schema in the task's history fails for a task that did not use the state during the rollback. It would also erase fields that
+  release 0.1.0 wrote after such a deploy, since those values have the older tag.
+- Instead, the deploy that restores a field adds a *projection* to the layout, through which all earlier values pass. Earlier deploys have none, so their data and replays are unchanged.
+- A JSON value is reset after it is decoded, since only its format understands the bytes. The layout knows only its top-level fields.
+- For a descriptor that a call creates, each task adds the projections of the versions that it has run itself.
