@@ -33,7 +33,7 @@ final class FailoverSpread {
 
   /**
    * Returns the worker that would finish its share of the chain first. A tie goes to the one with
-   * the fewest tasks to recover, and then to {@code planned}.
+   * the fewest tasks to recover, then to {@code planned}, and then to the first.
    */
   NodeId chooseWorker(TaskId task, NodeId planned) {
     NodeId worker =
@@ -43,9 +43,14 @@ final class FailoverSpread {
                     .thenComparing(node -> taskCounts.getOrDefault(node, 0))
                     .thenComparing(node -> !node.equals(planned)))
             .orElse(planned);
+    addTask(task, worker);
+    return worker;
+  }
+
+  /** Counts a task that {@code worker} has to recover. */
+  void addTask(TaskId task, NodeId worker) {
     shareSizes.merge(new Share(task.chain(), worker), 1, Integer::sum);
     taskCounts.merge(worker, 1, Integer::sum);
-    return worker;
   }
 
   private int estimateCost(Share share) {

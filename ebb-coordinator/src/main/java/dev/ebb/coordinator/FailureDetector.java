@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,6 +51,7 @@ final class FailureDetector implements AutoCloseable {
   private final PartitionResolver partitions;
   private final Cancellable timer;
   private final Map<Incarnation, Liveness> nodes = new LinkedHashMap<>();
+  private Consumer<Incarnation> onLikelyFailure = _ -> {};
   private long clockMs;
 
   private static final class Liveness {
@@ -58,6 +60,7 @@ final class FailureDetector implements AutoCloseable {
     long lastMessageMs;
     boolean isDisconnected;
     boolean isSuspected;
+    long probeDeadlineMs = Long.MAX_VALUE;
     boolean hasSentMessage;
     String blockingCall = "";
     long blockedUntilMs;
@@ -92,10 +95,21 @@ final class FailureDetector implements AutoCloseable {
     this.timer = loop.schedulePeriodically(Duration.ofMillis(TICK_MS), this::fenceExpiredNodes);
   }
 
+  /** {@code listener} gets each suspected node that has not answered its probe promptly either. */
+  void setFailureListener(Consumer<Incarnation> listener) {
+    onLikelyFailure = listener;
+  }
+
+  boolean isAwaitingProbe(Incarnation incarnation) {
+    Liveness node = nodes.get(incarnation);
+    return node != null && node.probeDeadlineMs != Long.MAX_VALUE;
+  }
+
   void recordMessage(Incarnation incarnation) {
     Liveness node = getLiveness(incarnation);
     node.isDisconnected = false;
     node.isSuspected = false;
+    node.probeDeadlineMs = Long.MAX_VALUE;
     node.hasSentMessage = true;
     node.lastMessageMs = clockMs;
     node.probe.cancel();
@@ -125,6 +139,7 @@ final class FailureDetector implements AutoCloseable {
     }
     node.isSuspected = true;
     if (clockMs >= node.warmUpEndMs) {
+      node.probeDeadlineMs = clockMs + PROBE_TIMEOUT_MS;
       long startMs =
           node.hasSentMessage
               ? Math.max(node.lastMessageMs, clockMs - silenceMs)
@@ -187,8 +202,9 @@ final class FailureDetector implements AutoCloseable {
             member,
             isAlive -> {
               if (!isAlive) {
-                fenceNode(incarnation, "its process has ended");
+                fenceNode(incarnation, "it accepts no connection");
               } else if (!node.isDisconnected) {
+                node.probeDeadlineMs = Long.MAX_VALUE;
                 node.deadlineMs = Math.max(node.deadlineMs, clockMs + SILENCE_TIMEOUT_MS);
               }
             });
@@ -216,6 +232,8 @@ final class FailureDetector implements AutoCloseable {
         fenceNode(
             entry.getKey(),
             node.isDisconnected ? "its connection closed" : "its heartbeats timed out");
+      } else if (clockMs == node.probeDeadlineMs) {
+        onLikelyFailure.accept(entry.getKey());
       }
     }
   }

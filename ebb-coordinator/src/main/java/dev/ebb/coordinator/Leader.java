@@ -91,7 +91,8 @@ final class Leader implements AutoCloseable {
             this::recordAbort,
             this::getFlushInterval);
     logMaintenance = new LogMaintenance(loop, network, proposer, state::listLogs);
-    recovery = new Recovery(loop, state, proposer, sessions::isConnected);
+    recovery = new Recovery(loop, state, proposer, sessions, detector, reports);
+    detector.setFailureListener(recovery::prepareFailover);
     migrations = new MigrationScheduler(loop, state, reports, sessions::send);
     provisioning =
         new Provisioning(

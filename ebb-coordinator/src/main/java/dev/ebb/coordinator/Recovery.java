@@ -3,6 +3,9 @@ package dev.ebb.coordinator;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.control.ControlMessage;
+import dev.ebb.cluster.control.Route;
+import dev.ebb.cluster.control.WorkerReport;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Member;
@@ -12,11 +15,14 @@ import dev.ebb.coordinator.state.Membership;
 import dev.ebb.coordinator.state.OwnershipTable;
 import dev.ebb.planner.Plan;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Gives an owner to each task that has none, as soon as its previous owner's log is sealed. */
@@ -30,20 +36,30 @@ final class Recovery {
   private final Membership membership;
   private final OwnershipTable ownerships;
   private final Proposer proposer;
-  private final Predicate<Incarnation> isConnected;
+  private final Sessions sessions;
+  private final FailureDetector detector;
+  private final Reports reports;
   private final List<Incarnation> workersAtElection;
   private final Set<TaskId> tasksBeingAssigned = new HashSet<>();
+  private final Map<Route, Incarnation> preparedSuccessors = new HashMap<>();
   private long restartDeadlineNanos;
   private long maxWorkerCount;
   private boolean isClusterRunning;
 
   Recovery(
-      EventLoop loop, ClusterState state, Proposer proposer, Predicate<Incarnation> isConnected) {
+      EventLoop loop,
+      ClusterState state,
+      Proposer proposer,
+      Sessions sessions,
+      FailureDetector detector,
+      Reports reports) {
     this.loop = loop;
     this.membership = state.getMembership();
     this.ownerships = state.getOwnerships();
     this.proposer = proposer;
-    this.isConnected = isConnected;
+    this.sessions = sessions;
+    this.detector = detector;
+    this.reports = reports;
     this.workersAtElection =
         membership.listRunningWorkers().stream().map(Member::getIncarnation).toList();
     this.restartDeadlineNanos = loop.getNanoTime() + RESTART_TIMEOUT.toNanos();
@@ -77,23 +93,66 @@ final class Recovery {
 
   /** Assigns each task to its owner's successor, or else as near to {@code plan} as is quick. */
   void assignTasks(List<Ownership> records, Plan plan) {
-    var spread =
-        new FailoverSpread(
-            membership.listRunningWorkers().stream()
-                .filter(
-                    worker ->
-                        worker.status() == Member.Status.ACTIVE
-                            && isConnected.test(worker.getIncarnation()))
-                .map(Member::getNodeId)
-                .toList(),
-            ownerships.listLiveRoutes());
+    FailoverSpread spread = createSpread();
     records.forEach(record -> assignTask(record, plan, spread));
+  }
+
+  /** Has the tasks of {@code suspect} loaded and replayed elsewhere, while its timeout runs. */
+  void prepareFailover(Incarnation suspect) {
+    FailoverSpread spread = createSpread();
+    for (Route route : ownerships.listLiveRoutes()) {
+      if (route.owner().equals(suspect) && !preparedSuccessors.containsKey(route)) {
+        Incarnation successor =
+            membership.getActiveWorker(spread.chooseWorker(route.task(), suspect.node()));
+        if (successor != null) {
+          preparedSuccessors.put(route, successor);
+          sessions.send(successor, new ControlMessage.PrepareRecovery(route.task(), route.epoch()));
+        }
+      }
+    }
+  }
+
+  private FailoverSpread createSpread() {
+    preparedSuccessors
+        .entrySet()
+        .removeIf(entry -> !isStillPrepared(entry.getKey(), entry.getValue()));
+    List<NodeId> workers =
+        membership.listRunningWorkers().stream()
+            .map(Member::getIncarnation)
+            .filter(this::canRecoverTasks)
+            .sorted(Comparator.comparingLong(this::getServingNanos))
+            .map(Incarnation::node)
+            .toList();
+    var spread = new FailoverSpread(workers, ownerships.listLiveRoutes());
+    preparedSuccessors.forEach(
+        (route, successor) -> spread.addTask(route.task(), successor.node()));
+    return spread;
+  }
+
+  private boolean isStillPrepared(Route route, Incarnation successor) {
+    return Objects.requireNonNull(ownerships.getRecord(route.task())).epoch() == route.epoch()
+        && (membership.isFenced(route.owner()) || detector.isAwaitingProbe(route.owner()))
+        && canRecoverTasks(successor);
+  }
+
+  private boolean canRecoverTasks(Incarnation worker) {
+    return membership.getStatus(worker) == Member.Status.ACTIVE
+        && sessions.isConnected(worker)
+        && !detector.isAwaitingProbe(worker);
+  }
+
+  private long getServingNanos(Incarnation worker) {
+    WorkerReport report = reports.getWorkerReport(worker);
+    return report == null ? 0 : report.cpuTime().servingNanos();
   }
 
   private void assignTask(Ownership record, Plan plan, FailoverSpread spread) {
     TaskId task = record.task();
     NodeId plannedNode = plan.placement().get(task);
     Incarnation owner = findOwnerOrSuccessor(record);
+    if (owner == null && record.owner() != null) {
+      owner = preparedSuccessors.remove(new Route(task, record.epoch(), record.owner()));
+    }
     if (owner == null && plannedNode != null) {
       owner =
           membership.getActiveWorker(
@@ -119,7 +178,7 @@ final class Recovery {
     int expectedCount = isFirstStart ? minWorkers : membership.getAllocatedNodes().size();
     long workerCount =
         membership.listRunningWorkers().stream()
-            .filter(member -> isConnected.test(member.getIncarnation()))
+            .filter(member -> sessions.isConnected(member.getIncarnation()))
             .count();
     if (workerCount > maxWorkerCount) {
       maxWorkerCount = workerCount;
@@ -127,7 +186,7 @@ final class Recovery {
           Math.max(restartDeadlineNanos, loop.getNanoTime() + NEXT_JOIN_TIMEOUT.toNanos());
     }
     boolean isRestartOver =
-        workersAtElection.stream().anyMatch(isConnected)
+        workersAtElection.stream().anyMatch(sessions::isConnected)
             || loop.getNanoTime() - restartDeadlineNanos >= 0;
     isClusterRunning = workerCount >= expectedCount || (!isFirstStart && isRestartOver);
     return isClusterRunning

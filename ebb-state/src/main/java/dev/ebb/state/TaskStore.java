@@ -119,6 +119,9 @@ public interface TaskStore extends AutoCloseable {
    */
   void importChunk(Bytes chunk);
 
+  /** Starts to fetch what a recovery will read. It writes no object, so any node may call it. */
+  default void preloadState() {}
+
   /** Lets the store merge, download and upload runs. Call it once this node owns the task. */
   void activate();
 

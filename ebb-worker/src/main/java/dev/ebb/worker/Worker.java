@@ -311,6 +311,11 @@ public final class Worker implements AutoCloseable {
     }
 
     @Override
+    public void onRecoveryExpected(TaskId task, int epoch) {
+      table.prepareRecovery(task, epoch + 1);
+    }
+
+    @Override
     public void onMigrationRequested(ControlMessage.Migrate request) {
       migrations.startMigration(request);
     }

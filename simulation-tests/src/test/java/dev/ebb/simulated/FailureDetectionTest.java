@@ -10,6 +10,7 @@ import dev.ebb.simulated.cluster.SimulatedCluster;
 import dev.ebb.simulated.cluster.SimulatedNode;
 import dev.ebb.simulated.fault.Faults;
 import dev.ebb.simulated.workload.HashChainWorkload;
+import dev.ebb.simulation.Machine;
 import dev.ebb.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
@@ -47,6 +48,35 @@ class FailureDetectionTest {
 
     assertThat(listOwners()).isSubsetOf(outside);
     verifyOutputs();
+  }
+
+  /** The successors' replays must leave no trace, and must not be used for the later failure. */
+  @ParameterizedTest
+  @ValueSource(ints = {100, 600, 12_000})
+  void staysExactIfASuspectedWorkerReturnsAndFailsLater(int runningMs) {
+    SimulatedNode node = listOwners().getFirst();
+
+    node.getMachine().pause();
+    simulation.runFor(Duration.ofMillis(1200));
+    node.getMachine().resume();
+    simulation.runFor(Duration.ofMillis(runningMs));
+    assertThat(listFencedNodes()).isEmpty();
+    node.stop(Machine::kill);
+
+    verifyOutputs();
+  }
+
+  @Test
+  void recoversAPausedWorkersTasksBeforeItIsFenced() {
+    SimulatedNode node = listOwners().getFirst();
+
+    node.getMachine().pause();
+    simulation.runFor(Duration.ofMillis(1900));
+    assertThat(listFencedNodes()).isEmpty();
+    simulation.getObjectStore().setAvailable(false);
+
+    verifyOutputs();
+    assertThat(listOwners()).doesNotContain(node);
   }
 
   @Test

@@ -104,4 +104,7 @@ public sealed interface ControlMessage {
 
   /** Tells a standby that it is being provisioned. */
   record Allocated() implements ControlMessage {}
+
+  /** Tells a worker that it will get {@code task} if the owner in {@code epoch} has failed. */
+  record PrepareRecovery(TaskId task, int epoch) implements ControlMessage {}
 }

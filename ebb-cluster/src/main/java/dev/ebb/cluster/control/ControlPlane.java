@@ -82,6 +82,9 @@ public interface ControlPlane extends MetadataClient, CatalogClient {
 
     default void onMigrationRequested(ControlMessage.Migrate request) {}
 
+    /** See {@link ControlMessage.PrepareRecovery}. */
+    default void onRecoveryExpected(TaskId task, int epoch) {}
+
     /** Reports that this incarnation is fenced, and must stop. */
     default void onFenced() {}
   }

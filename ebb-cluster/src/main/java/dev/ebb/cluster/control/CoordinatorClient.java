@@ -332,6 +332,8 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
       case Update update -> applyUpdate(update);
       case ControlMessage.Allocated _ -> notifyListeners(Listener::onAllocated);
       case Migrate request -> notifyListeners(listener -> listener.onMigrationRequested(request));
+      case ControlMessage.PrepareRecovery(TaskId task, int epoch) ->
+          notifyListeners(listener -> listener.onRecoveryExpected(task, epoch));
       default -> throw new IllegalStateException("the leader sent the node's message " + message);
     }
   }

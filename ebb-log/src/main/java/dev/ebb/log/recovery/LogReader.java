@@ -46,7 +46,8 @@ public final class LogReader implements AutoCloseable {
 
   /**
    * Creates a reader of {@code range}, without the entries that are truncated when it starts and
-   * those past the log's end. For an open range, it waits until the log is sealed.
+   * those past the log's end. In an open range, it reads what is known to be durable, and then
+   * waits until the log is sealed.
    */
   public LogReader(
       EventLoop loop, Network network, MetadataClient metadata, LogRange range, long tag) {
@@ -59,7 +60,7 @@ public final class LogReader implements AutoCloseable {
     nextIndex = range.startIndex();
   }
 
-  /** Gives the next payloads, about 2 MiB of them at most, or none at the end. It never fails. */
+  /** Gives the next payloads, about 512 KiB of them at most, or none at the end. It never fails. */
   public CompletableFuture<List<Bytes>> readNext() {
     if (!result.isDone()) {
       throw new IllegalStateException("readNext was called before its previous result completed");
@@ -116,8 +117,9 @@ public final class LogReader implements AutoCloseable {
     if (isClosed) {
       return;
     }
-    long endIndex = Math.min(range.endIndex(), log.endIndex());
-    if (endIndex == LogRange.OPEN) {
+    boolean isOpen = range.endIndex() == LogRange.OPEN && !log.isSealed();
+    long endIndex = isOpen ? log.durableEndIndex() : Math.min(range.endIndex(), log.endIndex());
+    if (isOpen && nextIndex >= endIndex) {
       retryLater("it is not sealed");
     } else if (nextIndex >= endIndex) {
       complete(List.of());
@@ -151,6 +153,10 @@ public final class LogReader implements AutoCloseable {
     candidates.sort(
         Comparator.<Candidate, Boolean>comparing(
                 candidate -> candidate.member().status() == Member.Status.FENCED)
+            // The writer of an open range is suspected, if it is not fenced.
+            .thenComparing(
+                candidate ->
+                    range.endIndex() == LogRange.OPEN && candidate.replica().equals(range.writer()))
             .thenComparing(candidate -> candidate.segment().isOpen())
             .thenComparing(
                 candidate -> !candidate.member().getIncarnation().equals(candidate.replica()))

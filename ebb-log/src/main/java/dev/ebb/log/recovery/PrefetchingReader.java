@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads consecutive log ranges ahead of its caller, so that reading and replaying overlap. */
 public final class PrefetchingReader implements AutoCloseable {
-  private static final int MAX_PREFETCHED_READS = 3;
+  private static final int MAX_PREFETCHED_READS = 12;
 
   private final EventLoop loop;
   private final ArrayDeque<LogReader> readers;

@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Calls block, and come from one thread at a time.
  */
 final class SegmentIndex implements Closeable {
-  /** A read stops once it has this many bytes. */
-  private static final int READ_BYTES = 2 << 20;
+  /** A read stops once it has this many bytes. Larger responses delay the node's other traffic. */
+  private static final int READ_BYTES = 512 << 10;
 
   /**
    * What a file of an earlier process holds.

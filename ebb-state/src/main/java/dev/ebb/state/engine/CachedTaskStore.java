@@ -56,6 +56,7 @@ final class CachedTaskStore implements TaskStore {
   private Phase phase = Phase.INACTIVE;
   private @Nullable List<RunFile> checkpointFiles;
   private @Nullable StoreExport export;
+  private boolean isPreloading;
   private boolean isLoadingWorkingSet;
 
   CachedTaskStore(
@@ -246,8 +247,11 @@ final class CachedTaskStore implements TaskStore {
   }
 
   @Override
-  public void activate() {
-    changePhase(Phase.INACTIVE, Phase.ACTIVE);
+  public void preloadState() {
+    if (isPreloading) {
+      return;
+    }
+    isPreloading = true;
     Runnable startDownloads = () -> downloader.addTask(runSet, merger::mergeIfNeeded);
     services
         .background()
@@ -258,6 +262,12 @@ final class CachedTaskStore implements TaskStore {
         && !getRuns().stream().allMatch(Run::isLocal)) {
       loadWorkingSet();
     }
+  }
+
+  @Override
+  public void activate() {
+    changePhase(Phase.INACTIVE, Phase.ACTIVE);
+    preloadState();
     resumeBackgroundWork();
   }
 

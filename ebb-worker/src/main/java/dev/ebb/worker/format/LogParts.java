@@ -26,12 +26,16 @@ public final class LogParts {
   /** A larger part compresses no better. */
   private static final int FULL_PART_BYTES = 32 << 10;
 
+  /** Such a record gets its own part, which spares the recoveries of the other tasks its bytes. */
+  private static final int LARGE_RECORD_BYTES = 8 << 10;
+
   private static final Codec<LogRecord> CODEC =
       Codecs.ofRecord(LogRecord.class, Map.of(Block.class, new BlockCodec()));
 
   private final UnaryOperator<Bytes> compressor;
   private final List<LogPart> parts = new ArrayList<>();
   private final Encoder openPart = new Encoder();
+  private final Encoder separatePart = new Encoder();
   private final Encoder scratch = new Encoder();
   private long openTag;
 
@@ -64,6 +68,11 @@ public final class LogParts {
 
   public void addRecord(TaskId task, LogRecord record) {
     long tag = getTag(task);
+    Bytes encoded = encodeRecord(record);
+    if (encoded.length() >= LARGE_RECORD_BYTES) {
+      addSeparatePart(tag, encoded);
+      return;
+    }
     if (openPart.getSize() == 0) {
       openPart.writeByte(FORMAT_VERSION);
       openTag = tag;
@@ -71,7 +80,7 @@ public final class LogParts {
       openTag = LogPart.mergeTags(openTag, tag);
     }
     openPart.writeVarLong(tag);
-    openPart.writeBytes(encodeRecord(record));
+    openPart.writeBytes(encoded);
     if (openPart.getSize() >= FULL_PART_BYTES) {
       finishPart();
     }
@@ -89,6 +98,14 @@ public final class LogParts {
     scratch.clear();
     CODEC.encode(record, scratch);
     return scratch.asBytes();
+  }
+
+  private void addSeparatePart(long tag, Bytes record) {
+    separatePart.clear();
+    separatePart.writeByte(FORMAT_VERSION);
+    separatePart.writeVarLong(tag);
+    separatePart.writeBytes(record);
+    parts.add(new LogPart(tag, compressor.apply(separatePart.asBytes())));
   }
 
   private void finishPart() {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +53,10 @@ public final class CheckpointStore implements AutoCloseable {
 
   /** Reads a manifest. {@code onFailure} receives the reason of each failed attempt. */
   void readManifest(
-      @Nullable String name, Consumer<Manifest> callback, Consumer<String> onFailure) {
+      @Nullable String name,
+      Consumer<Manifest> callback,
+      Consumer<String> onFailure,
+      BooleanSupplier isCancelled) {
     runWithRetries(
         "read " + name,
         () ->
@@ -64,7 +68,8 @@ public final class CheckpointStore implements AutoCloseable {
             onFailure.accept(
                 failure instanceof NoSuchFileException
                     ? name + " is missing from the object store"
-                    : "cannot read " + name + ": " + failure.getMessage()));
+                    : "cannot read " + name + ": " + failure.getMessage()),
+        isCancelled);
   }
 
   void deleteObjects(List<String> names) {
@@ -127,15 +132,16 @@ public final class CheckpointStore implements AutoCloseable {
   }
 
   private <T> void runWithRetries(String description, Callable<T> operation, Consumer<T> callback) {
-    runWithRetries(description, operation, callback, _ -> {});
+    runWithRetries(description, operation, callback, _ -> {}, () -> false);
   }
 
   private <T> void runWithRetries(
       String description,
       Callable<T> operation,
       Consumer<T> callback,
-      Consumer<Throwable> onFailure) {
-    if (isClosed) {
+      Consumer<Throwable> onFailure,
+      BooleanSupplier isCancelled) {
+    if (isClosed || isCancelled.getAsBoolean()) {
       return;
     }
     loop.whenComplete(
@@ -154,7 +160,8 @@ public final class CheckpointStore implements AutoCloseable {
           isFailing = true;
           onFailure.accept(failure);
           loop.schedule(
-              RETRY_DELAY, () -> runWithRetries(description, operation, callback, onFailure));
+              RETRY_DELAY,
+              () -> runWithRetries(description, operation, callback, onFailure, isCancelled));
         });
   }
 

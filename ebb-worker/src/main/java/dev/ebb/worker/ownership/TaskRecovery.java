@@ -9,12 +9,14 @@ import dev.ebb.cluster.metadata.TaskFaults;
 import dev.ebb.cluster.metadata.Waiver;
 import dev.ebb.log.recovery.LogReader;
 import dev.ebb.log.recovery.PrefetchingReader;
+import dev.ebb.state.TaskStore;
 import dev.ebb.worker.format.LogParts;
 import dev.ebb.worker.format.LogRecord;
 import dev.ebb.worker.task.Task;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Rebuilds a task from its ownership record: loads the checkpoint, then replays the log ranges.
  * While it cannot go on, it watches that record for an operator's decision.
+ *
+ * <p>It can start speculatively, while the previous owner is only suspected. Until its route is
+ * confirmed, the task then repeats what that owner has logged, stores nothing and admits nothing.
  */
 final class TaskRecovery implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TaskRecovery.class);
@@ -35,6 +40,9 @@ final class TaskRecovery implements AutoCloseable {
     /** Receives the task, which is still to replay. */
     void onLoaded(OwnedTask task);
 
+    /** Reports that the previous owner has changed the ownership record during a speculation. */
+    void onSpeculationFailed();
+
     /** Reports, with some delay, that the task serves. */
     void onRecovered(TaskId task);
   }
@@ -43,7 +51,12 @@ final class TaskRecovery implements AutoCloseable {
   private final WorkerServices worker;
   private final Listener listener;
   private @Nullable PrefetchingReader reader;
+  private CompletableFuture<TaskStore> opening = new CompletableFuture<>();
   private @Nullable Task loadedTask;
+
+  /** The previous owner's record from which the task is loaded, until the route is confirmed. */
+  private @Nullable Ownership speculationBase;
+
   private @Nullable Cancellable poller;
   private @Nullable String manifestFailure;
   private TaskFaults faults = TaskFaults.NONE;
@@ -63,6 +76,28 @@ final class TaskRecovery implements AutoCloseable {
     startNanos = worker.loop().getNanoTime();
   }
 
+  Route getRoute() {
+    return route;
+  }
+
+  Optional<Task> findTask() {
+    return Optional.ofNullable(loadedTask);
+  }
+
+  void startSpeculation() {
+    whenSucceeded(
+        worker.control().describeTask(route.task()),
+        ownership -> {
+          if (poller == null
+              && ownership.epoch() == route.epoch() - 1
+              && ownership.faults().equals(TaskFaults.NONE)) {
+            speculationBase = ownership;
+            loadCheckpoint(ownership);
+          }
+        });
+  }
+
+  /** Call it once the task has the route. */
   void start() {
     poller = worker.loop().schedulePeriodically(POLL_INTERVAL, this::poll);
     readOwnership();
@@ -92,7 +127,11 @@ final class TaskRecovery implements AutoCloseable {
 
   @Override
   public void close() {
+    if (speculationBase != null && loadedTask != null && !isClosed) {
+      loadedTask.close();
+    }
     isClosed = true;
+    opening.cancel(false);
     if (poller != null) {
       poller.cancel();
     }
@@ -129,7 +168,12 @@ final class TaskRecovery implements AutoCloseable {
         ownership -> {
           isReadingOwnership = false;
           // A later epoch means that this worker is fenced, which it is about to learn.
-          if (ownership.epoch() == route.epoch()) {
+          if (ownership.epoch() != route.epoch()) {
+            return;
+          }
+          if (speculationBase != null) {
+            endSpeculation(speculationBase, ownership);
+          } else {
             faults = ownership.faults();
             applyWaiver();
             if (!hasStartedLoading && !faults.isCrashLimitReached()) {
@@ -137,6 +181,25 @@ final class TaskRecovery implements AutoCloseable {
             }
           }
         });
+  }
+
+  private void endSpeculation(Ownership base, Ownership current) {
+    if (!current.continues(base)) {
+      listener.onSpeculationFailed();
+      return;
+    }
+    speculationBase = null;
+    if (loadedTask != null) {
+      activateTask(loadedTask, current);
+    }
+  }
+
+  private void activateTask(Task task, Ownership ownership) {
+    task.getStore().activate();
+    listener.onLoaded(new OwnedTask(task, route.epoch(), ownership.checkpoint()));
+    if (isLogRead) {
+      task.getReplay().markEndOfLog();
+    }
   }
 
   private void applyWaiver() {
@@ -155,7 +218,8 @@ final class TaskRecovery implements AutoCloseable {
         .readManifest(
             ownership.checkpoint(),
             manifest -> openStore(ownership, manifest),
-            reason -> manifestFailure = reason);
+            reason -> manifestFailure = reason,
+            () -> isClosed);
   }
 
   private void openStore(Ownership ownership, Manifest manifest) {
@@ -163,22 +227,37 @@ final class TaskRecovery implements AutoCloseable {
     if (isClosed) {
       return;
     }
-    // The last range is in this worker's own log, and has nothing for the task yet.
-    List<LogRange> ranges = ownership.ranges().subList(0, ownership.ranges().size() - 1);
-    reader = new PrefetchingReader(worker.loop(), ranges.stream().map(this::createReader).toList());
-    whenSucceeded(
-        worker.stateEngine().open(route.task(), route.epoch(), manifest.runs(), null),
-        store -> {
-          store.adoptWorkingSet(manifest.workingSet());
-          store.activate();
-          var task = new Task(route.task(), worker.taskServices(), store, manifest.snapshot());
-          task.getCallGuard().addRecordsToSkip(faults.recordsToSkip());
-          loadedTask = task;
-          loadMs = getElapsedMs();
-          applyWaiver();
-          listener.onLoaded(new OwnedTask(task, route.epoch(), ownership.checkpoint()));
-          readBlocks(task);
-        });
+    // The open range in this worker's own log has nothing for the task yet.
+    List<LogReader> readers =
+        ownership.ranges().stream()
+            .filter(
+                range -> range.endIndex() != LogRange.OPEN || !range.writer().equals(route.owner()))
+            .map(this::createReader)
+            .toList();
+    reader = new PrefetchingReader(worker.loop(), readers);
+    opening = worker.stateEngine().open(route.task(), route.epoch(), manifest.runs(), null);
+    worker
+        .loop()
+        .whenComplete(
+            opening, store -> createTask(ownership, manifest, store), /* cancellation */ _ -> {});
+  }
+
+  private void createTask(Ownership ownership, Manifest manifest, TaskStore store) {
+    if (isClosed) {
+      store.close();
+      return;
+    }
+    store.adoptWorkingSet(manifest.workingSet());
+    store.preloadState();
+    var task = new Task(route.task(), worker.taskServices(), store, manifest.snapshot());
+    task.getCallGuard().addRecordsToSkip(faults.recordsToSkip());
+    loadedTask = task;
+    loadMs = getElapsedMs();
+    applyWaiver();
+    if (speculationBase == null) {
+      activateTask(task, ownership);
+    }
+    readBlocks(task);
   }
 
   private LogReader createReader(LogRange range) {
@@ -193,8 +272,10 @@ final class TaskRecovery implements AutoCloseable {
         payloads -> {
           logReadMs += getElapsedMs() - startMs;
           if (payloads.isEmpty()) {
-            task.getReplay().markEndOfLog();
             isLogRead = true;
+            if (speculationBase == null) {
+              task.getReplay().markEndOfLog();
+            }
           } else {
             List<LogRecord> records = LogParts.decodeRecords(task.getId(), payloads);
             task.getReplay().addRecords(records, () -> readBlocks(task));

@@ -6,13 +6,16 @@ import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.worker.task.Task;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,9 +23,13 @@ import org.jspecify.annotations.Nullable;
  * recovers one that is routed here and absent.
  */
 public final class TaskTable implements AutoCloseable {
+  /** By then, a suspected worker has been replaced or has answered. */
+  private static final Duration SPECULATION_TIMEOUT = Duration.ofSeconds(3);
+
   private final WorkerServices worker;
   private final Map<TaskId, OwnedTask> tasks = new LinkedHashMap<>();
   private final Map<TaskId, TaskRecovery> recoveries = new LinkedHashMap<>();
+  private final Map<TaskId, TaskRecovery> speculativeRecoveries = new LinkedHashMap<>();
   private final Set<TaskId> tasksAwaitingOutcome = new HashSet<>();
   private final CheckpointScheduler checkpoints;
   private boolean isClosed;
@@ -45,8 +52,13 @@ public final class TaskTable implements AutoCloseable {
     return checkpoints;
   }
 
+  /** Includes the tasks that replay speculatively. */
   public List<Task> listTasks() {
-    return tasks.values().stream().map(OwnedTask::getTask).toList();
+    var all = new LinkedHashSet<Task>();
+    tasks.values().forEach(owned -> all.add(owned.getTask()));
+    Stream.concat(recoveries.values().stream(), speculativeRecoveries.values().stream())
+        .forEach(recovery -> recovery.findTask().ifPresent(all::add));
+    return List.copyOf(all);
   }
 
   public boolean isEmpty() {
@@ -65,6 +77,7 @@ public final class TaskTable implements AutoCloseable {
   }
 
   public void add(OwnedTask owned) {
+    cancelSpeculation(owned.getTask().getId());
     tasks.put(owned.getTask().getId(), owned);
     checkpoints.addTask(owned);
   }
@@ -84,6 +97,25 @@ public final class TaskTable implements AutoCloseable {
               if (!isClosed) {
                 callback.accept(outcome);
                 reconcile(id);
+              }
+            });
+  }
+
+  /** Starts to recover a task that this worker will probably own in {@code epoch}. */
+  public void prepareRecovery(TaskId id, int epoch) {
+    if (isClosed || !isAbsent(id) || speculativeRecoveries.containsKey(id)) {
+      return;
+    }
+    TaskRecovery recovery = createRecovery(new Route(id, epoch, worker.getIncarnation()));
+    speculativeRecoveries.put(id, recovery);
+    recovery.startSpeculation();
+    worker
+        .loop()
+        .schedule(
+            SPECULATION_TIMEOUT,
+            () -> {
+              if (speculativeRecoveries.remove(id, recovery)) {
+                recovery.close();
               }
             });
   }
@@ -157,29 +189,52 @@ public final class TaskTable implements AutoCloseable {
   public void close() {
     isClosed = true;
     recoveries.values().forEach(TaskRecovery::close);
+    speculativeRecoveries.values().forEach(TaskRecovery::close);
     List<OwnedTask> closing = List.copyOf(tasks.values());
     tasks.clear();
     closing.forEach(OwnedTask::close);
   }
 
   private void startRecovery(Route route) {
-    var recovery =
-        new TaskRecovery(
-            route,
-            worker,
-            new TaskRecovery.Listener() {
-              @Override
-              public void onLoaded(OwnedTask task) {
-                add(task);
-              }
-
-              @Override
-              public void onRecovered(TaskId task) {
-                endRecovery(task);
-              }
-            });
+    TaskRecovery recovery = speculativeRecoveries.get(route.task());
+    if (recovery != null && recovery.getRoute().equals(route)) {
+      speculativeRecoveries.remove(route.task());
+    } else {
+      cancelSpeculation(route.task());
+      recovery = createRecovery(route);
+    }
     recoveries.put(route.task(), recovery);
     recovery.start();
+  }
+
+  private void cancelSpeculation(TaskId id) {
+    TaskRecovery recovery = speculativeRecoveries.remove(id);
+    if (recovery != null) {
+      recovery.close();
+    }
+  }
+
+  private TaskRecovery createRecovery(Route route) {
+    return new TaskRecovery(
+        route,
+        worker,
+        new TaskRecovery.Listener() {
+          @Override
+          public void onLoaded(OwnedTask task) {
+            add(task);
+          }
+
+          @Override
+          public void onSpeculationFailed() {
+            endRecovery(route.task());
+            reconcile(route.task());
+          }
+
+          @Override
+          public void onRecovered(TaskId task) {
+            endRecovery(task);
+          }
+        });
   }
 
   private void endRecovery(TaskId id) {
