@@ -4,9 +4,11 @@ import dev.ebb.benchmarks.checker.Checker;
 import dev.ebb.benchmarks.checker.PipelineOutput;
 import dev.ebb.benchmarks.cluster.Credentials;
 import dev.ebb.benchmarks.generator.Generator;
+import dev.ebb.benchmarks.generator.KcatProducer;
 import dev.ebb.benchmarks.workload.Workload;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,6 +18,7 @@ import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
@@ -85,6 +88,12 @@ final class ClientOptions {
   private boolean usesAllPartitions;
 
   @Option(
+      names = "--kcat-property",
+      paramLabel = "<key=value>",
+      description = "Generates through kcat, with this setting of librdkafka.")
+  private List<String> kcatProperties = new ArrayList<>();
+
+  @Option(
       names = "--producer-property",
       paramLabel = "<key=value>",
       description = "Overrides a producer setting.")
@@ -113,8 +122,8 @@ final class ClientOptions {
   }
 
   Generator createGenerator(String bootstrap, Workload workload, Generator.Slice slice) {
-    List<KafkaProducer<byte[], byte[]>> producers =
-        Stream.generate(() -> createProducer(bootstrap, Map.of()))
+    List<Producer<byte[], byte[]>> producers =
+        Stream.generate(() -> createGeneratorProducer(bootstrap))
             .limit(getThreadCount(workload.getProfile().getPeakRate() / slice.count()))
             .toList();
     return new Generator(workload, slice, producers, usesAllPartitions);
@@ -138,6 +147,21 @@ final class ClientOptions {
 
   Checker.Timeouts getTimeouts() {
     return Checker.Timeouts.ofStragglers(stragglerTimeout);
+  }
+
+  private Producer<byte[], byte[]> createGeneratorProducer(String bootstrap) {
+    KafkaProducer<byte[], byte[]> producer = createProducer(bootstrap, Map.of());
+    if (kcatProperties.isEmpty()) {
+      return producer;
+    }
+    var options = new ArrayList<>(List.of("-b", bootstrap, "-X", "enable.idempotence=true"));
+    if (credentialsDirectory != null) {
+      options.addAll(List.of("-F", credentialsDirectory.resolve("kcat.conf").toString()));
+    }
+    kcatProperties.forEach(property -> options.addAll(List.of("-X", property)));
+    try (producer) {
+      return new KcatProducer(options, producer);
+    }
   }
 
   private int getThreadCount(double peakRate) {
