@@ -131,6 +131,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  void suspendPacing() {
+    pacer.suspend();
+  }
+
   long getUnsentBytes() {
     return isClosed ? 0 : unsentBytes;
   }

@@ -124,6 +124,7 @@ public final class KafkaGateway implements AutoCloseable {
         () -> {
           forEachConnection(ClientConnection::close);
           isIsolated = service::isIsolated;
+          service.addLeadershipListener(() -> forEachConnection(ClientConnection::suspendPacing));
           // A new budget, because the previous worker may never complete its requests.
           var budget = new MemoryBudget(this::closeSlowestReader);
           var parser =

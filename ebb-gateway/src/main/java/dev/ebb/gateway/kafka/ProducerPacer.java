@@ -2,6 +2,7 @@ package dev.ebb.gateway.kafka;
 
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.worker.topic.InputSchedule;
+import java.time.Duration;
 
 /**
  * Times the requests of one producer by holding its responses. A client whose window of requests in
@@ -17,6 +18,8 @@ final class ProducerPacer {
 
   /** A late request with fewer records may have waited for the application. */
   private static final int MIN_QUEUED_RECORD_COUNT = 8;
+
+  private static final Duration SUSPENSION_TIME = Duration.ofMillis(300);
 
   // Each response is evidence for or against pacing, and one late request must not end it.
   private static final int PROMPT_REQUEST_SCORE = 2;
@@ -42,12 +45,14 @@ final class ProducerPacer {
   private int score;
   private boolean isAwaitingRequest;
   private long responseNanos;
+  private long resumeNanos;
 
   /** {@code onReleased} runs when {@link #trySendResponse} may succeed again. */
   ProducerPacer(EventLoop loop, InputSchedule schedule, Runnable onReleased) {
     this.loop = loop;
     this.schedule = schedule;
     this.onReleased = onReleased;
+    resumeNanos = loop.getNanoTime();
   }
 
   /** The Java client sends all of a worker's partitions in one request, and librdkafka does not. */
@@ -72,7 +77,7 @@ final class ProducerPacer {
     isAwaitingRequest = false;
     long requestCount = ++receivedCount;
     windowSize = Math.max(windowSize, receivedCount - answeredCount);
-    if (isPaceable && score >= PACING_SCORE) {
+    if (isPaceable && score >= PACING_SCORE && loop.getNanoTime() - resumeNanos >= 0) {
       schedule.whenInputIsDue(
           () -> {
             dueCount = requestCount;
@@ -92,6 +97,12 @@ final class ProducerPacer {
     isAwaitingRequest = true;
     responseNanos = loop.getNanoTime();
     return true;
+  }
+
+  /** Holds nothing while a partition moves, as the client then retries one batch per response. */
+  void suspend() {
+    resumeNanos = loop.getNanoTime() + SUSPENSION_TIME.toNanos();
+    releaseAll();
   }
 
   void releaseAll() {

@@ -49,6 +49,18 @@ class ProducerPacerTest {
   }
 
   @Test
+  void holdsNothingWhileSuspended() {
+    streamRequests(2);
+    pacer.suspend();
+    sendRequests(1);
+    assertThat(takeResponses()).isEqualTo(3);
+
+    simulation.runFor(Duration.ofSeconds(1));
+    sendRequests(1);
+    assertThat(takeResponses()).isZero();
+  }
+
+  @Test
   void holdsNothingWhileBatchesAreFull() {
     streamRequests(4);
     pacer.addRequest(new RequestContent(true, 1, 16_000));
