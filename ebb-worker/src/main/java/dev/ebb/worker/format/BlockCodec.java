@@ -3,32 +3,37 @@ package dev.ebb.worker.format;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.Encoder;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import java.util.Iterator;
+import java.util.List;
 
-/** The form of a block in the log: its slices together, and then the order of all its inputs. */
+/**
+ * The form of a block in the log: its slices, its producer batches, and the order of all inputs.
+ */
 final class BlockCodec implements Codec<Block> {
-  /** Null stands for the next slice. */
-  private static final Codec<@Nullable Input> INPUT_CODEC =
-      Codecs.ofNullable(Codecs.ofSealed(Input.class));
+  private static final Codec<Input.Derived> DERIVED_CODEC = Codecs.ofSealed(Input.Derived.class);
+  private static final int NEXT_SLICE = 0;
+  private static final int NEXT_BATCH = 1;
+  private static final int DERIVED = 2;
 
   @Override
   public void encode(Block block, Encoder encoder) {
-    var slices = new ArrayList<Input.Slice>();
-    for (Input input : block.inputs()) {
-      if (input instanceof Input.Slice slice) {
-        slices.add(slice);
-      }
-    }
     encoder.writeVarLong(block.number());
     encoder.writeVarLong(block.timeMs());
-    SliceCodec.encodeSlices(slices, block.timeMs(), encoder);
+    SliceCodec.encodeSlices(selectInputs(block, Input.Slice.class), block.timeMs(), encoder);
+    ProducedCodec.encodeBatches(selectInputs(block, Input.Produced.class), block.timeMs(), encoder);
     encoder.writeVarLong(block.inputs().size());
     for (Input input : block.inputs()) {
-      INPUT_CODEC.encode(input instanceof Input.Slice ? null : input, encoder);
+      switch (input) {
+        case Input.Slice _ -> encoder.writeByte(NEXT_SLICE);
+        case Input.Produced _ -> encoder.writeByte(NEXT_BATCH);
+        case Input.Derived derived -> {
+          encoder.writeByte(DERIVED);
+          DERIVED_CODEC.encode(derived, encoder);
+        }
+      }
     }
   }
 
@@ -36,11 +41,29 @@ final class BlockCodec implements Codec<Block> {
   public Block decode(Decoder decoder) {
     long number = decoder.readVarLong();
     long timeMs = decoder.readVarLong();
-    var slices = new ArrayDeque<>(SliceCodec.decodeSlices(decoder, timeMs));
+    Iterator<Input.Slice> slices = SliceCodec.decodeSlices(decoder, timeMs).iterator();
+    Iterator<Input.Produced> batches = ProducedCodec.decodeBatches(decoder, timeMs).iterator();
     var inputs = new ArrayList<Input>();
     for (int count = decoder.readLength(); count > 0; count--) {
-      inputs.add(Objects.requireNonNullElseGet(INPUT_CODEC.decode(decoder), slices::removeFirst));
+      int kind = decoder.readByte();
+      inputs.add(
+          switch (kind) {
+            case NEXT_SLICE -> slices.next();
+            case NEXT_BATCH -> batches.next();
+            case DERIVED -> DERIVED_CODEC.decode(decoder);
+            default -> throw new DecodingException("a block has an input of unknown kind " + kind);
+          });
     }
     return new Block(number, timeMs, inputs);
+  }
+
+  private static <T extends Input> List<T> selectInputs(Block block, Class<T> type) {
+    var selected = new ArrayList<T>();
+    for (Input input : block.inputs()) {
+      if (type.isInstance(input)) {
+        selected.add(type.cast(input));
+      }
+    }
+    return selected;
   }
 }

@@ -68,7 +68,8 @@ final class Ingress {
     EventLoop loop = services.loop();
     services.metrics().addClientBytes(batch.payload().length());
     // A connection may outlast the task's stay here, whose end redirects admitted batches.
-    ProducerBatch logged = batch.withSession(batch.sessionId() + creationNanos, batch.lastRecord());
+    ProducerBatch logged =
+        batch.withSession(Long.hashCode(batch.sessionId() + creationNanos), batch.lastRecord());
     waiting.add(
         new Request(
             new Input.Produced(logged, loop.getWallTimeMs()), loop.getNanoTime(), callback));
@@ -132,9 +133,8 @@ final class Ingress {
     ProducerTable.Verdict verdict;
     try {
       verdict = producers.classify(batch, services.batchDecoder());
-    } catch (
-        StateUnavailableException
-            _) { // The read has started, and the client's retry finds its result.
+    } catch (StateUnavailableException _) {
+      // The read has started, and the client's retry finds its result.
       request.callback.accept(new ProduceResult.Refused());
       return;
     }

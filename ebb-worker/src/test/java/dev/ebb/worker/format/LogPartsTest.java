@@ -7,6 +7,8 @@ import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.log.LogPart;
+import dev.ebb.worker.topic.ProducerBatch;
+import dev.ebb.worker.topic.RecordFingerprint;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -33,6 +35,32 @@ class LogPartsTest {
       assertThat(LogParts.decodeRecords(task, payloads)).containsExactly(createRecord(task));
     }
     assertThat(logParts.takeParts()).isEmpty();
+  }
+
+  @Test
+  void keepsProducerBatchesWhoseDifferencesOverflow() {
+    var task = new TaskId(0, 0);
+    var kafkaBatch =
+        new ProducerBatch(
+            Long.MAX_VALUE,
+            3,
+            Integer.MAX_VALUE,
+            2,
+            -5,
+            Bytes.EMPTY,
+            -7,
+            new RecordFingerprint(1200, -9));
+    var sourceBatch = new ProducerBatch(Long.MIN_VALUE, -1, 0, 1, 40, Bytes.encodeUtf8("records"));
+    List<Input> inputs =
+        List.of(
+            new Input.Produced(kafkaBatch, 990),
+            new Input.Parsed(Bytes.encodeUtf8("parsed")),
+            new Input.Produced(sourceBatch, 1010));
+    var record = new LogRecord(List.of(new Block(5, 1000, inputs)), List.of());
+    logParts.addRecord(task, record);
+
+    assertThat(LogParts.decodeRecords(task, List.of(logParts.takeParts().getFirst().payload())))
+        .containsExactly(record);
   }
 
   private static LogRecord createRecord(TaskId task) {
