@@ -1,11 +1,14 @@
 package dev.ebb.worker;
 
 import dev.ebb.cluster.control.BilledUsage;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.io.ReadableFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 
@@ -48,6 +51,12 @@ final class CountingObjectStore implements ObjectStore {
   public void read(String name, ByteBuffer target, long position) throws IOException {
     readCount.incrementAndGet();
     store.read(name, target, position);
+  }
+
+  @Override
+  public CompletableFuture<byte[]> startRead(EventLoop loop, ObjectRange range) {
+    readCount.incrementAndGet();
+    return store.startRead(loop, range);
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.ebb.cluster.io;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 
 /**
@@ -36,6 +37,11 @@ public interface ObjectStore {
 
   /** Fills {@code target} from {@code position} of the object. */
   void read(String name, ByteBuffer target, long position) throws IOException;
+
+  /** Reads a short range without blocking. Call it on {@code loop}. */
+  default CompletableFuture<byte[]> startRead(EventLoop loop, ObjectRange range) {
+    return loop.offload(() -> range.readContent(this));
+  }
 
   /**
    * Returns the full names of the objects under {@code prefix}, which is empty or ends with a

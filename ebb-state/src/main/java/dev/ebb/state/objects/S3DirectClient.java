@@ -1,18 +1,28 @@
 package dev.ebb.state.objects;
 
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.io.ObjectRange;
+import dev.ebb.cluster.system.HttpRangeReader;
+import dev.ebb.cluster.system.NettyEventLoop;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.ProxySelector;
 import java.net.URI;
 import java.net.URL;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.http.ContentStreamProvider;
@@ -28,16 +38,25 @@ import software.amazon.awssdk.utils.http.SdkHttpUtils;
  */
 final class S3DirectClient {
   private static final long SIGNATURE_LIFETIME_NANOS = Duration.ofMinutes(1).toNanos();
-  private static final int MAX_REQUEST_COUNT = 1024;
   private static final byte[] NO_CONTENT = {};
 
-  private record SignedRequest(URL url, Map<String, List<String>> headers, long signingNanos) {}
+  record SignedRequest(URL url, Map<String, List<String>> headers, long signingNanos) {
+    boolean isExpired() {
+      return System.nanoTime() - signingNanos > SIGNATURE_LIFETIME_NANOS;
+    }
+  }
 
   private final AwsV4HttpSigner signer = AwsV4HttpSigner.create();
   private final String bucketUrl;
   private final String region;
   private final AwsCredentialsProvider credentials;
-  private final LinkedHashMap<String, SignedRequest> requestsByKey = new LinkedHashMap<>();
+  private final Map<String, SignedRequest> requestsByKey = new ConcurrentHashMap<>();
+  private final Map<NettyEventLoop, HttpRangeReader> readersByLoop = new ConcurrentHashMap<>();
+
+  /**
+   * Resolved with each signature. It stays null behind a proxy, which only the JDK's client uses.
+   */
+  private volatile @Nullable InetSocketAddress serverAddress;
 
   /** Creates a client for the objects whose URLs start with {@code bucketUrl}. */
   S3DirectClient(String bucketUrl, String region, AwsCredentialsProvider credentials) {
@@ -68,6 +87,22 @@ final class S3DirectClient {
     } catch (IOException | SdkException _) {
       return false;
     }
+  }
+
+  /** Signing and name resolution may block, so it succeeds only after a recent {@link #tryRead}. */
+  CompletableFuture<Optional<byte[]>> tryReadOnLoop(EventLoop loop, String key, ObjectRange range) {
+    SignedRequest request = requestsByKey.get(key);
+    InetSocketAddress address = serverAddress;
+    return loop instanceof NettyEventLoop nettyLoop
+            && request != null
+            && !request.isExpired()
+            && address != null
+            && range.length() <= HttpRangeReader.MAX_RANGE_BYTES
+        ? readersByLoop
+            .computeIfAbsent(
+                nettyLoop, _ -> new HttpRangeReader(nettyLoop, S3HttpClient.SOCKET_TIMEOUT))
+            .tryRead(address, request.url, request.headers, range.position(), range.length())
+        : CompletableFuture.completedFuture(Optional.empty());
   }
 
   boolean tryPut(String key, byte[] content, String contentMd5) {
@@ -128,14 +163,21 @@ final class S3DirectClient {
 
   private synchronized SignedRequest getSignedRequest(String key) throws IOException {
     SignedRequest request = requestsByKey.get(key);
-    if (request == null || System.nanoTime() - request.signingNanos > SIGNATURE_LIFETIME_NANOS) {
+    if (request == null || request.isExpired()) {
+      requestsByKey.values().removeIf(SignedRequest::isExpired);
       request = signRequest(SdkHttpMethod.GET, key, NO_CONTENT);
-      requestsByKey.putLast(key, request);
-      if (requestsByKey.size() > MAX_REQUEST_COUNT) {
-        requestsByKey.pollFirstEntry();
-      }
+      requestsByKey.put(key, request);
+      serverAddress = resolveServer(request.url);
     }
     return request;
+  }
+
+  private @Nullable InetSocketAddress resolveServer(URL url) throws IOException {
+    return ProxySelector.getDefault().select(URI.create(bucketUrl)).contains(Proxy.NO_PROXY)
+        ? new InetSocketAddress(
+            InetAddress.getAllByName(url.getHost())[0],
+            url.getPort() < 0 ? url.getDefaultPort() : url.getPort())
+        : null;
   }
 
   private SignedRequest signRequest(SdkHttpMethod method, String key, byte[] content)

@@ -1,7 +1,10 @@
 package dev.ebb.state.objects;
 
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.io.ReadableFile;
+import dev.ebb.cluster.system.HttpRangeReader;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,6 +16,7 @@ import java.nio.channels.ReadableByteChannel;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
@@ -125,7 +129,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     if (length == 0) {
       return;
     }
-    String range = "bytes=" + position + "-" + (position + length - 1);
+    String range = HttpRangeReader.formatRange(position, length);
     if (target.hasArray() && directClient.tryRead(keyPrefix + name, range, target)) {
       target.position(target.limit());
       return;
@@ -149,6 +153,17 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
           formatLocation(name) + " returned " + availableLength + " bytes for " + range);
     }
     target.position(target.limit());
+  }
+
+  @Override
+  public CompletableFuture<byte[]> startRead(EventLoop loop, ObjectRange range) {
+    return directClient
+        .tryReadOnLoop(loop, keyPrefix + range.name(), range)
+        .thenCompose(
+            content ->
+                content
+                    .map(CompletableFuture::completedFuture)
+                    .orElseGet(() -> ObjectStore.super.startRead(loop, range)));
   }
 
   @Override

@@ -52,7 +52,7 @@ public final class Background {
     isClosed = true;
   }
 
-  private <T> void report(
+  <T> void report(
       CompletableFuture<T> future, Consumer<T> onSuccess, Consumer<IOException> onFailure) {
     loop.whenComplete(
         future,

@@ -180,10 +180,11 @@ public final class RemoteReader {
             objectLatency.getHedgeDelayNanos() << (2 * objectAttemptCount), this::hedgeRead);
       }
       objectAttemptCount++;
-      background.runAtPriority(
-          request.isUrgent(),
-          () -> Bytes.wrap(range.readContent(objectStore)),
-          content -> onObjectRead(content, startNanos),
+      background.report(
+          request.isUrgent()
+              ? objectStore.startRead(loop, range)
+              : loop.offloadAtLowPriority(() -> range.readContent(objectStore)),
+          content -> onObjectRead(Bytes.wrap(content), startNanos),
           this::onObjectFailure);
     }
 

@@ -8,6 +8,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import dev.ebb.cluster.io.DiskFile;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.io.ObjectRange;
+import dev.ebb.cluster.system.NettyEventLoop;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.URI;
@@ -16,6 +19,8 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -59,6 +64,26 @@ class S3ObjectStoreTest {
     assertThat(range.array()).containsExactly(2, 3);
     assertThat(client.tryDelete("direct/a b")).isTrue();
     assertThat(client.tryRead("direct/a b", "bytes=1-2", range)).isFalse();
+  }
+
+  @Test
+  void readsOnAnEventLoopWithTheSignatureOfAnEarlierRead() throws IOException {
+    var client = new S3DirectClient(server.endpoint() + "/" + BUCKET + "/", REGION, CREDENTIALS);
+    String key = "cluster/loop/a b";
+    var range = new ObjectRange("loop/a b", 1, 2);
+    store.put(range.name(), new byte[] {1, 2, 3});
+    assertThat(client.tryRead(key, "bytes=0-0", ByteBuffer.allocate(1))).isTrue();
+
+    try (var loop = new NettyEventLoop("test", Throwable::printStackTrace)) {
+      for (int attempt = 0; attempt < 2; attempt++) {
+        assertThat(joinOnLoop(loop, () -> client.tryReadOnLoop(loop, key, range)).orElseThrow())
+            .containsExactly(2, 3);
+        assertThat(joinOnLoop(loop, () -> store.startRead(loop, range))).containsExactly(2, 3);
+      }
+      store.delete(range.name());
+      assertThatThrownBy(() -> joinOnLoop(loop, () -> store.startRead(loop, range)))
+          .hasCauseInstanceOf(NoSuchFileException.class);
+    }
   }
 
   @Test
@@ -150,6 +175,10 @@ class S3ObjectStoreTest {
         .hasMessageContaining("403");
     assertThatThrownBy(() -> openStore("bucket/cluster"))
         .hasMessageContaining("s3://bucket/prefix");
+  }
+
+  private static <T> T joinOnLoop(EventLoop loop, Supplier<CompletableFuture<T>> start) {
+    return CompletableFuture.supplyAsync(start, loop).join().join();
   }
 
   private static S3ObjectStore openStore(String location) throws IOException {
