@@ -16,10 +16,14 @@ import dev.ebb.gateway.relay.TopicClient;
 import dev.ebb.worker.topic.ReplayBatch;
 import dev.ebb.worker.topic.ReplayHeader;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
 
 /**
  * Accepts the records of {@code ebb connect source}, and the commands that an operator sends to
@@ -29,6 +33,7 @@ public final class SourceRoute {
   public static final String CONTENT_TYPE = "application/vnd.ebb.records.v2";
   public static final Codec<List<Message>> BATCH_CODEC = Codecs.ofList(Message.CODEC);
   public static final int MAX_CONCURRENT_REQUESTS = 16;
+  public static final int MAX_HEARTBEAT_COUNT = 1000;
 
   private static final int MAX_ELEMENT_COUNT = 250_000;
   private static final int MAX_NAME_LENGTH = 249;
@@ -37,6 +42,21 @@ public final class SourceRoute {
 
   /** An upstream partition, as the status lists it among a source's stopped ones. */
   public record Retirement(long id, int partition) {}
+
+  /** A batch without records. Its fields are the query parameters of one that has records. */
+  public record Heartbeat(
+      String source, String name, int partition, long start, long end, long caughtUp, long lag) {
+    public Heartbeat {
+      Objects.requireNonNull(source, "source is missing");
+      if (name.length() > MAX_NAME_LENGTH
+          || LongStream.of(partition, start, end, caughtUp, lag).anyMatch(number -> number < 0)) {
+        throw new IllegalArgumentException(
+            "a heartbeat needs numbers from 0, and a name of up to "
+                + MAX_NAME_LENGTH
+                + " characters");
+      }
+    }
+  }
 
   private final TopicClient client;
   private final Semaphore requests = new Semaphore(MAX_CONCURRENT_REQUESTS, true);
@@ -68,10 +88,32 @@ public final class SourceRoute {
                   messages,
                   query.getNumber("caught_up", Long.MAX_VALUE),
                   query.getNumber("lag", Long.MAX_VALUE));
-      return Response.createJson(Map.of("offset", offset, "time_ms", client.getWallTimeMs()));
+      return Response.createJson(Map.of("offset", offset));
     } finally {
       requests.release();
     }
+  }
+
+  /** Each heartbeat waits for its task's log, so all of a request wait at once. */
+  Response appendHeartbeats(Request request) throws IOException {
+    List<Heartbeat> heartbeats = Arrays.asList(TopicRoutes.parseBody(request, Heartbeat[].class));
+    if (heartbeats.size() > MAX_HEARTBEAT_COUNT || heartbeats.contains(null)) {
+      throw TopicRoutes.createInvalid(
+          "the body must have up to " + MAX_HEARTBEAT_COUNT + " heartbeats");
+    }
+    RelayMessage.Topic topic = TopicRoutes.getInputTopic(client, request.pathSuffix());
+    List<Long> offsets =
+        heartbeats.stream()
+            .gather(
+                Gatherers.mapConcurrent(MAX_HEARTBEAT_COUNT, each -> appendHeartbeat(topic, each)))
+            .toList();
+    return Response.createJson(Map.of("offsets", offsets, "time_ms", client.getWallTimeMs()));
+  }
+
+  private long appendHeartbeat(RelayMessage.Topic topic, Heartbeat heartbeat) {
+    return new SourceWriter(client, topic, heartbeat.source, heartbeat.name, heartbeat.partition)
+        .appendRecords(
+            heartbeat.start, heartbeat.end, List.of(), heartbeat.caughtUp, heartbeat.lag);
   }
 
   Response retireSource(Request request) throws IOException {

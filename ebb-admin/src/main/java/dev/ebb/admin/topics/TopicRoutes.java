@@ -60,6 +60,7 @@ public final class TopicRoutes {
         createRoute("POST", "/producers", Right.PRODUCE, _ -> ingress.createProducer()),
         createRoute("POST", "/topics/*", Right.PRODUCE, ingress::writeLines),
         createRoute("POST", "/sources/*", Right.PRODUCE, sources::appendRecords),
+        createRoute("POST", "/source-heartbeats/*", Right.PRODUCE, sources::appendHeartbeats),
         createRoute("POST", "/retired-sources/*", Right.ADMINISTER, sources::retireSource),
         createRoute("POST", "/replays", Right.ADMINISTER, sources::replayDeadLetters),
         createRoute("POST", "/reads/*", Right.CONSUME, reads::readRecords),

@@ -1,5 +1,6 @@
 package dev.ebb.cli.connect;
 
+import dev.ebb.admin.http.Json;
 import dev.ebb.admin.topics.SourceRoute;
 import dev.ebb.cli.client.RetryingClient;
 import dev.ebb.gateway.relay.SourceWriter;
@@ -7,6 +8,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,6 +18,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -24,6 +27,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Copies a Kafka topic into an input topic. It stores nothing itself: the tasks hold its offsets.
@@ -47,7 +51,10 @@ final class KafkaSource implements AutoCloseable {
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final Map<TopicPartition, PartitionCopier> copiers = new ConcurrentHashMap<>();
   private final ExecutorService copyExecutor = Executors.newFixedThreadPool(THREAD_COUNT);
-  private final ExecutorService heartbeatExecutor = Executors.newFixedThreadPool(THREAD_COUNT + 1);
+  private final ExecutorService heartbeatExecutor = Executors.newSingleThreadExecutor();
+
+  /** Ebb's time at its latest answer to heartbeats. */
+  private volatile long clusterTimeMs;
 
   KafkaSource(
       String inputTopic,
@@ -118,11 +125,10 @@ final class KafkaSource implements AutoCloseable {
     }
     consumer.assign(partitions);
     var offsets = new ConcurrentHashMap<TopicPartition, Long>();
-    runForEach(
-        added, copyExecutor, (partition, copier) -> offsets.put(partition, copier.loadOffset()));
+    runForEach(added, (partition, copier) -> offsets.put(partition, copier.loadOffset()));
     offsets.forEach(this::seekToStart);
     updatePositions(added);
-    runForEach(added, copyExecutor, (_, copier) -> copier.sendHeartbeat());
+    sendHeartbeats(added);
     copiers.putAll(added);
   }
 
@@ -155,7 +161,6 @@ final class KafkaSource implements AutoCloseable {
     var seekOffsets = new ConcurrentHashMap<TopicPartition, Long>();
     runForEach(
         selected,
-        copyExecutor,
         (partition, copier) ->
             copier
                 .appendRecords(records.records(partition))
@@ -165,8 +170,7 @@ final class KafkaSource implements AutoCloseable {
 
   private void sendHeartbeats(Map<TopicPartition, PartitionCopier> selected)
       throws IOException, InterruptedException {
-    long timeMs =
-        selected.values().stream().mapToLong(PartitionCopier::getClusterTimeMs).max().orElse(0);
+    long timeMs = clusterTimeMs;
     // These ends include open transactions, whose records may yet arrive.
     Map<TopicPartition, OffsetSpec> query =
         selected.keySet().stream()
@@ -177,20 +181,45 @@ final class KafkaSource implements AutoCloseable {
             copier.setLatestEnd(
                 new PartitionCopier.EndOffset(
                     Objects.requireNonNull(ends.get(partition)).offset(), timeMs)));
-    runForEach(selected, heartbeatExecutor, (_, copier) -> copier.sendHeartbeat());
+    for (List<PartitionCopier> group :
+        selected.values().stream()
+            .gather(Gatherers.windowFixed(SourceRoute.MAX_HEARTBEAT_COUNT))
+            .toList()) {
+      postHeartbeats(group);
+    }
   }
 
-  private static void runForEach(
-      Map<TopicPartition, PartitionCopier> selected,
-      ExecutorService executor,
-      PartitionAction action)
+  private void postHeartbeats(List<PartitionCopier> group)
+      throws IOException, InterruptedException {
+    var heartbeats = new LinkedHashMap<PartitionCopier, SourceRoute.Heartbeat>();
+    group.forEach(
+        copier -> copier.beginHeartbeat().ifPresent(each -> heartbeats.put(copier, each)));
+    JsonNode response = Json.MAPPER.missingNode();
+    try {
+      response =
+          client.postJson(
+              "/source-heartbeats/" + RetryingClient.encodeText(inputTopic), heartbeats.values());
+      clusterTimeMs = response.path("time_ms").asLong();
+    } finally {
+      int index = 0;
+      for (var entry : heartbeats.entrySet()) {
+        entry
+            .getKey()
+            .finishHeartbeat(
+                entry.getValue(),
+                response.path("offsets").path(index++).asLong(SourceWriter.NO_OFFSET));
+      }
+    }
+  }
+
+  private void runForEach(Map<TopicPartition, PartitionCopier> selected, PartitionAction action)
       throws IOException, InterruptedException {
     var results = new HashMap<TopicPartition, Future<?>>();
     selected.forEach(
         (partition, copier) ->
             results.put(
                 partition,
-                executor.submit(
+                copyExecutor.submit(
                     () -> {
                       action.run(partition, copier);
                       return partition;

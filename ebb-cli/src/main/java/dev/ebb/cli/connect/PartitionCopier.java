@@ -1,6 +1,7 @@
 package dev.ebb.cli.connect;
 
 import dev.ebb.admin.topics.SourceRoute;
+import dev.ebb.admin.topics.SourceRoute.Heartbeat;
 import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.cli.client.RetryingClient;
@@ -8,15 +9,17 @@ import dev.ebb.gateway.batch.BatchEncoder;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.Semaphore;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
 
 /**
  * Sends one Kafka partition to Ebb, with the reports from which Ebb tells a backlog from silence.
+ * Its batches and heartbeats take turns, since either fails if the other comes between.
  */
 final class PartitionCopier {
   private static final int BATCH_BYTES = 1 << 20;
@@ -25,7 +28,12 @@ final class PartitionCopier {
   record EndOffset(long offset, long timeMs) {}
 
   private final RetryingClient client;
+  private final TopicPartition partition;
+  private final String sourceName;
   private final String target;
+
+  /** Guards the fields that are not volatile. */
+  private final Semaphore lock = new Semaphore(1);
 
   /** Where the next batch starts, if no other connector has advanced Ebb's offset. */
   private long offset;
@@ -34,29 +42,27 @@ final class PartitionCopier {
   private EndOffset pendingEnd = new EndOffset(0, 0);
   private boolean hasSentRecords;
   private volatile EndOffset latestEnd = pendingEnd;
-  private volatile long clusterTimeMs;
   private volatile long consumerPosition;
 
   PartitionCopier(
       RetryingClient client, String inputTopic, Uuid topicId, TopicPartition partition) {
     this.client = client;
+    this.partition = partition;
+    sourceName = topicId + "/" + partition;
     target =
         "/sources/%s?source=%s&name=%s&partition=%s"
             .formatted(
-                RetryingClient.encodeText(inputTopic),
-                    RetryingClient.encodeText(topicId + "/" + partition),
+                RetryingClient.encodeText(inputTopic), RetryingClient.encodeText(sourceName),
                 RetryingClient.encodeText(partition.topic()), partition.partition());
   }
 
-  /** Returns the offset up to which Ebb has the partition, or {@link SourceWriter#NO_OFFSET}. */
-  synchronized long loadOffset() throws IOException, InterruptedException {
+  /**
+   * Returns the offset up to which Ebb has the partition, or {@link SourceWriter#NO_OFFSET}. Call
+   * it first.
+   */
+  long loadOffset() throws IOException, InterruptedException {
     offset = postBatch("", List.of());
     return offset;
-  }
-
-  /** Returns Ebb's time at its latest response. */
-  long getClusterTimeMs() {
-    return clusterTimeMs;
   }
 
   void setLatestEnd(EndOffset end) {
@@ -69,9 +75,44 @@ final class PartitionCopier {
   }
 
   /** Returns Ebb's offset if that differs from the consumer's, which must then seek to it. */
-  synchronized OptionalLong appendRecords(List<ConsumerRecord<byte[], byte[]>> records)
+  OptionalLong appendRecords(List<ConsumerRecord<byte[], byte[]>> records)
       throws IOException, InterruptedException {
-    hasSentRecords = true;
+    lock.acquire();
+    try {
+      hasSentRecords = true;
+      return tryAppendBatches(records) ? OptionalLong.empty() : OptionalLong.of(offset);
+    } finally {
+      lock.release();
+    }
+  }
+
+  /**
+   * Returns a report, unless records have carried one since the last call. It also stores the
+   * offsets that no record carries: a partition's first, and those past transaction markers. A
+   * later start can then tell whether retention has deleted anything that it needs.
+   */
+  Optional<Heartbeat> beginHeartbeat() {
+    if (!lock.tryAcquire()) {
+      return Optional.empty();
+    }
+    if (hasSentRecords) {
+      hasSentRecords = false;
+      lock.release();
+      return Optional.empty();
+    }
+    return Optional.of(createReport(Math.max(offset, consumerPosition)));
+  }
+
+  void finishHeartbeat(Heartbeat heartbeat, long storedOffset) {
+    // After a mismatch the next records fail too, and the consumer seeks then.
+    if (storedOffset == heartbeat.end()) {
+      offset = storedOffset;
+    }
+    lock.release();
+  }
+
+  private boolean tryAppendBatches(List<ConsumerRecord<byte[], byte[]>> records)
+      throws IOException, InterruptedException {
     var batch = new ArrayList<Message>();
     int batchBytes = 0;
     long endOffset = offset;
@@ -79,9 +120,8 @@ final class PartitionCopier {
       Message message = toMessage(record);
       batchBytes += BatchEncoder.estimateSize(message);
       if (batchBytes > BATCH_BYTES && !batch.isEmpty()) {
-        offset = appendBatch(batch, endOffset);
-        if (offset != endOffset) {
-          return OptionalLong.of(offset);
+        if (!tryAppendBatch(batch, endOffset)) {
+          return false;
         }
         batch.clear();
         batchBytes = BatchEncoder.estimateSize(message);
@@ -89,51 +129,46 @@ final class PartitionCopier {
       batch.add(message);
       endOffset = record.offset() + 1;
     }
-    offset = appendBatch(batch, endOffset);
-    return offset == endOffset ? OptionalLong.empty() : OptionalLong.of(offset);
+    return tryAppendBatch(batch, endOffset);
   }
 
-  /**
-   * Sends a report, unless records have carried one since the last call. It also stores the offsets
-   * that no record carries: a partition's first, and those past transaction markers. A later start
-   * can then tell whether retention has deleted anything that it needs.
-   */
-  synchronized void sendHeartbeat() throws IOException, InterruptedException {
-    long endOffset = Math.max(offset, consumerPosition);
-    // After a mismatch the next records fail too, and the consumer seeks then.
-    if (!hasSentRecords && appendBatch(List.of(), endOffset) == endOffset) {
-      offset = endOffset;
-    }
-    hasSentRecords = false;
-  }
-
-  private long appendBatch(List<Message> messages, long endOffset)
+  private boolean tryAppendBatch(List<Message> messages, long endOffset)
       throws IOException, InterruptedException {
+    Heartbeat report = createReport(endOffset);
+    offset =
+        postBatch(
+            "&start=%s&end=%s&caught_up=%s&lag=%s"
+                .formatted(report.start(), report.end(), report.caughtUp(), report.lag()),
+            messages);
+    return offset == endOffset;
+  }
+
+  private Heartbeat createReport(long endOffset) {
     EndOffset end = latestEnd;
     // Under steady load the latest end is never reached, so an earlier one stays the goal.
     if (offset >= pendingEnd.offset) {
       caughtUpTimeMs = (offset >= end.offset ? end : pendingEnd).timeMs;
       pendingEnd = end;
     }
-    return postBatch(
-        "&start=%s&end=%s&caught_up=%s&lag=%s"
-            .formatted(
-                Math.max(0, offset),
-                endOffset,
-                caughtUpTimeMs,
-                Math.max(0, end.offset - endOffset)),
-        messages);
+    return new Heartbeat(
+        sourceName,
+        partition.topic(),
+        partition.partition(),
+        Math.max(0, offset),
+        endOffset,
+        caughtUpTimeMs,
+        Math.max(0, end.offset - endOffset));
   }
 
   private long postBatch(String parameters, List<Message> messages)
       throws IOException, InterruptedException {
-    JsonNode response =
-        client.post(
+    return client
+        .post(
             target + parameters,
             SourceRoute.CONTENT_TYPE,
-            SourceRoute.BATCH_CODEC.toByteArray(messages));
-    clusterTimeMs = response.path("time_ms").asLong();
-    return response.path("offset").asLong();
+            SourceRoute.BATCH_CODEC.toByteArray(messages))
+        .path("offset")
+        .asLong();
   }
 
   private static Message toMessage(ConsumerRecord<byte[], byte[]> record) {
