@@ -15,6 +15,7 @@ import dev.ebb.simulated.workload.BackpressureWorkload;
 import dev.ebb.simulated.workload.DiamondWorkload;
 import dev.ebb.simulated.workload.Event;
 import dev.ebb.simulated.workload.HashChainWorkload;
+import dev.ebb.simulated.workload.TableWorkload;
 import dev.ebb.simulated.workload.TimerWorkload;
 import dev.ebb.simulated.workload.UpgradeWorkload;
 import dev.ebb.simulated.workload.WindowWorkload;
@@ -66,7 +67,7 @@ final class Scenario {
       new FailingRecordScenario(simulation, config).runAndVerify();
       return;
     }
-    Workload workload = drawWorkload(random);
+    Workload workload = drawWorkload(random, config);
     var scenario = new Scenario(simulation, config, workload);
     scenario.runSchedules();
     scenario.verifyCompletion();
@@ -88,14 +89,15 @@ final class Scenario {
     Workload workload =
         config.isChainingEnabled() && random.nextInt(4) > 0
             ? new UpgradeWorkload()
-            : random.nextBoolean() ? new WindowWorkload() : drawWorkload(random);
+            : random.nextBoolean() ? new WindowWorkload() : drawWorkload(random, config);
     new Scenario(simulation, config, workload).runDeploys(workload);
   }
 
-  private static Workload drawWorkload(RandomGenerator random) {
+  private static Workload drawWorkload(RandomGenerator random, ClusterConfig config) {
     return switch (random.nextInt(13)) {
       case 0, 1, 2 -> new HashChainWorkload();
-      case 3, 4, 5 -> new DiamondWorkload();
+      case 3, 4 -> new DiamondWorkload();
+      case 5 -> new TableWorkload(config.isChainingEnabled());
       case 6, 7 -> new TimerWorkload();
       case 8 -> new WindowWorkload();
       case 9, 10, 11 -> new WriteHeavyWorkload();

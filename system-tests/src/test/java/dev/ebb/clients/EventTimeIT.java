@@ -13,6 +13,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
@@ -126,17 +128,18 @@ class EventTimeIT {
   @Test
   void closesWindowsWhileClockThatJumpedBackKeepsSending() {
     var offsetMs = new AtomicLong();
-    try (var producer = createProducer(ebb.getBootstrapAddress())) {
+    try (var producer = createProducer(ebb.getBootstrapAddress());
+        var sender = Executors.newSingleThreadScheduledExecutor()) {
       sendTimes(producer, "past-a", 1, 0);
-      await()
-          .atMost(Program.TIMEOUT)
-          .pollInSameThread()
-          .until(
-              () -> {
-                sendTimes(producer, "past-a", 0, offsetMs.addAndGet(100));
-                sendTimes(producer, "past-a", 1, offsetMs.get() - HOUR_MS);
-                return readCount("past") > 0;
-              });
+      sender.scheduleAtFixedRate(
+          () -> {
+            sendTimes(producer, "past-a", 0, offsetMs.addAndGet(100));
+            sendTimes(producer, "past-a", 1, offsetMs.get() - HOUR_MS);
+          },
+          0,
+          100,
+          TimeUnit.MILLISECONDS);
+      await().atMost(Program.TIMEOUT).until(() -> readCount("past") > 0);
     }
   }
 

@@ -35,11 +35,16 @@ public final class EbbProcesses {
 
   private final Path directory;
   private final List<Process> processes = new ArrayList<>();
+  private final List<String> launcherCommand = new ArrayList<>(List.of("env", LAUNCHER.toString()));
   private String bootstrapAddress;
   private String urlOption;
 
   public EbbProcesses(Path directory) {
     this.directory = directory;
+  }
+
+  void setVariable(String name, String value) {
+    launcherCommand.add(1, name + "=" + value);
   }
 
   public String getBootstrapAddress() {
@@ -149,8 +154,7 @@ public final class EbbProcesses {
   Path startEbb(List<String> arguments) throws IOException {
     Path outputFile = Files.createTempFile(directory, arguments.getFirst(), ".txt");
     processes.add(
-        new ProcessBuilder(
-                Stream.concat(Stream.of(LAUNCHER.toString()), arguments.stream()).toList())
+        new ProcessBuilder(Stream.concat(launcherCommand.stream(), arguments.stream()).toList())
             .directory(directory.toFile())
             .redirectErrorStream(true)
             .redirectOutput(outputFile.toFile())

@@ -3,7 +3,10 @@ package dev.ebb.process;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -82,6 +85,44 @@ class ObjectStoreIT {
 
       startCluster(options);
       sendRound();
+    }
+  }
+
+  @Test
+  void usesTheRoleOfItsPod() throws Exception {
+    byte[] answer =
+        """
+        <AssumeRoleWithWebIdentityResponse><AssumeRoleWithWebIdentityResult><Credentials>
+        <AccessKeyId>key</AccessKeyId><SecretAccessKey>secret</SecretAccessKey>
+        <SessionToken>session</SessionToken><Expiration>2200-01-01T00:00:00Z</Expiration>
+        </Credentials></AssumeRoleWithWebIdentityResult></AssumeRoleWithWebIdentityResponse>
+        """
+            .getBytes(StandardCharsets.UTF_8);
+    HttpServer tokenService =
+        HttpServer.create(
+            new InetSocketAddress("127.0.0.1", 0),
+            0,
+            "/",
+            exchange -> {
+              try (exchange) {
+                exchange.sendResponseHeaders(200, answer.length);
+                exchange.getResponseBody().write(answer);
+              }
+            });
+    tokenService.start();
+    ebb.setVariable("AWS_ROLE_ARN", "arn:aws:iam::123456789012:role/ebb");
+    ebb.setVariable(
+        "AWS_WEB_IDENTITY_TOKEN_FILE",
+        Files.writeString(directory.resolve("token"), "pod-token").toString());
+    try (var server = new FaultyS3Server()) {
+      startCluster(
+          "--store=s3://bucket",
+          "--s3-endpoint=" + server.getEndpoint(),
+          "--s3-pod-role",
+          "--sts-endpoint=http://127.0.0.1:" + tokenService.getAddress().getPort());
+      sendRound();
+    } finally {
+      tokenService.stop(0);
     }
   }
 
