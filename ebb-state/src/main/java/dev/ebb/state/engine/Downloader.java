@@ -17,11 +17,13 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Copies runs to the local disk with spare CPU time, as far as their {@link DownloadDemand}
- * justifies it, and the most rewarding one first.
+ * justifies it, and the most rewarding one first. While block reads saturate the worker, it has no
+ * spare time until the downloads end, so they are not paced.
  */
 final class Downloader {
   private static final Logger LOG = LoggerFactory.getLogger(Downloader.class);
   private static final int CHUNK_BYTES = 1 << 20;
+  private static final int UNPACED_CHUNK_BYTES = 4_000_000;
   private static final int MAX_CHUNK_COUNT = 4;
   private static final int MAX_URGENT_BYTES_PER_TASK = 8 << 20;
   private static final Duration DISK_RETRY_DELAY = Duration.ofSeconds(10);
@@ -32,12 +34,10 @@ final class Downloader {
   private final Map<RunSet, Runnable> tasks = new LinkedHashMap<>();
 
   private final Set<Run> busyRuns = new HashSet<>();
-  private final BackgroundJob job;
   private boolean isWaiting;
 
   Downloader(StateServices services) {
     this.services = services;
-    job = services.scheduler().createJob(Priority.CACHING);
   }
 
   void addTask(RunSet runSet, Runnable onRunLocal) {
@@ -80,6 +80,7 @@ final class Downloader {
   }
 
   private Optional<Chunk> findBestChunk() {
+    int chunkBytes = services.remoteReader().isSaturated() ? UNPACED_CHUNK_BYTES : CHUNK_BYTES;
     Chunk best = null;
     double bestRatio = 1;
     for (RunSet runSet : tasks.keySet()) {
@@ -95,7 +96,7 @@ final class Downloader {
           bestRatio = ratio;
           best =
               new Chunk(
-                  runSet, run, firstBlock, run.index.findEndBlock(firstBlock, CHUNK_BYTES), false);
+                  runSet, run, firstBlock, run.index.findEndBlock(firstBlock, chunkBytes), false);
         }
       }
     }
@@ -105,6 +106,10 @@ final class Downloader {
   private void submitChunk(Chunk chunk) {
     reserveRun(chunk.run());
     isWaiting = true;
+    BackgroundJob job = services.scheduler().createJob(Priority.CACHING);
+    if (services.remoteReader().isSaturated()) {
+      job.setDeadline(Duration.ZERO);
+    }
     job.submitStep(
         chunk.getByteCount() * BackgroundJob.TRANSFER_NANOS_PER_BYTE,
         () -> {
@@ -135,8 +140,7 @@ final class Downloader {
   private void writeChunk(Chunk chunk, Bytes blocks) {
     services
         .background()
-        .runAtPriority(
-            chunk.isUrgent(),
+        .run(
             () -> {
               services.files().requireSpace(DiskReserves.DOWNLOAD_BYTES);
               chunk.write(blocks);

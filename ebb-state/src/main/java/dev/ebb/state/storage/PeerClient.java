@@ -58,7 +58,8 @@ public final class PeerClient implements Receiver<PeerMessage> {
     if (message instanceof ReadResponse(long requestId, List<Bytes> contents)) {
       List<Read> reads = readsByRequest.remove(requestId);
       if (reads != null) {
-        latency.recordSuccess(reads.getFirst().startNanos, loop.getNanoTime());
+        latency.recordSuccess(
+            reads.getFirst().range.length(), reads.getFirst().startNanos, loop.getNanoTime());
         restartTimeout();
         sendDueReads();
         for (int index = 0; index < reads.size(); index++) {

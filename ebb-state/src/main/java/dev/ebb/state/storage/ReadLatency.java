@@ -11,12 +11,18 @@ final class ReadLatency {
   /** The estimate of an unused source halves in this time, so that it is tried again. */
   private static final long HALF_LIFE_NANOS = Duration.ofSeconds(2).toNanos();
 
+  /** A longer range measures the bandwidth. */
+  private static final int MAX_SAMPLE_BYTES = 64 << 10;
+
   private double meanNanos;
   private double deviationNanos;
   private long lastSampleNanos;
   private boolean hasFailed;
 
-  void recordSuccess(long startNanos, long nowNanos) {
+  void recordSuccess(int byteCount, long startNanos, long nowNanos) {
+    if (byteCount > MAX_SAMPLE_BYTES) {
+      return;
+    }
     double errorNanos = Math.min(nowNanos - startNanos, FAILURE_NANOS) - meanNanos;
     meanNanos += GAIN * errorNanos;
     deviationNanos += GAIN * (Math.abs(errorNanos) - deviationNanos);

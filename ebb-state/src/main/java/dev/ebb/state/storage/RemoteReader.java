@@ -31,6 +31,8 @@ import org.slf4j.LoggerFactory;
 public final class RemoteReader {
   private static final Logger LOG = LoggerFactory.getLogger(RemoteReader.class);
   private static final int MAX_OBJECT_READ_COUNT = 64;
+  private static final int SATURATION_READ_COUNT = 4 * MAX_OBJECT_READ_COUNT;
+  private static final long SATURATION_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** Hedges add at most a tenth to the load of a slow object store, after a burst. */
   private static final double HEDGES_PER_READ = 0.1;
@@ -68,6 +70,8 @@ public final class RemoteReader {
   private final Map<Address, PeerClient> peers = new LinkedHashMap<>();
   private final Map<Read, String> lossesByRead = new LinkedHashMap<>();
   private double hedgeCredit = MAX_OBJECT_READ_COUNT;
+  private int pendingReadCount;
+  private long saturationEndNanos;
   private int consecutiveFailureCount;
 
   public RemoteReader(
@@ -76,6 +80,7 @@ public final class RemoteReader {
     this.network = network;
     this.objectStore = objectStore;
     this.background = background;
+    saturationEndNanos = loop.getNanoTime();
   }
 
   /** Returns the client for {@code address}, which may have received further files. */
@@ -95,6 +100,9 @@ public final class RemoteReader {
   /** Later calls {@code callback} with the range, or with nothing once it is no longer needed. */
   public void read(Request request, Consumer<Optional<Bytes>> callback) {
     new Read(request, callback).start();
+    if (++pendingReadCount > SATURATION_READ_COUNT) {
+      saturationEndNanos = loop.getNanoTime() + SATURATION_NANOS;
+    }
   }
 
   /** Names a missing or corrupt object that a read of a file under {@code prefix} waits for. */
@@ -103,6 +111,11 @@ public final class RemoteReader {
         .filter(entry -> entry.getKey().request.fileRange().name().startsWith(prefix))
         .map(Map.Entry::getValue)
         .findFirst();
+  }
+
+  /** Returns whether reads have lately had to queue, because too many were in progress. */
+  public boolean isSaturated() {
+    return loop.getNanoTime() - saturationEndNanos < 0;
   }
 
   public void close() {
@@ -181,9 +194,7 @@ public final class RemoteReader {
       }
       objectAttemptCount++;
       background.report(
-          request.isUrgent()
-              ? objectStore.startRead(loop, range)
-              : loop.offloadAtLowPriority(() -> range.readContent(objectStore)),
+          objectStore.startRead(loop, range),
           content -> onObjectRead(Bytes.wrap(content), startNanos),
           this::onObjectFailure);
     }
@@ -206,9 +217,7 @@ public final class RemoteReader {
     }
 
     private void onObjectRead(Bytes content, long startNanos) {
-      if (request.isUrgent()) {
-        objectLatency.recordSuccess(startNanos, loop.getNanoTime());
-      }
+      objectLatency.recordSuccess(content.length(), startNanos, loop.getNanoTime());
       if (request.isIntact().test(content)) {
         consecutiveFailureCount = 0;
         finishRead(Optional.of(content));
@@ -262,6 +271,7 @@ public final class RemoteReader {
         return;
       }
       isFinished = true;
+      pendingReadCount--;
       hedgeTimer.cancel();
       lossesByRead.remove(this);
       if (objectAttemptCount > 0) {
