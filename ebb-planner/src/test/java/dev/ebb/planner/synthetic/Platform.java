@@ -1,0 +1,45 @@
+package dev.ebb.planner.synthetic;
+import dev.ebb.cluster.Relays;
+
+/**
+ * The true costs of the engine on some machines.
+ *
+ * @param baseLoad the load of having any task
+ * @param linkNanos per link and flush, at each end
+ * @param clientNanos per flush, for all producers of a worker that has source tasks
+ * @param taskNanos per task and flush
+ * @param sliceNanos per slice, of which each channel carries at most one per flush
+ * @param recordNanos per record that a task receives and logs, outside its execution
+ * @param noise how much machines differ and vary, relative to shared one-core VMs
+ * @param maxDirectWorkers the worker count above which handoffs are relayed
+ */
+public record Platform(
+    double baseLoad,
+    double linkNanos,
+    double clientNanos,
+    double taskNanos,
+    double sliceNanos,
+    double recordNanos,
+    double noise,
+    int maxDirectWorkers) {
+  /** Version 0.1.0 on one-core VMs. {@code CalibrationTest} compares it with measurements. */
+  public static final Platform HIGH_OVERHEAD =
+      new Platform(0.15, 220_000, 6_000_000, 45_000, 14_000, 800, 1, Relays.MAX_DIRECT_WORKERS);
+
+  /** The same VMs, with a fixed cost of 0.15 per worker and no cost per slice. */
+  public static final Platform LOW_OVERHEAD =
+      new Platform(0.06, 110_000, 2_200_000, 10_000, 0, 800, 1, Relays.MAX_DIRECT_WORKERS);
+
+  public Platform withNoise(double newNoise) {
+    return new Platform(baseLoad, linkNanos, clientNanos, taskNanos, sliceNanos, recordNanos, newNoise, maxDirectWorkers);
+  }
+
+  public Platform withClientNanos(double nanos) {
+    return new Platform(baseLoad, linkNanos, nanos, taskNanos, sliceNanos, recordNanos, noise, maxDirectWorkers);
+  }
+
+  /** Returns this platform without relays, and with links that cost {@code nanos}. */
+  public Platform withDirectLinks(double nanos) {
+    return new Platform(baseLoad, nanos, clientNanos, taskNanos, sliceNanos, recordNanos, noise, Integer.MAX_VALUE);
+  }
+}

@@ -1,0 +1,306 @@
+package dev.ebb.planner.synthetic;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import dev.ebb.planner.CapacityEstimate;
+import dev.ebb.planner.ClusterSnapshot;
+import dev.ebb.planner.control.CostBasedPlanner;
+import dev.ebb.planner.CostTerm;
+import java.util.Deque;
+import java.time.Duration;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.function.IntToDoubleFunction;
+import java.util.List;
+import dev.ebb.cluster.NodeId;
+import org.jspecify.annotations.Nullable;
+import dev.ebb.planner.Numerics;
+import java.util.Objects;
+import dev.ebb.planner.Plan;
+import dev.ebb.planner.Planner;
+import java.util.function.Predicate;
+import java.util.Random;
+import dev.ebb.planner.RateHistory;
+import dev.ebb.planner.ScalingPolicy;
+import java.util.Set;
+import java.util.SortedMap;
+import dev.ebb.cluster.TaskId;
+import java.util.TreeMap;
+import dev.ebb.planner.WorkerSlot;
+
+/**
+ * A fluid model of a cluster that carries out a planner's plans, in steps of one second. Workers
+ * take time to start and run cold code, moves take time and CPU, machines vary, and records queue.
+ */
+public final class SyntheticCluster {
+  public static final int PROVISIONING_SECONDS = 10;
+  public static final long DISK_BYTES = 25L << 30;
+
+  private static final int COORDINATOR_COUNT = 3;
+  private static final int JVM_START_SECONDS = 3;
+  private static final int RELEASE_SECONDS = 4;
+  private static final int MAX_MIGRATIONS_PER_WORKER = 3;
+
+  /** The state per second of a migration's copy, which takes only the cached part. */
+  private static final double COPY_BYTES_PER_SECOND = 400e6;
+
+  public final SortedMap<NodeId, SyntheticWorker> workers = new TreeMap<>();
+  public Workload workload;
+  public ScalingPolicy policy;
+
+  /** The highest rate that something other than the workers' CPUs allows, such as the store. */
+  public double externalRateLimit = Double.POSITIVE_INFINITY;
+
+  private final Platform platform;
+  private final Random random;
+  private final List<SyntheticTask> tasks = new ArrayList<>();
+  private final Deque<Integer> startSeconds = new ArrayDeque<>();
+  private final SyntheticProducer producer = new SyntheticProducer();
+  private Planner planner;
+  private Plan plan;
+  private RateHistory rateHistory = RateHistory.EMPTY;
+  private long planningNanos;
+  private int seconds;
+  private int nextNodeId;
+
+  /** Starts {@code minWorkers} cold workers, of which up to three are coordinators. */
+  public SyntheticCluster(Workload workload, Platform platform, int minWorkers, int maxWorkers, long seed) {
+    this.workload = workload;
+    this.platform = platform;
+    policy = createPolicy(minWorkers, maxWorkers);
+    random = new Random(seed);
+    for (int chain = 0; chain < workload.chains().size(); chain++) {
+      double[] weights = random.doubles(workload.chains().get(chain).shardCount(), 0.8, 1.2).toArray();
+      double totalWeight = Arrays.stream(weights).sum();
+      for (int shard = 0; shard < weights.length; shard++) {
+        tasks.add(new SyntheticTask(new TaskId(chain, shard), weights[shard] / totalWeight));
+      }
+    }
+    IntStream.range(0, minWorkers).forEach(index -> addWorker(index < COORDINATOR_COUNT));
+    replaceLeader(Set.of());
+    executePlan();
+  }
+
+  public static ScalingPolicy createPolicy(int minWorkers, int maxWorkers) {
+    return new ScalingPolicy(
+        minWorkers, maxWorkers, Duration.ofMillis(300), Duration.ofSeconds(PROVISIONING_SECONDS));
+  }
+
+  /** Starts a new planner, whose model lacks {@code omittedTerms}. */
+  public void replaceLeader(Set<CostTerm> omittedTerms) {
+    planner = new CostBasedPlanner(workload.createDeployment(), omittedTerms, platform.maxDirectWorkers());
+  }
+
+  public SyntheticWorker getWorker(int nodeId) {
+    return workers.get(new NodeId(nodeId));
+  }
+
+  public Plan getPlan() {
+    return plan;
+  }
+
+  public SortedMap<TaskId, NodeId> getPlacement() {
+    return mapTasks(task -> task.owner);
+  }
+
+  public void failWorker(NodeId node) {
+    SyntheticWorker worker = workers.remove(node);
+    for (SyntheticTask task : tasks) {
+      if (task.owner == worker || task.migrationTarget == worker) {
+        task.migrationTarget = null;
+      }
+    }
+    worker.tasks.forEach(task -> task.owner = null);
+  }
+
+  /** Gives {@code hotTask} the fraction {@code share} of its chain's records. */
+  public void concentrateRecords(TaskId hotTask, double share) {
+    int otherCount = workload.chains().get(hotTask.chain()).shardCount() - 1;
+    tasks.stream()
+        .filter(task -> task.id.chain() == hotTask.chain())
+        .forEach(task -> task.share = task.id.equals(hotTask) ? share : (1 - share) / otherCount);
+  }
+
+  public Run runAtRate(int durationSeconds, double offeredRate) {
+    return runProfile(durationSeconds, _ -> offeredRate);
+  }
+
+  /** Runs with the offered rate as a function of the seconds since this call. */
+  public Run runProfile(int durationSeconds, IntToDoubleFunction offeredRate) {
+    var steps = new ArrayList<Run.Step>();
+    for (int second = 0; second < durationSeconds; second++) {
+      steps.add(runStep(offeredRate.applyAsDouble(second) * (1 + 0.01 * random.nextGaussian())));
+    }
+    return new Run(steps);
+  }
+
+  /** Returns a plan without carrying it out. */
+  public Plan requestPlan() {
+    ClusterSnapshot snapshot = createSnapshot();
+    long startNanos = System.nanoTime();
+    Plan nextPlan = planner.plan(seconds * 1_000_000_000L, snapshot, policy);
+    planningNanos = System.nanoTime() - startNanos;
+    return nextPlan;
+  }
+
+  public CapacityEstimate estimateCapacity(double rate) {
+    return planner.estimateCapacity(rate, createSnapshot(), policy).orElseThrow();
+  }
+
+  private ClusterSnapshot createSnapshot() {
+    List<WorkerSlot> slots =
+        workers.values().stream()
+            .map(worker -> new WorkerSlot(worker.node, 1L << 30, DISK_BYTES, !worker.isCoordinator, worker.isDraining))
+            .toList();
+    return new ClusterSnapshot(slots, startSeconds.size(), getPlacement(), mapTasks(task -> task.migrationTarget).size(), rateHistory);
+  }
+
+  private SortedMap<TaskId, NodeId> mapTasks(Function<SyntheticTask, @Nullable SyntheticWorker> toWorker) {
+    var nodes = new TreeMap<TaskId, NodeId>();
+    for (SyntheticTask task : tasks) {
+      SyntheticWorker worker = toWorker.apply(task);
+      if (worker != null) {
+        nodes.put(task.id, worker.node);
+      }
+    }
+    return nodes;
+  }
+
+  private Run.Step runStep(double offeredRate) {
+    seconds++;
+    var conditions =
+        new SyntheticWorker.Conditions(workload, platform, workload.computeRelativeRates(), Numerics.toSeconds(plan.flushInterval()));
+    double demand = offeredRate + producer.getBacklog();
+    double rate = Math.min(demand, externalRateLimit);
+    for (SyntheticWorker worker : workers.values()) {
+      worker.drawSpeed(platform.noise());
+      rate = worker.limitRate(conditions, rate);
+    }
+    boolean isThrottled = rate < demand;
+    long timestampMs = producer.sendRecords(offeredRate, rate);
+    double lateFraction = isThrottled ? 1 : 0;
+    for (SyntheticWorker worker : workers.values()) {
+      planner.observe(worker.node, seconds * 1_000_000_000L, worker.runSecond(conditions, rate, timestampMs, isThrottled));
+      lateFraction += worker.computeLateFraction(conditions, Numerics.toSeconds(policy.latencyLimit()));
+    }
+    int moveCount = advanceMigrations();
+    while (!startSeconds.isEmpty() && startSeconds.getFirst() <= seconds) {
+      startSeconds.removeFirst();
+      addWorker(false);
+    }
+    executePlan();
+    if (seconds % RateHistory.SAMPLE_INTERVAL.toSeconds() == 0) {
+      rateHistory = rateHistory.addRate(1_000L * seconds, plan.explanation().inputRate());
+    }
+    return new Run.Step(
+        workers.size() + startSeconds.size(), Math.min(1, lateFraction), moveCount, rate, isThrottled, planningNanos);
+  }
+
+  /** Returns the number of migrations that have ended. */
+  private int advanceMigrations() {
+    int moveCount = 0;
+    for (SyntheticTask task : tasks) {
+      if (task.migrationTarget != null) {
+        // The copies of one worker share its budget.
+        task.remainingCopySeconds -= 1.0 / Math.max(task.owner.migrationCount, task.migrationTarget.migrationCount);
+        if (task.remainingCopySeconds <= 0) {
+          task.owner = task.migrationTarget;
+          task.migrationTarget = null;
+          task.remoteReadFactor = task.getStateBytes(workload) > 100 << 20 ? 1 : 0;
+          moveCount++;
+        }
+      }
+    }
+    return moveCount;
+  }
+
+  private void executePlan() {
+    workers.values().removeIf(worker -> worker.isDraining && worker.emptySeconds > RELEASE_SECONDS);
+    plan = requestPlan();
+    assertThat(plan.placement().size()).isEqualTo(tasks.size());
+    for (NodeId node : plan.workersToRelease()) {
+      assertThat(workers.get(node).isCoordinator).isFalse();
+      workers.get(node).isDraining = true;
+    }
+    long activeCount = workers.values().stream().filter(worker -> !worker.isDraining).count();
+    for (long count = activeCount + startSeconds.size(); count < plan.workerCount(); count++) {
+      workers.values().stream()
+          .filter(worker -> worker.isDraining)
+          .findFirst()
+          .ifPresentOrElse(
+              worker -> worker.isDraining = false,
+              () -> startSeconds.addLast(seconds + PROVISIONING_SECONDS + JVM_START_SECONDS));
+    }
+    startMigrations();
+    distributeTasks();
+    countLinks();
+  }
+
+  private void startMigrations() {
+    workers.values().forEach(worker -> worker.migrationCount = 0);
+    tasks.stream().filter(task -> task.migrationTarget != null).forEach(SyntheticCluster::countMigration);
+    for (SyntheticTask task : tasks) {
+      SyntheticWorker target = Objects.requireNonNull(workers.get(plan.placement().get(task.id)));
+      if (task.owner == null) {
+        task.owner = target;
+      } else if (task.owner != target
+          && task.migrationTarget == null
+          && Math.max(task.owner.migrationCount, target.migrationCount) < MAX_MIGRATIONS_PER_WORKER) {
+        assertThat(target.isDraining).isFalse();
+        task.migrationTarget = target;
+        task.remainingCopySeconds = task.getStateBytes(workload) / COPY_BYTES_PER_SECOND;
+        countMigration(task);
+      }
+    }
+  }
+
+  private static void countMigration(SyntheticTask task) {
+    task.owner.migrationCount++;
+    task.migrationTarget.migrationCount++;
+  }
+
+  private void addWorker(boolean isCoordinator) {
+    var node = new NodeId(nextNodeId++);
+    workers.put(
+        node,
+        new SyntheticWorker(node, isCoordinator, workload.chains().size(), platform.noise(), new Random(random.nextLong())));
+  }
+
+  private void distributeTasks() {
+    for (SyntheticWorker worker : workers.values()) {
+      worker.emptySeconds = worker.tasks.isEmpty() && worker.migrationCount == 0 ? worker.emptySeconds + 1 : 0;
+      worker.tasks.clear();
+      Arrays.fill(worker.chainShares, 0);
+    }
+    for (SyntheticTask task : tasks) {
+      task.owner.tasks.add(task);
+      task.owner.chainShares[task.id.chain()] += task.share;
+    }
+  }
+
+  private void countLinks() {
+    boolean isRelayed = workers.size() > platform.maxDirectWorkers();
+    for (SyntheticWorker worker : workers.values()) {
+      if (isRelayed) {
+        int dimensions = workers.size() <= 121 ? 2 : 4;
+        worker.peerCount = 0;
+        worker.linkCount = (int) (2 * dimensions * (Math.pow(workers.size(), 1.0 / dimensions) - 1));
+      } else {
+        worker.peerCount = countWorkers(other -> sendsHandoffs(worker, other));
+        worker.linkCount = worker.peerCount + countWorkers(other -> sendsHandoffs(other, worker));
+      }
+    }
+  }
+
+  private int countWorkers(Predicate<SyntheticWorker> condition) {
+    return (int) workers.values().stream().filter(condition).count();
+  }
+
+  private boolean sendsHandoffs(SyntheticWorker source, SyntheticWorker target) {
+    return source != target
+        && IntStream.range(0, source.chainShares.length)
+            .filter(chain -> source.chainShares[chain] > 0)
+            .anyMatch(chain -> workload.chains().get(chain).selectivities().keySet().stream().anyMatch(next -> target.chainShares[next] > 0));
+  }
+}

@@ -1,0 +1,247 @@
+package dev.ebb.planner.synthetic;
+import java.util.ArrayList;
+import java.util.Arrays;
+import dev.ebb.cluster.control.CpuTime;
+import java.util.stream.IntStream;
+import java.util.List;
+import dev.ebb.cluster.NodeId;
+import dev.ebb.planner.Numerics;
+import java.util.Random;
+import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.control.TaskReport;
+import dev.ebb.cluster.control.WorkerReport;
+
+/** One machine of a {@link SyntheticCluster}: its true load, its queue, and its reports. */
+public final class SyntheticWorker {
+  private static final double IDLE_LOAD = 0.03;
+  private static final double COORDINATOR_LOAD = 0.04;
+  private static final double COPY_LOAD = 0.05;
+  private static final double REMOTE_RECORD_NANOS = 200;
+  private static final double RECORD_BYTES = 30;
+
+  /** A longer queue makes the producers wait. */
+  private static final double MAX_BACKLOG_SECONDS = 0.5;
+
+  /** The mean wait at half load. Real workers miss 300 ms from a load of 0.7 to 0.8 on. */
+  private static final double QUEUE_SECONDS = 0.004;
+
+  /** What all workers have in common during one second. */
+  record Conditions(Workload workload, Platform platform, double[] relativeRates, double flushSeconds) {}
+
+  /** The lasting speed of a core. */
+  public double speed;
+
+  public int coreCount = 1;
+
+  /** The load of other processes on the machine. */
+  public double foreignLoad;
+
+  final NodeId node;
+  final boolean isCoordinator;
+  final List<SyntheticTask> tasks = new ArrayList<>();
+  final double[] chainShares;
+  boolean isDraining;
+  int emptySeconds;
+  int migrationCount;
+  int peerCount;
+  int linkCount;
+
+  private final Random random;
+
+  /** The part of each chain's code that is not compiled yet. */
+  private final double[] coldFractions;
+
+  private double drift;
+  private int slowdownSeconds;
+  private double currentSpeed;
+  private double backlogSeconds;
+  private double load;
+
+  SyntheticWorker(NodeId node, boolean isCoordinator, int chainCount, double noise, Random random) {
+    this.node = node;
+    this.isCoordinator = isCoordinator;
+    this.random = random;
+    speed = Math.pow(2, noise * (random.nextDouble() - random.nextDouble()) / 2);
+    chainShares = new double[chainCount];
+    coldFractions = new double[chainCount];
+    Arrays.fill(coldFractions, 1);
+  }
+
+  public double getLoad() {
+    return load;
+  }
+
+  public int getPeerCount() {
+    return peerCount;
+  }
+
+  public List<TaskId> listTasks() {
+    return tasks.stream().map(task -> task.id).toList();
+  }
+
+  public double getChainShare(int chain) {
+    return chainShares[chain];
+  }
+
+  /** Draws this second's speed: it varies by 7%, drifts by 4%, and sometimes drops by a quarter. */
+  void drawSpeed(double noise) {
+    drift += -drift / 60 + 0.04 * Math.sqrt(2.0 / 60) * random.nextGaussian();
+    slowdownSeconds = random.nextInt(600) == 0 ? 3 : slowdownSeconds - 1;
+    double deviation = drift + 0.07 * random.nextGaussian() - (slowdownSeconds > 0 ? 0.25 : 0);
+    currentSpeed = speed * Math.exp(noise * deviation);
+  }
+
+  /** Returns the highest ingress rate up to {@code rate} that this worker's queue has room for. */
+  double limitRate(Conditions conditions, double rate) {
+    double room = 1 + MAX_BACKLOG_SECONDS - backlogSeconds;
+    double demand = computeDemand(conditions, rate);
+    if (demand <= room) {
+      return rate;
+    }
+    double fixedLoad = computeDemand(conditions, 0);
+    return rate * Math.clamp((room - fixedLoad) / (demand - fixedLoad), 0.001, 1);
+  }
+
+  /** Processes one second of {@code rate}, of which the last record has {@code timestampMs}. */
+  WorkerReport runSecond(Conditions conditions, double rate, long timestampMs, boolean isThrottled) {
+    double fixedLoad = computeDemand(conditions, 0);
+    double demand = computeDemand(conditions, rate);
+    double compilerLoad = getCompilerLoad();
+    load = Math.min(1, demand + backlogSeconds);
+    double saturatedSeconds = load == 1 ? 1 : backlogSeconds / (1 - demand);
+    backlogSeconds = Math.min(MAX_BACKLOG_SECONDS, Math.max(0, backlogSeconds + demand - 1));
+    double ratePerLoad = Numerics.divideOrZero(rate, demand - fixedLoad);
+    double processedRate = Math.max(0, load - fixedLoad) * ratePerLoad;
+
+    var taskReports = new ArrayList<TaskReport>();
+    for (SyntheticTask task : tasks) {
+      int chain = task.id.chain();
+      double fraction = conditions.relativeRates()[chain] * task.share * (1 + 0.02 * random.nextGaussian());
+      taskReports.add(
+          new TaskReport(
+              task.id,
+              task.migrationTarget == null ? TaskReport.Phase.RUNNING : TaskReport.Phase.MIGRATING,
+              "",
+              chain == 0 ? Math.round(rate * fraction) : 0,
+              chain == 0 ? timestampMs : 0,
+              Math.round(processedRate * fraction),
+              Math.round(rate * fraction * RECORD_BYTES),
+              Math.round(computeExecutionNanos(conditions, task, processedRate) / currentSpeed),
+              IntStream.range(0, chainShares.length)
+                  .mapToObj(target -> Math.round(processedRate * fraction * conditions.workload().getSelectivity(chain, target)))
+                  .toList(),
+              Math.round(backlogSeconds * ratePerLoad * fraction),
+              task.getStateBytes(conditions.workload()),
+              Math.min(task.getStateBytes(conditions.workload()), (1L << 30) / tasks.size()),
+              false,
+              0));
+      task.remoteReadFactor *= 0.9;
+    }
+    for (int chain = 0; chain < chainShares.length; chain++) {
+      coldFractions[chain] *= rate > 0 && chainShares[chain] > 0 ? 0.88 : 1;
+    }
+
+    double coreNanos = 1e9 * coreCount;
+    double servingLoad = load - compilerLoad / 4;
+    // The kernel and the tunnel handle the messages, outside the loop.
+    long loopNanos = Math.round(coreNanos * Math.max(0, load - 0.6 * fixedLoad));
+    return new WorkerReport(
+        1_000_000_000,
+        coreCount,
+        loopNanos,
+        Math.round(coreNanos * saturatedSeconds),
+        new CpuTime(Math.round(coreNanos * servingLoad), loopNanos, Math.round(coreNanos * compilerLoad), 0),
+        Math.round(processedRate * countHandoffs(conditions, false)),
+        Math.round(processedRate * countHandoffs(conditions, true)),
+        5 * taskReports.stream().mapToLong(TaskReport::inputBytes).sum(),
+        Math.round((1.25 * linkCount + (tasks.isEmpty() ? 0 : 8)) / conditions.flushSeconds()),
+        peerCount,
+        isThrottled && chainShares[0] > 0 ? 10 : 0,
+        listLatencies(conditions),
+        List.of(),
+        taskReports);
+  }
+
+  /** Returns the fraction of all records that this worker delays beyond {@code limitSeconds}. */
+  double computeLateFraction(Conditions conditions, double limitSeconds) {
+    double slackSeconds = Math.max(0, limitSeconds - getMinLatencySeconds(conditions));
+    return getRecordFraction(conditions) * Math.exp(-slackSeconds / getMeanWaitSeconds());
+  }
+
+  private List<WorkerReport.LatencyCount> listLatencies(Conditions conditions) {
+    return IntStream.range(0, tasks.isEmpty() ? 0 : 6)
+        .mapToObj(
+            waits ->
+                new WorkerReport.LatencyCount(
+                    (int) (1e3 * (getMinLatencySeconds(conditions) + waits * getMeanWaitSeconds())),
+                    Math.round(1e5 * getRecordFraction(conditions) * Math.exp(-waits))))
+        .toList();
+  }
+
+  private double getMinLatencySeconds(Conditions conditions) {
+    return chainShares.length * (0.006 + 0.75 * conditions.flushSeconds()) + backlogSeconds;
+  }
+
+  /** Within one second, a queue does not reach the length that a load near 1 would give it. */
+  private double getMeanWaitSeconds() {
+    return QUEUE_SECONDS * load / Math.max(0.08, 1 - load);
+  }
+
+  private double getRecordFraction(Conditions conditions) {
+    return IntStream.range(0, chainShares.length)
+        .mapToDouble(chain -> chainShares[chain] * conditions.relativeRates()[chain])
+        .sum();
+  }
+
+  /** Returns the load that {@code rate} would cause, which may exceed 1. */
+  private double computeDemand(Conditions conditions, double rate) {
+    Platform platform = conditions.platform();
+    double nanos =
+        (linkCount * platform.linkNanos()
+                    + tasks.size() * platform.taskNanos()
+                    + (chainShares[0] > 0 ? platform.clientNanos() : 0))
+                / conditions.flushSeconds()
+            + rate * getRecordFraction(conditions) * platform.recordNanos()
+            + rate * countHandoffs(conditions, true) * REMOTE_RECORD_NANOS;
+    for (SyntheticTask task : tasks) {
+      nanos += computeExecutionNanos(conditions, task, rate);
+    }
+    double cores =
+        nanos / 1e9
+            + (tasks.isEmpty() ? IDLE_LOAD : platform.baseLoad())
+            + (isCoordinator ? COORDINATOR_LOAD : 0)
+            + (migrationCount > 0 ? COPY_LOAD : 0);
+    // The compiler runs at a low priority.
+    return cores / currentSpeed / coreCount + getCompilerLoad() / 4 + foreignLoad;
+  }
+
+  private double computeExecutionNanos(Conditions conditions, SyntheticTask task, double rate) {
+    int chain = task.id.chain();
+    List<Workload.Chain> chains = conditions.workload().chains();
+    double records = rate * conditions.relativeRates()[chain] * task.share;
+    double maxSlices = chain == 0 ? 0 : chains.get(chain - 1).shardCount() / conditions.flushSeconds();
+    double slices = maxSlices * -Math.expm1(-Numerics.divideOrZero(records, maxSlices));
+    return (records * chains.get(chain).executionNanos() + slices * conditions.platform().sliceNanos())
+        * (1 + 1.5 * coldFractions[chain] + task.remoteReadFactor);
+  }
+
+  /** Returns the local or the remote handoffs of this worker, per ingress record. */
+  private double countHandoffs(Conditions conditions, boolean isRemote) {
+    double count = 0;
+    for (int source = 0; source < chainShares.length; source++) {
+      for (int target = source + 1; target < chainShares.length; target++) {
+        double localShare = chainShares[source] * chainShares[target];
+        count +=
+            conditions.relativeRates()[source]
+                * conditions.workload().getSelectivity(source, target)
+                * (isRemote ? chainShares[source] + chainShares[target] - 2 * localShare : localShare);
+      }
+    }
+    return count;
+  }
+
+  private double getCompilerLoad() {
+    return 0.45 / coreCount
+        * tasks.stream().mapToDouble(task -> coldFractions[task.id.chain()]).max().orElse(0);
+  }
+}
