@@ -7,6 +7,7 @@ const COST_TERMS = [
   { key: "REMOTE_HANDOFFS", label: "remote handoffs", color: "#0e8a8a" },
   { key: "BYTES", label: "bytes", color: "#6fd3c7" },
   { key: "MESSAGES", label: "messages", color: "#43568c" },
+  { key: "CLIENTS", label: "clients", color: "#d08bb4" },
   { key: "TASKS", label: "tasks", color: "#a58bd0" },
   { key: "BASE", label: "base", color: "#8c97a6" },
   { key: "OTHER", label: "unexplained", color: "#c9d0da" },

@@ -123,7 +123,8 @@ public final class Coordinator implements AutoCloseable {
    * future fails with {@link NotLeaderException} on a follower.
    */
   public CompletableFuture<Optional<CapacityEstimate>> estimateCapacity(double rate) {
-    return CompletableFuture.supplyAsync(() -> requireLeader().estimateCapacity(rate), loop);
+    return CompletableFuture.supplyAsync(this::requireLeader, loop)
+        .thenComposeAsync(term -> term.estimateCapacity(rate), loop);
   }
 
   /** The future fails with {@link NotLeaderException} on a follower. */

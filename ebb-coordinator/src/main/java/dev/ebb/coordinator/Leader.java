@@ -28,10 +28,13 @@ import dev.ebb.planner.ScalingPolicy;
 import dev.ebb.planner.WorkerSlot;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,8 +64,11 @@ final class Leader implements AutoCloseable {
   private final Monitor monitor;
   private final List<Cancellable> timers;
   private ControlMessage.DeploymentChange announced;
-  private Planner planner;
+  private PlannerRunner planner;
   private Plan plan;
+  private boolean isPlanning;
+  private boolean isPlanOutdated;
+  private boolean isClosed;
 
   Leader(
       CoordinatorEnvironment environment,
@@ -78,7 +84,7 @@ final class Leader implements AutoCloseable {
     Network network = environment.network();
     Membership membership = state.getMembership();
     announced = describeDeployment();
-    planner = createPlanner();
+    planner = createPlannerRunner();
     detector = new FailureDetector(loop, network, membership, proposer, previousLeader);
     slowLinks = new SlowLinkDetector(config.latencyLimit());
     sessions =
@@ -100,14 +106,14 @@ final class Leader implements AutoCloseable {
     scaler = new Scaler(loop, state, proposer, provisioning);
     operatorService = new OperatorService(state, proposer, reports, logMaintenance, config);
     monitor = new Monitor(environment, state, reports, migrations, config);
-    plan = createPlan();
+    plan = createPlanner().plan(loop.getNanoTime(), createSnapshot(), createPolicy());
     timers =
         List.of(
             loop.schedulePeriodically(Monitor.SAMPLE_INTERVAL, this::evictSlowWorker),
             loop.schedulePeriodically(Monitor.SAMPLE_INTERVAL, () -> monitor.takeSample(plan)),
             loop.schedulePeriodically(PLAN_INTERVAL, this::executeNextPlan),
             loop.schedulePeriodically(MAINTENANCE_INTERVAL, this::runMaintenance),
-            loop.schedulePeriodically(RateHistory.SAMPLE_INTERVAL, () -> recordRate(proposer)),
+            loop.schedulePeriodically(RateHistory.SAMPLE_INTERVAL, () -> recordEstimates(proposer)),
             loop.schedulePeriodically(USAGE_INTERVAL, () -> proposer.propose(usage.getTotals())));
   }
 
@@ -119,8 +125,8 @@ final class Leader implements AutoCloseable {
     return monitor;
   }
 
-  Optional<CapacityEstimate> estimateCapacity(double rate) {
-    return planner.estimateCapacity(rate, createSnapshot(), createPolicy());
+  CompletableFuture<Optional<CapacityEstimate>> estimateCapacity(double rate) {
+    return planner.callPlanner(current -> current.estimateCapacity(rate));
   }
 
   OperatorService getOperatorService() {
@@ -161,6 +167,7 @@ final class Leader implements AutoCloseable {
 
   @Override
   public void close() {
+    isClosed = true;
     timers.forEach(Cancellable::cancel);
     sessions.close();
     detector.close();
@@ -184,7 +191,7 @@ final class Leader implements AutoCloseable {
     // A planner adapts to other costs, but not to another graph.
     if (!listDownstreamChains(announced.deployment())
         .equals(listDownstreamChains(previous.deployment()))) {
-      planner = createPlanner();
+      planner = createPlannerRunner();
     }
   }
 
@@ -219,7 +226,7 @@ final class Leader implements AutoCloseable {
     Member.Status status = state.getMembership().getStatus(worker);
     if (status == Member.Status.ACTIVE || status == Member.Status.DRAINING) {
       try {
-        planner.observe(worker.node(), loop.getNanoTime(), report);
+        planner.addReport(worker.node(), report);
         reports.add(worker, report);
         monitor.recordReport(worker.node(), report, message.usage());
       } catch (IllegalArgumentException e) {
@@ -229,10 +236,9 @@ final class Leader implements AutoCloseable {
   }
 
   private void executeNextPlan() {
-    replacePlan();
+    requestPlan();
     provisioning.reconcile();
     migrations.repeatRequests();
-    migrations.startMigrations();
   }
 
   /** A failover needs nothing from the worker, while migrations would have to use its network. */
@@ -252,48 +258,87 @@ final class Leader implements AutoCloseable {
   }
 
   private void assignTasks() {
-    List<Ownership> tasks = recovery.listAssignableTasks(createPolicy().minWorkers());
-    if (!tasks.isEmpty() && !state.getMembership().listRunningWorkers().isEmpty()) {
-      replacePlan();
-      recovery.assignTasks(tasks, plan);
+    if (!listAssignableTasks().isEmpty() && !state.getMembership().listRunningWorkers().isEmpty()) {
+      requestPlan();
     }
   }
 
-  private void replacePlan() {
-    plan = createPlan();
-    scaler.adoptPlan(plan);
-    migrations.adoptPlacement(plan.placement());
+  private List<Ownership> listAssignableTasks() {
+    return recovery.listAssignableTasks(createPolicy().minWorkers());
   }
 
-  private void recordRate(Proposer proposer) {
+  private void requestPlan() {
+    isPlanOutdated = isPlanning;
+    if (isPlanning) {
+      return;
+    }
+    isPlanning = true;
+    Set<Ownership> unassignedTasks = new HashSet<>(listAssignableTasks());
+    long nowNanos = loop.getNanoTime();
+    ClusterSnapshot snapshot = createSnapshot();
+    ScalingPolicy policy = createPolicy();
+    // A planner keeps to its earlier plans, so it must not see a cluster that is half started.
+    PlannerRunner runner = planner;
+    if (!recovery.isClusterRunning()) {
+      planner = createPlannerRunner();
+    }
+    loop.whenSucceeded(
+        runner.callPlanner(current -> current.plan(nowNanos, snapshot, policy)),
+        newPlan -> adoptPlan(newPlan, unassignedTasks));
+  }
+
+  /** Carries out {@code newPlan}, which was made while {@code unassignedTasks} were assignable. */
+  private void adoptPlan(Plan newPlan, Set<Ownership> unassignedTasks) {
+    if (isClosed) {
+      return;
+    }
+    isPlanning = false;
+    plan = newPlan;
+    scaler.adoptPlan(plan);
+    recovery.assignTasks(
+        listAssignableTasks().stream().filter(unassignedTasks::contains).toList(), plan);
+    migrations.adoptPlacement(plan.placement());
+    migrations.startMigrations();
+    if (isPlanOutdated) {
+      requestPlan();
+    }
+  }
+
+  private void recordEstimates(Proposer proposer) {
     Explanation explanation = plan.explanation();
     if (explanation != null && explanation.requiredWorkerCount() > 0) {
       proposer.propose(new Command.RecordRate(loop.getWallTimeMs(), explanation.inputRate()));
+      proposer.propose(new Command.RecordCosts(explanation.costs().toUnitCosts()));
     }
-  }
-
-  private Plan createPlan() {
-    // A planner keeps to its earlier placements, so it must not see a cluster that is half started.
-    Planner currentPlanner = recovery.isClusterRunning() ? planner : createPlanner();
-    return currentPlanner.plan(loop.getNanoTime(), createSnapshot(), createPolicy());
   }
 
   private ClusterSnapshot createSnapshot() {
     List<WorkerSlot> workers =
         state.getMembership().listRunningWorkers().stream().map(Leader::toWorkerSlot).toList();
     var placement = new TreeMap<TaskId, NodeId>();
+    var migrationTargets = new TreeMap<TaskId, NodeId>();
     for (Ownership record : state.getOwnerships().getRecords()) {
       Incarnation owner = recovery.findOwnerOrSuccessor(record);
       if (owner != null) {
         placement.put(record.task(), owner.node());
+        NodeId target = migrations.findTarget(record.task());
+        if (target != null) {
+          migrationTargets.put(record.task(), target);
+        }
       }
     }
     return new ClusterSnapshot(
         workers,
         scaler.countStartingWorkers(),
         placement,
-        migrations.getMigrationCount(),
-        state.getRateHistory());
+        migrationTargets,
+        state.getRateHistory(),
+        state.getUnitCosts());
+  }
+
+  private PlannerRunner createPlannerRunner() {
+    return new PlannerRunner(
+        loop, Objects.requireNonNull(state.getDeployment()), config.plannerFactory());
   }
 
   private Planner createPlanner() {

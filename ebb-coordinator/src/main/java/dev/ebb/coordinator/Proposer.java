@@ -114,6 +114,7 @@ final class Proposer implements MetadataClient, AutoCloseable {
   private static boolean isPeriodic(Command command) {
     return command instanceof Command.CommitCheckpoints
         || command instanceof Command.RecordRate
+        || command instanceof Command.RecordCosts
         || command instanceof Command.ChangeLog(LogCommand.RecordDurableEnd _);
   }
 

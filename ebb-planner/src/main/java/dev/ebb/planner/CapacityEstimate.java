@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What an ingress rate would need, given the present costs and key distribution.
  *
- * @param sustainableRate {@code rate}, or less if no worker count sustains it because of messaging
- * @param workerCount the workers for {@code sustainableRate}, each within {@code targetLoad}
+ * @param sustainableRate {@code rate}, or less if no worker count sustains it
+ * @param workerCount the workers for {@code sustainableRate}, at about {@code targetLoad}
  * @param loads each term's load, summed over those workers
  * @param limit why more workers would not sustain {@code rate}, or null if these do
  */

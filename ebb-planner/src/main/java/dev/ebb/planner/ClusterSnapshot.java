@@ -11,20 +11,20 @@ import java.util.Map;
  * @param workers the active and the draining workers
  * @param startingWorkerCount the workers that were requested and have not joined yet
  * @param placement the owner of each task that has a live one
+ * @param migrations the target of each migration in progress
+ * @param recordedCosts the latest {@link CostModel#toUnitCosts} of any leader, or an empty map
  */
 public record ClusterSnapshot(
     List<WorkerSlot> workers,
     int startingWorkerCount,
     Map<TaskId, NodeId> placement,
-    int migrationsInProgress,
-    RateHistory rateHistory) {
-  /** Describes a cluster that has no history. */
+    Map<TaskId, NodeId> migrations,
+    RateHistory rateHistory,
+    Map<String, Double> recordedCosts) {
+  /** Describes a cluster that has no history and no migrations. */
   public ClusterSnapshot(
-      List<WorkerSlot> workers,
-      int startingWorkerCount,
-      Map<TaskId, NodeId> placement,
-      int migrationsInProgress) {
-    this(workers, startingWorkerCount, placement, migrationsInProgress, RateHistory.EMPTY);
+      List<WorkerSlot> workers, int startingWorkerCount, Map<TaskId, NodeId> placement) {
+    this(workers, startingWorkerCount, placement, Map.of(), RateHistory.EMPTY, Map.of());
   }
 
   public List<WorkerSlot> listActiveWorkers() {

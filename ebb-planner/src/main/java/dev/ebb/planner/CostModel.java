@@ -3,6 +3,7 @@ package dev.ebb.planner;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The time that each unit of work takes on a core of speed 1.
@@ -13,8 +14,9 @@ import java.util.Map;
  * @param remoteRecordNanos per handoff between workers, at each end
  * @param byteNanos per byte sent or received
  * @param messageNanos per message sent or received
+ * @param clientLoad the load of serving all producers, whatever their rate
  * @param taskNanos per task and second
- * @param baseLoad the load of a core that has no work
+ * @param baseLoad the load of having any task
  */
 public record CostModel(
     List<Double> executionNanos,
@@ -23,6 +25,7 @@ public record CostModel(
     double remoteRecordNanos,
     double byteNanos,
     double messageNanos,
+    double clientLoad,
     double taskNanos,
     double baseLoad) {
   /** Returns the load of {@code usage} on one core of speed 1. */
@@ -34,7 +37,7 @@ public record CostModel(
             + usage.byteCount() * byteNanos
             + usage.messageCount() * messageNanos
             + usage.taskCount() * taskNanos;
-    return nanos / Numerics.NANOS_PER_SECOND + baseLoad;
+    return nanos / Numerics.NANOS_PER_SECOND + (usage.hasProducers() ? clientLoad : 0) + baseLoad;
   }
 
   /** Returns the load of each term on a worker that is as fast as {@code speed} cores. */
@@ -46,13 +49,24 @@ public record CostModel(
     return loads;
   }
 
-  private double getNanos(CostTerm term) {
+  /** Returns {@link #getNanos} by the name of each term. */
+  public Map<String, Double> toUnitCosts() {
+    var costs = new TreeMap<String, Double>();
+    for (CostTerm term : CostTerm.values()) {
+      costs.put(term.name(), getNanos(term));
+    }
+    return costs;
+  }
+
+  /** Returns the nanoseconds per unit of {@link Usage#getAmount}. */
+  public double getNanos(CostTerm term) {
     return switch (term) {
       case EXECUTION -> executionFactor;
       case LOCAL_HANDOFFS -> localRecordNanos;
       case REMOTE_HANDOFFS -> remoteRecordNanos;
       case BYTES -> byteNanos;
       case MESSAGES -> messageNanos;
+      case CLIENTS -> clientLoad * Numerics.NANOS_PER_SECOND;
       case TASKS -> taskNanos;
       case BASE -> baseLoad * Numerics.NANOS_PER_SECOND;
     };

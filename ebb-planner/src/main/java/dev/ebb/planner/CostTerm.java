@@ -10,10 +10,12 @@ public enum CostTerm {
   REMOTE_HANDOFFS,
   /** Bytes sent and received, for clients, handoffs and log replication. */
   BYTES,
-  /** Messages sent and received, whose number grows with the worker's peers. */
+  /** One message per flush on each link, that is, to and from each peer. */
   MESSAGES,
+  /** The producers' requests. Every producer sends to every worker that has a source task. */
+  CLIENTS,
   /** What a task costs whatever its rate: its blocks, checkpoints and produce requests. */
   TASKS,
-  /** The load of a worker that has no work. */
+  /** The load of having any task, such as that of the log. */
   BASE
 }

@@ -9,13 +9,14 @@ import org.jspecify.annotations.Nullable;
  * load 1 is saturation.
  *
  * @param plannedRate the rate that the worker count is chosen for
- * @param targetLoad the load that no worker should exceed at {@code plannedRate}
- * @param requiredWorkerCount the fewest workers that do so, whatever the operator's bounds; 0 while
- *     reports are missing
- * @param loadWithOneFewer the highest load if one of the required workers were missing, or null if
- *     that was not computed
+ * @param targetLoad the load at which a further worker saves as much risk as it costs
+ * @param requiredWorkerCount about how many workers {@code plannedRate} loads that far, whatever
+ *     the operator's bounds; 0 while reports are missing
+ * @param loadWithOneFewer the highest load if one of the workers were missing, or null if that was
+ *     not computed
  * @param bottleneck the worker, task or resource that is closest to its limit
  * @param patternPeriodSeconds the period of the ingress rate, or null if it has not repeated yet
+ * @param chainNames the stages of each chain, by chain number
  * @param workers in the order of their node ids
  */
 public record Explanation(
@@ -27,6 +28,7 @@ public record Explanation(
     String bottleneck,
     @Nullable Double patternPeriodSeconds,
     CostModel costs,
+    List<String> chainNames,
     List<WorkerLoad> workers) {
   /**
    * One worker's measured load, and the model's prediction for its planned tasks. The terms leave

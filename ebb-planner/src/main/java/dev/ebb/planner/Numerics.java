@@ -32,10 +32,4 @@ public final class Numerics {
   public static double computeDecay(double elapsedSeconds, double halfLifeSeconds) {
     return StrictMath.pow(0.5, elapsedSeconds / halfLifeSeconds);
   }
-
-  /** Returns {@code average} updated with a {@code sample} that covers {@code elapsedSeconds}. */
-  public static double updateAverage(
-      double average, double sample, double elapsedSeconds, double halfLifeSeconds) {
-    return sample + (average - sample) * computeDecay(elapsedSeconds, halfLifeSeconds);
-  }
 }

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * What the cluster should look like now. Each plan replaces the previous one.
  *
  * @param workerCount the desired number of non-draining workers, which may exceed those present
- * @param placement the owner of every task, among the present workers that are neither draining nor
- *     in {@code workersToRelease}; empty if there is no such worker
+ * @param placement the owner of every task, after the moves that may start now; empty if there is
+ *     no active worker
  * @param workersToRelease the workers that should start to drain
  * @param reason why this worker count was chosen, for operators
  * @param explanation null from a planner that has no cost model

@@ -1,12 +1,13 @@
 package dev.ebb.planner;
 
-/** The work of one worker in one second, measured or predicted. */
+/** The work of one worker in one second. */
 public record Usage(
     double executionNanos,
     double localRecords,
     double remoteRecords,
     double byteCount,
     double messageCount,
+    boolean hasProducers,
     int taskCount) {
   /** Returns the quantity that {@code term} puts a cost on. */
   public double getAmount(CostTerm term) {
@@ -16,6 +17,7 @@ public record Usage(
       case REMOTE_HANDOFFS -> remoteRecords;
       case BYTES -> byteCount;
       case MESSAGES -> messageCount;
+      case CLIENTS -> hasProducers ? 1 : 0;
       case TASKS -> taskCount;
       case BASE -> 1;
     };

@@ -5,11 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
-import dev.ebb.cluster.control.CpuTime;
-import dev.ebb.cluster.control.TaskReport;
-import dev.ebb.cluster.control.WorkerReport;
-import dev.ebb.cluster.trace.TraceReport;
 import dev.ebb.planner.control.CostBasedPlanner;
+import dev.ebb.planner.synthetic.SyntheticCluster;
+import dev.ebb.planner.synthetic.Workload;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -24,20 +22,24 @@ class PlannerTest {
 
   @Test
   void requestsTheMinimumWhenThereAreNoWorkers() {
-    Plan plan = planner.plan(0, new ClusterSnapshot(List.of(), 0, Map.of(), 0), policy);
+    Plan plan = planner.plan(0, new ClusterSnapshot(List.of(), 0, Map.of()), policy);
 
     assertThat(plan.workerCount()).isEqualTo(1);
     assertThat(plan.placement()).isEmpty();
   }
 
   @Test
-  void placesNothingOnADrainingWorker() {
+  void emptiesADrainingWorker() {
     var workers = List.of(createSlot(1, true, true), createSlot(2, true, false));
-    var snapshot = new ClusterSnapshot(workers, 0, Map.of(new TaskId(0, 0), new NodeId(1)), 0);
+    var snapshot = new ClusterSnapshot(workers, 0, Map.of(new TaskId(0, 0), new NodeId(1)));
 
     Plan plan = planner.plan(0, snapshot, policy);
 
-    assertThat(plan.placement().values()).hasSize(16).containsOnly(new NodeId(2));
+    for (long nowNanos = 1_000_000_000; nowNanos < 10e9; nowNanos += 1_000_000_000) {
+      plan = planner.plan(nowNanos, new ClusterSnapshot(workers, 0, plan.placement()), policy);
+    }
+
+    assertThat(plan.placement().values()).hasSize(10).containsOnly(new NodeId(2));
     assertThat(plan.workersToRelease()).isEmpty();
   }
 
@@ -49,69 +51,25 @@ class PlannerTest {
 
     Plan plan =
         planner.plan(
-            0, new ClusterSnapshot(workers, 0, Map.of(), 0), SyntheticCluster.createPolicy(1, 1));
+            0, new ClusterSnapshot(workers, 0, Map.of()), SyntheticCluster.createPolicy(1, 1));
 
     assertThat(plan.workerCount()).isEqualTo(2);
     assertThat(plan.workersToRelease()).containsExactly(new NodeId(3));
   }
 
   @ParameterizedTest
-  @CsvSource({"20, 5", "200, 22", "300, 34", "1000, 119", "5000, 200"})
+  @CsvSource({"20, 5", "200, 34", "300, 55", "900, 183", "5000, 200"})
   void derivesTheFlushIntervalFromTheLatencyLimit(int limitMs, int expectedFlushMs) {
     var limitedPolicy = new ScalingPolicy(1, 1, Duration.ofMillis(limitMs), Duration.ZERO);
 
-    Plan plan = planner.plan(0, new ClusterSnapshot(List.of(), 0, Map.of(), 0), limitedPolicy);
+    Plan plan = planner.plan(0, new ClusterSnapshot(List.of(), 0, Map.of()), limitedPolicy);
 
     assertThat(plan.flushInterval()).hasMillis(expectedFlushMs);
   }
 
   @Test
-  void rejectsAReportOfAnUnknownTask() {
-    var task =
-        new TaskReport(
-            new TaskId(9, 0),
-            TaskReport.Phase.RUNNING,
-            "",
-            0,
-            0,
-            0,
-            0,
-            0,
-            List.of(),
-            0,
-            0,
-            0,
-            false,
-            0);
-    var report =
-        new WorkerReport(
-            1,
-            1,
-            0,
-            0,
-            CpuTime.ofLoop(0),
-            0,
-            0,
-            0,
-            0,
-            0,
-            0,
-            0,
-            List.of(),
-            List.of(),
-            List.of(task),
-            TraceReport.EMPTY);
-
-    assertThatThrownBy(() -> planner.observe(new NodeId(1), 0, report))
-        .isInstanceOf(IllegalArgumentException.class)
-        .hasMessageContaining("task-9-0");
-  }
-
-  @Test
   void estimatesNothingBeforeItHasCosts() {
-    assertThat(
-            planner.estimateCapacity(1_000, new ClusterSnapshot(List.of(), 0, Map.of(), 0), policy))
-        .isEmpty();
+    assertThat(planner.estimateCapacity(1_000)).isEmpty();
   }
 
   @Test

@@ -26,8 +26,8 @@ final class PlanFormatter {
     }
     if (explanation.loadWithOneFewer() != null) {
       text.format(
-          "one fewer   on %d workers, the busiest would be at %.0f%% load%n",
-          explanation.requiredWorkerCount() - 1, 100 * explanation.loadWithOneFewer());
+          "one fewer   the busiest worker would be at %.0f%% load%n",
+          100 * explanation.loadWithOneFewer());
     }
     text.format("input       %,.0f records/s, ", explanation.inputRate());
     if (explanation.patternPeriodSeconds() == null) {
@@ -37,7 +37,7 @@ final class PlanFormatter {
     }
     text.format("bottleneck  %s%n", explanation.bottleneck());
     text.format("flush       every %.0f ms%n%n", plan.flushIntervalMs());
-    appendCosts(text, explanation.costs());
+    appendCosts(text, explanation.costs(), explanation.chainNames());
     appendWorkers(text, explanation.workers());
     return text.toString();
   }
@@ -45,7 +45,7 @@ final class PlanFormatter {
   static String formatEstimate(CapacityEstimate estimate) {
     var text = new Formatter(Locale.ROOT);
     text.format(
-        "%,.0f records/s need %d %s at %.0f%% load%n",
+        "%,.0f records/s need %d %s at the target load of %.0f%%%n",
         estimate.sustainableRate(),
         estimate.workerCount(),
         estimate.workerCount() == 1 ? "worker" : "workers",
@@ -59,16 +59,20 @@ final class PlanFormatter {
     return text.toString();
   }
 
-  private static void appendCosts(Formatter text, CostModel costs) {
+  private static void appendCosts(Formatter text, CostModel costs, List<String> chainNames) {
     text.format("Fitted costs%n");
     for (int chain = 0; chain < costs.executionNanos().size(); chain++) {
       double nanos = costs.executionNanos().get(chain) * costs.executionFactor();
-      text.format("  chain %-4d %,10.0f ns per record%n", chain, nanos);
+      if (!chainNames.get(chain).isEmpty()) { // A deploy has not removed the chain.
+        text.format("  execution  %,10.0f ns per record in %s%n", nanos, chainNames.get(chain));
+      }
     }
     text.format("  local      %,10.0f ns per handoff%n", costs.localRecordNanos());
     text.format("  remote     %,10.0f ns per handoff, at each end%n", costs.remoteRecordNanos());
     text.format("  bytes      %,10.1f ns each%n", costs.byteNanos());
     text.format("  messages   %,10.0f ns each%n", costs.messageNanos());
+    text.format(
+        "  clients    %,10.1f %% of a core that has source tasks%n", 100 * costs.clientLoad());
     text.format("  tasks      %,10.2f %% of a core each%n", costs.taskNanos() / 1e7);
     text.format("  base       %,10.1f %% of a core%n%n", 100 * costs.baseLoad());
   }

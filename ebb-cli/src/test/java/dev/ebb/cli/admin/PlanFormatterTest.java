@@ -18,12 +18,21 @@ class PlanFormatterTest {
 
   @Test
   void explainsTheCountAndEachWorker() {
-    var costs = new CostModel(List.of(50_000.0), 1.1, 20, 50, 4, 400_000, 0, 0.05);
+    var costs = new CostModel(List.of(50_000.0), 1.1, 20, 50, 4, 400_000, 0.04, 0, 0.05);
     var worker =
         new Explanation.WorkerLoad(7, 1, 0.66, 0.71, Map.of(CostTerm.EXECUTION, 0.48), TERMS);
     var explanation =
         new Explanation(
-            40_000, 40_000, 0.73, 5, 0.86, "the CPU of node-7", 1_440.0, costs, List.of(worker));
+            40_000,
+            40_000,
+            0.73,
+            5,
+            0.86,
+            "the CPU of node-7",
+            1_440.0,
+            costs,
+            List.of("parse+enrich"),
+            List.of(worker));
 
     String text =
         PlanFormatter.formatPlan(new ClusterStatus.PlanSummary(5, "the reason", 34, explanation));
@@ -31,9 +40,9 @@ class PlanFormatterTest {
     assertThat(text)
         .contains(
             "5: the reason",
-            "on 4 workers, the busiest would be at 86% load",
+            "the busiest worker would be at 86% load",
             "repeating every 1,440 s",
-            "55,000 ns per record")
+            "55,000 ns per record in parse+enrich")
         .containsPattern("7 +1.00 +71/66 +50/48");
   }
 
@@ -44,7 +53,7 @@ class PlanFormatterTest {
 
     assertThat(text)
         .contains(
-            "2,000,000 records/s need 40 workers",
+            "2,000,000 records/s need 40 workers at the target load of 73%",
             "9,000,000 records/s may not be sustainable: the limit");
   }
 }

@@ -5,6 +5,7 @@ import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.catalog.CatalogChange;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -164,4 +165,7 @@ public sealed interface Command {
 
   /** Applies each of a worker's {@code commits}. Rejected if any is, and the others still apply. */
   record CommitCheckpoints(List<CommitCheckpoint> commits) implements Command {}
+
+  /** Stores the planner's fitted costs by the name of their term, for the next leader. */
+  record RecordCosts(Map<String, Double> unitCosts) implements Command {}
 }

@@ -47,6 +47,7 @@ public final class ClusterState {
   private @Nullable Integer fixedWorkerCount;
   private RecordUsage usage;
   private RateHistory rateHistory;
+  private Command.RecordCosts costs;
 
   /** The latest value of each member and route that has changed. */
   public record Changes(List<Member> members, List<Route> routes) {
@@ -66,7 +67,8 @@ public final class ClusterState {
       Catalog.Snapshot catalog,
       @Nullable Integer fixedWorkerCount,
       RecordUsage usage,
-      RateHistory rateHistory) {}
+      RateHistory rateHistory,
+      Command.RecordCosts costs) {}
 
   /** Creates the state of a new cluster. */
   public ClusterState() {
@@ -82,7 +84,8 @@ public final class ClusterState {
             Catalog.Snapshot.EMPTY,
             null,
             new RecordUsage(0, 0),
-            RateHistory.EMPTY));
+            RateHistory.EMPTY,
+            new Command.RecordCosts(Map.of())));
   }
 
   private ClusterState(Snapshot snapshot) {
@@ -97,6 +100,7 @@ public final class ClusterState {
     fixedWorkerCount = snapshot.fixedWorkerCount();
     usage = snapshot.usage();
     rateHistory = snapshot.rateHistory();
+    costs = snapshot.costs();
   }
 
   /** Restores the result of {@link #createSnapshot}. */
@@ -117,7 +121,8 @@ public final class ClusterState {
             catalog.createSnapshot(),
             fixedWorkerCount,
             usage,
-            rateHistory));
+            rateHistory,
+            costs));
   }
 
   public Outcome apply(Command command) {
@@ -160,6 +165,10 @@ public final class ClusterState {
       case Command.AcceptLoss accept -> ownerships.acceptLoss(accept.writer());
       case RecordUsage totals -> recordUsage(totals);
       case Command.RecordRate sample -> recordRate(sample);
+      case Command.RecordCosts fitted -> {
+        costs = fitted;
+        yield ACCEPTED;
+      }
     };
   }
 
@@ -217,6 +226,11 @@ public final class ClusterState {
 
   public RateHistory getRateHistory() {
     return rateHistory;
+  }
+
+  /** Returns the costs that the planner has fitted, by the name of their term. */
+  public Map<String, Double> getUnitCosts() {
+    return costs.unitCosts();
   }
 
   public RecordUsage getUsage() {

@@ -31,6 +31,7 @@ import dev.ebb.cluster.metadata.Segment;
 import dev.ebb.cluster.metadata.TaskFaults;
 import dev.ebb.cluster.metadata.Waiver;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -224,6 +225,7 @@ class ClusterStateTest {
     assertAccepted(new Command.RecordUsage(1234, 56));
     assertAccepted(new Command.RecordRate(10_000, 700));
     assertAccepted(new Command.RecordRate(20_000, 900));
+    assertAccepted(new Command.RecordCosts(Map.of("BYTES", 4.0)));
     ClusterState original = state;
     state = ClusterState.fromSnapshot(original.createSnapshot());
     for (Command command :
@@ -236,6 +238,7 @@ class ClusterStateTest {
     }
     assertThat(state.getFixedWorkerCount()).isEqualTo(4);
     assertThat(state.getRateHistory().rates()).containsExactly(700.0, Double.NaN, 900.0);
+    assertThat(state.getUnitCosts()).isEqualTo(Map.of("BYTES", 4.0));
   }
 
   @Test

@@ -1,22 +1,24 @@
 package dev.ebb.planner.control;
 
-import dev.ebb.planner.CostModel;
+import dev.ebb.cluster.NodeId;
+import dev.ebb.planner.CapacityEstimate;
 import dev.ebb.planner.CostTerm;
 import dev.ebb.planner.Explanation;
 import dev.ebb.planner.ScalingPolicy;
-import dev.ebb.planner.Usage;
+import dev.ebb.planner.estimate.Demand;
+import dev.ebb.planner.estimate.Estimate;
+import dev.ebb.planner.forecast.Forecast;
 import dev.ebb.planner.model.Bin;
-import dev.ebb.planner.model.LoadLimits;
+import dev.ebb.planner.model.ChainProfile;
 import dev.ebb.planner.model.LoadModel;
 import dev.ebb.planner.model.Placement;
 import dev.ebb.planner.model.TaskProfile;
-import dev.ebb.planner.statistics.ClusterStatistics;
-import dev.ebb.planner.statistics.WorkerStatistics;
-import java.util.ArrayList;
+import dev.ebb.planner.optimize.Candidate;
+import dev.ebb.planner.optimize.Candidates;
+import dev.ebb.planner.optimize.Optimizer;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -24,110 +26,193 @@ import org.jspecify.annotations.Nullable;
 
 /** Describes the planner's decisions for operators. */
 final class Explainer {
-  private Explainer() {}
+  private String scalingReason = "";
+  private int scaledCount;
 
-  /** Returns why the plan has {@code count} workers. */
-  static String describeCount(
-      int count, @Nullable Requirement requirement, LoadLimits limits, ScalingPolicy policy) {
-    if (requirement == null) {
-      return "waiting for reports";
+  /** Returns why the plan has its worker count. */
+  String describeCount(
+      Optimizer.Solution solution, Forecast forecast, ScalingPolicy policy, boolean isInformed) {
+    int count = solution.workerCount();
+    if (solution.scaling() != null) {
+      scalingReason = describeScaling(solution.scaling(), forecast);
+      scaledCount = count;
+      return scalingReason;
     }
-    String constraint = "";
+    if (!isInformed) {
+      return policy.minWorkers() == policy.maxWorkers()
+          ? "the count is fixed"
+          : "waiting for reports";
+    }
+    int requiredCount =
+        countRequiredWorkers(solution.placement().copyAtRate(forecast.sizingRate()));
+    String need =
+        String.format(
+            Locale.ROOT,
+            "%,.0f records/s need about %s at the target load of %d%%",
+            forecast.sizingRate(),
+            formatWorkers(requiredCount),
+            toPercent(solution.placement().getModel().getTargetLoad()));
     if (policy.minWorkers() == policy.maxWorkers()) {
-      constraint = "; the count is fixed";
-    } else if (requirement.isLimitedByMessaging()) {
-      constraint = "; more workers would add more messaging than capacity";
-    } else if (requirement.count() > policy.maxWorkers()) {
-      constraint = "; limited by the maximum";
-    } else if (requirement.count() < count) {
-      constraint = count == policy.minWorkers() ? "; held at the minimum" : "; not scaling in yet";
+      return need + "; the count is fixed";
+    } else if (requiredCount > count && count >= policy.maxWorkers()) {
+      return need + "; limited by the maximum";
+    } else if (requiredCount < count && count == policy.minWorkers()) {
+      return need + "; held at the minimum";
     }
-    return String.format(
-        Locale.ROOT,
-        "%,.0f records/s need %d %s at %.0f%% load%s",
-        requirement.rate(),
-        requirement.count(),
-        requirement.count() == 1 ? "worker" : "workers",
-        100 * limits.targetLoad(),
-        constraint);
+    return count == scaledCount ? scalingReason : need;
   }
 
-  /** Returns what is closest to its limit in {@code placement}. */
-  static String describeBottleneck(Placement placement, PlanningContext context) {
-    String hotTask = describeHotTask(placement.getModel(), context);
-    if (hotTask != null || placement.getBins().isEmpty()) {
-      return Objects.requireNonNullElse(hotTask, "there is no worker");
+  static Explanation createExplanation(
+      Estimate estimate,
+      Forecast forecast,
+      @Nullable Double patternPeriodSeconds,
+      Placement placement,
+      boolean isInformed) {
+    Placement planned = placement.copyAtRate(forecast.sizingRate());
+    boolean hasOneFewer = isInformed && countMinBins(planned) < planned.countBins();
+    return new Explanation(
+        forecast.currentRate(),
+        forecast.sizingRate(),
+        placement.getModel().getTargetLoad(),
+        isInformed ? countRequiredWorkers(planned) : 0,
+        hasOneFewer ? Candidates.removeWorkers(planned, 1).predictPeakLoad() : null,
+        describeBottleneck(estimate, forecast, placement),
+        patternPeriodSeconds,
+        placement.getModel().getCosts(),
+        placement.getModel().getChains().stream().map(ChainProfile::getName).toList(),
+        placement.getBins().stream().map(bin -> describeWorker(estimate, placement, bin)).toList());
+  }
+
+  static CapacityEstimate estimateCapacity(Placement placement, double rate) {
+    double sustainableRate = Math.min(rate, placement.computeMaxRate());
+    Placement best =
+        Candidates.searchCount(
+            placement.copyAtRate(sustainableRate),
+            Math.max(placement.countBins(), placement.getTasks().size()));
+    best = Candidates.searchCount(best, countMinBins(best));
+    var loads = new EnumMap<CostTerm, Double>(CostTerm.class);
+    for (Bin bin : best.getBins()) {
+      predictTerms(best, bin).forEach((term, load) -> loads.merge(term, load, Double::sum));
+    }
+    String limit = null;
+    if (sustainableRate < rate) {
+      limit = describeHottestTask(placement);
+    } else if (best.predictPeakLoad() > 1) {
+      limit = "more workers would add more messaging than capacity";
+    }
+    return new CapacityEstimate(
+        rate,
+        sustainableRate,
+        best.countBins(),
+        placement.getModel().getTargetLoad(),
+        loads,
+        limit);
+  }
+
+  private static String describeScaling(Candidate scaling, Forecast forecast) {
+    String action =
+        switch (scaling.action()) {
+          case SWAP -> "replacing the slowest worker";
+          case SCALE_IN -> "scaling in to " + formatWorkers(scaling.after().countBins());
+          default -> "scaling out to " + formatWorkers(scaling.after().countBins());
+        };
+    return String.format(
+        Locale.ROOT,
+        "at %,.0f records/s (%s), %s takes the highest load from %d%% to %d%%; the target is %d%%",
+        forecast.sizingRate(),
+        forecast.cause(),
+        action,
+        toPercent(scaling.before().copyAtRate(forecast.sizingRate()).predictPeakLoad()),
+        toPercent(scaling.after().copyAtRate(forecast.sizingRate()).predictPeakLoad()),
+        toPercent(scaling.after().getModel().getTargetLoad()));
+  }
+
+  /** Returns what is closest to its limit. */
+  private static String describeBottleneck(
+      Estimate estimate, Forecast forecast, Placement placement) {
+    Demand demand = estimate.demand();
+    if (placement.countBins() == 0) {
+      return "there is no worker";
+    } else if (forecast.sizingRate() >= placement.computeMaxRate()) {
+      return describeHottestTask(placement);
+    } else if (demand != null && demand.isBlocked()) {
+      return "producers wait although no worker is saturated; more workers cannot help";
     }
     Bin busiest =
         Collections.max(placement.getBins(), Comparator.comparingDouble(placement::predictLoad));
     Bin fullest = Collections.max(placement.getBins(), Comparator.comparingDouble(Bin::getDiskUse));
     if (fullest.getDiskUse() > placement.predictLoad(busiest)) {
-      return "the disk of %s, at %d%% of its limit for state"
-          .formatted(fullest.getCapacity().node(), Math.round(100 * fullest.getDiskUse()));
+      return "the disk of %s, which state fills to %d%%"
+          .formatted(fullest.getMachine().node(), toPercent(fullest.getDiskUse()));
     }
     CostTerm largestTerm =
         Collections.max(predictTerms(placement, busiest).entrySet(), Map.Entry.comparingByValue())
             .getKey();
     return "the CPU of %s, at %d%% load; its largest term is %s"
         .formatted(
-            busiest.getCapacity().node(),
-            Math.round(100 * placement.predictLoad(busiest)),
+            busiest.getMachine().node(),
+            toPercent(placement.predictLoad(busiest)),
             largestTerm.name().toLowerCase(Locale.ROOT).replace('_', ' '));
   }
 
-  /** Names the task that no worker can sustain, if there is one. */
-  static @Nullable String describeHotTask(LoadModel model, PlanningContext context) {
-    TaskProfile task = context.findHotTask(model);
-    return task == null
-        ? null
-        : "%s alone needs %d%% of a worker, with %d%% of its chain's records; more workers cannot help it"
-            .formatted(
-                task.id(),
-                Math.round(100 * context.predictLoadAlone(task, model)),
-                Math.round(100 * task.share()));
+  private static String describeHottestTask(Placement placement) {
+    LoadModel model = placement.getModel();
+    TaskProfile task =
+        Collections.max(placement.getTasks(), Comparator.comparingDouble(model::computeWork));
+    return String.format(
+        Locale.ROOT,
+        "%s alone, with %d%% of the records of %s, saturates a worker at %,.0f records/s; more"
+            + " workers cannot help it",
+        task.id(),
+        toPercent(task.share()),
+        model.getChains().get(task.getChain()).getName(),
+        placement.computeMaxRate());
   }
 
-  static List<Explanation.WorkerLoad> listWorkerLoads(
-      Placement placement, ClusterStatistics statistics) {
-    var loads = new ArrayList<Explanation.WorkerLoad>();
-    placement
-        .getBinsByNode()
-        .forEach(
-            (node, bin) -> {
-              WorkerStatistics worker = statistics.getWorker(node);
-              CostModel costs = placement.getModel().getCosts();
-              Map<CostTerm, Double> observedTerms =
-                  costs.splitLoad(worker.getUsage(), worker.getSpeed());
-              // A measured time already shows the speed of the worker's cores.
-              observedTerms.computeIfPresent(
-                  CostTerm.EXECUTION,
-                  (_, load) -> load * worker.getSpeed() / worker.getCoreCount());
-              loads.add(
-                  new Explanation.WorkerLoad(
-                      node.value(),
-                      worker.getSpeed(),
-                      worker.getAverageLoad(),
-                      placement.predictLoad(bin),
-                      observedTerms,
-                      predictTerms(placement, bin)));
-            });
-    return loads;
+  private static Explanation.WorkerLoad describeWorker(
+      Estimate estimate, Placement placement, Bin bin) {
+    NodeId node = Objects.requireNonNull(bin.getMachine().node());
+    double speed = bin.getMachine().speed();
+    Estimate.Measurement measurement = estimate.measurements().get(node);
+    return new Explanation.WorkerLoad(
+        node.value(),
+        speed,
+        measurement == null ? 0 : measurement.load(),
+        placement.predictLoad(bin),
+        measurement == null
+            ? Map.of()
+            : placement.getModel().getCosts().splitLoad(measurement.usage(), speed),
+        predictTerms(placement, bin));
   }
 
-  /** Returns each term's load, summed over the workers of {@code packing}. */
-  static Map<CostTerm, Double> sumTerms(Packing packing, LoadModel model) {
-    Placement placement = Placement.of(model, packing.bins());
-    var sums = new EnumMap<CostTerm, Double>(CostTerm.class);
-    for (Bin bin : placement.getBins()) {
-      predictTerms(placement, bin).forEach((term, load) -> sums.merge(term, load, Double::sum));
-    }
-    return sums;
+  /** Returns the workers that the tasks would load to the target, if each kept its other load. */
+  private static int countRequiredWorkers(Placement placement) {
+    double meanLoad = placement.predictMeanLoad();
+    double meanWork = placement.computeMeanWork();
+    double room = Math.max(0, placement.getModel().getTargetLoad() - (meanLoad - meanWork));
+    return Math.clamp(
+        (long) Math.ceil(placement.countBins() * meanWork / room), 1, placement.getTasks().size());
+  }
+
+  private static int countMinBins(Placement placement) {
+    return (int)
+        Math.max(
+            1,
+            placement.getBins().stream().filter(bin -> !bin.getMachine().isReleasable()).count());
   }
 
   private static Map<CostTerm, Double> predictTerms(Placement placement, Bin bin) {
-    LoadModel model = placement.getModel();
-    Usage usage =
-        model.predictUsage(bin.getShares(), bin.getTaskCount(), placement.countLinks(bin));
-    return model.getCosts().splitLoad(usage, bin.getCapacity().speed());
+    return placement
+        .getModel()
+        .getCosts()
+        .splitLoad(placement.predictUsage(bin), bin.getMachine().speed());
+  }
+
+  private static String formatWorkers(int count) {
+    return count + (count == 1 ? " worker" : " workers");
+  }
+
+  private static long toPercent(double fraction) {
+    return Math.round(100 * fraction);
   }
 }

@@ -1,94 +1,84 @@
 package dev.ebb.planner.forecast;
 
 import dev.ebb.planner.Numerics;
+import dev.ebb.planner.Tuning;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.DoubleSummaryStatistics;
 import java.util.List;
-import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 
 /**
- * Detects a rising ingress rate. It divides the latest samples into four blocks, and reports a
- * slope only if the rate rose significantly from each block to the next. A regression line would
- * extrapolate a step or a burst as if it were a ramp.
+ * Smooths the ingress rate, and detects a rise. It divides the latest samples into three blocks,
+ * and reports a slope only if the median rose significantly from each block to the next. A
+ * regression line would extrapolate a step or a burst as if it were a ramp.
  */
-public final class TrendEstimator {
-  private static final int BLOCK_COUNT = 4;
-
+final class TrendEstimator {
   /** Short blocks detect a steep ramp early, and long ones detect a shallow ramp despite noise. */
-  private static final int SHORT_BLOCK_SIZE = 2;
+  private static final List<Integer> BLOCK_SIZES = List.of(3, 5, 9);
 
-  private static final int LONG_BLOCK_SIZE = 5;
+  private record Sample(double seconds, double rate) {}
 
-  /** The median absolute second difference of Gaussian noise, in standard deviations. */
-  private static final double SECOND_DIFFERENCE_DEVIATIONS = 1.65;
+  /** The latest samples, one a second, newest first. */
+  private final List<Sample> samples = new ArrayList<>();
 
-  /** Slower growth leaves time to react, and is easily mistaken. */
-  private static final double MIN_BLOCK_GROWTH = 0.01;
-
-  private record Point(double seconds, double rate) {}
-
-  /** The latest samples, newest first. */
-  private final List<Point> points = new ArrayList<>();
-
-  private double slope;
-
-  public void addSample(double seconds, double rate) {
-    points.addFirst(new Point(seconds, rate));
-    if (points.size() > BLOCK_COUNT * LONG_BLOCK_SIZE) {
-      points.removeLast();
+  void addSample(double seconds, double rate) {
+    samples.addFirst(new Sample(seconds, rate));
+    if (samples.size() > Tuning.FIT_HALF_LIFE_SECONDS) {
+      samples.removeLast();
     }
-    if (points.size() >= BLOCK_COUNT * SHORT_BLOCK_SIZE) {
-      slope = Math.max(computeSlope(SHORT_BLOCK_SIZE), computeSlope(LONG_BLOCK_SIZE));
-    }
+  }
+
+  boolean hasEnoughSamples() {
+    return samples.size() >= BLOCK_SIZES.getFirst();
+  }
+
+  /** Returns the present rate, without the gap and the burst that a stall makes. */
+  double computeRate() {
+    double slope = computeSlope();
+    return Numerics.computeMedian(
+        samples.stream()
+            .limit(BLOCK_SIZES.get(1))
+            .mapToDouble(
+                sample ->
+                    sample.rate() + slope * (samples.getFirst().seconds() - sample.seconds())));
   }
 
   /** Returns the growth of the rate per second, which is never negative. */
-  public double getSlope() {
-    return slope;
+  double computeSlope() {
+    return BLOCK_SIZES.stream()
+        .filter(size -> samples.size() >= 3 * size)
+        .mapToDouble(this::computeBlockSlope)
+        .filter(slope -> slope > 0)
+        .findFirst()
+        .orElse(0);
   }
 
-  private double computeSlope(int blockSize) {
-    if (points.size() < BLOCK_COUNT * blockSize) {
-      return 0;
-    }
-    double minIncrease =
-        Math.max(
-            estimateNoise() / Math.sqrt(blockSize), MIN_BLOCK_GROWTH * points.getFirst().rate());
-    double[] slopes = new double[BLOCK_COUNT - 1];
-    for (int block = 0; block < slopes.length; block++) {
-      Point later = summarizeBlock(block, blockSize);
-      Point earlier = summarizeBlock(block + 1, blockSize);
-      if (later.rate() - earlier.rate() <= minIncrease) {
-        return 0;
-      }
-      slopes[block] = (later.rate() - earlier.rate()) / (later.seconds() - earlier.seconds());
-    }
-    // The latest slope follows an accelerating ramp; the limit keeps a step from passing for one.
-    return Math.min(slopes[0], 2 * Arrays.stream(slopes).min().orElseThrow());
+  private double computeBlockSlope(int blockSize) {
+    Sample last = summarizeBlock(0, blockSize);
+    Sample middle = summarizeBlock(1, blockSize);
+    Sample first = summarizeBlock(2, blockSize);
+    double rise = Math.min(last.rate() - middle.rate(), middle.rate() - first.rate());
+    return rise > Tuning.TREND_SIGNIFICANCE * estimateNoise() * middle.rate() / Math.sqrt(blockSize)
+        ? 2 * rise / (last.seconds() - first.seconds())
+        : 0;
   }
 
-  private Point summarizeBlock(int block, int blockSize) {
-    List<Point> members = points.subList(block * blockSize, (block + 1) * blockSize);
-    // The median leaves out the gap and the burst that a stall makes.
-    DoubleSummaryStatistics rates = members.stream().mapToDouble(Point::rate).summaryStatistics();
-    return new Point(
-        members.stream().mapToDouble(Point::seconds).sum() / blockSize,
-        blockSize > 2
-            ? Numerics.computeMedian(members.stream().mapToDouble(Point::rate))
-            : rates.getAverage());
+  private Sample summarizeBlock(int blockIndex, int blockSize) {
+    List<Sample> block = samples.subList(blockIndex * blockSize, (blockIndex + 1) * blockSize);
+    return new Sample(
+        block.get(blockSize / 2).seconds(),
+        Numerics.computeMedian(block.stream().mapToDouble(Sample::rate)));
   }
 
-  /** Returns the standard deviation of a sample around the trend. */
+  /** Returns the median relative distance of a sample from the mean of its neighbors. */
   private double estimateNoise() {
-    DoubleStream secondDifferences =
-        IntStream.range(2, points.size())
+    return Numerics.computeMedian(
+        IntStream.range(1, samples.size() - 1)
             .mapToDouble(
                 index ->
-                    points.get(index).rate()
-                        - 2 * points.get(index - 1).rate()
-                        + points.get(index - 2).rate());
-    return Numerics.computeMedian(secondDifferences.map(Math::abs)) / SECOND_DIFFERENCE_DEVIATIONS;
+                    1
+                        - Numerics.divideOrZero(
+                            2 * samples.get(index).rate(),
+                            samples.get(index - 1).rate() + samples.get(index + 1).rate()))
+            .map(Math::abs));
   }
 }

@@ -1,4 +1,4 @@
-/** Forecasts the input rate from its trend and its periodic pattern. */
+/** Step 2: forecasts the input rate from its trend and its periodic pattern. */
 @NullMarked
 package dev.ebb.planner.forecast;
 

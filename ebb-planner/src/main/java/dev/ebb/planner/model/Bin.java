@@ -1,128 +1,47 @@
 package dev.ebb.planner.model;
 
-import dev.ebb.cluster.NodeId;
 import dev.ebb.planner.Numerics;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.function.ToDoubleFunction;
-import org.jspecify.annotations.Nullable;
 
-/** The tasks of one worker, real or hypothetical, with their totals. */
+/** The tasks of one worker in a {@link Placement}, with their totals. */
 public final class Bin {
-  /** Leaves disk space for merges and growth. */
-  private static final double DISK_UTILIZATION = 0.8;
+  final int id;
+  final double[] shares;
 
-  /**
-   * A cache fills whatever memory it has, so its size overstates its need. Overcommitting limits
-   * how much of it one step evicts; the resulting misses then appear in the measured execution
-   * times.
-   */
-  private static final double MEMORY_OVERCOMMIT = 3;
+  /** The predicted load, or NaN if it must be computed again. */
+  double cachedLoad = Double.NaN;
 
-  /**
-   * What a worker offers.
-   *
-   * @param node null for a worker that does not exist yet
-   * @param speed in cores of the cluster's average speed
-   * @param extraLoad the load that the worker's tasks do not explain
-   * @param reservedLoad load that limits what the worker takes but not what it keeps
-   */
-  public record Capacity(
-      @Nullable NodeId node,
-      double speed,
-      double extraLoad,
-      double reservedLoad,
-      long memoryBytes,
-      long diskBytes) {}
+  /** The link count, or -1 if it must be computed again. */
+  int cachedLinkCount = -1;
 
-  private final int index;
-  private final Capacity capacity;
+  private final Machine machine;
   private final List<TaskProfile> tasks = new ArrayList<>();
-  private final double[] shares;
   private final int[] taskCounts;
-  private int taskCount;
   private long stateBytes;
-  private long cachedBytes;
+  private double work;
 
-  public Bin(int index, Capacity capacity, int chainCount) {
-    this.index = index;
-    this.capacity = capacity;
+  Bin(int id, Machine machine, int chainCount) {
+    this.id = id;
+    this.machine = machine;
     shares = new double[chainCount];
     taskCounts = new int[chainCount];
   }
 
-  public void addTask(TaskProfile task) {
-    tasks.add(task);
-    adjustTotals(task, 1);
+  public Machine getMachine() {
+    return machine;
   }
 
-  void removeTask(TaskProfile task) {
-    tasks.remove(task);
-    adjustTotals(task, -1);
+  /** Returns a copy, so that the caller may move tasks while it iterates. */
+  public List<TaskProfile> listTasks() {
+    return List.copyOf(tasks);
   }
 
-  /** Evaluates {@code metric} on the totals with {@code task} added (+1) or removed (-1). */
-  public double evaluateChange(TaskProfile task, int sign, ToDoubleFunction<Bin> metric) {
-    double originalShare = shares[task.getChain()];
-    adjustTotals(task, sign);
-    double value = metric.applyAsDouble(this);
-    adjustTotals(task, -sign);
-    shares[task.getChain()] = originalShare;
-    return value;
+  public int countTasks() {
+    return tasks.size();
   }
 
-  public boolean hasSpaceFor(TaskProfile task) {
-    return task.stateBytes() <= getFreeDiskBytes()
-        && cachedBytes + task.cachedBytes() <= MEMORY_OVERCOMMIT * capacity.memoryBytes();
-  }
-
-  public double getFreeDiskBytes() {
-    return DISK_UTILIZATION * capacity.diskBytes() - stateBytes;
-  }
-
-  /** Returns by how many workers' disks or memories the tasks' state is too large. */
-  public double getExcessState() {
-    double memoryUse =
-        Numerics.divideOrZero((double) cachedBytes, MEMORY_OVERCOMMIT * capacity.memoryBytes());
-    return tasks.size() <= 1 ? 0 : Math.max(0, Math.max(getDiskUse(), memoryUse) - 1);
-  }
-
-  /** Returns the size of the state, relative to the disk space that it may take. */
-  public double getDiskUse() {
-    return Numerics.divideOrZero((double) stateBytes, DISK_UTILIZATION * capacity.diskBytes());
-  }
-
-  public int getIndex() {
-    return index;
-  }
-
-  public Capacity getCapacity() {
-    return capacity;
-  }
-
-  public List<TaskProfile> getTasks() {
-    return Collections.unmodifiableList(tasks);
-  }
-
-  public boolean isEmpty() {
-    return tasks.isEmpty();
-  }
-
-  /** Returns the bin's fraction of each chain's records. The caller must not change them. */
-  public double[] getShares() {
-    return shares;
-  }
-
-  public double getShare(int chain) {
-    return shares[chain];
-  }
-
-  public int getTaskCount() {
-    return taskCount;
-  }
-
-  public int getTaskCount(int chain) {
+  public int countTasks(int chain) {
     return taskCounts[chain];
   }
 
@@ -130,11 +49,35 @@ public final class Bin {
     return taskCounts[chain] > 0;
   }
 
-  private void adjustTotals(TaskProfile task, int sign) {
+  /** Returns the sum of the tasks' {@link LoadModel#computeWork}. */
+  public double getWork() {
+    return work;
+  }
+
+  /** Returns the part of the disk that the tasks' state fills. */
+  public double getDiskUse() {
+    return Numerics.divideOrZero((double) stateBytes, (double) machine.diskBytes());
+  }
+
+  public boolean hasSpaceFor(TaskProfile task) {
+    return stateBytes + task.stateBytes() <= machine.diskBytes();
+  }
+
+  void addTask(TaskProfile task, double taskWork) {
+    tasks.add(task);
+    adjustTotals(task, taskWork, 1);
+  }
+
+  void removeTask(TaskProfile task, double taskWork) {
+    tasks.remove(task);
+    adjustTotals(task, taskWork, -1);
+  }
+
+  private void adjustTotals(TaskProfile task, double taskWork, int sign) {
     shares[task.getChain()] += sign * task.share();
     taskCounts[task.getChain()] += sign;
-    taskCount += sign;
     stateBytes += sign * task.stateBytes();
-    cachedBytes += sign * task.cachedBytes();
+    work += sign * taskWork;
+    cachedLoad = Double.NaN;
   }
 }

@@ -3,101 +3,108 @@ package dev.ebb.planner.model;
 import dev.ebb.planner.CostModel;
 import dev.ebb.planner.Numerics;
 import dev.ebb.planner.Usage;
-import java.util.ArrayList;
-import java.util.Arrays;
+import java.time.Duration;
 import java.util.List;
 
-/** Predicts the load of a worker from its tasks, at one ingress rate. Load 1 is saturation. */
+/** Predicts the work of a worker from its tasks, at one ingress rate. */
 public final class LoadModel {
-  /** The records per second that one chain sends to another, or to its own other shards. */
-  public record Edge(int source, int target, double rate) {}
+  /** Gives the tasks of an idle cluster equal weights. */
+  private static final double NEGLIGIBLE_WORK = 1e-6;
 
   private final CostModel costs;
-  private final Traffic traffic;
-  private final double[] executionNanos;
-  private final double[] processingLoads;
-  private final List<Edge> edges = new ArrayList<>();
+  private final List<ChainProfile> chains;
+  private final Duration flushInterval;
+  private final int maxDirectWorkers;
+  private final double targetLoad;
+  private final double rate;
+  private final double flushRate;
+  private final double[] chainWork;
 
-  public LoadModel(CostModel costs, Traffic traffic) {
+  /** Creates the model for workers that relay in clusters of over {@code maxDirectWorkers}. */
+  public LoadModel(
+      CostModel costs,
+      List<ChainProfile> chains,
+      Duration flushInterval,
+      int maxDirectWorkers,
+      double targetLoad,
+      double rate) {
     this.costs = costs;
-    this.traffic = traffic;
-    int chainCount = traffic.chainRates().length;
-    executionNanos = new double[chainCount];
-    processingLoads = new double[chainCount];
-    for (int chain = 0; chain < chainCount; chain++) {
-      executionNanos[chain] = traffic.chainRates()[chain] * costs.executionNanos().get(chain);
-      var usage = new Usage(executionNanos[chain], 0, 0, traffic.chainByteRates()[chain], 0, 0);
-      processingLoads[chain] = costs.computeLoad(usage) - costs.baseLoad();
-      for (int target = 0; target < chainCount; target++) {
-        if (traffic.handoffRates()[chain][target] > 0) {
-          edges.add(new Edge(chain, target, traffic.handoffRates()[chain][target]));
-        }
-      }
+    this.chains = chains;
+    this.flushInterval = flushInterval;
+    this.maxDirectWorkers = maxDirectWorkers;
+    this.targetLoad = targetLoad;
+    this.rate = rate;
+    flushRate = 1 / Numerics.toSeconds(flushInterval);
+    chainWork = new double[chains.size()];
+    for (int chain = 0; chain < chainWork.length; chain++) {
+      double[] shares = new double[chainWork.length];
+      shares[chain] = 1;
+      chainWork[chain] = costs.computeLoad(predictUsage(shares, 0, 0, false)) - costs.baseLoad();
     }
+  }
+
+  public LoadModel withRate(double newRate) {
+    return new LoadModel(costs, chains, flushInterval, maxDirectWorkers, targetLoad, newRate);
   }
 
   public CostModel getCosts() {
     return costs;
   }
 
-  public int getChainCount() {
-    return executionNanos.length;
+  public List<ChainProfile> getChains() {
+    return chains;
   }
 
-  public List<Edge> getEdges() {
-    return edges;
+  public double getRate() {
+    return rate;
   }
 
-  public double getChainRate(int chain) {
-    return traffic.chainRates()[chain];
+  /** Returns the load at which a further worker saves as much risk as it costs. */
+  public double getTargetLoad() {
+    return targetLoad;
   }
 
-  /** Returns the load that every worker of speed 1 has, whatever its tasks. */
-  public double getFixedLoad() {
-    return costs.computeLoad(predictUsage(new double[getChainCount()], 0, 0));
+  int getMaxDirectWorkers() {
+    return maxDirectWorkers;
   }
 
-  /** Returns the load of processing and logging all records, without handoffs and messages. */
-  public double getProcessingLoad() {
-    return Arrays.stream(processingLoads).sum();
+  /** Returns the cores of speed 1 that {@code task} takes, if all its handoffs are remote. */
+  public double computeWork(TaskProfile task) {
+    return computeRecordWork(task)
+        + costs.taskNanos() / Numerics.NANOS_PER_SECOND
+        + NEGLIGIBLE_WORK;
   }
 
-  public double getProcessingLoad(TaskProfile task) {
-    return task.share() * processingLoads[task.getChain()];
-  }
-
-  /** Returns the load that a link adds at each of its ends. */
-  public double getLinkLoad() {
-    return traffic.messagesPerLink() * costs.messageNanos() / Numerics.NANOS_PER_SECOND;
-  }
-
-  /** Returns the load of {@code bin}, if it has {@code linkCount} links to and from its peers. */
-  public double predictLoad(Bin bin, int linkCount) {
-    return costs.computeLoad(predictUsage(bin.getShares(), bin.getTaskCount(), linkCount))
-            / bin.getCapacity().speed()
-        + bin.getCapacity().extraLoad();
+  /** Returns the part of {@link #computeWork} that is proportional to the rate. */
+  public double computeRecordWork(TaskProfile task) {
+    return task.share() * chainWork[task.getChain()];
   }
 
   /** Returns the usage of a worker that has {@code shares} of the chains' records. */
-  public Usage predictUsage(double[] shares, int taskCount, int linkCount) {
-    double nanos = 0;
-    double byteCount = traffic.bytesPerWorker();
-    for (int chain = 0; chain < shares.length; chain++) {
-      nanos += shares[chain] * executionNanos[chain];
-      byteCount += shares[chain] * traffic.chainByteRates()[chain];
-    }
+  public Usage predictUsage(double[] shares, int taskCount, int linkCount, boolean hasProducers) {
+    double executionNanos = 0;
+    double byteCount = 0;
     double localRecords = 0;
     double remoteRecords = 0;
-    for (Edge edge : edges) {
-      double sourceShare = shares[edge.source()];
-      double targetShare = shares[edge.target()];
-      double localRate = edge.rate() * sourceShare * targetShare;
-      double remoteRate = edge.rate() * (sourceShare + targetShare) - 2 * localRate;
-      localRecords += localRate;
-      remoteRecords += remoteRate;
-      byteCount += remoteRate * traffic.recordBytes()[edge.target()];
+    for (int source = 0; source < shares.length; source++) {
+      ChainProfile chain = chains.get(source);
+      double chainRate = rate * chain.relativeRate();
+      executionNanos += chainRate * shares[source] * costs.executionNanos().get(source);
+      byteCount += chainRate * shares[source] * chain.recordBytes();
+      for (int target = 0; target < shares.length; target++) {
+        double edgeRate = chainRate * chain.selectivities()[target];
+        double localShare = shares[source] * shares[target];
+        localRecords += edgeRate * localShare;
+        remoteRecords += edgeRate * (shares[source] + shares[target] - 2 * localShare);
+      }
     }
-    double messageCount = traffic.messagesPerWorker() + linkCount * traffic.messagesPerLink();
-    return new Usage(nanos, localRecords, remoteRecords, byteCount, messageCount, taskCount);
+    return new Usage(
+        executionNanos,
+        localRecords,
+        remoteRecords,
+        byteCount,
+        linkCount * flushRate,
+        hasProducers,
+        taskCount);
   }
 }

@@ -1,193 +1,226 @@
 package dev.ebb.planner.model;
 
 import dev.ebb.cluster.NodeId;
-import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.Relays;
+import dev.ebb.cluster.metadata.Deployment;
+import dev.ebb.planner.Usage;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.DoubleSummaryStatistics;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** A mutable assignment of tasks to workers, with the loads that the model predicts for it. */
+/** An assignment of tasks to real or hypothetical workers, with the loads that it would cause. */
 public final class Placement {
-  /** The load of other tasks that may stay beside a task that exceeds a limit by itself. */
-  private static final double ISOLATION_TOLERANCE = 0.02;
-
   private final LoadModel model;
+  private final List<TaskProfile> tasks;
   private final List<Bin> bins = new ArrayList<>();
+  private final Map<NodeId, Bin> binsByNode = new HashMap<>();
+  private final @Nullable Bin[] binsByTask;
 
-  /** For each chain, the indices of the bins that have one of its tasks. */
-  private final BitSet[] hosts;
+  /** For each chain, the ids of the bins that have a task of it. */
+  private final List<BitSet> hosts;
 
-  /** By bin index. Those in {@link #countedBins} are valid until a chain's hosts change. */
-  private final int[] linkCounts;
+  private int nextBinId;
 
-  private final BitSet countedBins = new BitSet();
-  private final BitSet targets = new BitSet();
-  private final BitSet sources = new BitSet();
-
-  /** Creates a placement without tasks. */
-  public Placement(LoadModel model, List<Bin.Capacity> capacities) {
+  private Placement(LoadModel model, List<TaskProfile> tasks) {
     this.model = model;
-    linkCounts = new int[capacities.size()];
-    hosts = new BitSet[model.getChainCount()];
-    Arrays.setAll(hosts, _ -> new BitSet());
-    capacities.forEach(capacity -> bins.add(new Bin(bins.size(), capacity, hosts.length)));
+    this.tasks = tasks;
+    binsByTask = new Bin[tasks.size()];
+    hosts = Stream.generate(BitSet::new).limit(model.getChains().size()).toList();
   }
 
-  /** Returns a placement with copies of {@code bins}, which are in the order of their indices. */
-  public static Placement of(LoadModel model, List<Bin> bins) {
-    var copy = new Placement(model, bins.stream().map(Bin::getCapacity).toList());
-    for (Bin bin : bins) {
-      bin.getTasks().forEach(task -> copy.addTask(copy.bins.get(bin.getIndex()), task));
-    }
-    return copy;
-  }
-
-  public Placement createCopy() {
-    return of(model, bins);
-  }
-
-  /** Adds the {@code tasks} whose owner is one of the workers, and returns the others. */
-  public List<TaskProfile> addOwnedTasks(List<TaskProfile> tasks, Map<TaskId, NodeId> owners) {
-    Map<NodeId, Bin> binsByNode = getBinsByNode();
-    var unplaced = new ArrayList<TaskProfile>();
+  /** Creates a placement in which each task is on the machine that {@code toNode} names, if any. */
+  public Placement(
+      LoadModel model,
+      List<TaskProfile> tasks,
+      List<Machine> machines,
+      Function<TaskProfile, @Nullable NodeId> toNode) {
+    this(model, tasks);
+    machines.forEach(this::addBin);
     for (TaskProfile task : tasks) {
-      NodeId owner = owners.get(task.id());
-      Bin bin = owner == null ? null : binsByNode.get(owner);
-      if (bin == null) {
-        unplaced.add(task);
-      } else {
-        addTask(bin, task);
+      Bin bin = binsByNode.get(toNode.apply(task));
+      if (bin != null) {
+        assignTask(task, bin);
       }
     }
-    return unplaced;
   }
 
-  public void addTask(Bin bin, TaskProfile task) {
-    bin.addTask(task);
-    updateHosts(bin, task.getChain());
+  public Placement copy() {
+    return copyAtRate(model.getRate());
   }
 
-  public void removeTask(Bin bin, TaskProfile task) {
-    bin.removeTask(task);
-    updateHosts(bin, task.getChain());
-  }
-
-  private void updateHosts(Bin bin, int chain) {
-    if (hosts[chain].get(bin.getIndex()) != bin.hostsChain(chain)) {
-      hosts[chain].flip(bin.getIndex());
-      countedBins.clear();
+  public Placement copyAtRate(double rate) {
+    var copy = new Placement(model.withRate(rate), tasks);
+    for (Bin bin : bins) {
+      Bin binCopy = copy.addBin(bin.getMachine());
+      bin.listTasks().forEach(task -> copy.assignTask(task, binCopy));
     }
+    return copy;
   }
 
   public LoadModel getModel() {
     return model;
   }
 
+  /** Returns all tasks, assigned or not. */
+  public List<TaskProfile> getTasks() {
+    return tasks;
+  }
+
   public List<Bin> getBins() {
     return Collections.unmodifiableList(bins);
   }
 
-  /** Returns the bins of the workers that exist. */
-  public SortedMap<NodeId, Bin> getBinsByNode() {
-    var binsByNode = new TreeMap<NodeId, Bin>();
-    for (Bin bin : bins) {
-      NodeId node = bin.getCapacity().node();
-      if (node != null) {
-        binsByNode.put(node, bin);
-      }
-    }
-    return binsByNode;
+  public int countBins() {
+    return bins.size();
   }
 
-  public SortedMap<TaskId, NodeId> getOwners() {
-    var owners = new TreeMap<TaskId, NodeId>();
-    getBinsByNode()
-        .forEach((node, bin) -> bin.getTasks().forEach(task -> owners.put(task.id(), node)));
-    return owners;
+  public @Nullable Bin findBin(TaskProfile task) {
+    return binsByTask[task.index()];
+  }
+
+  public @Nullable Bin findBin(@Nullable NodeId node) {
+    return binsByNode.get(node);
+  }
+
+  public Bin addBin(Machine machine) {
+    var bin = new Bin(nextBinId++, machine, hosts.size());
+    invalidateLinks();
+    bins.add(bin);
+    if (machine.node() != null) {
+      binsByNode.put(machine.node(), bin);
+    }
+    return bin;
+  }
+
+  /** Removes {@code bin}, and leaves its tasks unassigned. */
+  public void removeBin(Bin bin) {
+    bin.listTasks().forEach(this::unassignTask);
+    bins.remove(bin);
+    binsByNode.remove(bin.getMachine().node());
+    invalidateLinks();
+  }
+
+  /** Moves {@code task} to {@code bin}. */
+  public void assignTask(TaskProfile task, Bin bin) {
+    unassignTask(task);
+    bin.addTask(task, model.computeWork(task));
+    binsByTask[task.index()] = bin;
+    updateHosts(bin, task.getChain());
+  }
+
+  public void unassignTask(TaskProfile task) {
+    Bin bin = findBin(task);
+    if (bin != null) {
+      bin.removeTask(task, model.computeWork(task));
+      binsByTask[task.index()] = null;
+      updateHosts(bin, task.getChain());
+    }
+  }
+
+  /** Returns whether handoffs are relayed, so that a move changes no third worker's load. */
+  public boolean isRelayed() {
+    return bins.size() > model.getMaxDirectWorkers();
+  }
+
+  /** Returns the load of {@code bin}, where 1 is saturation. */
+  public double predictLoad(Bin bin) {
+    if (Double.isNaN(bin.cachedLoad)) {
+      Machine machine = bin.getMachine();
+      bin.cachedLoad =
+          model.getCosts().computeLoad(predictUsage(bin)) / machine.speed()
+              + machine.residualLoad();
+    }
+    return bin.cachedLoad;
+  }
+
+  /** Returns the mean load, weighted by the workers' speeds. */
+  public double predictMeanLoad() {
+    return bins.stream().mapToDouble(bin -> predictLoad(bin) * bin.getMachine().speed()).sum()
+        / sumSpeeds();
+  }
+
+  public double predictPeakLoad() {
+    return bins.stream().mapToDouble(this::predictLoad).max().orElse(0);
+  }
+
+  public Usage predictUsage(Bin bin) {
+    return predictUsage(bin, bin.shares);
+  }
+
+  /** Returns the usage of {@code bin} if it processes {@code shares} of the chains' records. */
+  public Usage predictUsage(Bin bin, double[] shares) {
+    boolean hasProducers = false;
+    for (int chain = 0; chain < shares.length; chain++) {
+      hasProducers |= bin.hostsChain(chain) && getDescriptor(chain).isSource();
+    }
+    if (bin.cachedLinkCount < 0) {
+      bin.cachedLinkCount = countLinks(bin);
+    }
+    return model.predictUsage(shares, bin.countTasks(), bin.cachedLinkCount, hasProducers);
+  }
+
+  /** Returns the work per unit of speed, if all tasks were spread in proportion to it. */
+  public double computeMeanWork() {
+    return tasks.stream().mapToDouble(model::computeWork).sum() / sumSpeeds();
+  }
+
+  /** Returns the ingress rate at which the records of one task saturate the fastest worker. */
+  public double computeMaxRate() {
+    double topSpeed = bins.stream().mapToDouble(bin -> bin.getMachine().speed()).max().orElse(1);
+    return topSpeed
+        / tasks.stream().mapToDouble(model.withRate(1)::computeRecordWork).reduce(0, Math::max);
   }
 
   /** Counts the workers that {@code bin} sends handoffs to, plus those that it receives from. */
-  public int countLinks(Bin bin) {
-    if (!countedBins.get(bin.getIndex())) {
-      countedBins.set(bin.getIndex());
-      linkCounts[bin.getIndex()] = recountLinks(bin);
+  private int countLinks(Bin bin) {
+    if (isRelayed()) {
+      // The links to the neighbors on the grid are about as many, whichever tasks a worker has.
+      return Relays.MAX_DIRECT_WORKERS;
     }
-    return linkCounts[bin.getIndex()];
-  }
-
-  private int recountLinks(Bin bin) {
-    targets.clear();
-    sources.clear();
-    for (LoadModel.Edge edge : model.getEdges()) {
-      if (bin.hostsChain(edge.source())) {
-        targets.or(hosts[edge.target()]);
-      }
-      if (bin.hostsChain(edge.target())) {
-        sources.or(hosts[edge.source()]);
+    var targets = new BitSet();
+    var sources = new BitSet();
+    for (int source = 0; source < hosts.size(); source++) {
+      for (int target : getDescriptor(source).downstreamChains()) {
+        if (bin.hostsChain(source)) {
+          targets.or(hosts.get(target));
+        }
+        if (bin.hostsChain(target)) {
+          sources.or(hosts.get(source));
+        }
       }
     }
-    targets.clear(bin.getIndex());
-    sources.clear(bin.getIndex());
+    targets.clear(bin.id);
+    sources.clear(bin.id);
     return targets.cardinality() + sources.cardinality();
   }
 
-  /** Returns the load that the other workers gain in all if {@code bin} takes {@code task}. */
-  public double predictPeerLoadWith(Bin bin, TaskProfile task) {
-    return bin.hostsChain(task.getChain())
-        ? 0
-        : (bin.evaluateChange(task, 1, this::recountLinks) - countLinks(bin)) * model.getLinkLoad();
+  private double sumSpeeds() {
+    return bins.stream().mapToDouble(bin -> bin.getMachine().speed()).sum();
   }
 
-  public double predictLoad(Bin bin) {
-    return model.predictLoad(bin, countLinks(bin));
+  private Deployment.ChainDescriptor getDescriptor(int chain) {
+    return model.getChains().get(chain).descriptor();
   }
 
-  public double predictLoadWith(Bin bin, TaskProfile task) {
-    return predictLoadAfter(bin, task, 1, !bin.hostsChain(task.getChain()));
-  }
-
-  public double predictLoadWithout(Bin bin, TaskProfile task) {
-    return predictLoadAfter(bin, task, -1, bin.getTaskCount(task.getChain()) == 1);
-  }
-
-  private double predictLoadAfter(Bin bin, TaskProfile task, int sign, boolean changesChains) {
-    int linkCount =
-        changesChains ? (int) bin.evaluateChange(task, sign, this::recountLinks) : countLinks(bin);
-    return bin.evaluateChange(task, sign, changed -> model.predictLoad(changed, linkCount));
-  }
-
-  public DoubleSummaryStatistics summarizeLinkLoads() {
-    return bins.stream()
-        .mapToDouble(bin -> countLinks(bin) * model.getLinkLoad() / bin.getCapacity().speed())
-        .summaryStatistics();
-  }
-
-  public DoubleSummaryStatistics summarizeLoads() {
-    return bins.stream().mapToDouble(this::predictLoad).summaryStatistics();
-  }
-
-  /**
-   * Returns how much more the workers have than they should, in workers. What one task needs beyond
-   * {@code loadLimit} does not count, since no other worker could take that part.
-   */
-  public double sumExcess(double loadLimit) {
-    double excess = 0;
-    for (Bin bin : bins) {
-      double excessLoad = predictLoad(bin) - loadLimit;
-      if (excessLoad > 0 && !bin.isEmpty()) {
-        DoubleSummaryStatistics taskLoads =
-            bin.getTasks().stream().mapToDouble(model::getProcessingLoad).summaryStatistics();
-        double movableLoad = (taskLoads.getSum() - taskLoads.getMax()) / bin.getCapacity().speed();
-        excessLoad = Math.min(excessLoad, movableLoad - ISOLATION_TOLERANCE);
-      }
-      excess += Math.max(bin.isEmpty() ? 0 : excessLoad / loadLimit, bin.getExcessState());
+  private void updateHosts(Bin bin, int chain) {
+    if (hosts.get(chain).get(bin.id) != bin.hostsChain(chain)) {
+      hosts.get(chain).flip(bin.id);
+      invalidateLinks();
     }
-    return excess;
+  }
+
+  private void invalidateLinks() {
+    if (!isRelayed()) {
+      for (Bin bin : bins) {
+        bin.cachedLinkCount = -1;
+        bin.cachedLoad = Double.NaN;
+      }
+    }
   }
 }

@@ -1,25 +1,23 @@
 package dev.ebb.planner.model;
 
+import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
-import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The resources that a task needs.
  *
+ * @param index the task's position in the list of all tasks
  * @param share the task's fraction of its chain's records
+ * @param location the worker that it is migrating to, or else its owner, or null
  */
-public record TaskProfile(TaskId id, double share, long stateBytes, long cachedBytes) {
-  /** The fixed cost of a migration, expressed in bytes. */
-  private static final long MIGRATION_OVERHEAD_BYTES = 16 << 20;
-
-  public static final Comparator<TaskProfile> DESCENDING_SHARE =
-      Comparator.comparingDouble(TaskProfile::share).reversed().thenComparing(TaskProfile::id);
-
+public record TaskProfile(
+    TaskId id, int index, double share, long stateBytes, @Nullable NodeId location) {
   public int getChain() {
     return id.chain();
   }
 
-  public long getMigrationBytes() {
-    return stateBytes + MIGRATION_OVERHEAD_BYTES;
+  public boolean isLocatedOn(Bin bin) {
+    return location != null && location.equals(bin.getMachine().node());
   }
 }

@@ -3,8 +3,8 @@ package dev.ebb.planner.forecast;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import dev.ebb.planner.Day;
 import dev.ebb.planner.RateHistory;
+import dev.ebb.planner.synthetic.Day;
 import java.time.Duration;
 import java.util.Random;
 import java.util.function.IntToDoubleFunction;

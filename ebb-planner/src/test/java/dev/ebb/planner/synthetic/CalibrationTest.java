@@ -1,8 +1,10 @@
 package dev.ebb.planner.synthetic;
-import static org.assertj.core.api.Assertions.withinPercentage;
+
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.provider.CsvSource;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The synthetic cluster, against the busy cores of twelve real one-core VMs with version 0.1.0. */
 class CalibrationTest {
@@ -13,7 +15,12 @@ class CalibrationTest {
   })
   void usesAsManyCoresAsRealWorkers(int shardCount, double rate, double measuredCores) {
     var cluster =
-        new SyntheticCluster(Workload.createFleet(shardCount, 1_600, 1L << 30), Platform.HIGH_OVERHEAD.withNoise(0), 12, 12, 1);
+        new SyntheticCluster(
+            Workload.createFleet(shardCount, 1_600, 1L << 30),
+            Platform.HIGH_OVERHEAD.withNoise(0),
+            12,
+            12,
+            1);
 
     cluster.runAtRate(40, rate);
 

@@ -1,4 +1,5 @@
 package dev.ebb.planner.synthetic;
+
 import dev.ebb.cluster.Relays;
 
 /**
@@ -31,15 +32,25 @@ public record Platform(
       new Platform(0.06, 110_000, 2_200_000, 10_000, 0, 800, 1, Relays.MAX_DIRECT_WORKERS);
 
   public Platform withNoise(double newNoise) {
-    return new Platform(baseLoad, linkNanos, clientNanos, taskNanos, sliceNanos, recordNanos, newNoise, maxDirectWorkers);
+    return new Platform(
+        baseLoad,
+        linkNanos,
+        clientNanos,
+        taskNanos,
+        sliceNanos,
+        recordNanos,
+        newNoise,
+        maxDirectWorkers);
   }
 
   public Platform withClientNanos(double nanos) {
-    return new Platform(baseLoad, linkNanos, nanos, taskNanos, sliceNanos, recordNanos, noise, maxDirectWorkers);
+    return new Platform(
+        baseLoad, linkNanos, nanos, taskNanos, sliceNanos, recordNanos, noise, maxDirectWorkers);
   }
 
   /** Returns this platform without relays, and with links that cost {@code nanos}. */
   public Platform withDirectLinks(double nanos) {
-    return new Platform(baseLoad, nanos, clientNanos, taskNanos, sliceNanos, recordNanos, noise, Integer.MAX_VALUE);
+    return new Platform(
+        baseLoad, nanos, clientNanos, taskNanos, sliceNanos, recordNanos, noise, Integer.MAX_VALUE);
   }
 }

@@ -1,8 +1,9 @@
 package dev.ebb.planner.synthetic;
+
 import java.util.IntSummaryStatistics;
 import java.util.List;
-
 import java.util.stream.Gatherers;
+
 /** What happened in a {@link SyntheticCluster}, second by second. */
 public record Run(List<Step> steps) {
   private static final int WINDOW_SECONDS = 10;
@@ -14,7 +15,12 @@ public record Run(List<Step> steps) {
    * @param lateFraction the fraction of the records that exceeded the latency limit
    */
   public record Step(
-      int workerCount, double lateFraction, int moveCount, double admittedRate, boolean isThrottled, long planningNanos) {}
+      int workerCount,
+      double lateFraction,
+      int moveCount,
+      double admittedRate,
+      boolean isThrottled,
+      long planningNanos) {}
 
   public Run skipSeconds(int seconds) {
     return new Run(steps.subList(seconds, steps.size()));
@@ -40,7 +46,8 @@ public record Run(List<Step> steps) {
   public long countLateWindows() {
     return steps.stream()
         .gather(Gatherers.windowFixed(WINDOW_SECONDS))
-        .filter(window -> window.stream().mapToDouble(Step::lateFraction).sum() > 0.01 * window.size())
+        .filter(
+            window -> window.stream().mapToDouble(Step::lateFraction).sum() > 0.01 * window.size())
         .count();
   }
 }

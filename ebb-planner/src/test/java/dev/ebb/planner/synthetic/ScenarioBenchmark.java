@@ -1,11 +1,14 @@
 package dev.ebb.planner.synthetic;
-import java.util.function.IntToDoubleFunction;
+
+import static dev.ebb.planner.synthetic.SyntheticCluster.createSettled;
+
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.function.LongFunction;
-import java.util.stream.LongStream;
 import java.util.Map;
+import java.util.function.IntToDoubleFunction;
+import java.util.function.LongFunction;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.LongStream;
 
 /**
  * Prints what the planner costs and misses in synthetic scenarios. The arguments are the first
@@ -19,12 +22,19 @@ final class ScenarioBenchmark {
   public static void main(String[] arguments) {
     long firstSeed = Long.parseLong(arguments[0]);
     long seedCount = Long.parseLong(arguments[1]);
-    System.out.println("scenario          core-hours  late windows  runs with none  moves  most workers  final workers  slowest plan, ms");
+    System.out.println(
+        "scenario          core-hours  late windows  runs with none  moves  most workers  final"
+            + " workers  slowest plan, ms");
     listScenarios()
         .forEach(
             (name, scenario) -> {
               if (name.matches(arguments[2])) {
-                printMeans(name, LongStream.range(firstSeed, firstSeed + seedCount).parallel().mapToObj(scenario).toList());
+                printMeans(
+                    name,
+                    LongStream.range(firstSeed, firstSeed + seedCount)
+                        .parallel()
+                        .mapToObj(scenario)
+                        .toList());
               }
             });
   }
@@ -39,16 +49,47 @@ final class ScenarioBenchmark {
     scenarios.put("day-36-shards", seed -> runDay(Workload.createLight(36), low, day, seed));
     scenarios.put("day-144-shards", seed -> runDay(Workload.createLight(144), low, day, seed));
     scenarios.put("day-high-overhead", seed -> runDay(Workload.createLight(144), high, day, seed));
-    scenarios.put("day-heavy", seed -> runDay(Workload.createHeavy(72), low, new Day(60, 150_000)::getRate, seed));
-    scenarios.put("shape-two-peaks", seed -> runDay(light, low, second -> 900_000 - 700_000 * Math.cos(4 * Math.PI * second / DAY_SECONDS), seed));
-    scenarios.put("shape-sawtooth", seed -> runDay(light, low, second -> 200_000 + 2_000 * (second % 800), seed));
-    scenarios.put("steady", seed -> settleCluster(light, low, 13, 1_500_000, 300, seed).runAtRate(600, 1_500_000));
-    scenarios.put("from-half", seed -> settleCluster(light, low, 5, 1_500_000, 60, seed).runAtRate(60, 1_500_000));
-    scenarios.put("from-triple", seed -> settleCluster(light, low, 30, 1_500_000, 60, seed).runAtRate(60, 1_500_000));
-    scenarios.put("unchained", seed -> settleCluster(Workload.createUnchained(36, 2_000), low, 16, 300_000, 120, seed).runAtRate(300, 300_000));
-    scenarios.put("many-producers", seed -> settleCluster(light, low.withClientNanos(10e6), 16, 1_500_000, 120, seed).runAtRate(300, 1_500_000));
-    scenarios.put("doubling", seed -> settleCluster(light, low, 6, 800_000, 200, seed).runAtRate(180, 1_600_000));
-    scenarios.put("night-after-load", seed -> settleCluster(Workload.createLight(144), high, 36, 75_000, 60, seed).runAtRate(60, 75_000));
+    scenarios.put(
+        "day-heavy",
+        seed -> runDay(Workload.createHeavy(72), low, new Day(60, 150_000)::getRate, seed));
+    scenarios.put(
+        "shape-two-peaks",
+        seed ->
+            runDay(
+                light,
+                low,
+                second -> 900_000 - 700_000 * Math.cos(4 * Math.PI * second / DAY_SECONDS),
+                seed));
+    scenarios.put(
+        "shape-sawtooth",
+        seed -> runDay(light, low, second -> 200_000 + 2_000 * (second % 800), seed));
+    scenarios.put(
+        "steady",
+        seed -> createSettled(light, low, 13, 1_500_000, 300, seed).runAtRate(600, 1_500_000));
+    scenarios.put(
+        "from-half",
+        seed -> createSettled(light, low, 5, 1_500_000, 60, seed).runAtRate(60, 1_500_000));
+    scenarios.put(
+        "from-triple",
+        seed -> createSettled(light, low, 30, 1_500_000, 60, seed).runAtRate(60, 1_500_000));
+    scenarios.put(
+        "unchained",
+        seed ->
+            createSettled(Workload.createUnchained(36, 2_000), low, 16, 300_000, 120, seed)
+                .runAtRate(300, 300_000));
+    scenarios.put(
+        "many-producers",
+        seed ->
+            createSettled(light, low.withClientNanos(10e6), 16, 1_500_000, 120, seed)
+                .runAtRate(300, 1_500_000));
+    scenarios.put(
+        "doubling",
+        seed -> createSettled(light, low, 6, 800_000, 200, seed).runAtRate(180, 1_600_000));
+    scenarios.put(
+        "night-after-load",
+        seed ->
+            createSettled(Workload.createLight(144), high, 36, 75_000, 60, seed)
+                .runAtRate(60, 75_000));
     scenarios.put(
         "fixed-count",
         seed ->
@@ -60,27 +101,20 @@ final class ScenarioBenchmark {
           var cluster = new SyntheticCluster(Workload.createHeavy(4_000), low, 1_000, 1_000, seed);
           cluster.runAtRate(30, 5_000_000);
           cluster.policy = SyntheticCluster.createPolicy(3, 1_000);
-          return cluster.runProfile(300, second -> second / 100 == 1 ? 4_500_000 : 9_000_000);
+          return cluster.runProfile(180, second -> second / 60 == 1 ? 4_500_000 : 9_000_000);
         });
     return scenarios;
   }
 
-  private static Run runDay(Workload workload, Platform platform, IntToDoubleFunction rate, long seed) {
-    return settleCluster(workload, platform, 12, rate.applyAsDouble(0), 100, seed).runProfile(DAY_SECONDS, rate);
-  }
-
-  /** Warms up {@code workerCount} workers, and leaves the count to the planner for {@code seconds}. */
-  static SyntheticCluster settleCluster(
-      Workload workload, Platform platform, int workerCount, double rate, int seconds, long seed) {
-    var cluster = new SyntheticCluster(workload, platform, workerCount, workerCount, seed);
-    cluster.runAtRate(30, rate);
-    cluster.policy = SyntheticCluster.createPolicy(3, 36);
-    cluster.runAtRate(seconds, rate);
-    return cluster;
+  private static Run runDay(
+      Workload workload, Platform platform, IntToDoubleFunction rate, long seed) {
+    return createSettled(workload, platform, 12, rate.applyAsDouble(0), 100, seed)
+        .runProfile(DAY_SECONDS, rate);
   }
 
   private static void printMeans(String name, List<Run> runs) {
-    ToDoubleFunction<ToDoubleFunction<Run>> mean = metric -> runs.stream().mapToDouble(metric).average().orElseThrow();
+    ToDoubleFunction<ToDoubleFunction<Run>> mean =
+        metric -> runs.stream().mapToDouble(metric).average().orElseThrow();
     System.out.printf(
         "%-17s %10.2f %13.1f %14.0f%% %6.0f %13.1f %14.1f %17.0f%n",
         name,
@@ -90,6 +124,8 @@ final class ScenarioBenchmark {
         mean.applyAsDouble(Run::countMoves),
         mean.applyAsDouble(run -> run.summarizeWorkerCounts().getMax()),
         mean.applyAsDouble(Run::getFinalWorkerCount),
-        mean.applyAsDouble(run -> run.steps().stream().mapToLong(Run.Step::planningNanos).max().orElseThrow() / 1e6));
+        mean.applyAsDouble(
+            run ->
+                run.steps().stream().mapToLong(Run.Step::planningNanos).max().orElseThrow() / 1e6));
   }
 }

@@ -1,33 +1,36 @@
 package dev.ebb.planner.synthetic;
+
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.TaskId;
+import dev.ebb.planner.CapacityEstimate;
+import dev.ebb.planner.ClusterSnapshot;
+import dev.ebb.planner.CostTerm;
+import dev.ebb.planner.Numerics;
+import dev.ebb.planner.Plan;
+import dev.ebb.planner.Planner;
+import dev.ebb.planner.RateHistory;
+import dev.ebb.planner.ScalingPolicy;
+import dev.ebb.planner.WorkerSlot;
+import dev.ebb.planner.control.CostBasedPlanner;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import dev.ebb.planner.CapacityEstimate;
-import dev.ebb.planner.ClusterSnapshot;
-import dev.ebb.planner.control.CostBasedPlanner;
-import dev.ebb.planner.CostTerm;
 import java.util.Deque;
-import java.time.Duration;
-import java.util.function.Function;
-import java.util.stream.IntStream;
-import java.util.function.IntToDoubleFunction;
 import java.util.List;
-import dev.ebb.cluster.NodeId;
-import org.jspecify.annotations.Nullable;
-import dev.ebb.planner.Numerics;
+import java.util.Map;
 import java.util.Objects;
-import dev.ebb.planner.Plan;
-import dev.ebb.planner.Planner;
-import java.util.function.Predicate;
 import java.util.Random;
-import dev.ebb.planner.RateHistory;
-import dev.ebb.planner.ScalingPolicy;
 import java.util.Set;
 import java.util.SortedMap;
-import dev.ebb.cluster.TaskId;
 import java.util.TreeMap;
-import dev.ebb.planner.WorkerSlot;
+import java.util.function.Function;
+import java.util.function.IntToDoubleFunction;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A fluid model of a cluster that carries out a planner's plans, in steps of one second. Workers
@@ -60,18 +63,21 @@ public final class SyntheticCluster {
   private Planner planner;
   private Plan plan;
   private RateHistory rateHistory = RateHistory.EMPTY;
+  private Map<String, Double> recordedCosts = Map.of();
   private long planningNanos;
   private int seconds;
   private int nextNodeId;
 
   /** Starts {@code minWorkers} cold workers, of which up to three are coordinators. */
-  public SyntheticCluster(Workload workload, Platform platform, int minWorkers, int maxWorkers, long seed) {
+  public SyntheticCluster(
+      Workload workload, Platform platform, int minWorkers, int maxWorkers, long seed) {
     this.workload = workload;
     this.platform = platform;
     policy = createPolicy(minWorkers, maxWorkers);
     random = new Random(seed);
     for (int chain = 0; chain < workload.chains().size(); chain++) {
-      double[] weights = random.doubles(workload.chains().get(chain).shardCount(), 0.8, 1.2).toArray();
+      double[] weights =
+          random.doubles(workload.chains().get(chain).shardCount(), 0.8, 1.2).toArray();
       double totalWeight = Arrays.stream(weights).sum();
       for (int shard = 0; shard < weights.length; shard++) {
         tasks.add(new SyntheticTask(new TaskId(chain, shard), weights[shard] / totalWeight));
@@ -82,6 +88,18 @@ public final class SyntheticCluster {
     executePlan();
   }
 
+  /**
+   * Warms up {@code workerCount} workers, and leaves the count to the planner for {@code seconds}.
+   */
+  public static SyntheticCluster createSettled(
+      Workload workload, Platform platform, int workerCount, double rate, int seconds, long seed) {
+    var cluster = new SyntheticCluster(workload, platform, workerCount, workerCount, seed);
+    cluster.runAtRate(30, rate);
+    cluster.policy = createPolicy(3, 36);
+    cluster.runAtRate(seconds, rate);
+    return cluster;
+  }
+
   public static ScalingPolicy createPolicy(int minWorkers, int maxWorkers) {
     return new ScalingPolicy(
         minWorkers, maxWorkers, Duration.ofMillis(300), Duration.ofSeconds(PROVISIONING_SECONDS));
@@ -89,7 +107,7 @@ public final class SyntheticCluster {
 
   /** Starts a new planner, whose model lacks {@code omittedTerms}. */
   public void replaceLeader(Set<CostTerm> omittedTerms) {
-    planner = new CostBasedPlanner(workload.createDeployment(), omittedTerms, platform.maxDirectWorkers());
+    planner = new CostBasedPlanner(workload.createDeployment(), omittedTerms);
   }
 
   public SyntheticWorker getWorker(int nodeId) {
@@ -145,18 +163,32 @@ public final class SyntheticCluster {
   }
 
   public CapacityEstimate estimateCapacity(double rate) {
-    return planner.estimateCapacity(rate, createSnapshot(), policy).orElseThrow();
+    return planner.estimateCapacity(rate).orElseThrow();
   }
 
   private ClusterSnapshot createSnapshot() {
     List<WorkerSlot> slots =
         workers.values().stream()
-            .map(worker -> new WorkerSlot(worker.node, 1L << 30, DISK_BYTES, !worker.isCoordinator, worker.isDraining))
+            .map(
+                worker ->
+                    new WorkerSlot(
+                        worker.node,
+                        1L << 30,
+                        DISK_BYTES,
+                        !worker.isCoordinator,
+                        worker.isDraining))
             .toList();
-    return new ClusterSnapshot(slots, startSeconds.size(), getPlacement(), mapTasks(task -> task.migrationTarget).size(), rateHistory);
+    return new ClusterSnapshot(
+        slots,
+        startSeconds.size(),
+        getPlacement(),
+        mapTasks(task -> task.migrationTarget),
+        rateHistory,
+        recordedCosts);
   }
 
-  private SortedMap<TaskId, NodeId> mapTasks(Function<SyntheticTask, @Nullable SyntheticWorker> toWorker) {
+  private SortedMap<TaskId, NodeId> mapTasks(
+      Function<SyntheticTask, @Nullable SyntheticWorker> toWorker) {
     var nodes = new TreeMap<TaskId, NodeId>();
     for (SyntheticTask task : tasks) {
       SyntheticWorker worker = toWorker.apply(task);
@@ -170,7 +202,11 @@ public final class SyntheticCluster {
   private Run.Step runStep(double offeredRate) {
     seconds++;
     var conditions =
-        new SyntheticWorker.Conditions(workload, platform, workload.computeRelativeRates(), Numerics.toSeconds(plan.flushInterval()));
+        new SyntheticWorker.Conditions(
+            workload,
+            platform,
+            workload.computeRelativeRates(),
+            Numerics.toSeconds(plan.flushInterval()));
     double demand = offeredRate + producer.getBacklog();
     double rate = Math.min(demand, externalRateLimit);
     for (SyntheticWorker worker : workers.values()) {
@@ -181,8 +217,12 @@ public final class SyntheticCluster {
     long timestampMs = producer.sendRecords(offeredRate, rate);
     double lateFraction = isThrottled ? 1 : 0;
     for (SyntheticWorker worker : workers.values()) {
-      planner.observe(worker.node, seconds * 1_000_000_000L, worker.runSecond(conditions, rate, timestampMs, isThrottled));
-      lateFraction += worker.computeLateFraction(conditions, Numerics.toSeconds(policy.latencyLimit()));
+      planner.observe(
+          worker.node,
+          seconds * 1_000_000_000L,
+          worker.runSecond(conditions, rate, timestampMs, isThrottled));
+      lateFraction +=
+          worker.computeLateFraction(conditions, Numerics.toSeconds(policy.latencyLimit()));
     }
     int moveCount = advanceMigrations();
     while (!startSeconds.isEmpty() && startSeconds.getFirst() <= seconds) {
@@ -192,9 +232,15 @@ public final class SyntheticCluster {
     executePlan();
     if (seconds % RateHistory.SAMPLE_INTERVAL.toSeconds() == 0) {
       rateHistory = rateHistory.addRate(1_000L * seconds, plan.explanation().inputRate());
+      recordedCosts = plan.explanation().costs().toUnitCosts();
     }
     return new Run.Step(
-        workers.size() + startSeconds.size(), Math.min(1, lateFraction), moveCount, rate, isThrottled, planningNanos);
+        workers.size() + startSeconds.size(),
+        Math.min(1, lateFraction),
+        moveCount,
+        rate,
+        isThrottled,
+        planningNanos);
   }
 
   /** Returns the number of migrations that have ended. */
@@ -203,7 +249,8 @@ public final class SyntheticCluster {
     for (SyntheticTask task : tasks) {
       if (task.migrationTarget != null) {
         // The copies of one worker share its budget.
-        task.remainingCopySeconds -= 1.0 / Math.max(task.owner.migrationCount, task.migrationTarget.migrationCount);
+        task.remainingCopySeconds -=
+            1.0 / Math.max(task.owner.migrationCount, task.migrationTarget.migrationCount);
         if (task.remainingCopySeconds <= 0) {
           task.owner = task.migrationTarget;
           task.migrationTarget = null;
@@ -239,14 +286,17 @@ public final class SyntheticCluster {
 
   private void startMigrations() {
     workers.values().forEach(worker -> worker.migrationCount = 0);
-    tasks.stream().filter(task -> task.migrationTarget != null).forEach(SyntheticCluster::countMigration);
+    tasks.stream()
+        .filter(task -> task.migrationTarget != null)
+        .forEach(SyntheticCluster::countMigration);
     for (SyntheticTask task : tasks) {
       SyntheticWorker target = Objects.requireNonNull(workers.get(plan.placement().get(task.id)));
       if (task.owner == null) {
         task.owner = target;
       } else if (task.owner != target
           && task.migrationTarget == null
-          && Math.max(task.owner.migrationCount, target.migrationCount) < MAX_MIGRATIONS_PER_WORKER) {
+          && Math.max(task.owner.migrationCount, target.migrationCount)
+              < MAX_MIGRATIONS_PER_WORKER) {
         assertThat(target.isDraining).isFalse();
         task.migrationTarget = target;
         task.remainingCopySeconds = task.getStateBytes(workload) / COPY_BYTES_PER_SECOND;
@@ -264,12 +314,18 @@ public final class SyntheticCluster {
     var node = new NodeId(nextNodeId++);
     workers.put(
         node,
-        new SyntheticWorker(node, isCoordinator, workload.chains().size(), platform.noise(), new Random(random.nextLong())));
+        new SyntheticWorker(
+            node,
+            isCoordinator,
+            workload.chains().size(),
+            platform.noise(),
+            new Random(random.nextLong())));
   }
 
   private void distributeTasks() {
     for (SyntheticWorker worker : workers.values()) {
-      worker.emptySeconds = worker.tasks.isEmpty() && worker.migrationCount == 0 ? worker.emptySeconds + 1 : 0;
+      worker.emptySeconds =
+          worker.tasks.isEmpty() && worker.migrationCount == 0 ? worker.emptySeconds + 1 : 0;
       worker.tasks.clear();
       Arrays.fill(worker.chainShares, 0);
     }
@@ -285,7 +341,8 @@ public final class SyntheticCluster {
       if (isRelayed) {
         int dimensions = workers.size() <= 121 ? 2 : 4;
         worker.peerCount = 0;
-        worker.linkCount = (int) (2 * dimensions * (Math.pow(workers.size(), 1.0 / dimensions) - 1));
+        worker.linkCount =
+            (int) (2 * dimensions * (Math.pow(workers.size(), 1.0 / dimensions) - 1));
       } else {
         worker.peerCount = countWorkers(other -> sendsHandoffs(worker, other));
         worker.linkCount = worker.peerCount + countWorkers(other -> sendsHandoffs(other, worker));
@@ -301,6 +358,9 @@ public final class SyntheticCluster {
     return source != target
         && IntStream.range(0, source.chainShares.length)
             .filter(chain -> source.chainShares[chain] > 0)
-            .anyMatch(chain -> workload.chains().get(chain).selectivities().keySet().stream().anyMatch(next -> target.chainShares[next] > 0));
+            .anyMatch(
+                chain ->
+                    workload.chains().get(chain).selectivities().keySet().stream()
+                        .anyMatch(next -> target.chainShares[next] > 0));
   }
 }

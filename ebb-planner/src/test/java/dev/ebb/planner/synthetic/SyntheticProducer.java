@@ -1,6 +1,6 @@
 package dev.ebb.planner.synthetic;
-import dev.ebb.planner.Numerics;
 
+import dev.ebb.planner.Numerics;
 import java.util.ArrayList;
 import java.util.List;
 

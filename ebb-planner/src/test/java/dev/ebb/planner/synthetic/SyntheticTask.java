@@ -1,6 +1,7 @@
 package dev.ebb.planner.synthetic;
-import org.jspecify.annotations.Nullable;
+
 import dev.ebb.cluster.TaskId;
+import org.jspecify.annotations.Nullable;
 
 /** One task of a {@link SyntheticCluster}. */
 final class SyntheticTask {

@@ -1,21 +1,23 @@
 package dev.ebb.planner.synthetic;
-import java.util.ArrayList;
-import java.util.Arrays;
-import dev.ebb.cluster.control.CpuTime;
-import java.util.stream.IntStream;
-import java.util.List;
+
 import dev.ebb.cluster.NodeId;
-import dev.ebb.planner.Numerics;
-import java.util.Random;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.control.CpuTime;
 import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.control.WorkerReport;
+import dev.ebb.cluster.trace.TraceReport;
+import dev.ebb.planner.Numerics;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
 
 /** One machine of a {@link SyntheticCluster}: its true load, its queue, and its reports. */
 public final class SyntheticWorker {
   private static final double IDLE_LOAD = 0.03;
   private static final double COORDINATOR_LOAD = 0.04;
-  private static final double COPY_LOAD = 0.05;
+  private static final double COPY_LOAD = 0.025;
   private static final double REMOTE_RECORD_NANOS = 200;
   private static final double RECORD_BYTES = 30;
 
@@ -26,7 +28,8 @@ public final class SyntheticWorker {
   private static final double QUEUE_SECONDS = 0.004;
 
   /** What all workers have in common during one second. */
-  record Conditions(Workload workload, Platform platform, double[] relativeRates, double flushSeconds) {}
+  record Conditions(
+      Workload workload, Platform platform, double[] relativeRates, double flushSeconds) {}
 
   /** The lasting speed of a core. */
   public double speed;
@@ -52,7 +55,6 @@ public final class SyntheticWorker {
   private final double[] coldFractions;
 
   private double drift;
-  private int slowdownSeconds;
   private double currentSpeed;
   private double backlogSeconds;
   private double load;
@@ -83,12 +85,10 @@ public final class SyntheticWorker {
     return chainShares[chain];
   }
 
-  /** Draws this second's speed: it varies by 7%, drifts by 4%, and sometimes drops by a quarter. */
+  /** Draws this second's speed. On VMs, it varies by 7% each second and by 13% over about 7 s. */
   void drawSpeed(double noise) {
-    drift += -drift / 60 + 0.04 * Math.sqrt(2.0 / 60) * random.nextGaussian();
-    slowdownSeconds = random.nextInt(600) == 0 ? 3 : slowdownSeconds - 1;
-    double deviation = drift + 0.07 * random.nextGaussian() - (slowdownSeconds > 0 ? 0.25 : 0);
-    currentSpeed = speed * Math.exp(noise * deviation);
+    drift += -drift / 7 + 0.13 * Math.sqrt(2.0 / 7) * random.nextGaussian();
+    currentSpeed = speed * Math.exp(noise * (drift + 0.07 * random.nextGaussian()));
   }
 
   /** Returns the highest ingress rate up to {@code rate} that this worker's queue has room for. */
@@ -103,7 +103,8 @@ public final class SyntheticWorker {
   }
 
   /** Processes one second of {@code rate}, of which the last record has {@code timestampMs}. */
-  WorkerReport runSecond(Conditions conditions, double rate, long timestampMs, boolean isThrottled) {
+  WorkerReport runSecond(
+      Conditions conditions, double rate, long timestampMs, boolean isThrottled) {
     double fixedLoad = computeDemand(conditions, 0);
     double demand = computeDemand(conditions, rate);
     double compilerLoad = getCompilerLoad();
@@ -116,7 +117,8 @@ public final class SyntheticWorker {
     var taskReports = new ArrayList<TaskReport>();
     for (SyntheticTask task : tasks) {
       int chain = task.id.chain();
-      double fraction = conditions.relativeRates()[chain] * task.share * (1 + 0.02 * random.nextGaussian());
+      double fraction =
+          conditions.relativeRates()[chain] * task.share * (1 + 0.02 * random.nextGaussian());
       taskReports.add(
           new TaskReport(
               task.id,
@@ -128,7 +130,12 @@ public final class SyntheticWorker {
               Math.round(rate * fraction * RECORD_BYTES),
               Math.round(computeExecutionNanos(conditions, task, processedRate) / currentSpeed),
               IntStream.range(0, chainShares.length)
-                  .mapToObj(target -> Math.round(processedRate * fraction * conditions.workload().getSelectivity(chain, target)))
+                  .mapToObj(
+                      target ->
+                          Math.round(
+                              processedRate
+                                  * fraction
+                                  * conditions.workload().getSelectivity(chain, target)))
                   .toList(),
               Math.round(backlogSeconds * ratePerLoad * fraction),
               task.getStateBytes(conditions.workload()),
@@ -150,16 +157,22 @@ public final class SyntheticWorker {
         coreCount,
         loopNanos,
         Math.round(coreNanos * saturatedSeconds),
-        new CpuTime(Math.round(coreNanos * servingLoad), loopNanos, Math.round(coreNanos * compilerLoad), 0),
+        new CpuTime(
+            Math.round(coreNanos * servingLoad),
+            loopNanos,
+            Math.round(coreNanos * compilerLoad),
+            0),
         Math.round(processedRate * countHandoffs(conditions, false)),
         Math.round(processedRate * countHandoffs(conditions, true)),
         5 * taskReports.stream().mapToLong(TaskReport::inputBytes).sum(),
         Math.round((1.25 * linkCount + (tasks.isEmpty() ? 0 : 8)) / conditions.flushSeconds()),
         peerCount,
         isThrottled && chainShares[0] > 0 ? 10 : 0,
+        0,
         listLatencies(conditions),
         List.of(),
-        taskReports);
+        taskReports,
+        TraceReport.EMPTY);
   }
 
   /** Returns the fraction of all records that this worker delays beyond {@code limitSeconds}. */
@@ -196,11 +209,14 @@ public final class SyntheticWorker {
   /** Returns the load that {@code rate} would cause, which may exceed 1. */
   private double computeDemand(Conditions conditions, double rate) {
     Platform platform = conditions.platform();
+    // A worker that has no time for a flush skips it.
     double nanos =
-        (linkCount * platform.linkNanos()
-                    + tasks.size() * platform.taskNanos()
-                    + (chainShares[0] > 0 ? platform.clientNanos() : 0))
-                / conditions.flushSeconds()
+        Math.min(
+                0.7e9 * currentSpeed,
+                (linkCount * platform.linkNanos()
+                        + tasks.size() * platform.taskNanos()
+                        + (chainShares[0] > 0 ? platform.clientNanos() : 0))
+                    / conditions.flushSeconds())
             + rate * getRecordFraction(conditions) * platform.recordNanos()
             + rate * countHandoffs(conditions, true) * REMOTE_RECORD_NANOS;
     for (SyntheticTask task : tasks) {
@@ -210,7 +226,7 @@ public final class SyntheticWorker {
         nanos / 1e9
             + (tasks.isEmpty() ? IDLE_LOAD : platform.baseLoad())
             + (isCoordinator ? COORDINATOR_LOAD : 0)
-            + (migrationCount > 0 ? COPY_LOAD : 0);
+            + migrationCount * COPY_LOAD;
     // The compiler runs at a low priority.
     return cores / currentSpeed / coreCount + getCompilerLoad() / 4 + foreignLoad;
   }
@@ -219,9 +235,11 @@ public final class SyntheticWorker {
     int chain = task.id.chain();
     List<Workload.Chain> chains = conditions.workload().chains();
     double records = rate * conditions.relativeRates()[chain] * task.share;
-    double maxSlices = chain == 0 ? 0 : chains.get(chain - 1).shardCount() / conditions.flushSeconds();
+    double maxSlices =
+        chain == 0 ? 0 : chains.get(chain - 1).shardCount() / conditions.flushSeconds();
     double slices = maxSlices * -Math.expm1(-Numerics.divideOrZero(records, maxSlices));
-    return (records * chains.get(chain).executionNanos() + slices * conditions.platform().sliceNanos())
+    return (records * chains.get(chain).executionNanos()
+            + slices * conditions.platform().sliceNanos())
         * (1 + 1.5 * coldFractions[chain] + task.remoteReadFactor);
   }
 
@@ -234,14 +252,17 @@ public final class SyntheticWorker {
         count +=
             conditions.relativeRates()[source]
                 * conditions.workload().getSelectivity(source, target)
-                * (isRemote ? chainShares[source] + chainShares[target] - 2 * localShare : localShare);
+                * (isRemote
+                    ? chainShares[source] + chainShares[target] - 2 * localShare
+                    : localShare);
       }
     }
     return count;
   }
 
   private double getCompilerLoad() {
-    return 0.45 / coreCount
+    return 0.45
+        / coreCount
         * tasks.stream().mapToDouble(task -> coldFractions[task.id.chain()]).max().orElse(0);
   }
 }

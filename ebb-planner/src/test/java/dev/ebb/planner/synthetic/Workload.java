@@ -1,9 +1,11 @@
 package dev.ebb.planner.synthetic;
-import java.util.ArrayList;
+
 import dev.ebb.cluster.metadata.Deployment;
-import java.util.stream.IntStream;
+import dev.ebb.cluster.metadata.Layout;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** A pipeline, with the true costs that the planner has to discover. */
 public record Workload(List<Chain> chains) {
@@ -40,13 +42,24 @@ public record Workload(List<Chain> chains) {
   public static Workload createUnchained(int shardCount, double stageNanos) {
     return new Workload(
         IntStream.range(0, 7)
-            .mapToObj(index -> new Chain(shardCount, stageNanos, 1 << 27, index < 6 ? Map.of(index + 1, 1.0) : Map.of()))
+            .mapToObj(
+                index ->
+                    new Chain(
+                        shardCount,
+                        stageNanos,
+                        1 << 27,
+                        index < 6 ? Map.of(index + 1, 1.0) : Map.of()))
             .toList());
   }
 
   public Deployment createDeployment() {
     var descriptors = new ArrayList<Deployment.ChainDescriptor>();
+    var links = new ArrayList<Layout.Link>();
     for (Chain chain : chains) {
+      for (int target : chain.selectivities().keySet()) {
+        links.add(
+            new Layout.Link("", descriptors.size(), target, false, false, null, Map.of(), false));
+      }
       descriptors.add(
           new Deployment.ChainDescriptor(
               List.of("stage-" + descriptors.size()),
@@ -54,7 +67,8 @@ public record Workload(List<Chain> chains) {
               descriptors.isEmpty(),
               chain.selectivities().keySet().stream().sorted().toList()));
     }
-    return Deployment.ofChains("synthetic", descriptors);
+    return Deployment.ofChains("synthetic", descriptors)
+        .withLayout(new Layout(1, descriptors, List.of(), links));
   }
 
   double getSelectivity(int source, int target) {

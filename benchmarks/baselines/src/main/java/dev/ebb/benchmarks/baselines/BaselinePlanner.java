@@ -56,7 +56,7 @@ final class BaselinePlanner implements Planner {
     if (count == 0) {
       count = nodes.size();
       intervalStartNanos = nowNanos;
-    } else if (snapshot.migrationsInProgress() > 0 || snapshot.startingWorkerCount() > 0) {
+    } else if (!snapshot.migrations().isEmpty() || snapshot.startingWorkerCount() > 0) {
       intervalStartNanos = nowNanos;
     } else if (nowNanos - intervalStartNanos >= DECISION_INTERVAL_NANOS && !workers.isEmpty()) {
       intervalStartNanos = nowNanos;

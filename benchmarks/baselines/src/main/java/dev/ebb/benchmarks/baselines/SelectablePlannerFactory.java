@@ -9,7 +9,7 @@ import java.util.Objects;
 /**
  * Lets a benchmark change the planner of a running cluster. The system property {@code
  * ebb.planner.selection} names the file that holds the {@link Selection}. The workers' reports are
- * appended to a file of that name plus {@code .csv}.
+ * appended to a file of that name plus {@code .csv}, and a recording to one with {@code .jsonl.gz}.
  */
 public final class SelectablePlannerFactory implements PlannerFactory {
   private static final String FILE_PROPERTY = "ebb.planner.selection";
@@ -20,8 +20,12 @@ public final class SelectablePlannerFactory implements PlannerFactory {
 
   @Override
   public Planner createPlanner(Deployment deployment) {
-    return new TracingPlanner(
-        new SelectablePlanner(deployment, () -> Selection.read(selectionFile)),
-        selectionFile.resolveSibling(selectionFile.getFileName() + ".csv"));
+    Planner planner =
+        new TracingPlanner(
+            new SelectablePlanner(deployment, () -> Selection.read(selectionFile)),
+            Path.of(selectionFile + ".csv"));
+    return Selection.isRecording(selectionFile)
+        ? new RecordingPlanner(planner, deployment, Path.of(selectionFile + ".jsonl.gz"))
+        : planner;
   }
 }

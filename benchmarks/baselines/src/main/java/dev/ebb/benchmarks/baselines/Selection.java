@@ -17,7 +17,7 @@ import java.util.Properties;
  * @param offeredRate the producers' rate, for planners that assume to know it, or 0
  */
 record Selection(String id, String planner, int workerCount, int flushMs, double offeredRate) {
-  static Selection read(Path file) {
+  private static Properties readProperties(Path file) {
     var properties = new Properties();
     try (Reader reader = Files.newBufferedReader(file)) {
       properties.load(reader);
@@ -26,6 +26,16 @@ record Selection(String id, String planner, int workerCount, int flushMs, double
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read the selection file " + file, e);
     }
+    return properties;
+  }
+
+  /** Returns whether {@code file} asks for a {@link Recording}. */
+  static boolean isRecording(Path file) {
+    return Boolean.parseBoolean(readProperties(file).getProperty("record"));
+  }
+
+  static Selection read(Path file) {
+    Properties properties = readProperties(file);
     return new Selection(
         properties.getProperty("id", "0"),
         properties.getProperty("planner", Planners.EBB),

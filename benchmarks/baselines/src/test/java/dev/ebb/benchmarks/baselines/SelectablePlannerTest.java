@@ -14,7 +14,11 @@ import dev.ebb.planner.Plan;
 import dev.ebb.planner.Planner;
 import dev.ebb.planner.ScalingPolicy;
 import dev.ebb.planner.WorkerSlot;
+import dev.ebb.planner.control.CostBasedPlanner;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +27,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -120,6 +125,26 @@ class SelectablePlannerTest {
     assertThat(workers).containsAll(placement.values());
   }
 
+  @Test
+  void replayGivesTheRecordedPlansAgain(@TempDir Path directory) throws IOException {
+    Path file = directory.resolve("recording");
+    var recorder = new RecordingPlanner(new CostBasedPlanner(DEPLOYMENT), DEPLOYMENT, file);
+    var slots = List.of(new WorkerSlot(SLOW_WORKER, 1 << 30, 1 << 30, false, false));
+    var policy = new ScalingPolicy(1, POOL_SIZE, Duration.ofMillis(300), Duration.ZERO);
+    var plans = new ArrayList<Plan>();
+    for (; plans.size() < 10; nowNanos += SECOND_NANOS) {
+      recorder.observe(SLOW_WORKER, nowNanos, createReport(SLOW_WORKER));
+      plans.add(recorder.plan(nowNanos, new ClusterSnapshot(slots, 0, placement), policy));
+      placement = plans.getLast().placement();
+    }
+
+    var replayedPlans = new ArrayList<Plan>();
+    Replay.replayFile(file, (_, plan) -> replayedPlans.add(plan));
+
+    assertThat(plans.getLast().explanation().inputRate()).isPositive();
+    assertThat(replayedPlans).isEqualTo(plans);
+  }
+
   private void runSeconds(int seconds) {
     var policy = new ScalingPolicy(1, POOL_SIZE, Duration.ofMillis(300), Duration.ZERO);
     for (int second = 0; second < seconds; second++) {
@@ -129,7 +154,7 @@ class SelectablePlannerTest {
           workers.stream()
               .map(worker -> new WorkerSlot(worker, 1L << 30, 1L << 40, true, false))
               .toList();
-      Plan plan = planner.plan(nowNanos, new ClusterSnapshot(slots, 0, placement, 0), policy);
+      Plan plan = planner.plan(nowNanos, new ClusterSnapshot(slots, 0, placement), policy);
       placement = plan.placement();
       plan.workersToRelease().forEach(workers::remove);
       for (int id = 1; id <= POOL_SIZE && workers.size() < plan.workerCount(); id++) {

@@ -1,0 +1,262 @@
+package dev.ebb.planner.estimate;
+
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.Relays;
+import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.control.TaskReport;
+import dev.ebb.cluster.control.WorkerReport;
+import dev.ebb.cluster.metadata.Deployment;
+import dev.ebb.planner.ClusterSnapshot;
+import dev.ebb.planner.CostModel;
+import dev.ebb.planner.CostTerm;
+import dev.ebb.planner.Numerics;
+import dev.ebb.planner.Tuning;
+import dev.ebb.planner.Usage;
+import dev.ebb.planner.WorkerSlot;
+import dev.ebb.planner.model.Bin;
+import dev.ebb.planner.model.LoadModel;
+import dev.ebb.planner.model.Placement;
+import dev.ebb.planner.model.TaskProfile;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the workers' reports into an {@link Estimate}. */
+public final class Estimator {
+  private final List<Deployment.ChainDescriptor> chains;
+  private final CostEstimator costEstimator;
+  private final TrafficStatistics traffic;
+
+  /** By chain and shard. */
+  private final List<List<TaskStatistics>> tasks;
+
+  private final Map<NodeId, MachineStatistics> machines = new HashMap<>();
+  private final Map<NodeId, Estimate.Measurement> measurements = new HashMap<>();
+
+  /** How far a worker's load in one second is from the prediction, relative to that load. */
+  private final DecayingMean loadDeviation = new DecayingMean();
+
+  private CostModel costs;
+  private int maxDirectWorkers = Relays.MAX_DIRECT_WORKERS;
+
+  /** Creates an estimator that continues from an earlier leader's {@code recordedCosts}. */
+  public Estimator(
+      Deployment deployment, Set<CostTerm> omittedTerms, Map<String, Double> recordedCosts) {
+    chains = deployment.chains();
+    costEstimator = new CostEstimator(omittedTerms, recordedCosts);
+    traffic = new TrafficStatistics(chains);
+    tasks =
+        chains.stream()
+            .map(chain -> Stream.generate(TaskStatistics::new).limit(chain.shardCount()).toList())
+            .toList();
+    costs = costEstimator.fitCosts(traffic.listExecutionNanos());
+  }
+
+  /** Learns from {@code observations}, which arrived in the last {@code elapsedSeconds}. */
+  public void addObservations(
+      List<Observation> observations,
+      double elapsedSeconds,
+      ClusterSnapshot snapshot,
+      Duration flushInterval) {
+    observations.forEach(observation -> getMachine(observation.node()).addObservation(observation));
+    updateTasks(observations, elapsedSeconds);
+    updateSpeeds(observations);
+    updateRelayThreshold(observations, snapshot.workers().size());
+    traffic.decayWeights(Numerics.computeDecay(elapsedSeconds, Tuning.TRAFFIC_HALF_LIFE_SECONDS));
+    addTraffic(traffic, observations);
+    loadDeviation.decayWeights(Numerics.computeDecay(elapsedSeconds, Tuning.FIT_HALF_LIFE_SECONDS));
+    costEstimator.advanceTime(elapsedSeconds);
+    costs = costEstimator.fitCosts(traffic.listExecutionNanos());
+    Placement placement = createPlacement(snapshot, flushInterval);
+    observations.forEach(observation -> explainLoad(observation, placement));
+
+    Set<NodeId> nodes =
+        snapshot.workers().stream().map(WorkerSlot::node).collect(Collectors.toSet());
+    machines.keySet().retainAll(nodes);
+    measurements.keySet().retainAll(nodes);
+  }
+
+  public Estimate createEstimate(long nowNanos, ClusterSnapshot snapshot, Duration flushInterval) {
+    Placement placement = createPlacement(snapshot, flushInterval);
+    boolean hasOrphans = snapshot.placement().size() < placement.getTasks().size();
+    return new Estimate(
+        placement,
+        Map.copyOf(measurements),
+        hasOrphans ? null : estimateDemand(nowNanos, snapshot));
+  }
+
+  private void updateTasks(List<Observation> observations, double elapsedSeconds) {
+    // A producer that one worker delays may fall behind on all its partitions.
+    boolean isSaturated = isAnyWorkerSaturated();
+    for (Observation observation : observations) {
+      for (TaskReport report : observation.report().tasks()) {
+        if (report.phase() != TaskReport.Phase.RECOVERING) {
+          tasks
+              .get(report.task().chain())
+              .get(report.task().shard())
+              .addReport(observation, report, isSaturated);
+        }
+      }
+    }
+    for (List<TaskStatistics> shards : tasks) {
+      double meanRate =
+          shards.stream().mapToDouble(TaskStatistics::getArrivalRate).average().orElse(0);
+      shards.forEach(task -> task.updateRelativeRate(meanRate, elapsedSeconds));
+    }
+  }
+
+  /** Compares workers within the same second, so that a change of the records' cost cancels out. */
+  private void updateSpeeds(List<Observation> observations) {
+    var latestTraffic = new TrafficStatistics(chains);
+    addTraffic(latestTraffic, observations);
+    List<Double> executionNanos = latestTraffic.listExecutionNanos();
+    for (Observation observation : observations) {
+      double averageNanos =
+          observation.report().tasks().stream()
+              .mapToDouble(
+                  task -> task.processedRecords() * executionNanos.get(task.task().chain()))
+              .sum();
+      getMachine(observation.node()).updateSpeed(observation, averageNanos);
+    }
+  }
+
+  private void addTraffic(TrafficStatistics statistics, List<Observation> observations) {
+    observations.forEach(
+        observation -> statistics.addObservation(observation, getMachine(observation.node())));
+  }
+
+  /** Workers choose relays by their count and their frames' size, and then report no peers. */
+  private void updateRelayThreshold(List<Observation> observations, int workerCount) {
+    List<WorkerReport> reports = observations.stream().map(Observation::report).toList();
+    // Without relays, every worker that has remote handoffs is at one end of a link.
+    long linkEndCount = 2 * reports.stream().mapToLong(WorkerReport::peerCount).sum();
+    if (linkEndCount < reports.stream().filter(report -> report.remoteRecords() > 0).count()) {
+      maxDirectWorkers = Math.min(Relays.MAX_DIRECT_WORKERS, workerCount - 1);
+    } else if (linkEndCount > 0) {
+      maxDirectWorkers =
+          workerCount > Relays.MAX_DIRECT_WORKERS ? Integer.MAX_VALUE : Relays.MAX_DIRECT_WORKERS;
+    }
+  }
+
+  /**
+   * Compares a worker's load with the prediction for the records that it processed. Unlike its
+   * tasks' arrival rates, those explain the load during an overload too.
+   */
+  private void explainLoad(Observation observation, Placement placement) {
+    Bin bin = placement.findBin(observation.node());
+    if (bin == null) {
+      return;
+    }
+    LoadModel model = placement.getModel();
+    double[] shares = new double[chains.size()];
+    for (TaskReport task : observation.report().tasks()) {
+      int chain = task.task().chain();
+      double chainRecords =
+          observation.getSeconds() * model.getRate() * model.getChains().get(chain).relativeRate();
+      shares[chain] =
+          Math.min(
+              1,
+              shares[chain]
+                  + Numerics.divideOrZero((double) task.processedRecords(), chainRecords));
+    }
+    Usage usage = placement.predictUsage(bin, shares);
+    double speed = bin.getMachine().speed();
+    MachineStatistics machine = getMachine(observation.node());
+    costEstimator.addSample(usage, speed, observation.getLoad(), machine.getWeight(observation));
+    double residualLoad = observation.getLoad() - costs.computeLoad(usage) / speed;
+    machine.addResidualLoad(observation, residualLoad);
+    // Overloads and moves must not lower the target, which would add workers, which would add
+    // moves.
+    if (!machine.isSaturated()
+        && observation.hasOnlyRunningTasks()
+        && observation.report().tasks().size() == bin.countTasks()) {
+      double error = Math.abs(residualLoad - bin.getMachine().residualLoad());
+      loadDeviation.addSample(
+          Numerics.divideOrZero(error, observation.getLoad()),
+          observation.getLoad() * observation.getWeight());
+    }
+    measurements.put(observation.node(), new Estimate.Measurement(observation.getLoad(), usage));
+  }
+
+  private @Nullable Demand estimateDemand(long nowNanos, ClusterSnapshot snapshot) {
+    boolean isThrottled = false;
+    for (NodeId owner : new HashSet<>(snapshot.placement().values())) {
+      Observation observation = getMachine(owner).findCurrent(nowNanos);
+      if (observation == null) {
+        return null;
+      }
+      isThrottled |= observation.report().throttledBatches() > 0 || !observation.isRepresentative();
+    }
+    double rate = sumOverTasks(TaskStatistics::getOfferedRate);
+    return isAnyWorkerSaturated()
+        ? new Demand(rate, sumOverTasks(TaskStatistics::countWaitingRecords), false)
+        : new Demand(rate, 0, isThrottled);
+  }
+
+  private Placement createPlacement(ClusterSnapshot snapshot, Duration flushInterval) {
+    return new Placement(
+        new LoadModel(
+            costs,
+            traffic.listProfiles(),
+            flushInterval,
+            maxDirectWorkers,
+            computeTargetLoad(),
+            sumOverTasks(TaskStatistics::getOfferedRate)),
+        listTaskProfiles(snapshot),
+        snapshot.workers().stream().map(slot -> getMachine(slot.node()).toMachine(slot)).toList(),
+        TaskProfile::location);
+  }
+
+  /**
+   * Noisier machines need more headroom. Latency has no part in it, as it has many other causes.
+   */
+  private double computeTargetLoad() {
+    return Math.clamp(
+        1 / (1 + Tuning.HEADROOM_DEVIATIONS * loadDeviation.computeMean(0)),
+        Tuning.MIN_TARGET_LOAD,
+        Tuning.MAX_TARGET_LOAD);
+  }
+
+  private List<TaskProfile> listTaskProfiles(ClusterSnapshot snapshot) {
+    var profiles = new ArrayList<TaskProfile>();
+    for (int chain = 0; chain < chains.size(); chain++) {
+      List<TaskStatistics> shards = tasks.get(chain);
+      double totalRate = shards.stream().mapToDouble(TaskStatistics::getRelativeRate).sum();
+      for (int shard = 0; shard < shards.size(); shard++) {
+        var id = new TaskId(chain, shard);
+        TaskStatistics task = shards.get(shard);
+        NodeId location =
+            (snapshot.migrations().containsKey(id) ? snapshot.migrations() : snapshot.placement())
+                .get(id);
+        profiles.add(
+            new TaskProfile(
+                id,
+                profiles.size(),
+                task.getRelativeRate() / totalRate,
+                task.getStateBytes(),
+                location));
+      }
+    }
+    return profiles;
+  }
+
+  private double sumOverTasks(ToDoubleFunction<TaskStatistics> metric) {
+    return tasks.stream().flatMap(List::stream).mapToDouble(metric).sum();
+  }
+
+  private boolean isAnyWorkerSaturated() {
+    return machines.values().stream().anyMatch(MachineStatistics::isSaturated);
+  }
+
+  private MachineStatistics getMachine(NodeId node) {
+    return machines.computeIfAbsent(node, _ -> new MachineStatistics());
+  }
+}

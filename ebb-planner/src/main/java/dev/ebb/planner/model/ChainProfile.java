@@ -1,0 +1,20 @@
+package dev.ebb.planner.model;
+
+import dev.ebb.cluster.metadata.Deployment;
+
+/**
+ * The work of one chain.
+ *
+ * @param relativeRate the records that it processes per ingress record
+ * @param recordBytes the size of each
+ * @param selectivities the records that it sends to each chain, per record that it processes
+ */
+public record ChainProfile(
+    Deployment.ChainDescriptor descriptor,
+    double relativeRate,
+    double recordBytes,
+    double[] selectivities) {
+  public String getName() {
+    return String.join("+", descriptor.stageNames());
+  }
+}

@@ -1,0 +1,11 @@
+package dev.ebb.planner.optimize;
+
+/** The alternatives to keeping the count and the placement. */
+public enum Action {
+  REBALANCE,
+  REPACK,
+  SCALE_OUT,
+  SCALE_IN,
+  /** Adds a worker, so that a later scale-in releases a slow one. */
+  SWAP
+}

@@ -1,0 +1,28 @@
+package dev.ebb.planner.optimize;
+
+import dev.ebb.planner.Tuning;
+import dev.ebb.planner.model.Placement;
+
+/** An {@code action} that would turn the placement {@code before} into {@code after}. */
+public record Candidate(Action action, Placement before, Placement after) {
+  /** Returns the worker-seconds that the action saves per second. */
+  double computeSaving() {
+    double saving = Objective.computeCost(before) - Objective.computeCost(after);
+    if (action != Action.REPACK && action != Action.SWAP) {
+      return saving;
+    }
+    // These also level the loads, which does not last, and nothing is lost by postponing them.
+    return Tuning.REGRET_FRACTION
+        * Math.min(
+            saving, Objective.computeLeveledCost(before) - Objective.computeLeveledCost(after));
+  }
+
+  /**
+   * Returns the worker-seconds that the action costs once. A worker is paid for {@code leadSeconds}
+   * before it helps, and one that is released may have to be started again.
+   */
+  double computePrice(double leadSeconds) {
+    int workerCount = action == Action.SWAP ? 1 : Math.abs(after.countBins() - before.countBins());
+    return workerCount * leadSeconds + Objective.priceMoves(after) - Objective.priceMoves(before);
+  }
+}

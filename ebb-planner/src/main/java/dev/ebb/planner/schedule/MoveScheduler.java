@@ -1,0 +1,108 @@
+package dev.ebb.planner.schedule;
+
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.TaskId;
+import dev.ebb.planner.Tuning;
+import dev.ebb.planner.estimate.Estimate;
+import dev.ebb.planner.model.Bin;
+import dev.ebb.planner.model.Placement;
+import dev.ebb.planner.model.TaskProfile;
+import dev.ebb.planner.optimize.Objective;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * Paces the moves to each worker. A task that has just moved runs cold code and reads its files
+ * remotely, so a worker takes further tasks only while that leaves it room.
+ */
+public final class MoveScheduler {
+  private record Move(int taskIndex, NodeId target, double warmUpLoad) {}
+
+  /** The extra load of the tasks that have recently moved to each worker. */
+  private final Map<NodeId, Double> warmUpLoads = new HashMap<>();
+
+  /** The moves of the previous plan. The coordinator may not have started them all. */
+  private final List<Move> releasedMoves = new ArrayList<>();
+
+  /** Returns every task's worker after the next moves toward {@code intended}. */
+  public SortedMap<TaskId, NodeId> scheduleMoves(
+      Estimate estimate, Placement intended, double elapsedSeconds) {
+    var owners = new TreeMap<TaskId, NodeId>();
+    if (intended.countBins() == 0) {
+      return owners;
+    }
+    Placement next = estimate.placement().copyAtRate(intended.getModel().getRate());
+    updateWarmUpLoads(next, elapsedSeconds);
+    var extraLoads = new HashMap<>(warmUpLoads);
+    for (TaskProfile task : listMovingTasks(next, intended)) {
+      Bin intendedBin = Objects.requireNonNull(intended.findBin(task));
+      NodeId node = getNode(intendedBin);
+      Bin target = Objects.requireNonNull(next.findBin(node));
+      Bin source = next.findBin(task);
+      double extraLoad = extraLoads.getOrDefault(node, 0.0);
+      double warmUpLoad =
+          Objective.predictWarmUpLoad(next.getModel(), task, target)
+              + (target.hostsChain(task.getChain())
+                  ? 0
+                  : Tuning.COLD_CHAIN_LOAD / target.getMachine().speed());
+      double lastingLoad =
+          next.predictLoad(target)
+              + next.getModel().computeWork(task) / target.getMachine().speed();
+      double peakLoad = lastingLoad * estimate.computeSlowdown(target) + extraLoad + warmUpLoad;
+      // A warm-up is short, so it may exceed the load that the worker is meant to have.
+      double loadLimit =
+          Math.max(next.getModel().getTargetLoad(), intended.predictLoad(intendedBin))
+              + 2 * Tuning.RISK_SCALE;
+      // Some target always has no more work than intended, so every sequence of moves ends.
+      boolean isSettled =
+          extraLoad < Tuning.RISK_SCALE / 2 && target.getWork() <= intendedBin.getWork();
+      if (source == null
+          || isSettled
+          || peakLoad <= Math.max(loadLimit, next.predictLoad(source))) {
+        next.assignTask(task, target);
+        extraLoads.put(node, extraLoad + warmUpLoad);
+        releasedMoves.add(new Move(task.index(), node, warmUpLoad));
+      }
+    }
+    next.getBins()
+        .forEach(bin -> bin.listTasks().forEach(task -> owners.put(task.id(), getNode(bin))));
+    return owners;
+  }
+
+  /** Returns the tasks that are not on their intended workers, from the busiest sources first. */
+  private static List<TaskProfile> listMovingTasks(Placement present, Placement intended) {
+    ToDoubleFunction<TaskProfile> sourceLoad =
+        task ->
+            Optional.ofNullable(present.findBin(task))
+                .map(present::predictLoad)
+                .orElse(Double.POSITIVE_INFINITY);
+    return intended.getBins().stream()
+        .flatMap(bin -> bin.listTasks().stream().filter(task -> !task.isLocatedOn(bin)))
+        .sorted(Comparator.comparingDouble(sourceLoad).reversed().thenComparing(TaskProfile::id))
+        .toList();
+  }
+
+  private void updateWarmUpLoads(Placement present, double elapsedSeconds) {
+    double decay = StrictMath.exp(-elapsedSeconds / Tuning.MOVE_SECONDS);
+    warmUpLoads.keySet().removeIf(node -> present.findBin(node) == null);
+    warmUpLoads.replaceAll((_, load) -> decay * load);
+    for (Move move : releasedMoves) {
+      if (move.target().equals(present.getTasks().get(move.taskIndex()).location())) {
+        warmUpLoads.merge(move.target(), move.warmUpLoad(), Double::sum);
+      }
+    }
+    releasedMoves.clear();
+  }
+
+  private static NodeId getNode(Bin bin) {
+    return Objects.requireNonNull(bin.getMachine().node());
+  }
+}

@@ -1,0 +1,66 @@
+package dev.ebb.planner.forecast;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import dev.ebb.planner.RateHistory;
+import dev.ebb.planner.estimate.Demand;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.IntToDoubleFunction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ForecasterTest {
+  private static final double LEAD_SECONDS = 30;
+
+  private final Random random = new Random(1);
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.01, 0.1})
+  void takesNoiseForNoRamp(double noise) {
+    assertThat(listForecasts(3_600, noise, _ -> 1_000))
+        .filteredOn(ForecasterTest::isRamp)
+        .isEmpty();
+  }
+
+  @Test
+  void takesAStepOrAStallForNoRamp() {
+    assertThat(listForecasts(90, 0, second -> second < 40 ? 1_000 : 2_000))
+        .filteredOn(ForecasterTest::isRamp)
+        .isEmpty();
+    assertThat(listForecasts(90, 0.01, second -> second == 40 ? 0 : second == 41 ? 2_000 : 1_000))
+        .allSatisfy(
+            forecast -> assertThat(forecast.sizingRate()).isCloseTo(1_000, withinPercentage(3)));
+  }
+
+  @Test
+  void followsARampWithoutLagAndStaysAheadOfIt() {
+    IntToDoubleFunction rate = second -> 1_000 + 10.0 * second;
+
+    List<Forecast> forecasts = listForecasts(90, 0.01, rate);
+
+    for (int second = 30; second < forecasts.size(); second++) {
+      assertThat(forecasts.get(second).currentRate())
+          .isCloseTo(rate.applyAsDouble(second), withinPercentage(3));
+      assertThat(forecasts.get(second).sizingRate()).isGreaterThan(rate.applyAsDouble(second + 30));
+    }
+  }
+
+  private List<Forecast> listForecasts(int seconds, double noise, IntToDoubleFunction rate) {
+    var forecaster = new Forecaster();
+    var forecasts = new ArrayList<Forecast>();
+    for (int second = 0; second < seconds; second++) {
+      double sample = rate.applyAsDouble(second) * (1 + noise * random.nextGaussian());
+      forecaster.addSample(second, new Demand(sample, 0, false), RateHistory.EMPTY);
+      forecasts.add(forecaster.createForecast(LEAD_SECONDS));
+    }
+    return forecasts;
+  }
+
+  private static boolean isRamp(Forecast forecast) {
+    return forecast.sizingRate() > forecast.currentRate();
+  }
+}
