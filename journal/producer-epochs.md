@@ -28,8 +28,13 @@ it gets "outcome unknown". Only a mismatch proves something.
    the same connection, the client has the acknowledgement. The last five of each connection remain unconfirmed.
 4. Beyond 32 unconfirmed batches, the oldest leave only their highest timestamp behind. A record above it is new.
 
-A task keeps 10,000 producers. The evicted ones leave their highest id and timestamp behind. Ids rise with time,
-so a new producer is above that id. A wrong clock costs a producer one failed batch.
+A task keeps 10,000 producers in memory. At first, the others left only their highest id and timestamp behind. Java and
+librdkafka recover from the resulting error with a new epoch. KafkaJS and the Python clients do not, and failed for good
+after 10,100 short-lived producers. The others now go to a table in the task's state, which is read only for an unknown
+producer. It grows by one entry per producer and partition, and is never trimmed. A larger limit would only have moved the
+failure. Timestamps cannot decide either: KafkaJS renews them in a retry, and one wrong clock would lock everyone out.
+
+A restore with another shard count still evicts every producer. Ids rise with time, so a new one is above the evicted ids.
 
 ## Rejected
 

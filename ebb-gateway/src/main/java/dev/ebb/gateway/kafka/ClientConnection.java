@@ -131,8 +131,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  void suspendPacing() {
+  void onLeadershipChanged(boolean isDraining) {
     pacer.suspend();
+    if (isDraining && hasSentOneWayRequest) {
+      shutdownOutput(); // An idle client would otherwise write here while the worker exits.
+    }
   }
 
   long getUnsentBytes() {
@@ -155,6 +158,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     exchanges.forEach(PendingExchange::interrupt);
     scheduleResume();
     var _ = channel.close();
+  }
+
+  private void shutdownOutput() {
+    var _ = ((DuplexChannel) channel).shutdownOutput();
   }
 
   private void closeAfterFailure(Throwable cause) {
@@ -416,7 +423,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void shutdownOutput() {
-      var _ = ((DuplexChannel) channel).shutdownOutput();
+      ClientConnection.this.shutdownOutput();
     }
 
     @Override

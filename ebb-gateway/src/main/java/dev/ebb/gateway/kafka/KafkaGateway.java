@@ -124,7 +124,10 @@ public final class KafkaGateway implements AutoCloseable {
         () -> {
           forEachConnection(ClientConnection::close);
           isIsolated = service::isIsolated;
-          service.addLeadershipListener(() -> forEachConnection(ClientConnection::suspendPacing));
+          service.addLeadershipListener(
+              () ->
+                  forEachConnection(
+                      connection -> connection.onLeadershipChanged(service.isDraining())));
           // A new budget, because the previous worker may never complete its requests.
           var budget = new MemoryBudget(this::closeSlowestReader);
           var parser =
