@@ -99,7 +99,7 @@ final class MachineProbe implements Probe {
   }
 
   private static void printCounter(String name, DoubleSummaryStatistics rate, Plateau plateau) {
-    String number = rate.getSum() < 100 ? " %11.3f" : " %,11.0f";
+    String number = rate.getMax() < 100 ? " %11.3f" : " %,11.0f";
     Report.printLine(
         "  %-38s" + number.repeat(3) + (name.contains("bytes") ? " %9.1f" : ""),
         name,
