@@ -68,6 +68,7 @@ public final class Worker implements AutoCloseable {
   private final Cancellable reporting;
   private final Cancellable isolationCheck;
   private final Ticker ticker;
+  private final NarrowChains narrowChains;
   private @Nullable IllegalStateException crash;
   private boolean isClosed;
 
@@ -83,6 +84,7 @@ public final class Worker implements AutoCloseable {
       @Nullable WarmUpRunner warmUpRunner) {
     this.control = control;
     loop = environment.loop();
+    narrowChains = new NarrowChains(control);
     ticker = new Ticker(loop, control::getTickSchedule, this::tick);
     Network network = environment.network();
     objectStore = new CountingObjectStore(environment.objectStore());
@@ -229,12 +231,22 @@ public final class Worker implements AutoCloseable {
   }
 
   private void tick() {
-
     watchdog.recordTick();
-
     table.tick();
     services.taskServices().startRound();
     handoffs.tick();
+    // Relayed frames arrive only just before the next tick.
+    if (!handoffs.isRelaying() && !narrowChains.getChains().isEmpty()) {
+      long nowNanos = loop.getNanoTime();
+      long delayNanos = control.getTickSchedule().findPhaseNanos(0.5, nowNanos) - nowNanos;
+      loop.schedule(Duration.ofNanos(delayNanos), this::commitNarrowChains);
+    }
+  }
+
+  private void commitNarrowChains() {
+    if (!isClosed) {
+      services.taskServices().startPartialRound(narrowChains.getChains());
+    }
   }
 
   private void flushHandoffs() {

@@ -96,6 +96,10 @@ public record Layout(
       return sourceChain == source && targetChain == target;
     }
 
+    private boolean entersChain(int chain) {
+      return targetChain == chain && sourceChain != chain && !isRemoved;
+    }
+
     public Link markRemoved() {
       return new Link(
           name, sourceChain, targetChain, sendsKey, carriesIngress, records, sampleKeys, true);
@@ -150,7 +154,7 @@ public record Layout(
       var prompt = new IntSummaryStatistics();
       var combined = new IntSummaryStatistics();
       for (Link link : links) {
-        if (link.targetChain == chain && link.sourceChain != chain && !link.isRemoved) {
+        if (link.entersChain(chain)) {
           (isCombined(link) ? combined : prompt).accept(depths[link.sourceChain]);
         }
       }
@@ -178,6 +182,11 @@ public record Layout(
           .forEach(sorted::add);
     }
     return List.copyOf(sorted);
+  }
+
+  /** Returns whether another chain sends to {@code chain} without combining. */
+  public boolean hasPromptInput(int chain) {
+    return links.stream().anyMatch(link -> link.entersChain(chain) && !isCombined(link));
   }
 
   public List<Integer> listShardCounts() {

@@ -79,6 +79,10 @@ public final class Handoffs implements AutoCloseable {
     readyChannels.add(channel);
   }
 
+  public boolean isRelaying() {
+    return policy.shouldRelay();
+  }
+
   public void tick() {
 
     links.closeFailedLinks();

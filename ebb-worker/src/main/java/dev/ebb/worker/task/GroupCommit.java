@@ -88,8 +88,21 @@ public final class GroupCommit implements AutoCloseable {
       commit(); // A saturated worker never runs out of work.
     }
     sealBlocks();
-    isRoundOpen = true;
-    storeDeadlineNanos = loop.getNanoTime() + flushInterval.get().toNanos() / 3;
+    openRound(flushInterval.get());
+  }
+
+  /** Starts a round of only the tasks of {@code chains}, unless the last one is still open. */
+  public void startPartialRound(Set<Integer> chains) {
+    if (isRoundOpen) {
+      return;
+    }
+    for (Task task : List.copyOf(tasksToSeal)) {
+      if (chains.contains(task.getId().chain())) {
+        tasksToLog.add(task);
+        task.sealBlock();
+      }
+    }
+    openRound(flushInterval.get().dividedBy(2));
   }
 
   /**
@@ -154,6 +167,11 @@ public final class GroupCommit implements AutoCloseable {
   /** Includes {@code task} in the next commit, as it has checksums to log. */
   void onProcessed(Task task) {
     tasksToLog.add(task);
+  }
+
+  private void openRound(Duration interval) {
+    isRoundOpen = true;
+    storeDeadlineNanos = loop.getNanoTime() + interval.toNanos() / 3;
   }
 
   private void sealBlocks() {

@@ -5,6 +5,7 @@ import dev.ebb.worker.deploy.PipelineVersions;
 import dev.ebb.worker.output.Channel;
 import dev.ebb.worker.topic.BatchDecoder;
 import dev.ebb.worker.trace.Tracer;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -25,6 +26,16 @@ public record TaskServices(
   /** Seals the admitted inputs, which are committed as soon as they have been processed. */
   public void startRound() {
     groupCommit.startRound();
+    finishRoundIfProcessed();
+  }
+
+  /** Like {@link #startRound}, for the tasks of {@code chains}. */
+  public void startPartialRound(Set<Integer> chains) {
+    groupCommit.startPartialRound(chains);
+    finishRoundIfProcessed();
+  }
+
+  private void finishRoundIfProcessed() {
     if (!scheduler.hasSealedBlocks()) {
       groupCommit.finishRound();
     }
