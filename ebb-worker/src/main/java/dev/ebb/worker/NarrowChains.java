@@ -1,15 +1,14 @@
 package dev.ebb.worker;
 
 import dev.ebb.cluster.Incarnation;
-import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.control.Route;
-import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.cluster.metadata.Deployment;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +27,11 @@ final class NarrowChains implements ControlPlane.Listener {
 
   Set<Integer> getChains() {
     if (chains == null) {
-      chains = findChains();
+      Deployment deployment = control.getDeployment();
+      List<Route> routes =
+          deployment.listTasks().stream().map(control::getRoute).filter(Objects::nonNull).toList();
+      chains = findNarrowChains(routes, control.getSelf().getIncarnation());
+      chains.removeIf(chain -> !deployment.layout().hasPromptInput(chain));
     }
     return chains;
   }
@@ -38,25 +41,16 @@ final class NarrowChains implements ControlPlane.Listener {
     chains = null;
   }
 
-  private Set<Integer> findChains() {
+  static Set<Integer> findNarrowChains(List<Route> routes, Incarnation self) {
     var owners = new HashSet<Incarnation>();
     var ownersByChain = new HashMap<Integer, Set<Incarnation>>();
-    for (TaskId task : control.getDeployment().listTasks()) {
-      Route route = control.getRoute(task);
-      if (route != null) {
-        owners.add(route.owner());
-        ownersByChain.computeIfAbsent(task.chain(), _ -> new HashSet<>()).add(route.owner());
-      }
+    for (Route route : routes) {
+      owners.add(route.owner());
+      ownersByChain.computeIfAbsent(route.task().chain(), _ -> new HashSet<>()).add(route.owner());
     }
     ownersByChain
         .values()
-        .removeIf(
-            hosts ->
-                !hosts.contains(control.getSelf().getIncarnation())
-                    || 2 * hosts.size() > owners.size());
-    Layout layout = control.getDeployment().layout();
-    return ownersByChain.keySet().stream()
-        .filter(layout::hasPromptInput)
-        .collect(Collectors.toSet());
+        .removeIf(hosts -> !hosts.contains(self) || 2 * hosts.size() > owners.size());
+    return new HashSet<>(ownersByChain.keySet());
   }
 }
