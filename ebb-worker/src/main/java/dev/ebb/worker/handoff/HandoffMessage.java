@@ -13,7 +13,7 @@ sealed interface HandoffMessage {
   Protocol<HandoffMessage> PROTOCOL =
       new Protocol<>("handoff", 6, Codecs.ofSealed(HandoffMessage.class));
 
-  /** The id of a link whose receipts must all return on its own connection. */
+  /** The id of a link whose receipts no frame may carry. */
   long NO_LINK_ID = 0;
 
   /**
@@ -41,7 +41,9 @@ sealed interface HandoffMessage {
   /**
    * Says that the log holds every slice of the first {@code frameCount} frames, unless refused.
    *
-   * @param refusalCount the link's refusals so far, which a receipt within a frame can overtake
+   * @param refusalCount the link's refusals so far, which a receipt on another path can overtake
+   * @param isPrompt whether the sender waits for this receipt
    */
-  record Receipt(long linkId, long frameCount, long refusalCount) implements HandoffMessage {}
+  record Receipt(long linkId, long frameCount, long refusalCount, boolean isPrompt)
+      implements HandoffMessage {}
 }

@@ -87,6 +87,7 @@ final class HandoffReceiver implements Receiver<HandoffMessage> {
     private long acknowledgedFrameCount;
     private long refusalCount;
     private long receiptDeadlineNanos;
+    private boolean isPrompt;
 
     Session(Connection<HandoffMessage> connection, HandoffMessage.Frame firstFrame) {
       this.connection = connection;
@@ -115,14 +116,15 @@ final class HandoffReceiver implements Receiver<HandoffMessage> {
 
     boolean trySendReceipt(
         BiPredicate<NodeId, HandoffMessage.Receipt> frameCarrier, long nowNanos) {
-      var receipt = new HandoffMessage.Receipt(linkId, durableFrameCount, refusalCount);
+      var receipt = new HandoffMessage.Receipt(linkId, durableFrameCount, refusalCount, isPrompt);
       if (linkId == HandoffMessage.NO_LINK_ID || !frameCarrier.test(sender, receipt)) {
-        if (nowNanos - receiptDeadlineNanos < 0) {
+        if (!isPrompt && nowNanos - receiptDeadlineNanos < 0) {
           return false;
         }
         connection.send(receipt);
       }
       acknowledgedFrameCount = durableFrameCount;
+      isPrompt = false;
       return true;
     }
 
@@ -167,9 +169,7 @@ final class HandoffReceiver implements Receiver<HandoffMessage> {
         sessionsWithReceipts.add(this);
         receiptDeadlineNanos = services.loop().getNanoTime() + MAX_RECEIPT_DELAY_NANOS;
       }
-      if (needsPromptReceipt) {
-        receiptDeadlineNanos = services.loop().getNanoTime();
-      }
+      isPrompt |= needsPromptReceipt;
       durableFrameCount = newDurableFrameCount;
     }
   }

@@ -60,7 +60,15 @@ public final class Handoffs implements AutoCloseable {
     receiver = new HandoffReceiver(services, self, tasks, this::onReceipt);
     listener = network.listen(HandoffMessage.PROTOCOL, loop, receiver);
     Codec<HandoffMessage> codec = HandoffMessage.PROTOCOL.codec();
-    tunnels = new Tunnels<>(loop, network, control, codec, this::getRelayMap, receiver);
+    tunnels =
+        new Tunnels<>(
+            loop,
+            network,
+            control,
+            codec,
+            message -> message instanceof HandoffMessage.Receipt receipt && receipt.isPrompt(),
+            this::getRelayMap,
+            receiver);
     var context =
         new PeerLink.Context(
             loop,

@@ -76,7 +76,7 @@ final class PeerLink implements Receiver<HandoffMessage>, Channel.Transmitter {
     this.id = id;
     loop = context.loop;
     isRemote = !peer.equals(context.self);
-    latestReceipt = new HandoffMessage.Receipt(id, 0, 0);
+    latestReceipt = new HandoffMessage.Receipt(id, 0, 0, /* isPrompt= */ false);
 
     lastSendNanos = loop.getNanoTime();
     connection = connector.apply(this);

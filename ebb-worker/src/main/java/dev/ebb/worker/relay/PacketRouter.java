@@ -130,7 +130,7 @@ final class PacketRouter implements Receiver<RelayMessage>, AutoCloseable {
     TickSchedule ticks = control.getTickSchedule();
     long nowNanos = loop.getNanoTime();
     long turnNanos = ticks.findPhaseNanos(relayMap.get().getPhase(self, neighbor), nowNanos);
-    boolean isLate = !packet.isReply() && turnNanos - ticks.findPhaseNanos(0, nowNanos) > 0;
+    boolean isLate = !packet.isOnReversePath() && turnNanos - ticks.findPhaseNanos(0, nowNanos) > 0;
     return isLate
         ? ticks.divideInterval(CATCH_UP_SLOT_COUNT).findPhaseNanos(0, nowNanos)
         : turnNanos;

@@ -18,9 +18,17 @@ sealed interface RelayMessage {
    * One message of a tunnel.
    *
    * @param path the nodes from this packet's sender to its recipient, both included
-   * @param number counts the tunnel's packets in this direction from 0
+   * @param number counts the tunnel's packets in this direction from 0, or is {@link #UNORDERED}
    * @param content the encoded message, or null to close the tunnel
    */
   record Packet(
-      long tunnelId, boolean isReply, List<NodeId> path, long number, @Nullable Bytes content) {}
+      long tunnelId, boolean isReply, List<NodeId> path, long number, @Nullable Bytes content) {
+    /** The number of a reply's copy, which takes its sender's own path and may be lost. */
+    static final long UNORDERED = -1;
+
+    /** Returns whether the path is reversed, and so takes a whole tick per hop. */
+    boolean isOnReversePath() {
+      return isReply && number != UNORDERED;
+    }
+  }
 }

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * One worker's connections through relays. Both ends number their packets, and close the tunnel at
  * the first gap. So a tunnel delivers a prefix of what was sent, like any {@link Connection}, and a
  * relay can lose packets but not cause a wrong acknowledgement.
+ *
+ * <p>Replies take the reverse path, against the order of the relays' turns. So an urgent one is
+ * also sent along the replier's own path, and may arrive twice and out of order.
  */
 public final class Tunnels<M> implements AutoCloseable {
   /** Removes the accepted tunnels whose closing packet was lost. */
@@ -34,6 +37,8 @@ public final class Tunnels<M> implements AutoCloseable {
   private final EventLoop loop;
   private final Codec<M> codec;
 
+  private final Predicate<M> isUrgentReply;
+  private final Supplier<RelayMap> relayMap;
   private final PacketRouter router;
   private final Map<Long, Tunnel> opened = new LinkedHashMap<>();
   private final Map<Long, Tunnel> accepted = new LinkedHashMap<>();
@@ -46,10 +51,13 @@ public final class Tunnels<M> implements AutoCloseable {
       Network network,
       ControlPlane control,
       Codec<M> codec,
+      Predicate<M> isUrgentReply,
       Supplier<RelayMap> relayMap,
       Receiver<M> acceptor) {
     this.loop = loop;
     this.codec = codec;
+    this.isUrgentReply = isUrgentReply;
+    this.relayMap = relayMap;
 
     this.acceptor = acceptor;
     router =
@@ -132,8 +140,16 @@ public final class Tunnels<M> implements AutoCloseable {
 
     @Override
     public void send(M message) {
-      if (isOpen) {
-        sendPacket(Bytes.wrap(codec.toByteArray(message)));
+      if (!isOpen) {
+        return;
+      }
+      Bytes content = Bytes.wrap(codec.toByteArray(message));
+      sendPacket(content);
+      if (isAccepted && isUrgentReply.test(message)) {
+        List<NodeId> ownPath =
+            relayMap.get().findPath(path.getFirst(), path.getLast(), /* isAlternate= */ false);
+        router.routePacket(
+            new RelayMessage.Packet(id, true, ownPath, RelayMessage.Packet.UNORDERED, content));
       }
     }
 
@@ -156,7 +172,9 @@ public final class Tunnels<M> implements AutoCloseable {
     }
 
     void receiveMessage(long number, Bytes content) {
-      M message = number == receivedCount++ ? decodeMessage(content) : null;
+      boolean isExpected =
+          (!isAccepted && number == RelayMessage.Packet.UNORDERED) || number == receivedCount++;
+      M message = isExpected ? decodeMessage(content) : null;
       if (message == null) {
         abort();
       } else {
