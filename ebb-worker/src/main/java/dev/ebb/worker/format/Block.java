@@ -12,6 +12,10 @@ public record Block(long number, long timeMs, List<Input> inputs) {
     return inputs.stream().mapToLong(Input::recordCount).sum();
   }
 
+  public boolean hasSlice() {
+    return inputs.stream().anyMatch(Input.Slice.class::isInstance);
+  }
+
   public boolean isParsed() {
     for (Input input : inputs) {
       if (input instanceof Input.Parsed) {

@@ -110,7 +110,7 @@ final class HandoffReceiver implements Receiver<HandoffMessage> {
       offerSlices(frame, slices, offsetMs);
       long newFrameCount = ++frameCount;
       boolean needsPromptReceipt = frame.needsPromptReceipt();
-      services.groupCommit().whenDurable(() -> onDurable(newFrameCount, needsPromptReceipt));
+      services.groupCommit().whenSlicesDurable(() -> onDurable(newFrameCount, needsPromptReceipt));
       return true;
     }
 

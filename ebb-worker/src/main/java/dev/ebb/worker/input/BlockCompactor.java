@@ -75,6 +75,6 @@ public final class BlockCompactor {
 
   /** A slice's records join the batches after the parsing stages, so those have not seen them. */
   private static boolean hasNoSlice(Block block) {
-    return block.inputs().stream().noneMatch(Input.Slice.class::isInstance);
+    return !block.hasSlice();
   }
 }

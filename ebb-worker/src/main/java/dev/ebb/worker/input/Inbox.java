@@ -21,7 +21,7 @@ public final class Inbox {
   private final BatchSizer batchSizer = new BatchSizer();
   private final TaskClock clock = new TaskClock();
   private final ArrayDeque<Block> unprocessedBlocks = new ArrayDeque<>();
-  private List<Block> unloggedBlocks = new ArrayList<>();
+  private final List<Block> unloggedBlocks = new ArrayList<>();
   private @Nullable Block openBlock;
   private int openBytes;
   private int readyInputCount;
@@ -93,11 +93,34 @@ public final class Inbox {
     }
   }
 
-  /** Returns the sealed blocks that the caller must now append to the log. */
-  public List<Block> takeUnlogged() {
-    List<Block> taken = unloggedBlocks;
-    unloggedBlocks = new ArrayList<>();
+  /**
+   * Returns the sealed blocks that the caller must now append to the log. It keeps up to {@code
+   * maxDeferredBytes} of unprocessed blocks without slices. Their producers wait for the processing
+   * anyway, after which {@link BlockCompactor} may have made them far smaller.
+   */
+  public List<Block> takeUnlogged(long maxDeferredBytes) {
+    int count = unloggedBlocks.size();
+    for (long deferredBytes = 0; count > 0; count--) {
+      Block block = unloggedBlocks.get(count - 1);
+      if (isProcessed(block) || block.hasSlice()) {
+        break;
+      }
+      deferredBytes += block.getSizeBytes();
+      if (deferredBytes >= maxDeferredBytes) {
+        break;
+      }
+    }
+    List<Block> taken = List.copyOf(unloggedBlocks.subList(0, count));
+    unloggedBlocks.subList(0, count).clear();
     return taken;
+  }
+
+  public boolean hasUnloggedBlocks() {
+    return !unloggedBlocks.isEmpty();
+  }
+
+  public long getUnloggedBytes() {
+    return unloggedBlocks.stream().mapToLong(block -> block.getSizeBytes()).sum();
   }
 
   boolean isUnlogged(Block block) {
@@ -170,6 +193,10 @@ public final class Inbox {
         .limit(unprocessedBlocks.size() - countOpenBlocks())
         .mapToLong(Block::countRecords)
         .sum();
+  }
+
+  private boolean isProcessed(Block block) {
+    return unprocessedBlocks.isEmpty() || block.number() < unprocessedBlocks.getFirst().number();
   }
 
   private int countOpenBlocks() {

@@ -30,6 +30,9 @@ public final class GroupCommit implements AutoCloseable {
   /** Admission stops at this backlog, so an entry stays well within a network message. */
   private static final long MAX_UNCOMMITTED_BYTES = 16 << 20;
 
+  /** Deferred blocks do not count as backlog, or a blocked task would stop all admission. */
+  private static final long MAX_DEFERRED_BYTES = 8 << 20;
+
   /** Retries queue behind a log that has stopped, and no limit in bytes counts them. */
   private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -48,6 +51,8 @@ public final class GroupCommit implements AutoCloseable {
   private long nextRoundBytes;
   private long roundBytes;
   private boolean isRoundOpen;
+  private boolean mustLogAllInNextRound;
+  private boolean mustLogAll;
   private long storeDeadlineNanos;
   private Cancellable storeTimer = () -> {};
 
@@ -79,6 +84,12 @@ public final class GroupCommit implements AutoCloseable {
 
   /** Runs {@code callback} after the next round, once all inputs admitted so far are durable. */
   public void whenDurable(Runnable callback) {
+    mustLogAllInNextRound = true;
+    whenSlicesDurable(callback);
+  }
+
+  /** Like {@link #whenDurable}, but producers' batches may still wait to be processed first. */
+  public void whenSlicesDurable(Runnable callback) {
     nextRoundCallbacks.add(callback);
   }
 
@@ -106,8 +117,8 @@ public final class GroupCommit implements AutoCloseable {
   }
 
   /**
-   * Logs the round's blocks, processed or not, unless that has happened already. A block that waits
-   * for state gets a third of the interval, since its outputs would otherwise lose a whole one.
+   * Logs the round's blocks, unless that has happened already. A block that waits for state gets a
+   * third of the interval, since its outputs would otherwise lose a whole one.
    */
   public void finishRound() {
     if (!isRoundOpen) {
@@ -124,6 +135,7 @@ public final class GroupCommit implements AutoCloseable {
 
   /** Commits at once, and passes the log's end to {@code callback} when all of it is durable. */
   public void commitNow(LongConsumer callback) {
+    mustLogAll = true;
     sealBlocks();
     commit();
     long endIndex = getNextIndex();
@@ -180,6 +192,8 @@ public final class GroupCommit implements AutoCloseable {
     tasksToLog.addAll(tasks);
     roundCallbacks.addAll(nextRoundCallbacks);
     nextRoundCallbacks.clear();
+    mustLogAll |= mustLogAllInNextRound;
+    mustLogAllInNextRound = false;
     roundBytes += nextRoundBytes;
     nextRoundBytes = 0;
     tasks.forEach(Task::sealBlock);
@@ -188,8 +202,10 @@ public final class GroupCommit implements AutoCloseable {
   private void commit() {
 
     var callbacks = new ArrayList<Runnable>();
+    long deferrableBytes = mustLogAll ? 0 : MAX_DEFERRED_BYTES;
     for (Task task : tasksToLog) {
-      LogRecord record = task.takeLogRecord();
+      LogRecord record = task.takeLogRecord(deferrableBytes);
+      deferrableBytes -= task.getUnloggedBytes();
       if (!record.isEmpty()) {
         logParts.addRecord(task.getId(), record);
       }
@@ -200,7 +216,8 @@ public final class GroupCommit implements AutoCloseable {
     }
     callbacks.addAll(roundCallbacks);
     roundCallbacks = new ArrayList<>();
-    tasksToLog.clear();
+    tasksToLog.removeIf(task -> !task.hasUnloggedBlocks());
+    mustLogAll = false;
     roundBytes = 0;
     isRoundOpen = false;
     storeTimer.cancel();

@@ -335,9 +335,19 @@ public final class Task {
     return execution.isWaitingForStore();
   }
 
-  LogRecord takeLogRecord() {
+  boolean hasUnloggedBlocks() {
+    return inbox.hasUnloggedBlocks();
+  }
+
+  long getUnloggedBytes() {
+    return inbox.getUnloggedBytes();
+  }
+
+  /** See {@link Inbox#takeUnlogged}. A task that does not run defers nothing. */
+  LogRecord takeLogRecord(long maxDeferredBytes) {
     tracer.onBlocksLogged();
-    var record = new LogRecord(inbox.takeUnlogged(), unloggedChecksums);
+    var record =
+        new LogRecord(inbox.takeUnlogged(isRunning() ? maxDeferredBytes : 0), unloggedChecksums);
     unloggedChecksums = new ArrayList<>();
     return record;
   }
