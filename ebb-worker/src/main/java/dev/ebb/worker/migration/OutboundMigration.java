@@ -236,9 +236,7 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
 
   private void converge() {
     if (getCopy().hasConverged()) {
-      pauseTimer.cancel();
-      getCopy().endThrottling();
-      task.runBetweenBlocks(this::freezeTask);
+      scheduleFreeze();
       return;
     }
     boolean wasThrottling = getCopy().isThrottling();
@@ -247,6 +245,26 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
         && getCopy().isThrottling()
         && (hasProgressed || !wasThrottling)) {
       restartPauseTimer();
+    }
+  }
+
+  private void scheduleFreeze() {
+    pauseTimer.cancel();
+    if (getCopy().isThrottling()) {
+      getCopy().endThrottling();
+      freezeBetweenBlocks();
+    } else {
+      // After a round, the task's inputs are logged, and both workers are idle until the next tick.
+      worker
+          .taskServices()
+          .groupCommit()
+          .whenDurable(() -> worker.loop().execute(this::freezeBetweenBlocks));
+    }
+  }
+
+  private void freezeBetweenBlocks() {
+    if (isIn(State.CONVERGING)) {
+      task.runBetweenBlocks(this::freezeTask);
     }
   }
 
