@@ -38,6 +38,12 @@ final class Watchdog implements AutoCloseable {
   /** For a loop that is blocked outside the tasks, and so has long been fenced. */
   private static final Duration LOOP_TIMEOUT = Duration.ofMinutes(1);
 
+  /** On a fuller heap, collections silence the node, and any thread may get the error. */
+  private static final double MAX_HEAP_USAGE = 0.8;
+
+  /** A call is to blame for a full heap if this much was filled while it blocked the loop. */
+  private static final double MAX_HEAP_GROWTH = 0.5;
+
   private record Progress(
       long tickCount, @Nullable Turn turn, CallGuard.@Nullable Position position) {}
 
@@ -50,6 +56,7 @@ final class Watchdog implements AutoCloseable {
   private final Cancellable checks;
   private volatile @Nullable Candidate candidate;
   private @Nullable Progress progress;
+  private double initialHeapUsage;
   private Duration blockedTime = Duration.ZERO;
   private @Nullable WatchdogSession session;
 
@@ -90,6 +97,7 @@ final class Watchdog implements AutoCloseable {
     progress = current;
     Candidate next = candidate;
     if (hasTicked) {
+      initialHeapUsage = loop.getHeapUsage();
       releaseSession();
     } else if (turn != null) {
       checkTurn(turn);
@@ -105,7 +113,11 @@ final class Watchdog implements AutoCloseable {
     CallGuard guard = turn.guard();
     Duration timeout =
         recordTimeout.multipliedBy(guard.isRepeatingBlock() ? REPLAY_TIMEOUT_FACTOR : 1);
-    if (blockedTime.compareTo(timeout) < 0) {
+    boolean hasFilledHeap =
+        blockedTime.isPositive()
+            && !guard.isRepeatingBlock()
+            && loop.getHeapUsage() > Math.max(MAX_HEAP_USAGE, initialHeapUsage + MAX_HEAP_GROWTH);
+    if (blockedTime.compareTo(timeout) < 0 && !hasFilledHeap) {
       openSession()
           .reportBlockingCall(
               "%s has been in %s for %d s"
@@ -116,7 +128,7 @@ final class Watchdog implements AutoCloseable {
         new CallFailure(
             turn.task(),
             guard.findCall(),
-            describeTimeout(timeout),
+            hasFilledHeap ? "was about to cause an OutOfMemoryError" : describeTimeout(timeout),
             turn.stackSampler().get(),
             Command.RecordFailedCall.Action.STOP,
             guard.listRecordsToSkip());

@@ -37,6 +37,8 @@ class FailingRecordIT {
         static final ValueState.Descriptor<Long> COUNT =
             new ValueState.Descriptor<>("count", Codecs.LONG, 0L);
 
+        static Object[] sink;
+
         public String getName() { return "failing"; }
 
         public void define(Pipeline pipeline, Parameters parameters) {
@@ -57,6 +59,7 @@ class FailingRecordIT {
             case "endless" -> { while (true) count.get(); }
             case "emit" -> { while (true) context.emit("line " + endNanos++); }
             case "allocate" -> { for (var list = new ArrayList<>(); ; ) list.add(new int[4 << 20]); }
+            case "link" -> { for (Object[] list = null; ; ) list = sink = new Object[] {list}; }
             case "regex" -> "ab".repeat(500_000).matches("(a|b)*");
             case "recurse" -> recurse(count);
           }
@@ -107,7 +110,8 @@ class FailingRecordIT {
   @CsvSource({
     "endless, exceeded the record timeout of 10 s",
     "emit, emitted more than 128 MiB",
-    "allocate, threw java.lang.OutOfMemoryError"
+    "allocate, OutOfMemoryError",
+    "link, OutOfMemoryError"
   })
   void stopsOneTaskUntilItsRecordIsSkipped(String command, String reason) throws Exception {
     sendFailingCommand(command);
@@ -129,7 +133,7 @@ class FailingRecordIT {
             .filter(line -> line.contains("ebb skip"))
             .findFirst()
             .orElseThrow();
-    assertThat(wait).contains("stage 'execute' with key 'main' " + reason, "Failing.execute(");
+    assertThat(wait).contains("stage 'execute' with key 'main'", reason, "Failing.execute(");
     ebb.runEbb("skip", wait.split(" ", 2)[0], ebb.getUrlOption());
     sendCompletingCommand("next");
     verifyOutputs();

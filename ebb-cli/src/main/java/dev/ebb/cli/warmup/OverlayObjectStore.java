@@ -1,22 +1,31 @@
 package dev.ebb.cli.warmup;
 
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.io.ReadableFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
 /** Reads the objects of {@code base}, and confines all changes and listings to {@code scratch}. */
 final class OverlayObjectStore implements ObjectStore {
   private final ObjectStore base;
   private final ObjectStore scratch;
+  private final Consumer<NoSuchFileException> onMissing;
   private final Set<String> writtenNames = ConcurrentHashMap.newKeySet();
 
-  OverlayObjectStore(ObjectStore base, ObjectStore scratch) throws IOException {
+  /** {@code onMissing} learns of each read of an object that its owner has deleted meanwhile. */
+  OverlayObjectStore(ObjectStore base, ObjectStore scratch, Consumer<NoSuchFileException> onMissing)
+      throws IOException {
     this.base = base;
+    this.onMissing = onMissing;
     this.scratch = scratch;
     scratch.initialize();
   }
@@ -40,7 +49,19 @@ final class OverlayObjectStore implements ObjectStore {
 
   @Override
   public void read(String name, ByteBuffer target, long position) throws IOException {
-    selectStore(name).read(name, target, position);
+    try {
+      selectStore(name).read(name, target, position);
+    } catch (NoSuchFileException e) {
+      onMissing.accept(e);
+      throw e;
+    }
+  }
+
+  @Override
+  public CompletableFuture<byte[]> startRead(EventLoop loop, ObjectRange range) {
+    return selectStore(range.name())
+        .startRead(loop, range)
+        .exceptionallyCompose(_ -> ObjectStore.super.startRead(loop, range));
   }
 
   @Override

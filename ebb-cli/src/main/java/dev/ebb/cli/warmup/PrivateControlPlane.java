@@ -39,7 +39,8 @@ import org.jspecify.annotations.Nullable;
 record PrivateControlPlane(
     EventLoop loop, ClusterState state, NodeId node, List<Listener> listeners)
     implements ControlPlane {
-  private static final Duration FLUSH_INTERVAL = Duration.ofMillis(25);
+  /** Short, so that the code for ticks and messages gets many calls too. */
+  private static final Duration FLUSH_INTERVAL = Duration.ofMillis(8);
 
   @Override
   public Member getSelf() {

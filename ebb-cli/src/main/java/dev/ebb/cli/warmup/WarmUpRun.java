@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,6 +36,7 @@ import org.slf4j.LoggerFactory;
 public final class WarmUpRun implements Cancellable {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUpRun.class);
   private static final String LOOP_NAME = "private";
+  private static final String COMPILED = "the code is compiled";
   private static final int MAX_SHARD_COUNT = 4;
 
   /** Twice the calls after which {@code bin/jvm.options} has a method optimized. */
@@ -59,13 +61,16 @@ public final class WarmUpRun implements Cancellable {
     this.credentials = credentials;
   }
 
-  /** A run replaces {@code directory}, deletes it at its end, and only reads {@code store}. */
+  /** Empties {@code directory}, under which runs keep their files. They only read {@code store}. */
   public static WarmUpRunner createRunner(
-      Path directory, ObjectStore store, NodeCredentials credentials) {
+      Path directory, ObjectStore store, NodeCredentials credentials) throws IOException {
+    deleteIfExists(directory);
+    var runCount = new AtomicInteger();
     return (deployment, topologies, sample, onEnd) -> {
       ThreadLogFilter.discardOutput(LOOP_NAME);
-      var run = new WarmUpRun(directory, store, credentials);
-      var _ = run.stopped.thenRun(onEnd);
+      var run =
+          new WarmUpRun(directory.resolve("run-" + runCount.incrementAndGet()), store, credentials);
+      var _ = run.stopped.thenRun(() -> onEnd.accept(COMPILED.equals(run.endReason.get())));
       Thread.ofPlatform()
           .name("warm-up")
           .daemon()
@@ -84,9 +89,8 @@ public final class WarmUpRun implements Cancellable {
   private void runToEnd(Deployment deployment, List<Topology> topologies, InputSample sample) {
     long startNanos = System.nanoTime();
     try {
-      deleteDirectory();
       sendUntilCompiled(startLoad(deployment, topologies, sample));
-      stopCluster("the code is compiled");
+      stopCluster(COMPILED);
     } catch (IOException | ExecutionException | RuntimeException failure) {
       handleFailure(failure);
     }
@@ -98,7 +102,7 @@ public final class WarmUpRun implements Cancellable {
         Duration.ofNanos(System.nanoTime() - startNanos).toMillis(),
         endReason);
     try {
-      deleteDirectory();
+      deleteIfExists(directory);
     } catch (IOException failure) {
       LOG.warn("Cannot delete {}: {}", directory, failure.toString());
     }
@@ -115,7 +119,8 @@ public final class WarmUpRun implements Cancellable {
     Layout layout = real.layout().withShardCount(shardCount);
     Deployment deployment = real.withLayout(layout);
     var store =
-        new OverlayObjectStore(realStore, new DirectoryObjectStore(directory.resolve("store")));
+        new OverlayObjectStore(
+            realStore, new DirectoryObjectStore(directory.resolve("store")), this::handleFailure);
     InitialCheckpoints.writeManifests(
         store, deployment.listTasks(), task, sample.ownership().checkpoint());
     var pipeline =
@@ -142,7 +147,7 @@ public final class WarmUpRun implements Cancellable {
     }
   }
 
-  private void deleteDirectory() throws IOException {
+  private static void deleteIfExists(Path directory) throws IOException {
     if (Files.exists(directory)) {
       FileOperations.deleteRecursively(directory);
     }

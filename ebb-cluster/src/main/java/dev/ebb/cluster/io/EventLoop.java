@@ -55,6 +55,11 @@ public interface EventLoop extends Executor {
     actions.forEach(Runnable::run);
   }
 
+  /** Returns the fraction of the largest possible heap that is in use, garbage included. */
+  default double getHeapUsage() {
+    return 0;
+  }
+
   /** Runs {@code action} on a stack that is many times the usual size, and waits for it. */
   default void runOnLargeStack(Runnable action) {
     action.run();

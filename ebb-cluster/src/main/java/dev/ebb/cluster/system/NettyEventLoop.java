@@ -158,6 +158,12 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   @Override
+  public double getHeapUsage() {
+    Runtime runtime = Runtime.getRuntime();
+    return (double) (runtime.totalMemory() - runtime.freeMemory()) / runtime.maxMemory();
+  }
+
+  @Override
   public void runOnLargeStack(Runnable action) {
     try {
       CompletableFuture.runAsync(

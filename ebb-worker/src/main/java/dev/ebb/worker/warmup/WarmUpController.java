@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class WarmUpController implements ControlPlane.Listener, AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
+  /** The sampled task can delete its checkpoint while an attempt reads it. */
+  private static final int MAX_ATTEMPT_COUNT = 3;
+
   private enum State {
     COLD,
     RUNNING,
@@ -37,6 +40,7 @@ public final class WarmUpController implements ControlPlane.Listener, AutoClosea
   private final Cancellable server;
   private final List<Runnable> waiters = new ArrayList<>();
   private State state;
+  private int attemptCount;
   private Cancellable currentStep = () -> {};
 
   /** {@code runner} is null if the JVM is not new. */
@@ -79,22 +83,7 @@ public final class WarmUpController implements ControlPlane.Listener, AutoClosea
     }
     state = State.RUNNING;
     worker.loop().schedule(TIMEOUT, this::endWarmUp);
-    List<Deployment.ChainDescriptor> chains = control.getDeployment().chains();
-    List<Route> sources =
-        listRoutes().stream().filter(route -> chains.get(route.task().chain()).isSource()).toList();
-    Route route =
-        sources.isEmpty() ? null : sources.get(worker.loop().getRandom().nextInt(sources.size()));
-    Member owner = route == null ? null : control.findLiveMember(route.owner());
-    if (route == null || owner == null) {
-      endWarmUp();
-      return;
-    }
-    currentStep =
-        new SampleCollector(
-            worker,
-            route.task(),
-            owner.descriptor().address(),
-            batches -> describeSample(route.task(), batches));
+    collectSample();
   }
 
   @Override
@@ -126,6 +115,26 @@ public final class WarmUpController implements ControlPlane.Listener, AutoClosea
         .toList();
   }
 
+  private void collectSample() {
+    attemptCount++;
+    List<Deployment.ChainDescriptor> chains = control.getDeployment().chains();
+    List<Route> sources =
+        listRoutes().stream().filter(route -> chains.get(route.task().chain()).isSource()).toList();
+    Route route =
+        sources.isEmpty() ? null : sources.get(worker.loop().getRandom().nextInt(sources.size()));
+    Member owner = route == null ? null : control.findLiveMember(route.owner());
+    if (route == null || owner == null) {
+      endWarmUp();
+      return;
+    }
+    currentStep =
+        new SampleCollector(
+            worker,
+            route.task(),
+            owner.descriptor().address(),
+            batches -> describeSample(route.task(), batches));
+  }
+
   private void describeSample(TaskId task, List<Bytes> batches) {
     if (batches.isEmpty()) {
       endWarmUp();
@@ -151,7 +160,15 @@ public final class WarmUpController implements ControlPlane.Listener, AutoClosea
               versions.getDeployment(),
               topologies,
               sample,
-              () -> worker.loop().execute(this::endWarmUp));
+              hasSucceeded -> worker.loop().execute(() -> finishAttempt(hasSucceeded)));
+    } else {
+      endWarmUp();
+    }
+  }
+
+  private void finishAttempt(boolean hasSucceeded) {
+    if (isRunning() && !hasSucceeded && attemptCount < MAX_ATTEMPT_COUNT) {
+      collectSample();
     } else {
       endWarmUp();
     }
