@@ -98,4 +98,5 @@ source would keep its slices until the target's checkpoint: about 6 MB per task 
 - Each relay hop first had one turn per tick, so that a commit of over a quarter interval would have cost a whole one. Late frames now catch up.
 - Receipts return against the order of the turns, at a tick per hop. On 200 machines producers waited for them, so prompt ones now go forward too.
 - A whole relayed path was meant to fit into one interval. On busy workers it does not: frames arrive just before the tick, so their processing
-  delays the commit, and a chain in the middle of a path costs two intervals.
+  delays the commit, and a chain in the middle of a path costs two intervals. So relays now start above 36 workers, instead of 16. With chains on
+  separate workers, the busiest then has about as many links as a grid would give it. That limit is computed, not measured.

@@ -37,7 +37,8 @@ class MessagesPerTickTest {
     var simulation = new Simulation(1);
     simulation.setClockReadTime(Duration.ofNanos(10));
     var config =
-        new ClusterConfig(1, false, workerCount, 2 * workerCount, true, 1 << 20, workerCount, 1, 1);
+        new ClusterConfig(
+            1, false, workerCount, 2 * workerCount, true, 1 << 20, workerCount, 1, 0.5);
     var _ = new Scenario(simulation, config, new ShuffleWorkload(1000));
     simulation.runFor(Duration.ofSeconds(5));
     try (var meter = new TrafficMeter(simulation)) {

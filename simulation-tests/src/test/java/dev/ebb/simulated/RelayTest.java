@@ -74,7 +74,8 @@ class RelayTest {
   private Scenario startScenario(int workerCount, Workload workload) {
     simulation.setClockReadTime(Duration.ofNanos(10));
     var config =
-        new ClusterConfig(1, false, workerCount, 2 * workerCount, true, 1 << 20, workerCount, 1, 1);
+        new ClusterConfig(
+            1, false, workerCount, 2 * workerCount, true, 1 << 20, workerCount, 1, 0.5);
     return new Scenario(simulation, config, workload);
   }
 }

@@ -25,7 +25,7 @@ public record ClusterConfig(
   private static final int DEFAULT_MIN_WORKER_COUNT = 3;
 
   /** Never relayed, always relayed, and switching between three and four workers. */
-  private static final List<Double> RELAY_THRESHOLD_SCALES = List.of(1.0, 0.0, 0.24);
+  private static final List<Double> RELAY_THRESHOLD_SCALES = List.of(1.0, 0.0, 0.107);
 
   /** Describes a cluster in one zone that starts with three workers. */
   public ClusterConfig(
