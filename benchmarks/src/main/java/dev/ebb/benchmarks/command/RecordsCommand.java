@@ -129,9 +129,14 @@ public final class RecordsCommand implements Callable<Integer> {
                 Map.entry(ProducerConfig.COMPRESSION_TYPE_CONFIG, "none"),
                 Map.entry(ProducerConfig.BATCH_SIZE_CONFIG, 0),
                 Map.entry(ProducerConfig.LINGER_MS_CONFIG, 0),
+                Map.entry(ProducerConfig.MAX_IN_FLIGHT_REQUESTS_PER_CONNECTION, 5),
                 Map.entry(ProducerConfig.MAX_REQUEST_SIZE_CONFIG, singleBatchBytes),
                 Map.entry(ProducerConfig.BUFFER_MEMORY_CONFIG, 5 * singleBatchBytes))
-            : Map.of(ProducerConfig.BUFFER_MEMORY_CONFIG, 8 << 20);
+            : Map.of(
+                ProducerConfig.BUFFER_MEMORY_CONFIG,
+                8 << 20,
+                ProducerConfig.MAX_IN_FLIGHT_REQUESTS_PER_CONNECTION,
+                5);
     return new KafkaRecordWriter(
         clients.createProducer(cluster.getBootstrapAddress(), settings),
         client == Client.OTHER_PARTITIONER);

@@ -13,6 +13,15 @@ import java.time.Duration;
  * miss the tick, so it is not paced. journal/producer-pacing.md has the alternatives.
  */
 final class ProducerPacer {
+  /** Sends the batches for all of a worker's partitions in one request. */
+  private static final String JAVA_CLIENT = "apache-kafka-java";
+
+  /** Sends a request for each partition. */
+  private static final String LIBRDKAFKA = "librdkafka";
+
+  /** The requests that an idempotent producer may have in flight. */
+  private static final int MAX_WINDOW_SIZE = 5;
+
   /** A full batch of the default {@code batch.size} is rarely compressed to less. */
   private static final int MIN_FULL_BATCH_BYTES = 4 << 10;
 
@@ -30,6 +39,7 @@ final class ProducerPacer {
   private final EventLoop loop;
   private final InputSchedule schedule;
   private final Runnable onReleased;
+  private final RecentPartitions partitions = new RecentPartitions();
 
   // Requests are counted from the start of the connection, and pass these steps in order.
   private long receivedCount;
@@ -38,7 +48,7 @@ final class ProducerPacer {
   private long answeredCount;
 
   private long windowSize;
-  private boolean combinesPartitions;
+  private String softwareName = "";
   private int largestBatchBytes;
   private boolean wasFull;
   private boolean isProgressCheckScheduled;
@@ -55,9 +65,8 @@ final class ProducerPacer {
     resumeNanos = loop.getNanoTime();
   }
 
-  /** The Java client sends all of a worker's partitions in one request, and librdkafka does not. */
   void setSoftwareName(String name) {
-    combinesPartitions = name.equals("apache-kafka-java");
+    softwareName = name;
   }
 
   /** Counts a request of any API. */
@@ -77,6 +86,9 @@ final class ProducerPacer {
     isAwaitingRequest = false;
     long requestCount = ++receivedCount;
     windowSize = Math.max(windowSize, receivedCount - answeredCount);
+    if (isPaceable && softwareName.equals(LIBRDKAFKA)) {
+      isPaceable = !requestTicksIfNeeded(content);
+    }
     if (isPaceable && score >= PACING_SCORE && loop.getNanoTime() - resumeNanos >= 0) {
       schedule.whenInputIsDue(
           () -> {
@@ -109,6 +121,16 @@ final class ProducerPacer {
     releaseResponses(receivedCount);
   }
 
+  /** Returns whether the client needs more than one window to write each of its partitions once. */
+  private boolean requestTicksIfNeeded(RequestContent content) {
+    int partitionCount = partitions.addPartition(content.partitionHash(), loop.getNanoTime());
+    int tickCount = Math.ceilDiv(partitionCount, MAX_WINDOW_SIZE);
+    if (receivedCount - answeredCount >= MAX_WINDOW_SIZE && content.recordCount() > 1) {
+      schedule.requestTicks(tickCount);
+    }
+    return tickCount > 1;
+  }
+
   private void recordReaction(RequestContent content) {
     long reactionNanos = loop.getNanoTime() - responseNanos;
     boolean isPrompt = receivedCount > answeredCount || reactionNanos <= schedule.getLeadNanos();
@@ -123,7 +145,7 @@ final class ProducerPacer {
    * further interval. Larger windows are not narrowed: each step delays acknowledgements as much.
    */
   private void releaseDueResponses() {
-    if (!combinesPartitions || windowSize != 2 || score < STREAMING_SCORE) {
+    if (!softwareName.equals(JAVA_CLIENT) || windowSize != 2 || score < STREAMING_SCORE) {
       releaseResponses(dueCount);
       return;
     }

@@ -19,6 +19,8 @@ class ProducerPacerTest {
   private final ProducerPacer pacer =
       new ProducerPacer(simulation.addMachine("worker").getLoop(), new ManualSchedule(), () -> {});
 
+  private int requestedTickCount;
+
   @ParameterizedTest
   @CsvSource({
     "apache-kafka-java, 2, 1",
@@ -49,6 +51,18 @@ class ProducerPacerTest {
   }
 
   @Test
+  void requestsATickForEachFivePartitionsOfLibrdkafka() {
+    pacer.setSoftwareName("librdkafka");
+    for (int index = 1; index <= 50; index++) {
+      pacer.addRequest(new RequestContent(true, 10, 1000, index % 11));
+      if (index % 5 == 0) {
+        assertThat(takeResponses()).isEqualTo(5);
+      }
+    }
+    assertThat(requestedTickCount).isEqualTo(3);
+  }
+
+  @Test
   void holdsNothingWhileSuspended() {
     streamRequests(2);
     pacer.suspend();
@@ -63,9 +77,9 @@ class ProducerPacerTest {
   @Test
   void holdsNothingWhileBatchesAreFull() {
     streamRequests(4);
-    pacer.addRequest(new RequestContent(true, 1, 16_000));
+    pacer.addRequest(new RequestContent(true, 1, 16_000, 0));
     assertThat(takeResponses()).isEqualTo(4);
-    pacer.addRequest(new RequestContent(true, 1, 15_000));
+    pacer.addRequest(new RequestContent(true, 1, 15_000, 0));
     assertThat(takeResponses()).isEqualTo(2);
   }
 
@@ -98,7 +112,7 @@ class ProducerPacerTest {
 
   private void sendRequests(int count) {
     for (int index = 0; index < count; index++) {
-      pacer.addRequest(new RequestContent(true, 1, 100));
+      pacer.addRequest(new RequestContent(true, 1, 100, 0));
     }
   }
 
@@ -124,6 +138,11 @@ class ProducerPacerTest {
 
     @Override
     public void recordReactionTime(long reactionNanos) {}
+
+    @Override
+    public void requestTicks(int tickCount) {
+      requestedTickCount = tickCount;
+    }
 
     @Override
     public void whenInputIsDue(Runnable action) {
