@@ -130,6 +130,11 @@ public sealed class RoutingTopicService implements TopicService permits WorkerTo
   }
 
   @Override
+  public boolean hasIngressChains() {
+    return control.getDeployment().layout().getShardCounts().hasIngressChains();
+  }
+
+  @Override
   public boolean isRecovering(TopicDescriptor topic, int partition) {
     return false;
   }

@@ -118,13 +118,14 @@ public record Layout(
    */
   public Layout withShardCount(int shardCount) {
     ShardCounts counts = getShardCounts();
-    int minShardCount = counts.hasTopicChains() ? counts.partitionCount() + 1 : 1;
+    int minShardCount = counts.hasIngressChains() ? counts.partitionCount() + 1 : 1;
     if (shardCount < minShardCount) {
       throw new IllegalArgumentException(
           "the shard count must be at least %d, but is %d".formatted(minShardCount, shardCount));
     }
     var newCounts =
-        new ShardCounts(shardCount, counts.hasTopicChains() ? counts.partitionCount() : shardCount);
+        new ShardCounts(
+            shardCount, counts.hasIngressChains() ? counts.partitionCount() : shardCount);
     List<Deployment.ChainDescriptor> resharded =
         chains.stream()
             .map(
@@ -215,7 +216,7 @@ public record Layout(
     if (chain.isSource()) {
       return newCounts.partitionCount();
     }
-    if (!newCounts.hasTopicChains()) {
+    if (!newCounts.hasIngressChains()) {
       return newCounts.getDownstreamShardCount();
     }
     boolean hasOnlyTopics =

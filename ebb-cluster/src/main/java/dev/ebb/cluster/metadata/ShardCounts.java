@@ -10,7 +10,7 @@ package dev.ebb.cluster.metadata;
 public record ShardCounts(int shardCount, int partitionCount) {
   private static final int SMALL_CLUSTER_SHARD_COUNT = 24;
 
-  /** Up to here, a connection from each client to each worker costs less than further handoffs. */
+  /** Up to here, a connection from each client to each worker costs less than a further handoff. */
   private static final int MAX_DIRECT_SHARD_COUNT = 512;
 
   private static final int SHARDS_PER_INPUT_PARTITION = 8;
@@ -38,8 +38,10 @@ public record ShardCounts(int shardCount, int partitionCount) {
             : shardCount / SHARDS_PER_INPUT_PARTITION);
   }
 
-  /** Returns whether topics are kept out of keyed chains, so that clients reach few workers. */
-  public boolean hasTopicChains() {
+  /**
+   * Returns whether source chains end before their first key, so that producers reach few workers.
+   */
+  public boolean hasIngressChains() {
     return partitionCount < shardCount;
   }
 

@@ -5,7 +5,6 @@ import dev.ebb.gateway.Limits;
 import dev.ebb.gateway.MemoryBudget;
 import dev.ebb.gateway.handler.Authenticator;
 import dev.ebb.gateway.handler.Exchange;
-import dev.ebb.worker.topic.InputSchedule;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -21,6 +20,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.Function;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -76,14 +76,14 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       ClientSession session,
       RequestParser parser,
       MemoryBudget budget,
-      InputSchedule inputSchedule) {
+      Function<Runnable, ProducerPacer> pacerFactory) {
     this.session = session;
     this.loop = loop;
     this.channel = channel;
     this.parser = parser;
     this.budget = budget;
     this.timeouts = new ConnectionTimeouts(budget);
-    this.pacer = new ProducerPacer(loop, inputSchedule, this::scheduleResume);
+    this.pacer = pacerFactory.apply(this::scheduleResume);
     this.id = loop.getRandom().nextLong();
   }
 

@@ -140,7 +140,12 @@ public final class KafkaGateway implements AutoCloseable {
                       new ClientSession(channel, unauthenticatedChannels, users),
                       parser,
                       budget,
-                      service.getInputSchedule());
+                      onReleased ->
+                          new ProducerPacer(
+                              loop,
+                              service.getInputSchedule(),
+                              service.hasIngressChains(),
+                              onReleased));
         });
   }
 

@@ -38,6 +38,7 @@ final class ProducerPacer {
 
   private final EventLoop loop;
   private final InputSchedule schedule;
+  private final int maxNarrowedWindowSize;
   private final Runnable onReleased;
   private final RecentPartitions partitions = new RecentPartitions();
 
@@ -58,7 +59,12 @@ final class ProducerPacer {
   private long resumeNanos;
 
   /** {@code onReleased} runs when {@link #trySendResponse} may succeed again. */
-  ProducerPacer(EventLoop loop, InputSchedule schedule, Runnable onReleased) {
+  ProducerPacer(
+      EventLoop loop,
+      InputSchedule schedule,
+      boolean hasSlowAcknowledgements,
+      Runnable onReleased) {
+    maxNarrowedWindowSize = hasSlowAcknowledgements ? MAX_WINDOW_SIZE : 2;
     this.loop = loop;
     this.schedule = schedule;
     this.onReleased = onReleased;
@@ -141,16 +147,18 @@ final class ProducerPacer {
   }
 
   /**
-   * A window of two would allow a second request after each tick, so one response is held for a
-   * further interval. Larger windows are not narrowed: each step delays acknowledgements as much.
+   * Narrows the window to one request per tick, by holding a response for each further request that
+   * it allows. Each of those delays acknowledgements by an interval, so their number is limited.
    */
   private void releaseDueResponses() {
-    if (!softwareName.equals(JAVA_CLIENT) || windowSize != 2 || score < STREAMING_SCORE) {
+    if (!softwareName.equals(JAVA_CLIENT)
+        || windowSize > maxNarrowedWindowSize
+        || score < STREAMING_SCORE) {
       releaseResponses(dueCount);
       return;
     }
     long requestCount = receivedCount;
-    releaseResponses(Math.min(dueCount, requestCount - 1));
+    releaseResponses(Math.min(dueCount, requestCount - (windowSize - 1)));
     if (!isProgressCheckScheduled) {
       isProgressCheckScheduled = true;
       schedule.whenInputIsDue(() -> checkProgress(requestCount));

@@ -258,6 +258,11 @@ public final class FakeCluster implements AfterEachCallback {
     }
 
     @Override
+    public boolean hasIngressChains() {
+      return false;
+    }
+
+    @Override
     public boolean isRecovering(TopicDescriptor topic, int index) {
       return partitions.get(index).isRecovering;
     }

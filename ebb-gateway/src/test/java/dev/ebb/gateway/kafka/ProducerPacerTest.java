@@ -2,6 +2,7 @@ package dev.ebb.gateway.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.simulation.Simulation;
 import dev.ebb.worker.topic.InputSchedule;
 import java.time.Duration;
@@ -15,9 +16,9 @@ class ProducerPacerTest {
   private static final Duration LEAD_TIME = Duration.ofMillis(8);
 
   private final Simulation simulation = new Simulation(0);
+  private final EventLoop loop = simulation.addMachine("worker").getLoop();
   private final List<Runnable> inputActions = new ArrayList<>();
-  private final ProducerPacer pacer =
-      new ProducerPacer(simulation.addMachine("worker").getLoop(), new ManualSchedule(), () -> {});
+  private ProducerPacer pacer = createPacer(/* hasSlowAcknowledgements= */ false);
 
   private int requestedTickCount;
 
@@ -63,6 +64,15 @@ class ProducerPacerTest {
   }
 
   @Test
+  void spreadsAWindowOverFiveTicksIfAcknowledgementsAreSlow() {
+    pacer = createPacer(/* hasSlowAcknowledgements= */ true);
+    pacer.setSoftwareName("apache-kafka-java");
+    streamRequests(5);
+    runInputActions();
+    assertThat(takeResponses()).isEqualTo(1);
+  }
+
+  @Test
   void holdsNothingWhileSuspended() {
     streamRequests(2);
     pacer.suspend();
@@ -99,6 +109,10 @@ class ProducerPacerTest {
       assertThat(takeResponses()).isEqualTo(2);
       simulation.runFor(LEAD_TIME.multipliedBy(2));
     }
+  }
+
+  private ProducerPacer createPacer(boolean hasSlowAcknowledgements) {
+    return new ProducerPacer(loop, new ManualSchedule(), hasSlowAcknowledgements, () -> {});
   }
 
   /** Keeps the window full for many ticks, and leaves it full. */

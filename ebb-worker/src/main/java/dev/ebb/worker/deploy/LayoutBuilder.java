@@ -89,7 +89,7 @@ final class LayoutBuilder {
     if (chain.isSource()) {
       return counts.partitionCount();
     }
-    if (!counts.hasTopicChains()) {
+    if (!counts.hasIngressChains()) {
       return counts.getDownstreamShardCount();
     }
     if (chain.stages().getFirst().isTopic()) {

@@ -21,7 +21,8 @@ public final class StageGraph {
   private final boolean[] needsWatermarksByStage;
 
   /** A chain that has a stage of {@code known} gets its number there. */
-  StageGraph(List<Stage> stages, boolean isChainingEnabled, boolean hasTopicChains, Layout known) {
+  StageGraph(
+      List<Stage> stages, boolean isChainingEnabled, boolean hasIngressChains, Layout known) {
     this.stages = stages;
     chainIndexByStage = new int[stages.size()];
     var groups = new ArrayList<List<Stage>>();
@@ -36,7 +37,7 @@ public final class StageGraph {
       boolean mayChain = isChainingEnabled || attachedIndexes.contains(stage.index());
       if (chainIndex < 0
           || !canJoin(stage, inputs, groups.get(chainIndex), mayChain)
-          || (hasTopicChains && mixesTopicsAndKeys(stage, groups.get(chainIndex)))) {
+          || (hasIngressChains && addsKeyToSource(stage, groups.get(chainIndex)))) {
         chainIndex = groups.size();
         groups.add(new ArrayList<>());
       }
@@ -220,9 +221,8 @@ public final class StageGraph {
     return List.copyOf(numbered);
   }
 
-  /** Returns whether {@code stage} would add a key to a source chain, or a topic to another. */
-  private static boolean mixesTopicsAndKeys(Stage stage, List<Stage> chain) {
-    return chain.getFirst().isTopic() ? stage.keyType() != null : stage.isTopic();
+  private static boolean addsKeyToSource(Stage stage, List<Stage> chain) {
+    return stage.keyType() != null && chain.getFirst().operation() instanceof Stage.Source;
   }
 
   private boolean canJoin(

@@ -31,7 +31,7 @@ public record Topology(StageGraph graph, Layout layout) {
         previous.chains().isEmpty() && stages.stream().allMatch(stage -> stage.keyType() == null);
     ShardCounts counts =
         isStateless ? new ShardCounts(requested.shardCount(), requested.shardCount()) : requested;
-    var graph = new StageGraph(stages, isChainingEnabled, counts.hasTopicChains(), previous);
+    var graph = new StageGraph(stages, isChainingEnabled, counts.hasIngressChains(), previous);
     var topology = new Topology(graph, new LayoutBuilder(graph, previous).buildLayout(counts));
     topology.validateLinks();
     return topology;
@@ -43,7 +43,10 @@ public record Topology(StageGraph graph, Layout layout) {
     ShardCounts counts = layout.getShardCounts();
     var graph =
         new StageGraph(
-            pipeline.getStages(), deployment.isChainingEnabled(), counts.hasTopicChains(), layout);
+            pipeline.getStages(),
+            deployment.isChainingEnabled(),
+            counts.hasIngressChains(),
+            layout);
     var builder = new LayoutBuilder(graph, layout);
     if (!builder.describeChains(counts).equals(layout.chains())
         || !builder.describeLinks().equals(layout.links())) {

@@ -40,6 +40,9 @@ public interface TopicService {
 
   InputSchedule getInputSchedule();
 
+  /** Returns whether every acknowledgement waits for a handoff, and so takes several ticks. */
+  boolean hasIngressChains();
+
   /** Returns whether this worker leads a partition, and has yet to recover its task. */
   boolean isRecovering(TopicDescriptor topic, int partition);
 

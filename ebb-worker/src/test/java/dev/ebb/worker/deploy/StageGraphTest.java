@@ -56,8 +56,11 @@ class StageGraphTest {
   }
 
   @Test
-  void givesTopicsFewPartitionsInALargeCluster() {
-    defineTwoKeys();
+  void givesInputsAndDetachedOutputsFewPartitionsInALargeCluster() {
+    var first = addStage(keyStream(pipeline.readFrom("in").filter("parse", _ -> true)), "first");
+    var second = addStage(keyStream(first), "second");
+    second.sinkTo("attached", message -> message);
+    second.startNewChain().sinkTo("detached", message -> message);
     Layout layout =
         Topology.createSuccessor(
                 pipeline.getStages(),
@@ -67,7 +70,7 @@ class StageGraphTest {
             .layout();
     assertThat(layout.chains())
         .map(chain -> String.join(" ", chain.stageNames()))
-        .containsExactly("in parse", "first second", "third", "out");
+        .containsExactly("in parse", "first", "second attached", "detached");
     assertThat(layout.listShardCounts()).containsExactly(250, 2000, 1000, 63);
     assertThat(layout.withShardCount(600).listShardCounts()).containsExactly(250, 600, 300, 63);
     assertThatThrownBy(() -> layout.withShardCount(250)).hasMessageContaining("at least 251");
