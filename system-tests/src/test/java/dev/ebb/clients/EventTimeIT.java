@@ -139,7 +139,11 @@ class EventTimeIT {
           0,
           100,
           TimeUnit.MILLISECONDS);
-      await().atMost(Program.TIMEOUT).until(() -> readCount("past") > 0);
+      // A stall of the machine can make the partition idle once, which closes windows too.
+      for (int round = 0; round < 8; round++) {
+        long previousCount = readCount("past");
+        await().atMost(Program.TIMEOUT).until(() -> readCount("past") > previousCount);
+      }
     }
   }
 
