@@ -5,7 +5,6 @@ import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
-import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.coordinator.state.Membership;
 import dev.ebb.log.recovery.ReplicaProbe;
@@ -17,15 +16,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Fences the members that have disconnected or fallen silent. Its clock counts its own ticks, so
  * time during which the leader could not listen is not held against a member.
  */
 final class FailureDetector implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
   private static final long TICK_MS = 100;
   private static final long BLOCKED_REPORT_TIMEOUT_MS = 2000;
   private static final long DISCONNECTION_TIMEOUT_MS = 300;
@@ -47,7 +43,7 @@ final class FailureDetector implements AutoCloseable {
   private final EventLoop loop;
   private final Network network;
   private final Membership membership;
-  private final Proposer proposer;
+  private final Fencer fencer;
   private final PartitionResolver partitions;
   private final Cancellable timer;
   private final Map<Incarnation, Liveness> nodes = new LinkedHashMap<>();
@@ -76,13 +72,13 @@ final class FailureDetector implements AutoCloseable {
       EventLoop loop,
       Network network,
       Membership membership,
-      Proposer proposer,
+      Fencer fencer,
       @Nullable NodeId previousLeader) {
     this.loop = loop;
     this.network = network;
     this.membership = membership;
-    this.proposer = proposer;
-    this.partitions = new PartitionResolver(loop, membership, proposer);
+    this.fencer = fencer;
+    this.partitions = new PartitionResolver(loop, membership, fencer);
     for (Member member : membership.getMembers()) {
       boolean wasLeader = member.getNodeId().equals(previousLeader);
       nodes.put(
@@ -242,8 +238,7 @@ final class FailureDetector implements AutoCloseable {
     getLiveness(incarnation).probe.cancel();
     nodes.remove(incarnation);
     if (!membership.isFenced(incarnation)) {
-      LOG.warn("Fencing {}: {}", incarnation, reason);
-      proposer.propose(new Command.SetStatus(incarnation, Member.Status.FENCED));
+      fencer.fenceNode(incarnation, reason);
     }
   }
 }

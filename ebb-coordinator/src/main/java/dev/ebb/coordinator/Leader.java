@@ -85,7 +85,8 @@ final class Leader implements AutoCloseable {
     Membership membership = state.getMembership();
     announced = describeDeployment();
     planner = createPlannerRunner();
-    detector = new FailureDetector(loop, network, membership, proposer, previousLeader);
+    var fencer = new Fencer(proposer);
+    detector = new FailureDetector(loop, network, membership, fencer, previousLeader);
     slowLinks = new SlowLinkDetector(config.latencyLimit());
     sessions =
         new Sessions(
@@ -105,7 +106,7 @@ final class Leader implements AutoCloseable {
             loop, membership, proposer, environment.provisioner(), sessions::isConnected);
     scaler = new Scaler(loop, state, proposer, provisioning);
     operatorService = new OperatorService(state, proposer, reports, logMaintenance, config);
-    monitor = new Monitor(environment, state, reports, migrations, config);
+    monitor = new Monitor(environment, state, reports, migrations, fencer, config);
     plan = createPlanner().plan(loop.getNanoTime(), createSnapshot(), createPolicy());
     timers =
         List.of(

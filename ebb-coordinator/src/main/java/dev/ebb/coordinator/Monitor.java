@@ -60,6 +60,7 @@ final class Monitor {
       ClusterState state,
       Reports reports,
       MigrationScheduler migrations,
+      Fencer fencer,
       CoordinatorConfig config) {
     loop = environment.loop();
     this.state = state;
@@ -67,7 +68,7 @@ final class Monitor {
     this.migrations = migrations;
     latencyLimit = config.latencyLimit();
     timeline = new Timeline(loop, environment.objectStore());
-    events = new EventRecorder(loop, state, timeline);
+    events = new EventRecorder(loop, state, timeline, fencer::findReason);
     sampler = new Sampler(loop, state.getMembership(), reports, config.minWorkers());
     lateWindows = new LateWindows(latencyLimit, loop.getWallTimeMs());
   }

@@ -3,7 +3,6 @@ package dev.ebb.coordinator;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.io.EventLoop;
-import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.coordinator.state.Membership;
 import java.time.Duration;
@@ -16,15 +15,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Ends a partition between workers that all reach the leader, by fencing the worker that has the
  * most broken links. That node joins again only once it reaches the others.
  */
 final class PartitionResolver {
-  private static final Logger LOG = LoggerFactory.getLogger(PartitionResolver.class);
 
   /** Lets the reports of the other workers arrive, which show where the fault is. */
   private static final long COLLECTION_NANOS = Duration.ofSeconds(2).toNanos();
@@ -37,14 +33,14 @@ final class PartitionResolver {
 
   private final EventLoop loop;
   private final Membership membership;
-  private final Proposer proposer;
+  private final Fencer fencer;
   private final Map<Link, Outage> outages = new LinkedHashMap<>();
   private final Map<NodeId, Set<NodeId>> cutOffPeersByVictim = new HashMap<>();
 
-  PartitionResolver(EventLoop loop, Membership membership, Proposer proposer) {
+  PartitionResolver(EventLoop loop, Membership membership, Fencer fencer) {
     this.loop = loop;
     this.membership = membership;
-    this.proposer = proposer;
+    this.fencer = fencer;
   }
 
   void recordUnreachable(Incarnation source, Incarnation target) {
@@ -88,8 +84,7 @@ final class PartitionResolver {
   }
 
   void evictWorker(Incarnation worker, Set<NodeId> peers, String reason) {
-    LOG.warn("Fencing {}: {}", worker, reason);
-    proposer.propose(new Command.SetStatus(worker, Member.Status.FENCED));
+    fencer.fenceNode(worker, reason);
     cutOffPeersByVictim.put(worker.node(), peers);
   }
 

@@ -12,6 +12,20 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ScalingTest {
   @Test
+  void staysReadyDuringAScaleOut() {
+    var cluster = new TestCluster(1, 1, false);
+    cluster.waitForWorkers(1);
+
+    cluster.scale(3);
+
+    ClusterStatus status =
+        cluster.waitForStatus(
+            90,
+            each -> !each.isReady() || each.migrations().completed() >= TestCluster.TASK_COUNT / 2);
+    assertThat(status.isReady()).isTrue();
+  }
+
+  @Test
   void firstStartWaitsForMinWorkers() {
     var cluster = new TestCluster(1, 2, true);
     cluster.startNode(3);

@@ -93,7 +93,7 @@ class OperationsIT {
     cluster.killCoordinator(leader);
     cluster.waitForText(follower, "/overview", "\"state\":\"failure\"");
 
-    String failure = "node-" + leader + " stopped responding";
+    String failure = "node-" + leader + " was fenced: ";
     String url = cluster.getUrl(follower).toString();
     assertThat(Browser.renderPage(directory, url))
         .contains(

@@ -208,6 +208,7 @@ class SecurityIT {
   @CsvSource({
     "GET, /, monitor",
     "GET, /overview, monitor",
+    "GET, /history, monitor",
     "GET, /metrics, monitor",
     "GET, /capacity/1, monitor",
     "GET, /topics, monitor",
@@ -217,6 +218,9 @@ class SecurityIT {
     "POST, /topics/telemetry, producer",
     "POST, /sources/telemetry, producer",
     "POST, /topic-settings/rejects, admin",
+    "POST, /source-heartbeats/telemetry, producer",
+    "POST, /retired-sources/telemetry, admin",
+    "POST, /replays, admin",
     "POST, /drain, admin",
     "GET, /backup/cluster, admin",
     "POST, /backup/steps, admin"
@@ -238,7 +242,7 @@ class SecurityIT {
   @EnabledIfEnvironmentVariable(named = "EBB_CHROMIUM", matches = ".+")
   void showsTheDashboardOnlyToAMonitor() throws Exception {
     assertThat(renderDashboard("monitor"))
-        .contains("<title>fleet · Ebb</title>", "node-1")
+        .contains("<title>fleet · Ebb</title>", "node-1", "of static provisioning")
         .doesNotContain("No current data");
     assertThat(renderDashboard("producer"))
         .contains("lacks the monitor right")

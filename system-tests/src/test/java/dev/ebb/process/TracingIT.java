@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -58,6 +61,11 @@ class TracingIT {
     assertThat(window.path("cause").asString()).isEqualTo("stage 'sleep'");
     assertThat(ebb.runEbb("status", ebb.getUrlOption()))
         .contains("execution on node-" + window.path("node") + ", cause stage 'sleep'");
+    LocalDate day =
+        LocalDate.ofInstant(
+            Instant.ofEpochMilli(window.path("end_time_ms").asLong()), ZoneId.systemDefault());
+    assertThat(ebb.runEbb("history", "--day=" + day, ebb.getUrlOption()))
+        .contains("cause stage 'sleep'");
   }
 
   @Test

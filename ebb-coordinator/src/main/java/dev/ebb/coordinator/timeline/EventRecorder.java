@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the changes that one leader sees into {@link Event events}. */
@@ -27,6 +28,7 @@ public final class EventRecorder {
   private final EventLoop loop;
   private final ClusterState state;
   private final Timeline timeline;
+  private final Function<Incarnation, Optional<String>> fencingReasons;
   private final Map<NodeId, Member> members = new HashMap<>();
   private final Set<TaskId> stoppedTasks = new HashSet<>();
   private int version;
@@ -35,7 +37,12 @@ public final class EventRecorder {
   private @Nullable String latestFailure;
   private long failureNanos;
 
-  public EventRecorder(EventLoop loop, ClusterState state, Timeline timeline) {
+  public EventRecorder(
+      EventLoop loop,
+      ClusterState state,
+      Timeline timeline,
+      Function<Incarnation, Optional<String>> fencingReasons) {
+    this.fencingReasons = fencingReasons;
     this.loop = loop;
     this.state = state;
     this.timeline = timeline;
@@ -105,7 +112,7 @@ public final class EventRecorder {
   }
 
   /** Returns nothing if {@code fenced} has left on request. */
-  private static Optional<String> findFailureCause(
+  private Optional<String> findFailureCause(
       Incarnation fenced, Member current, List<Command> commands) {
     for (Command command : commands) {
       if (command.equals(new Command.ReleaseWorker(fenced.node()))
@@ -118,7 +125,7 @@ public final class EventRecorder {
     }
     return Optional.of(
         current.getIncarnation().equals(fenced)
-            ? "stopped responding, and was fenced"
+            ? "was fenced" + fencingReasons.apply(fenced).map(": "::concat).orElse("")
             : "restarted without a drain");
   }
 
