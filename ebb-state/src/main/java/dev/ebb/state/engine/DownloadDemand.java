@@ -10,7 +10,9 @@ final class DownloadDemand {
   /** The CPU time of a request on a small VM, apart from its bytes. */
   private static final long REMOTE_READ_NANOS = 400_000;
 
-  private static final int RATE_WINDOW_SECONDS = 8;
+  /** Long, so that a burst, such as the first access to each key, counts only threefold. */
+  private static final int RATE_WINDOW_SECONDS = 60;
+
   private static final int HORIZON_SECONDS = 180;
 
   private long costNanos;

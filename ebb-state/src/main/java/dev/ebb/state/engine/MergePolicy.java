@@ -1,7 +1,9 @@
 package dev.ebb.state.engine;
 
 import dev.ebb.state.format.RunIndex;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -10,21 +12,35 @@ import java.util.Optional;
  */
 final class MergePolicy {
   private static final int MIN_RUN_COUNT = 4;
-  private static final int SAMPLE_COUNT = 64;
+  private static final int SAMPLE_COUNT = Long.SIZE;
 
-  private MergePolicy() {}
+  private final int largeRunBytes;
+
+  /** For each large run, the samples that newer large runs contain. Those runs rarely change. */
+  private final Map<RunIndex, Long> supersededSamples = new HashMap<>();
+
+  private List<RunIndex> sampledRuns = List.of();
+
+  MergePolicy(int largeRunBytes) {
+    this.largeRunBytes = largeRunBytes;
+  }
 
   /** A half-open range of indexes into a list of runs. */
   record Range(int start, int end) {}
 
   /** Chooses among {@code runs}, oldest first, from index {@code firstCandidate} on. */
-  static Optional<Range> chooseRuns(List<RunIndex> runs, int firstCandidate, int maxRunBytes) {
+  Optional<Range> chooseRuns(List<RunIndex> runs, int firstCandidate, int maxRunBytes) {
+    List<RunIndex> largeRuns = runs.stream().filter(this::isLarge).toList();
+    if (!largeRuns.equals(sampledRuns)) {
+      sampledRuns = largeRuns;
+      supersededSamples.clear();
+    }
     return findMostlyGarbage(runs, firstCandidate, maxRunBytes)
         .or(() -> findSimilarSizes(runs, firstCandidate, maxRunBytes));
   }
 
   /** Returns the longest suffix in which newer runs supersede half of the bytes. */
-  private static Optional<Range> findMostlyGarbage(
+  private Optional<Range> findMostlyGarbage(
       List<RunIndex> runs, int firstCandidate, int maxRunBytes) {
     Optional<Range> range = Optional.empty();
     long totalBytes = 0;
@@ -61,22 +77,41 @@ final class MergePolicy {
     return range;
   }
 
+  private long estimateGarbageBytes(RunIndex run, List<RunIndex> newerRuns) {
+    long samples = 0;
+    List<RunIndex> uncachedRuns = newerRuns;
+    if (isLarge(run)) {
+      samples =
+          supersededSamples.computeIfAbsent(
+              run,
+              _ -> findSupersededSamples(run, newerRuns.stream().filter(this::isLarge).toList()));
+      uncachedRuns = newerRuns.stream().filter(newer -> !isLarge(newer)).toList();
+    }
+    samples |= findSupersededSamples(run, uncachedRuns);
+    return (long) run.getDataBytes() * Long.bitCount(samples) / SAMPLE_COUNT;
+  }
+
+  private boolean isLarge(RunIndex run) {
+    return run.getDataBytes() >= largeRunBytes;
+  }
+
   /**
-   * Probes the newer filters with the last keys of evenly spaced blocks. An entry ends a block with
-   * a probability that grows with its size, so the sample is weighted by bytes.
+   * Returns a bit per sample. It probes the newer filters with the last keys of evenly spaced
+   * blocks. An entry ends a block with a probability that grows with its size, so the sample is
+   * weighted by bytes.
    */
-  private static long estimateGarbageBytes(RunIndex run, List<RunIndex> newerRuns) {
-    long garbageCount = 0;
+  private static long findSupersededSamples(RunIndex run, List<RunIndex> newerRuns) {
+    long samples = 0;
     for (int sample = 0; sample < SAMPLE_COUNT; sample++) {
       int position = (int) ((long) run.getDataBytes() * sample / SAMPLE_COUNT);
       long hash = run.getLastHash(run.findBlockAt(position));
       for (RunIndex newerRun : newerRuns) {
         if (newerRun.mayContain(hash)) {
-          garbageCount++;
+          samples |= 1L << sample;
           break;
         }
       }
     }
-    return run.getDataBytes() * garbageCount / SAMPLE_COUNT;
+    return samples;
   }
 }

@@ -23,6 +23,7 @@ final class Merger {
   private final StateServices services;
   private final RunSet runSet;
   private final LongSupplier maxBacklog;
+  private final MergePolicy policy;
   private boolean isEnabled;
   private boolean isBusy;
 
@@ -33,6 +34,7 @@ final class Merger {
     this.services = services;
     this.runSet = runSet;
     this.maxBacklog = maxBacklog;
+    policy = new MergePolicy(services.getLargeRunBytes());
   }
 
   void enable() {
@@ -51,10 +53,13 @@ final class Merger {
     generation++;
   }
 
-  /** Returns about how many small runs wait for a merge. */
+  /** Returns about how many of the small runs that this store has written wait for a merge. */
   long getBacklog() {
-    long largeRunCount = runSet.getSizeBytes() / (services.maxRunBytes() / 4);
-    return isBusy ? runSet.getRuns().size() - largeRunCount : 0;
+    if (!isBusy) {
+      return 0;
+    }
+    List<Run> runs = runSet.getRuns().stream().filter(run -> !run.isInherited).toList();
+    return runs.size() - Run.sumSizes(runs) / (services.maxRunBytes() / 4);
   }
 
   void mergeIfNeeded() {
@@ -73,13 +78,16 @@ final class Merger {
     List<RunIndex> indexes = runs.stream().map(run -> run.index).toList();
     if (isEnabled && firstLocal > 0) {
       // Without this, each move would leave small runs and garbage behind for good.
-      MergePolicy.chooseRuns(indexes, 0, services.maxRunBytes())
+      // Merely to have fewer large runs would not repay their download.
+      policy
+          .chooseRuns(indexes, 0, services.getLargeRunBytes())
           .ifPresent(
               range ->
                   runs.subList(range.start(), range.end())
                       .forEach(run -> run.demand.requireDownload()));
     }
-    MergePolicy.chooseRuns(indexes, firstLocal, services.maxRunBytes())
+    policy
+        .chooseRuns(indexes, firstLocal, services.maxRunBytes())
         .ifPresentOrElse(
             range -> new Merge(runs, range).start(),
             () -> {

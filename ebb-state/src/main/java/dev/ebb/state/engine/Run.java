@@ -33,6 +33,9 @@ final class Run {
 
   boolean isUploaded;
 
+  /** Whether an earlier owner wrote the run. */
+  boolean isInherited;
+
   /**
    * Whether the run is uploaded ahead of the first checkpoint that lists it. No merge may replace
    * it until then, because the task's owner deletes only the objects that it has seen listed.

@@ -13,6 +13,9 @@ public final class RunWriter {
   private static final int BLOCK_BYTES = 4096;
   private static final int BUFFER_BYTES = 256 << 10;
 
+  /** Such entries get twice the filter bits, for about a tenth of the needless block reads. */
+  private static final int LARGE_ENTRY_BYTES = 1024;
+
   private final DiskFile file;
   private final BloomFilter filter;
   private final Encoder buffer = new Encoder();
@@ -26,7 +29,7 @@ public final class RunWriter {
 
   public RunWriter(DiskFile file, long maxEntryCount) {
     this.file = file;
-    filter = BloomFilter.create(maxEntryCount);
+    filter = BloomFilter.create(2 * maxEntryCount);
   }
 
   /** Appends {@code entry}. Entries with equal hashes share a block, so a lookup reads one. */
@@ -56,7 +59,8 @@ public final class RunWriter {
         (int) contentChecksum.getValue(),
         lastHashes.toLongArray(),
         blockEnds.toIntArray(),
-        filter.shrink(entryCount));
+        filter.shrink(
+            writtenBytes / entryCount >= LARGE_ENTRY_BYTES ? 2L * entryCount : entryCount));
   }
 
   private void finishBlock() {

@@ -61,6 +61,23 @@ final class MergeTest {
   }
 
   @Test
+  void smallRunsOfEarlierOwnersAreDownloadedAndMerged() {
+    List<RunFile> runs = List.of();
+    for (int id = 0; id < 20; id++) {
+      StoreClient owner = cluster.addNode(1 << 20).openInactive(TASK, id + 2, runs, node);
+      owner.store.activate();
+      owner.putRange(id, id + 1, 10);
+      owner.checkpoint();
+      cluster.simulation.runFor(Duration.ofSeconds(30));
+      runs = owner.checkpoint();
+      owner.store.close();
+    }
+
+    assertThat(runs).hasSizeLessThan(8);
+    reopenStore(runs).assertRange(0, 20, 10);
+  }
+
+  @Test
   void keysWithEqualHashesStayDistinct() {
     var hashes = new HashSet<Long>();
     for (int id = 0; id < 200; id++) {
