@@ -41,6 +41,11 @@ One run at 600,000/s with the last placement switched between three settings. La
 Stolen time was 0.09 cores higher in the last two. Commits at every half tick on all workers were not built: by the costs below, they
 would cancel the gain from the longer interval.
 
+### Shards
+
+Eight workers for the source, three for scoring and one for the rest, at 80 ms and 600,000/s: 6.35 cores with 144 shards, and 5.38 with 24, or 18% more.
+Internal bytes per event were 76 and 67. In both runs the busiest machine was 0.7 busy, and some windows had a p99 of up to 380 ms.
+
 ## Distance to the floor
 
 A C program that does only a worker's I/O, with all traffic in bursts, takes 0.08 to 0.11 of a core at 55 ms, and 0.05 to 0.07 at 99 ms.
