@@ -16,6 +16,9 @@ import java.util.function.UnaryOperator;
  * marker, the original size, a zstd frame after its length, and padding.
  */
 public final class Compression {
+  /** A larger buffer is not kept for reuse. */
+  static final int MAX_RETAINED_BYTES = 1 << 20;
+
   private static final byte MARKER = -1;
   private static final int MIN_CONTENT_BYTES = 1024;
 
@@ -44,7 +47,8 @@ public final class Compression {
     return content ->
         content.length() < MIN_CONTENT_BYTES
             ? copyBytes(content)
-            : compress(content, context, scratch);
+            : compress(
+                content, context, content.length() > MAX_RETAINED_BYTES ? new Encoder() : scratch);
   }
 
   /** Returns the bytes that a compressor turned into {@code payload}. */

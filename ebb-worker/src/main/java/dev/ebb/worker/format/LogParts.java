@@ -34,9 +34,9 @@ public final class LogParts {
 
   private final UnaryOperator<Bytes> compressor;
   private final List<LogPart> parts = new ArrayList<>();
-  private final Encoder openPart = new Encoder();
+  private Encoder openPart = new Encoder();
   private final Encoder separatePart = new Encoder();
-  private final Encoder scratch = new Encoder();
+  private Encoder scratch = new Encoder();
   private long openTag;
 
   /** {@code compressor} is one of {@link Compression}. */
@@ -91,6 +91,10 @@ public final class LogParts {
     finishPart();
     List<LogPart> taken = List.copyOf(parts);
     parts.clear();
+    if (openPart.getArray().length > Compression.MAX_RETAINED_BYTES) {
+      openPart = new Encoder();
+      scratch = new Encoder();
+    }
     return taken;
   }
 

@@ -170,10 +170,11 @@ public final class Task {
    * @param isOldest whether the sender is known to have no earlier slice left
    */
   public boolean offerSlice(Input.Slice slice, boolean isOldest, @Nullable Trace trace) {
+    if (slice.version() > services.versions().getLayout().version()) {
+      return false; // Not even its source has been validated.
+    }
     InputPositions.Verdict verdict = positions.classify(slice, isOldest);
-    if (verdict == InputPositions.Verdict.NEXT
-        && hasCapacity()
-        && slice.version() <= services.versions().getLayout().version()) {
+    if (verdict == InputPositions.Verdict.NEXT && hasCapacity()) {
       if (slice.version() > getVersion()) {
         upgradeVersion(); // A version can read only its own and earlier records.
       }
