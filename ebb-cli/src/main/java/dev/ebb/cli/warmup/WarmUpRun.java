@@ -25,6 +25,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,7 +67,7 @@ public final class WarmUpRun implements Cancellable {
       Path directory, ObjectStore store, NodeCredentials credentials) throws IOException {
     deleteIfExists(directory);
     var runCount = new AtomicInteger();
-    return (deployment, topologies, sample, onEnd) -> {
+    return (deployment, topologies, sample, isAwaited, onEnd) -> {
       ThreadLogFilter.discardOutput(LOOP_NAME);
       var run =
           new WarmUpRun(directory.resolve("run-" + runCount.incrementAndGet()), store, credentials);
@@ -74,7 +75,7 @@ public final class WarmUpRun implements Cancellable {
       Thread.ofPlatform()
           .name("warm-up")
           .daemon()
-          .start(() -> run.runToEnd(deployment, topologies, sample));
+          .start(() -> run.runToEnd(deployment, topologies, sample, isAwaited));
       return run;
     };
   }
@@ -86,10 +87,14 @@ public final class WarmUpRun implements Cancellable {
     stopped.orTimeout(STOP_TIMEOUT.toSeconds(), TimeUnit.SECONDS).join();
   }
 
-  private void runToEnd(Deployment deployment, List<Topology> topologies, InputSample sample) {
+  private void runToEnd(
+      Deployment deployment,
+      List<Topology> topologies,
+      InputSample sample,
+      BooleanSupplier isAwaited) {
     long startNanos = System.nanoTime();
     try {
-      sendUntilCompiled(startLoad(deployment, topologies, sample));
+      sendUntilCompiled(startLoad(deployment, topologies, sample), isAwaited);
       stopCluster(COMPILED);
     } catch (IOException | ExecutionException | RuntimeException failure) {
       handleFailure(failure);
@@ -131,7 +136,7 @@ public final class WarmUpRun implements Cancellable {
         deployment, task, sample.batches(), cluster.start(versions, store, directory, credentials));
   }
 
-  private void sendUntilCompiled(SampleLoad load) throws IOException {
+  private void sendUntilCompiled(SampleLoad load, BooleanSupplier isAwaited) throws IOException {
     try (load) {
       long compilerMs;
       do {
@@ -142,7 +147,8 @@ public final class WarmUpRun implements Cancellable {
         }
         load.chooseTaskToMove().ifPresent(cluster::migrateTask);
         compilerMs = getCompilerTimeMs() - previousMs;
-      } while (recordCount < MIN_RECORD_COUNT
+      } while (!isAwaited.getAsBoolean()
+          || recordCount < MIN_RECORD_COUNT
           || compilerMs > MAX_COMPILER_SHARE * STEP_DURATION.toMillis());
     }
   }

@@ -27,6 +27,9 @@ import org.slf4j.LoggerFactory;
 public final class Migrations implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Migrations.class);
 
+  /** One report may show only a burst. */
+  private static final int MIN_SATURATED_REPORTS = 2;
+
   private final WorkerServices worker;
   private final TaskTable table;
   private final Map<TaskId, Attempt> attempts = new LinkedHashMap<>();
@@ -34,7 +37,7 @@ public final class Migrations implements AutoCloseable {
   private final WarmUpController warmUp;
 
   private final Cancellable listener;
-  private boolean isSaturated;
+  private int saturatedReportCount;
 
   public Migrations(WorkerServices worker, TaskTable table, WarmUpController warmUp) {
     this.worker = worker;
@@ -65,13 +68,20 @@ public final class Migrations implements AutoCloseable {
       var attempt = new Attempt(request);
       attempts.put(request.task(), attempt);
       attempt.migration =
-          new OutboundMigration(worker, table, owned, target, () -> isSaturated, attempt);
+          new OutboundMigration(
+              worker,
+              table,
+              owned,
+              target,
+              () -> saturatedReportCount >= MIN_SATURATED_REPORTS,
+              attempt);
       attempt.migration.start(Duration.ofMillis(request.timeoutMs()));
     }
   }
 
   public void observeLoad(WorkerReport report) {
-    isSaturated = 2 * report.saturatedNanos() > report.intervalNanos() * report.coreCount();
+    boolean isSaturated = 2 * report.saturatedNanos() > report.intervalNanos() * report.coreCount();
+    saturatedReportCount = isSaturated ? saturatedReportCount + 1 : 0;
   }
 
   /** Cancels the copies that can no longer commit, such as one whose source has gone silent. */

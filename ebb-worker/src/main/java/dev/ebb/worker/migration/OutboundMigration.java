@@ -42,8 +42,8 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
   /** A copy exceeds the worker's background budget if it would otherwise take longer. */
   private static final Duration COPY_DURATION = Duration.ofSeconds(15);
 
-  /** A saturated source is late until its tasks leave. */
-  private static final Duration URGENT_COPY_DURATION = Duration.ofSeconds(5);
+  /** How long a silent target may keep the task from taking checkpoints. */
+  private static final Duration MAX_LOCKED_WAIT = Duration.ofSeconds(3);
 
   /** The handover is one message, and one block's outputs can exceed the outbox's limit. */
   private static final long MAX_QUEUED_BYTES = Network.MAX_MESSAGE_BYTES / 2;
@@ -83,7 +83,7 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
 
   private final Map<State, Long> entryNanos = new EnumMap<>(State.class);
   private State state = State.PREPARING;
-  private Cancellable pauseTimer = () -> {};
+  private Cancellable waitTimer = () -> {};
   private Cancellable deadlineTimer = () -> {};
   private long backgroundEndNanos;
   private boolean holdsLock;
@@ -168,7 +168,7 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
   void end() {
     enterState(State.ENDED);
     deadlineTimer.cancel();
-    pauseTimer.cancel();
+    waitTimer.cancel();
     if (connection != null) {
       connection.close();
     }
@@ -206,7 +206,10 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
     if (isIn(State.CONVERGING)) {
       converge();
     } else if (isIn(State.COPYING)) {
-      if (getCopy().shouldConverge() || worker.loop().getNanoTime() - backgroundEndNanos > 0) {
+      // A saturated source is late until its tasks leave.
+      if (isSaturated.getAsBoolean()
+          || getCopy().shouldConverge()
+          || worker.loop().getNanoTime() - backgroundEndNanos > 0) {
         acquireLock(this::startConvergence);
       } else {
         scheduleChunk();
@@ -215,9 +218,9 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
   }
 
   private void scheduleChunk() {
-    Duration duration = isSaturated.getAsBoolean() ? URGENT_COPY_DURATION : COPY_DURATION;
+
     copyJob.setDeadline(
-        duration.minusNanos(worker.loop().getNanoTime() - getEntryNanos(State.COPYING)),
+        COPY_DURATION.minusNanos(worker.loop().getNanoTime() - getEntryNanos(State.COPYING)),
         getCopy().getRemainingBytes() * TRANSFER_NANOS_PER_BYTE);
     copyJob.submitStep(StateCopy.CHUNK_BYTES * TRANSFER_NANOS_PER_BYTE, this::copyInBackground);
   }
@@ -241,15 +244,13 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
     }
     boolean wasThrottling = getCopy().isThrottling();
     boolean hasProgressed = sendChunk(Pace.UNPACED, this::continueCopy) > 0;
-    if (state == State.CONVERGING
-        && getCopy().isThrottling()
-        && (hasProgressed || !wasThrottling)) {
-      restartPauseTimer();
+    if (state == State.CONVERGING && (hasProgressed || getCopy().isThrottling() != wasThrottling)) {
+      limitWait(getCopy().isThrottling() ? MAX_PAUSE : MAX_LOCKED_WAIT);
     }
   }
 
   private void scheduleFreeze() {
-    pauseTimer.cancel();
+    waitTimer.cancel();
     if (getCopy().isThrottling()) {
       getCopy().endThrottling();
       freezeBetweenBlocks();
@@ -277,7 +278,7 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
       return;
     }
     enterState(State.FROZEN);
-    restartPauseTimer();
+    limitWait(MAX_PAUSE);
     task.freeze();
     sendLastDelta(task.takeSnapshot());
   }
@@ -383,13 +384,12 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
     }
   }
 
-  private void restartPauseTimer() {
-    pauseTimer.cancel();
-    pauseTimer =
+  private void limitWait(Duration limit) {
+    waitTimer.cancel();
+    waitTimer =
         worker
             .loop()
-            .schedule(
-                MAX_PAUSE, () -> abort("the task has waited for " + MAX_PAUSE.toMillis() + " ms"));
+            .schedule(limit, () -> abort("the task has waited for " + limit.toMillis() + " ms"));
   }
 
   private void enterState(State next) {

@@ -17,6 +17,9 @@ final class StateCopy {
    */
   private static final long MAX_CONVERGENCE_BYTES = 4 << 20;
 
+  /** Each chunk takes a round trip, which is slow between busy workers. */
+  private static final int LARGE_CHUNK_BYTES = 1 << 20;
+
   private static final long MIN_BUDGET_BYTES = 4L * CHUNK_BYTES;
 
   private static final long MAX_GROWTH_BYTES = 32 << 20;
@@ -68,7 +71,11 @@ final class StateCopy {
   /** Returns the next chunk, which is empty while a spill is being written. */
   Bytes readChunk() throws IOException {
     boolean throttles = isConverging && (isThrottling() || isOutrun());
-    Bytes chunk = export.readChunk(CHUNK_BYTES);
+    Bytes chunk =
+        export.readChunk(
+            isConverging && export.getRemainingBytes() > MAX_CONVERGENCE_BYTES
+                ? LARGE_CHUNK_BYTES
+                : CHUNK_BYTES);
     copiedBytes += chunk.length();
     budgetBytes -= chunk.length();
     if (throttles) {

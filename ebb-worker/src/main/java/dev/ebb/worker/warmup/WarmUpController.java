@@ -41,6 +41,7 @@ public final class WarmUpController implements ControlPlane.Listener, AutoClosea
   private final List<Runnable> waiters = new ArrayList<>();
   private State state;
   private int attemptCount;
+  private volatile boolean isActive;
   private Cancellable currentStep = () -> {};
 
   /** {@code runner} is null if the JVM is not new. */
@@ -89,6 +90,7 @@ public final class WarmUpController implements ControlPlane.Listener, AutoClosea
   @Override
   public void onMembersChanged() {
     if (control.getSelf().status() == Member.Status.ACTIVE) {
+      isActive = true;
       onAllocated();
     }
   }
@@ -160,6 +162,7 @@ public final class WarmUpController implements ControlPlane.Listener, AutoClosea
               versions.getDeployment(),
               topologies,
               sample,
+              () -> isActive,
               hasSucceeded -> worker.loop().execute(() -> finishAttempt(hasSucceeded)));
     } else {
       endWarmUp();

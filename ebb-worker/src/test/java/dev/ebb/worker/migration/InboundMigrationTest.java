@@ -18,6 +18,7 @@ import dev.ebb.state.engine.StateEngine;
 import dev.ebb.worker.ownership.TaskTable;
 import dev.ebb.worker.ownership.WorkerServices;
 import dev.ebb.worker.task.TaskServices;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
@@ -80,7 +81,10 @@ class InboundMigrationTest {
         Proxy.newProxyInstance(
             ObjectStore.class.getClassLoader(),
             new Class<?>[] {ObjectStore.class},
-            (_, _, arguments) -> {
+            (proxy, method, arguments) -> {
+              if (method.isDefault()) {
+                return InvocationHandler.invokeDefault(proxy, method, arguments);
+              }
               objectRequestCount++;
               throw new NoSuchFileException((String) arguments[0]);
             });
