@@ -10,7 +10,7 @@ public enum CostTerm {
   REMOTE_HANDOFFS,
   /** Bytes sent and received, for clients, handoffs and log replication. */
   BYTES,
-  /** One message per flush on each link, that is, to and from each peer. */
+  /** One message per flush on each link, which is one edge of the pipeline between two workers. */
   MESSAGES,
   /** The producers' requests. Every producer sends to every worker that has a source task. */
   CLIENTS,

@@ -1,5 +1,7 @@
 package dev.ebb.planner;
 
+import java.util.List;
+
 /** Every constant that tunes a decision. journal/planner.md has the effect of changing each. */
 public final class Tuning {
   // Step 1: estimate.
@@ -7,23 +9,14 @@ public final class Tuning {
   /** For the costs per record, which change at once when a bulk load ends. */
   public static final double TRAFFIC_HALF_LIFE_SECONDS = 3;
 
-  /** For a machine's speed and a task's share. A VM's speed varies by 15% for seconds at a time. */
-  public static final double MACHINE_HALF_LIFE_SECONDS = 60;
-
-  /** For the fit, which needs several rates and counts to tell fixed from variable costs. */
-  public static final double FIT_HALF_LIFE_SECONDS = 120;
+  /** For all other estimates. A VM's speed varies by 15% for seconds, which is not worth a move. */
+  public static final double HALF_LIFE_SECONDS = 60;
 
   /** The error in a load that weighs as much as doubling a cost's prior. */
   public static final double FIT_TOLERANCE = 0.02;
 
-  /** The weight of the assumption that a machine is average, in seconds of reports. */
-  public static final double MACHINE_PRIOR_SECONDS = 2;
-
   /** A hypervisor's stall saturates a worker for less than this. */
   public static final double SATURATION_SECONDS = 4;
-
-  /** The weight of a saturated worker's report. Its load is exactly 1, and needs a reaction. */
-  public static final double SATURATED_WEIGHT = 15;
 
   /** The compiler load that halves a report's weight, since cold code is slower. */
   public static final double COLD_COMPILER_LOAD = 0.04;
@@ -33,6 +26,9 @@ public final class Tuning {
 
   // Step 2: forecast.
 
+  /** Short blocks detect a steep ramp early, and long ones detect a shallow ramp despite noise. */
+  public static final List<Integer> TREND_BLOCK_SIZES = List.of(3, 5, 9);
+
   /** The standard errors by which the rate must rise, twice in a row, to be a ramp. */
   public static final double TREND_SIGNIFICANCE = 4;
 
@@ -40,16 +36,16 @@ public final class Tuning {
   public static final double RAMP_MARGIN = 10;
 
   /** The largest factor between a measured rate and one that is extrapolated from it. */
-  public static final double MAX_GROWTH = 2.5;
-
-  /** The time in which the producers' backlog should be processed. */
-  public static final double CATCH_UP_SECONDS = 10;
+  public static final double MAX_GROWTH = 3;
 
   /** The time from a worker's start until it has its tasks and has compiled their code. */
   public static final double WARM_UP_SECONDS = 20;
 
   /** The part of a period that must have repeated. */
   public static final double PATTERN_MIN_FRACTION = 0.1;
+
+  /** Fewer values of the history match by chance. */
+  public static final int PATTERN_MIN_BUCKETS = 10;
 
   /** Any lag fits a constant rate, so the logarithm must deviate this far from its mean. */
   public static final double PATTERN_MIN_DEVIATION = 0.08;
@@ -60,10 +56,10 @@ public final class Tuning {
   // Step 3: optimize.
 
   /** The target load is this many mean deviations of a worker's load below saturation. */
-  public static final double HEADROOM_DEVIATIONS = 8;
+  public static final double HEADROOM_DEVIATIONS = 6;
 
   /** Below this, a worker's fixed cost leaves so little room that further workers hardly help. */
-  public static final double MIN_TARGET_LOAD = 0.55;
+  public static final double MIN_TARGET_LOAD = 0.6;
 
   /** Above this, a garbage collection or a checkpoint makes outputs late on a quiet machine too. */
   public static final double MAX_TARGET_LOAD = 0.7;
@@ -75,16 +71,16 @@ public final class Tuning {
   public static final double REGRET_FRACTION = 0.25;
 
   /** Fewer workers must suffice for this multiple of the rate, so that noise does not undo it. */
-  public static final double SCALE_IN_MARGIN = 1.12;
+  public static final double SCALE_IN_MARGIN = 1.08;
 
   /** A move must repay its price within this time, since differences between machines pass. */
-  public static final double PAYBACK_SECONDS = 10;
+  public static final double PAYBACK_SECONDS = 30;
 
   /** The price of a move's pause, in worker-seconds. */
-  public static final double MOVE_PRICE = 2;
+  public static final double MOVE_PRICE = 1.5;
 
   /** The extra load of a worker that gets its first task of a chain, and has to compile it. */
-  public static final double COLD_CHAIN_LOAD = 0.2;
+  public static final double COLD_CHAIN_LOAD = 0.15;
 
   /** A task's extra load after a move, relative to its usual load. */
   public static final double MOVE_OVERHEAD = 0.5;
@@ -103,9 +99,6 @@ public final class Tuning {
 
   /** The latency that a producer's linger, the last commit and a consumer's fetch add. */
   public static final double FIXED_LATENCY_MS = 40;
-
-  /** Shorter flush intervals would spend a core on messages. */
-  public static final double MIN_FLUSH_MS = 5;
 
   /** Longer flush intervals save next to nothing, and lengthen a migration's pause. */
   public static final double MAX_FLUSH_MS = 200;

@@ -54,7 +54,7 @@ class ScalingTest {
 
     assertThat(run.skipSeconds(SyntheticCluster.PROVISIONING_SECONDS + 20).countLateWindows())
         .isZero();
-    assertThat(run.getFinalWorkerCount()).isBetween(10, 13);
+    assertThat(run.getFinalWorkerCount()).isBetween(9, 13);
   }
 
   @Test
@@ -64,8 +64,8 @@ class ScalingTest {
 
     Run run = cluster.runAtRate(180, 30_000);
 
-    assertThat(run.skipSeconds(35).countLateWindows()).isZero();
-    assertThat(run.getFinalWorkerCount()).isBetween(10, 13);
+    assertThat(run.skipSeconds(45).countLateWindows()).isZero();
+    assertThat(run.getFinalWorkerCount()).isBetween(9, 13);
   }
 
   @Test

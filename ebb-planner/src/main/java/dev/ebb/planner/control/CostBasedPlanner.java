@@ -39,6 +39,7 @@ public final class CostBasedPlanner implements Planner {
   private final Forecaster forecaster = new Forecaster();
   private final Optimizer optimizer = new Optimizer();
   private final MoveScheduler scheduler = new MoveScheduler();
+  private final FlushInterval flush = new FlushInterval();
   private final Explainer explainer = new Explainer();
   private @Nullable Estimator estimator;
   private @Nullable Placement intendedPlacement;
@@ -67,7 +68,8 @@ public final class CostBasedPlanner implements Planner {
       estimator = new Estimator(deployment, omittedTerms, snapshot.recordedCosts());
       lastRoundNanos = nowNanos;
     }
-    Duration flushInterval = FlushInterval.computeInterval(deployment, policy.latencyLimit());
+    Duration flushInterval =
+        flush.chooseInterval(deployment, policy.latencyLimit(), snapshot.workers().size());
     double leadSeconds = Numerics.toSeconds(policy.provisioningDelay()) + Tuning.WARM_UP_SECONDS;
     double elapsedSeconds = startRound(nowNanos);
 
@@ -81,8 +83,8 @@ public final class CostBasedPlanner implements Planner {
     if (elapsedSeconds > 0 && demand != null) {
       forecaster.addSample(Numerics.toSeconds(nowNanos), demand, snapshot.rateHistory());
     }
-    Forecast forecast =
-        forecaster.createForecast(leadSeconds).limitRate(estimate.placement().computeMaxRate());
+    double maxRate = estimate.placement().computeMaxRate();
+    Forecast forecast = forecaster.createForecast(leadSeconds).limitRate(maxRate);
     boolean isInformed = demand != null && forecaster.hasEnoughSamples();
 
     int minCount = Math.max(policy.minWorkers(), countPermanentWorkers(snapshot));
@@ -94,7 +96,7 @@ public final class CostBasedPlanner implements Planner {
                 snapshot,
                 minCount,
                 Math.max(minCount, policy.maxWorkers()),
-                demand != null && !demand.isBlocked(),
+                demand != null && (!demand.isThrottled() || forecast.sizingRate() >= maxRate),
                 leadSeconds,
                 isInformed ? elapsedSeconds : 0));
     intendedPlacement = isInformed ? solution.placement() : null;

@@ -135,7 +135,7 @@ final class Explainer {
       return "there is no worker";
     } else if (forecast.sizingRate() >= placement.computeMaxRate()) {
       return describeHottestTask(placement);
-    } else if (demand != null && demand.isBlocked()) {
+    } else if (demand != null && demand.isThrottled() && demand.backlogRecords() == 0) {
       return "producers wait although no worker is saturated; more workers cannot help";
     }
     Bin busiest =

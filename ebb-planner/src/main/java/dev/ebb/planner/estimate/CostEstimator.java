@@ -19,7 +19,7 @@ import java.util.function.ToDoubleFunction;
 final class CostEstimator {
   /** What one-core VMs cost. It decides only what the reports leave open. */
   private static final CostModel PRIOR =
-      new CostModel(List.of(), 1.2, 50, 300, 15, 250_000, 0.08, 700_000, 0.08);
+      new CostModel(List.of(), 1.2, 50, 300, 15, 150_000, 0.08, 700_000, 0.08);
 
   private final List<CostTerm> terms;
   private final NonNegativeLeastSquares fit;
@@ -53,7 +53,7 @@ final class CostEstimator {
   }
 
   void advanceTime(double elapsedSeconds) {
-    fit.decayWeights(Numerics.computeDecay(elapsedSeconds, Tuning.FIT_HALF_LIFE_SECONDS));
+    fit.decayWeights(Numerics.computeDecay(elapsedSeconds, Tuning.HALF_LIFE_SECONDS));
   }
 
   /** Returns the best fit, given each chain's measured execution time per record. */

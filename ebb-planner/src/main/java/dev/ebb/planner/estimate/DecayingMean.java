@@ -1,8 +1,6 @@
 package dev.ebb.planner.estimate;
 
-import dev.ebb.planner.Tuning;
-
-/** A weighted mean in which earlier samples fade, and which starts from a prior. */
+/** A weighted mean in which earlier samples fade, and which starts from a prior of weight 1. */
 final class DecayingMean {
   private double weightedSum;
   private double totalWeight;
@@ -18,7 +16,6 @@ final class DecayingMean {
   }
 
   double computeMean(double prior) {
-    return (weightedSum + Tuning.MACHINE_PRIOR_SECONDS * prior)
-        / (totalWeight + Tuning.MACHINE_PRIOR_SECONDS);
+    return (weightedSum + prior) / (totalWeight + 1);
   }
 }

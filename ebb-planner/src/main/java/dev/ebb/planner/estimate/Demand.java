@@ -5,7 +5,6 @@ package dev.ebb.planner.estimate;
  *
  * @param rate in records per second
  * @param backlogRecords the records that wait in the producers for lack of CPU
- * @param isBlocked whether producers wait although no worker is saturated, as for a slow store or a
- *     recovery. The rate is then only the admitted one.
+ * @param isThrottled whether producers wait, for any reason. They may then offer more than is seen.
  */
-public record Demand(double rate, double backlogRecords, boolean isBlocked) {}
+public record Demand(double rate, double backlogRecords, boolean isThrottled) {}

@@ -72,7 +72,7 @@ public final class Estimator {
     updateRelayThreshold(observations, snapshot.workers().size());
     traffic.decayWeights(Numerics.computeDecay(elapsedSeconds, Tuning.TRAFFIC_HALF_LIFE_SECONDS));
     addTraffic(traffic, observations);
-    loadDeviation.decayWeights(Numerics.computeDecay(elapsedSeconds, Tuning.FIT_HALF_LIFE_SECONDS));
+    loadDeviation.decayWeights(Numerics.computeDecay(elapsedSeconds, Tuning.HALF_LIFE_SECONDS));
     costEstimator.advanceTime(elapsedSeconds);
     costs = costEstimator.fitCosts(traffic.listExecutionNanos());
     Placement placement = createPlacement(snapshot, flushInterval);
@@ -196,9 +196,9 @@ public final class Estimator {
       isThrottled |= observation.report().throttledBatches() > 0 || !observation.isRepresentative();
     }
     double rate = sumOverTasks(TaskStatistics::getOfferedRate);
-    return isAnyWorkerSaturated()
-        ? new Demand(rate, sumOverTasks(TaskStatistics::countWaitingRecords), false)
-        : new Demand(rate, 0, isThrottled);
+    double backlogRecords =
+        isAnyWorkerSaturated() ? sumOverTasks(TaskStatistics::countWaitingRecords) : 0;
+    return new Demand(rate, backlogRecords, isThrottled);
   }
 
   private Placement createPlacement(ClusterSnapshot snapshot, Duration flushInterval) {

@@ -19,8 +19,7 @@ final class MachineStatistics {
     latest = observation;
     saturatedSeconds = observation.isSaturated() ? saturatedSeconds + observation.getSeconds() : 0;
     double decay =
-        Numerics.computeDecay(
-            getUrgency() * observation.getSeconds(), Tuning.MACHINE_HALF_LIFE_SECONDS);
+        Numerics.computeDecay(getUrgency() * observation.getSeconds(), Tuning.HALF_LIFE_SECONDS);
     slowdown.decayWeights(decay);
     residualLoad.decayWeights(decay);
   }
@@ -69,7 +68,10 @@ final class MachineStatistics {
         slot.isReleasable());
   }
 
+  /**
+   * A saturated worker's load is exactly 1, and its reports replace the earlier ones in seconds.
+   */
   private double getUrgency() {
-    return isSaturated() ? Tuning.SATURATED_WEIGHT : 1;
+    return isSaturated() ? Tuning.HALF_LIFE_SECONDS / Tuning.SATURATION_SECONDS : 1;
   }
 }

@@ -38,7 +38,7 @@ final class TaskStatistics {
       }
       double elapsedSeconds = Numerics.toSeconds(observation.arrivalNanos() - reportNanos);
       lagSeconds =
-          Math.clamp(lagSeconds + elapsedSeconds - progressSeconds, 0, Tuning.CATCH_UP_SECONDS);
+          Math.clamp(lagSeconds + elapsedSeconds - progressSeconds, 0, Tuning.WARM_UP_SECONDS);
     }
     // A new owner's first report covers only part of its interval.
     if (reporter == null || reporter.equals(observation.node())) {
@@ -59,8 +59,7 @@ final class TaskStatistics {
 
   /** Compares the latest arrival rate with {@code meanRate}, that of the chain's tasks. */
   void updateRelativeRate(double meanRate, double elapsedSeconds) {
-    relativeRate.decayWeights(
-        Numerics.computeDecay(elapsedSeconds, Tuning.MACHINE_HALF_LIFE_SECONDS));
+    relativeRate.decayWeights(Numerics.computeDecay(elapsedSeconds, Tuning.HALF_LIFE_SECONDS));
     if (meanRate > 0 && reporter != null) {
       relativeRate.addSample(arrivalRate / meanRate, elapsedSeconds);
     }

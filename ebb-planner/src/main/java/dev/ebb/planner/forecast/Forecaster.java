@@ -47,11 +47,15 @@ public final class Forecaster {
     double patternRate = pattern == null ? rate : rate * pattern.predictGrowth(leadSeconds);
     double rise = slope * leadSeconds;
     boolean isRampPredicted = patternRate - rate > rise / 2;
+    // Producers whose buffers were full create more as those drain, which is no ramp.
+    boolean isCatchingUp = backlogRecords > rate;
     // The further a ramp has come, the more likely it is to end instead of steepening.
     double margin =
-        isRampPredicted ? 0 : Tuning.RAMP_MARGIN * Numerics.divideOrZero(rampStartRate, rate);
+        isRampPredicted || isCatchingUp
+            ? 0
+            : Tuning.RAMP_MARGIN * Numerics.divideOrZero(rampStartRate, rate);
     double rampRate = Math.min(maxRate, rate + (1 + margin) * rise);
-    double catchUpRate = Math.min(maxRate, rate + backlogRecords / Tuning.CATCH_UP_SECONDS);
+    double catchUpRate = Math.min(maxRate, rate + backlogRecords / Tuning.WARM_UP_SECONDS);
     return Collections.max(
         List.of(
             new Forecast(rate, placementRate, rate, "the present rate"),

@@ -7,9 +7,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A period after which the {@link RateHistory} repeats, such as a day. */
 final class RatePattern {
-  /** Fewer values match by chance. */
-  private static final int MIN_WINDOW_BUCKETS = 10;
-
   private final RateHistory history;
   private final int periodBuckets;
 
@@ -24,11 +21,12 @@ final class RatePattern {
     RatePattern best = null;
     double bestError = Tuning.PATTERN_MAX_ERROR;
     // The search ends before twice the period, which fits as well as the period.
-    for (int lag = 2 * MIN_WINDOW_BUCKETS;
+    for (int lag = 2 * Tuning.PATTERN_MIN_BUCKETS;
         lag < logRates.length && (best == null || lag < 1.5 * best.periodBuckets);
         lag++) {
       // The short window recognizes the second day early, and the long one holds through a night.
-      int shortWindow = Math.max(MIN_WINDOW_BUCKETS, (int) (Tuning.PATTERN_MIN_FRACTION * lag));
+      int shortWindow =
+          Math.max(Tuning.PATTERN_MIN_BUCKETS, (int) (Tuning.PATTERN_MIN_FRACTION * lag));
       int longWindow = Math.min(lag, logRates.length - lag);
       if (shortWindow <= longWindow) {
         double error =

@@ -12,9 +12,6 @@ import java.util.stream.IntStream;
  * regression line would extrapolate a step or a burst as if it were a ramp.
  */
 final class TrendEstimator {
-  /** Short blocks detect a steep ramp early, and long ones detect a shallow ramp despite noise. */
-  private static final List<Integer> BLOCK_SIZES = List.of(3, 5, 9);
-
   private record Sample(double seconds, double rate) {}
 
   /** The latest samples, one a second, newest first. */
@@ -22,13 +19,13 @@ final class TrendEstimator {
 
   void addSample(double seconds, double rate) {
     samples.addFirst(new Sample(seconds, rate));
-    if (samples.size() > Tuning.FIT_HALF_LIFE_SECONDS) {
+    if (samples.size() > Tuning.HALF_LIFE_SECONDS) {
       samples.removeLast();
     }
   }
 
   boolean hasEnoughSamples() {
-    return samples.size() >= BLOCK_SIZES.getFirst();
+    return samples.size() >= Tuning.TREND_BLOCK_SIZES.getFirst();
   }
 
   /** Returns the present rate, without the gap and the burst that a stall makes. */
@@ -36,7 +33,7 @@ final class TrendEstimator {
     double slope = computeSlope();
     return Numerics.computeMedian(
         samples.stream()
-            .limit(BLOCK_SIZES.get(1))
+            .limit(Tuning.TREND_BLOCK_SIZES.get(1))
             .mapToDouble(
                 sample ->
                     sample.rate() + slope * (samples.getFirst().seconds() - sample.seconds())));
@@ -44,7 +41,7 @@ final class TrendEstimator {
 
   /** Returns the growth of the rate per second, which is never negative. */
   double computeSlope() {
-    return BLOCK_SIZES.stream()
+    return Tuning.TREND_BLOCK_SIZES.stream()
         .filter(size -> samples.size() >= 3 * size)
         .mapToDouble(this::computeBlockSlope)
         .filter(slope -> slope > 0)

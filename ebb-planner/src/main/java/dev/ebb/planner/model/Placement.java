@@ -5,13 +5,11 @@ import dev.ebb.cluster.Relays;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.planner.Usage;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An assignment of tasks to real or hypothetical workers, with the loads that it would cause. */
@@ -22,8 +20,8 @@ public final class Placement {
   private final Map<NodeId, Bin> binsByNode = new HashMap<>();
   private final @Nullable Bin[] binsByTask;
 
-  /** For each chain, the ids of the bins that have a task of it. */
-  private final List<BitSet> hosts;
+  /** For each chain, the number of bins that have a task of it. */
+  private final int[] hostCounts;
 
   private int nextBinId;
 
@@ -31,7 +29,7 @@ public final class Placement {
     this.model = model;
     this.tasks = tasks;
     binsByTask = new Bin[tasks.size()];
-    hosts = Stream.generate(BitSet::new).limit(model.getChains().size()).toList();
+    hostCounts = new int[model.getChains().size()];
   }
 
   /** Creates a placement in which each task is on the machine that {@code toNode} names, if any. */
@@ -89,7 +87,7 @@ public final class Placement {
   }
 
   public Bin addBin(Machine machine) {
-    var bin = new Bin(nextBinId++, machine, hosts.size());
+    var bin = new Bin(nextBinId++, machine, hostCounts.length);
     invalidateLinks();
     bins.add(bin);
     if (machine.node() != null) {
@@ -111,7 +109,9 @@ public final class Placement {
     unassignTask(task);
     bin.addTask(task, model.computeWork(task));
     binsByTask[task.index()] = bin;
-    updateHosts(bin, task.getChain());
+    if (bin.countTasks(task.getChain()) == 1) {
+      changeHostCount(bin, task.getChain(), 1);
+    }
   }
 
   public void unassignTask(TaskProfile task) {
@@ -119,11 +119,13 @@ public final class Placement {
     if (bin != null) {
       bin.removeTask(task, model.computeWork(task));
       binsByTask[task.index()] = null;
-      updateHosts(bin, task.getChain());
+      if (!bin.hostsChain(task.getChain())) {
+        changeHostCount(bin, task.getChain(), -1);
+      }
     }
   }
 
-  /** Returns whether handoffs are relayed, so that a move changes no third worker's load. */
+  /** Returns whether handoffs are relayed, so that a move hardly changes a third worker's load. */
   public boolean isRelayed() {
     return bins.size() > model.getMaxDirectWorkers();
   }
@@ -177,27 +179,23 @@ public final class Placement {
         / tasks.stream().mapToDouble(model.withRate(1)::computeRecordWork).reduce(0, Math::max);
   }
 
-  /** Counts the workers that {@code bin} sends handoffs to, plus those that it receives from. */
+  /**
+   * Counts, for each edge of the pipeline, the workers that {@code bin} sends to or receives from.
+   * Relays bound that to about what it is where they start.
+   */
   private int countLinks(Bin bin) {
-    if (isRelayed()) {
-      // The links to the neighbors on the grid are about as many, whichever tasks a worker has.
-      return Relays.MAX_DIRECT_WORKERS;
-    }
-    var targets = new BitSet();
-    var sources = new BitSet();
-    for (int source = 0; source < hosts.size(); source++) {
+    int linkCount = 0;
+    for (int source = 0; source < hostCounts.length; source++) {
       for (int target : getDescriptor(source).downstreamChains()) {
-        if (bin.hostsChain(source)) {
-          targets.or(hosts.get(target));
-        }
-        if (bin.hostsChain(target)) {
-          sources.or(hosts.get(source));
-        }
+        linkCount += bin.hostsChain(source) ? countOtherHosts(bin, target) : 0;
+        linkCount += bin.hostsChain(target) ? countOtherHosts(bin, source) : 0;
       }
     }
-    targets.clear(bin.id);
-    sources.clear(bin.id);
-    return targets.cardinality() + sources.cardinality();
+    return isRelayed() ? Math.min(linkCount, Relays.MAX_DIRECT_WORKERS) : linkCount;
+  }
+
+  private int countOtherHosts(Bin bin, int chain) {
+    return hostCounts[chain] - (bin.hostsChain(chain) ? 1 : 0);
   }
 
   private double sumSpeeds() {
@@ -208,11 +206,10 @@ public final class Placement {
     return model.getChains().get(chain).descriptor();
   }
 
-  private void updateHosts(Bin bin, int chain) {
-    if (hosts.get(chain).get(bin.id) != bin.hostsChain(chain)) {
-      hosts.get(chain).flip(bin.id);
-      invalidateLinks();
-    }
+  private void changeHostCount(Bin bin, int chain, int change) {
+    hostCounts[chain] += change;
+    bin.cachedLinkCount = -1;
+    invalidateLinks();
   }
 
   private void invalidateLinks() {

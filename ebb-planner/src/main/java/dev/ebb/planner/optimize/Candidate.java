@@ -8,13 +8,13 @@ public record Candidate(Action action, Placement before, Placement after) {
   /** Returns the worker-seconds that the action saves per second. */
   double computeSaving() {
     double saving = Objective.computeCost(before) - Objective.computeCost(after);
-    if (action != Action.REPACK && action != Action.SWAP) {
-      return saving;
-    }
-    // These also level the loads, which does not last, and nothing is lost by postponing them.
-    return Tuning.REGRET_FRACTION
-        * Math.min(
-            saving, Objective.computeLeveledCost(before) - Objective.computeLeveledCost(after));
+    return switch (action) {
+      case REBALANCE, SCALE_OUT -> saving;
+      // Under overload, the gain of removing a worker is an error of the model.
+      case SCALE_IN -> Objective.isOverloaded(after) ? 0 : saving;
+      case SWAP -> Objective.isOverloaded(after) ? 0 : Math.min(saving, computeFreedWorkers());
+      case REPACK -> computeFreedWorkers() + Math.min(0, saving);
+    };
   }
 
   /**
@@ -24,5 +24,14 @@ public record Candidate(Action action, Placement before, Placement after) {
   double computePrice(double leadSeconds) {
     int workerCount = action == Action.SWAP ? 1 : Math.abs(after.countBins() - before.countBins());
     return workerCount * leadSeconds + Objective.priceMoves(after) - Objective.priceMoves(before);
+  }
+
+  /**
+   * Returns the capacity that a lower mean load frees, beyond the model's error. Unlike a better
+   * balance, that lasts.
+   */
+  double computeFreedWorkers() {
+    double gain = before.predictMeanLoad() - after.predictMeanLoad() - Tuning.FIT_TOLERANCE;
+    return gain * after.countBins() / after.getModel().getTargetLoad();
   }
 }

@@ -54,22 +54,28 @@ public final class Candidates {
 
   /**
    * Returns the placement that costs least, with a count between the present one and {@code
-   * limitCount}. It takes steps while the cost falls.
+   * limitCount}. It takes steps while the cost falls. Under overload it tries one more, since
+   * indivisible tasks make the cost uneven.
    */
   public static Placement searchCount(Placement placement, int limitCount) {
     Placement best = placement;
-    while (best.countBins() != limitCount) {
+    Placement current = placement;
+    while (current.countBins() != limitCount) {
       // The cost hardly differs between counts that change the loads by less than the risk's scale.
       int step =
           Math.min(
-              (int) Math.ceil(Tuning.RISK_SCALE / 2 * best.countBins()),
-              Math.abs(limitCount - best.countBins()));
+              (int) Math.ceil(Tuning.RISK_SCALE / 2 * current.countBins()),
+              Math.abs(limitCount - current.countBins()));
       Placement next =
-          limitCount > best.countBins() ? addWorkers(best, step) : removeWorkers(best, step);
-      if (Objective.computeCost(next) >= Objective.computeCost(best)) {
+          limitCount > current.countBins()
+              ? addWorkers(current, step)
+              : removeWorkers(current, step);
+      if (Objective.computeCost(next) < Objective.computeCost(best)) {
+        best = next;
+      } else if (current.countBins() != best.countBins() || !Objective.isOverloaded(best)) {
         break;
       }
-      best = next;
+      current = next;
     }
     return best;
   }

@@ -16,9 +16,8 @@ public final class Objective {
     return placement.countBins() + sumRisks(placement, placement.getBins());
   }
 
-  /** Returns what {@code placement} would cost if each worker had the mean load. */
-  static double computeLeveledCost(Placement placement) {
-    return placement.countBins() * (1 + priceLoad(placement, placement.predictMeanLoad()));
+  static boolean isOverloaded(Placement placement) {
+    return placement.predictMeanLoad() > placement.getModel().getTargetLoad() + Tuning.RISK_SCALE;
   }
 
   /** Returns the price per second of the risk that {@code bins} are late or run out of disk. */

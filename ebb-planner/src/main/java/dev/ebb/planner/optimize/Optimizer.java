@@ -78,7 +78,7 @@ public final class Optimizer {
     }
     if (scaling != null) {
       if (scaling.action() == Action.SCALE_IN && placement.countBins() == workerCount) {
-        placement = scaling.after();
+        placement = repackIfCheap(scaling.after());
       }
       workerCount = scaling.after().countBins() + (scaling.action() == Action.SWAP ? 1 : 0);
     }
@@ -133,6 +133,13 @@ public final class Optimizer {
     double fraction = Math.clamp(Numerics.divideOrZero(room, rise), 0, 1);
     return placement.copyAtRate(
         forecast.placementRate() + fraction * (forecast.sizingRate() - forecast.placementRate()));
+  }
+
+  /** A large scale-in moves most tasks anyway, so repacking then adds little to its price. */
+  private static Placement repackIfCheap(Placement placement) {
+    var repack = new Candidate(Action.REPACK, placement, Candidates.repackWorkers(placement));
+    boolean isCheap = repack.computePrice(0) < Objective.priceMoves(placement);
+    return isCheap && repack.computeSaving() > 0 ? repack.after() : placement;
   }
 
   private Placement improvePlacement(Placement placement, Problem problem) {

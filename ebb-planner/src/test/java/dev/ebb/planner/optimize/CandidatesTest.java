@@ -3,6 +3,7 @@ package dev.ebb.planner.optimize;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.Relays;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.planner.CostModel;
@@ -26,7 +27,7 @@ class CandidatesTest {
   @ParameterizedTest
   @ValueSource(doubles = {3, 10, 30})
   void findsTheCountThatTheWorkLoadsToTheTarget(double cores) {
-    Placement best = Candidates.searchCount(createPlacement(cores, 0, 1), 400);
+    Placement best = Candidates.searchCount(createPlacement(cores, 0, 1, Integer.MAX_VALUE), 400);
 
     assertThat((double) best.countBins())
         .isBetween(cores / TARGET_LOAD - 1, 1.05 * cores / TARGET_LOAD + 1);
@@ -35,15 +36,23 @@ class CandidatesTest {
 
   @Test
   void stopsGrowingWhenLinksWouldConsumeTheAddedCapacity() {
-    Placement best = Candidates.searchCount(createPlacement(60, 1e6, 1), 400);
+    Placement best = Candidates.searchCount(createPlacement(60, 1e6, 1, Integer.MAX_VALUE), 400);
 
     assertThat(best.countBins()).isBetween(20, 70);
     assertThat(best.predictPeakLoad()).isGreaterThan(1);
   }
 
   @Test
+  void growsPastTheCountAtWhichRelaysStart() {
+    Placement best =
+        Candidates.searchCount(createPlacement(12, 400_000, 1, Relays.MAX_DIRECT_WORKERS), 400);
+
+    assertThat(best.predictPeakLoad()).isLessThan(TARGET_LOAD + 0.1);
+  }
+
+  @Test
   void repacksAnEvenSpreadSoThatMostWorkersHaveOneChain() {
-    Placement even = createPlacement(8, 500_000, 20);
+    Placement even = createPlacement(8, 500_000, 20, Integer.MAX_VALUE);
 
     Placement packed = Candidates.repackWorkers(even);
 
@@ -53,7 +62,8 @@ class CandidatesTest {
     assertThat(packed.predictPeakLoad()).isLessThan(even.predictPeakLoad() - 0.15);
   }
 
-  private static Placement createPlacement(double cores, double messageNanos, int workerCount) {
+  private static Placement createPlacement(
+      double cores, double messageNanos, int workerCount, int maxDirectWorkers) {
     var costs = new CostModel(List.of(500.0, 500.0), 1, 0, 0, 0, messageNanos, 0, 0, 0);
     List<ChainProfile> chains =
         List.of(
@@ -69,7 +79,7 @@ class CandidatesTest {
                 new double[2]));
     var model =
         new LoadModel(
-            costs, chains, Duration.ofMillis(50), Integer.MAX_VALUE, TARGET_LOAD, cores * 1e6);
+            costs, chains, Duration.ofMillis(50), maxDirectWorkers, TARGET_LOAD, cores * 1e6);
     List<TaskProfile> tasks =
         IntStream.range(0, 2 * SHARD_COUNT)
             .mapToObj(

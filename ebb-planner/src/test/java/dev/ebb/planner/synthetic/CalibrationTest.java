@@ -21,6 +21,7 @@ class CalibrationTest {
             12,
             12,
             1);
+    cluster.isMigrationEnabled = false; // The real placement was even.
 
     cluster.runAtRate(40, rate);
 

@@ -46,6 +46,7 @@ final class ScenarioBenchmark {
     IntToDoubleFunction day = new Day(60, 2_000_000)::getRate;
     var scenarios = new LinkedHashMap<String, LongFunction<Run>>();
     scenarios.put("day", seed -> runDay(light, low, day, seed));
+    scenarios.put("day-half-noise", seed -> runDay(light, low.withNoise(0.5), day, seed));
     scenarios.put("day-36-shards", seed -> runDay(Workload.createLight(36), low, day, seed));
     scenarios.put("day-144-shards", seed -> runDay(Workload.createLight(144), low, day, seed));
     scenarios.put("day-high-overhead", seed -> runDay(Workload.createLight(144), high, day, seed));

@@ -55,6 +55,8 @@ public final class SyntheticCluster {
   /** The highest rate that something other than the workers' CPUs allows, such as the store. */
   public double externalRateLimit = Double.POSITIVE_INFINITY;
 
+  public boolean isMigrationEnabled = true;
+
   private final Platform platform;
   private final Random random;
   private final List<SyntheticTask> tasks = new ArrayList<>();
@@ -293,7 +295,8 @@ public final class SyntheticCluster {
       SyntheticWorker target = Objects.requireNonNull(workers.get(plan.placement().get(task.id)));
       if (task.owner == null) {
         task.owner = target;
-      } else if (task.owner != target
+      } else if (isMigrationEnabled
+          && task.owner != target
           && task.migrationTarget == null
           && Math.max(task.owner.migrationCount, target.migrationCount)
               < MAX_MIGRATIONS_PER_WORKER) {
