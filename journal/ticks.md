@@ -9,9 +9,9 @@ packet, and the log writer woke 50 times a second.
 ## Method
 
 `benchmarks/measure-machines` with twelve one-core AMD EPYC VMs, 16 Java producers, 400,000 trucks with one leg, and the light
-profile. Cores are the sum over whole machines, stolen time included, 1 to 4 minutes after the start. Each row is one run with every
+profile. Cores are the sum over whole machines, stolen time included, 1 to 6 minutes after the start. Each row is one run with every
 answer checked. The hosts were shared, and stolen time alone varied from 0.05 to 0.5 cores, so smaller differences between runs
-mean nothing.
+mean nothing. Their speed varied too.
 
 ## What each change gained
 
@@ -24,13 +24,14 @@ In the first three rows, each producer wrote to a sixteenth of the partitions. I
 | Fewer shards, and so fewer producers per worker | 24 | 75 ms | 2.46 | 5.88 | 457 | 62 |
 | Producers that write to all partitions, and are paced | 72 | 70 ms | 3.25 | 7.23 | 534 | 71 |
 | Nine workers for the source, two for scoring, one for the rest; also bundled checkpoints and packed columns | 72 | 69 ms | 1.96 | 5.24 | 349 | 69 |
+| The planner's own placement and interval, with narrow chains (below) | 72 | 69 ms | 2.97 | 6.43 | 440 | 72 |
 
 The changes of the second row were not measured one by one. The longer interval explains a fall to 672 packets, and the receipts the rest.
 
 ### Narrow chains
 
 With common ticks, each further chain costs a record a whole interval. A chain on few workers can commit again halfway at little cost.
-One run at 600,000/s with the last placement switched between three settings. Latencies are of the median 10 s window.
+One run at 600,000/s with chains on separate workers switched between three settings. Latencies are of the median 10 s window.
 
 | Setting | Cores | Alert p50 and p99 | `low_score` p50 and p99 |
 | --- | --- | --- | --- |
@@ -49,7 +50,7 @@ Internal bytes per event were 76 and 67. In both runs the busiest machine was 0.
 ## Distance to the floor
 
 A C program that does only a worker's I/O, with all traffic in bursts, takes 0.08 to 0.11 of a core at 55 ms, and 0.05 to 0.07 at 99 ms.
-At 5,000/s and 69 ms, a worker takes 0.16 on average, about twice that. Estimated from the runs' thread times and packet counts:
+At 5,000/s and 69 ms, a worker takes 0.16 on average with chains on separate workers, about twice that, and 0.25 with the planner's placement. Estimated from the runs' thread times and packet counts:
 
 | Part | Share of a core at 70 ms |
 | --- | --- |
