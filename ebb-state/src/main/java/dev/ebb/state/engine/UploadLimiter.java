@@ -2,6 +2,7 @@ package dev.ebb.state.engine;
 
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.state.UploadBacklog;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -30,9 +31,14 @@ final class UploadLimiter {
   /** Stores over the limit may write at this share of the upload rate, so a light load goes on. */
   private static final double THROTTLED_SHARE = 0.5;
 
+  /** Each admitted input may ask for the sum over all stores. */
+  private static final long SUM_LIFETIME_NANOS = Duration.ofMillis(10).toNanos();
+
   private final EventLoop loop;
   private final long baseLimitBytes;
   private final List<Account> accounts = new ArrayList<>();
+  private long backlogSumBytes;
+  private long sumExpiryNanos;
   private int uploadCount;
   private long uploadCountChangeNanos;
   private double unsampledBusySeconds;
@@ -49,6 +55,7 @@ final class UploadLimiter {
     this.loop = loop;
     baseLimitBytes = Math.min(MAX_BASE_LIMIT_BYTES, cacheBytes);
     sampleNanos = loop.getNanoTime();
+    sumExpiryNanos = sampleNanos;
   }
 
   /** Adds a store. {@code writtenBytes} returns the size of its dirty entries and all flushes. */
@@ -71,11 +78,12 @@ final class UploadLimiter {
   }
 
   private long sumBacklogBytes() {
-    long totalBytes = 0;
-    for (Account account : accounts) {
-      totalBytes += account.getBacklogBytes();
+    long nowNanos = loop.getNanoTime();
+    if (nowNanos - sumExpiryNanos >= 0) {
+      sumExpiryNanos = nowNanos + SUM_LIFETIME_NANOS;
+      backlogSumBytes = accounts.stream().mapToLong(Account::getBacklogBytes).sum();
     }
-    return totalBytes;
+    return backlogSumBytes;
   }
 
   private void changeUploadCount(int delta) {
@@ -85,6 +93,7 @@ final class UploadLimiter {
     }
     uploadCount += delta;
     uploadCountChangeNanos = nowNanos;
+    sumExpiryNanos = nowNanos;
   }
 
   /** The rate is that of the time in which any upload is in progress. */

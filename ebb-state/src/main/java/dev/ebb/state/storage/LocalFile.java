@@ -88,12 +88,12 @@ public final class LocalFile {
   synchronized void close() throws IOException {
     if (file != null) {
       file.close();
+      file = null;
     }
   }
 
   synchronized void delete() throws IOException {
     close();
-    file = null;
     if (exists) {
       exists = false;
       disk.delete(fileName);

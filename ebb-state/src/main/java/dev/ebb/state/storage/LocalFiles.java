@@ -16,6 +16,7 @@ public final class LocalFiles {
   public static final String SUFFIX = ".run";
 
   private static final Logger LOG = LoggerFactory.getLogger(LocalFiles.class);
+  private static final int MAX_OPEN_IDLE_TICK_COUNT = 60;
 
   private final Disk disk;
   private final Background background;
@@ -70,6 +71,9 @@ public final class LocalFiles {
   public synchronized boolean deleteUnusedFiles(int maxIdleTickCount) {
     var unused = new ArrayList<LocalFile>();
     files.values().removeIf(file -> file.countTick(maxIdleTickCount) && unused.add(file));
+    files.values().stream()
+        .filter(file -> file.getIdleTickCount() == MAX_OPEN_IDLE_TICK_COUNT)
+        .forEach(LocalFiles::closeFile);
     boolean freesSpace = unused.stream().anyMatch(LocalFile::exists);
     if (!unused.isEmpty()) {
       deleteFiles(unused, () -> {});
@@ -93,12 +97,14 @@ public final class LocalFiles {
   }
 
   public synchronized void close() {
-    for (LocalFile file : files.values()) {
-      try {
-        file.close();
-      } catch (IOException e) {
-        LOG.warn("Cannot close a state file: {}", e.toString());
-      }
+    files.values().forEach(LocalFiles::closeFile);
+  }
+
+  private static void closeFile(LocalFile file) {
+    try {
+      file.close();
+    } catch (IOException e) {
+      LOG.warn("Cannot close a state file: {}", e.toString());
     }
   }
 
