@@ -44,6 +44,7 @@ public final class SimulatedCluster {
   private final ConsensusGroup consensusGroup;
   private final SimulatedJars jars;
   private final ClusterSeed seed;
+  private Duration blockedTime = Duration.ZERO;
   private final List<SimulatedNode> nodes = new ArrayList<>();
 
   /** Starts the cluster, and runs {@code simulation} until all tasks are running. */
@@ -175,10 +176,13 @@ public final class SimulatedCluster {
 
   /** Blocks the worker whose user code calls it. */
   public void blockRunningWorker(Duration duration) {
+    Duration earlierBlockedTime = blockedTime;
+    Duration start = simulation.getElapsedTime();
     listNodes(node -> node.getMachine().getHost().equals(simulation.getRunningHost()))
         .getFirst()
         .getMachine()
         .blockLoop(duration);
+    blockedTime = earlierBlockedTime.plus(simulation.getElapsedTime()).minus(start);
   }
 
   /** Runs until no deploy is in progress. */
@@ -206,9 +210,9 @@ public final class SimulatedCluster {
 
   /** Runs until {@code condition} holds or {@code timeout} ends, and returns whether it holds. */
   public boolean tryWaitUntil(BooleanSupplier condition, Duration timeout) {
-    Duration deadline = simulation.getElapsedTime().plus(timeout);
+    Duration deadline = getUnblockedTime().plus(timeout);
     while (!condition.getAsBoolean()) {
-      if (simulation.getElapsedTime().compareTo(deadline) > 0) {
+      if (getUnblockedTime().compareTo(deadline) > 0) {
         return false;
       }
       simulation.runFor(POLL_INTERVAL);
@@ -249,5 +253,10 @@ public final class SimulatedCluster {
 
   private Deployment getDeployment() {
     return Objects.requireNonNullElse(readMetadata().getDeployment(), seed.deployment());
+  }
+
+  /** Leaves out the time that the workload has spent in slow calls that returned. */
+  private Duration getUnblockedTime() {
+    return simulation.getElapsedTime().minus(blockedTime);
   }
 }
