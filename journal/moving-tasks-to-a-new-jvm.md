@@ -109,3 +109,24 @@ With these and the AOT cache, the demo's p99 was 165, 171, 368 and 174 ms on 2, 
 one worker, which the ramp saturated before another could start. The demo now keeps a third of its workers at night, and
 that case gave 177 ms. This changed the demo, and not the engine. The short scale-out in its warm-up remains: the first half of
 the warm-up is a ramp, which the planner extrapolates.
+
+## A private cluster replaces the slow start
+
+The slow start spread the compilation over 25 s of live load. The worker now compiles before its first task, by sending live records through
+two private workers that read a real checkpoint. Without that state, the stages would take other branches than under load.
+
+One machine, 250,000 positions/s, from two workers to four, no AOT cache, one run each. The first also had the earlier pacing of copies.
+
+| Start | Worst window's p99 | Slowest alert | Longest pause |
+| --- | --- | --- | --- |
+| Neither a warm-up nor a slow start | 260 ms | 909 ms | 310 ms |
+| A warm-up of 7 s | 159 ms | 243 ms | 70 ms |
+
+| Finding on one-core VMs | Change |
+| --- | --- |
+| With small batches it sent only 80,000 records in 10 s: a connection has 16 requests in flight, and each waited for a tick of 25 ms. | Ticks of 8 ms: 120,000 to 320,000 records |
+| One warm-up of 14 sent nothing, probably since the sampled task had deleted its runs. | A missing object starts another attempt. |
+| It often ended after 5 s, although the standby had 10. | It runs until the activation. |
+
+A warm-up does not finish the job. After those with 80,000 records, the compiler took about a tenth of the core for another 40 s, and the loop
+cost about 1.4 times a warm one's. Code that runs once per message needs that long for its 2^15 calls.
