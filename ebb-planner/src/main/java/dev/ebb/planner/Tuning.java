@@ -91,8 +91,8 @@ public final class Tuning {
   /** The mean duration of that extra load. */
   public static final double MOVE_SECONDS = 5;
 
-  /** The workers that are considered as a move's target, so that planning time is linear. */
-  public static final int TARGET_SAMPLE_SIZE = 24;
+  /** The workers that a search tries as sources or as targets, so that planning time is linear. */
+  public static final int SEARCH_SAMPLE_SIZE = 24;
 
   /** The part of a disk that state may fill. The rest is for merges and growth. */
   public static final double TARGET_DISK_USE = 0.8;

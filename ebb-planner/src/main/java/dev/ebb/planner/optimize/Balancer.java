@@ -38,11 +38,20 @@ final class Balancer {
         .forEachOrdered(task -> applyMove(findBestMove(task, _ -> true).orElseThrow()));
   }
 
-  /** Makes the moves that repay their price, from the busiest bins first. */
+  /** Makes the moves that repay their price, from the busiest bins, until several have had none. */
   void rebalanceBins() {
-    placement.getBins().stream()
-        .sorted(Comparator.comparingDouble(placement::predictLoad).reversed())
-        .forEachOrdered(this::unloadBin);
+    List<Bin> busiestFirst =
+        placement.getBins().stream()
+            .sorted(Comparator.comparingDouble(placement::predictLoad).reversed())
+            .toList();
+    int unchangedCount = 0;
+    for (Bin bin : busiestFirst) {
+      if (unchangedCount < Tuning.SEARCH_SAMPLE_SIZE || bin.getDiskUse() > Tuning.TARGET_DISK_USE) {
+        int taskCount = bin.countTasks();
+        unloadBin(bin);
+        unchangedCount = bin.countTasks() == taskCount ? unchangedCount + 1 : 0;
+      }
+    }
   }
 
   private void unloadBin(Bin source) {
@@ -110,7 +119,7 @@ final class Balancer {
     double work = placement.getModel().computeWork(task);
     Bin best = null;
     double lowestUse = Double.POSITIVE_INFINITY;
-    for (int count = Math.min(bins.size(), Tuning.TARGET_SAMPLE_SIZE); count > 0; count--) {
+    for (int count = Math.min(bins.size(), Tuning.SEARCH_SAMPLE_SIZE); count > 0; count--) {
       Bin bin = bins.get(Math.floorMod(sampleIndex++, bins.size()));
       if (!bin.equals(source)) {
         double use =

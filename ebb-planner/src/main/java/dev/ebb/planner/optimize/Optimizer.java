@@ -155,6 +155,9 @@ public final class Optimizer {
   }
 
   private Optional<Candidate> selectScaling(Placement placement, Problem problem) {
+    if (problem.minCount() == problem.maxCount()) {
+      return Optional.empty();
+    }
     double rate = problem.forecast().sizingRate();
     Placement planned =
         Candidates.addWorkers(placement.copyAtRate(rate), workerCount - placement.countBins());
