@@ -16,7 +16,7 @@ public final class Tuning {
   public static final double FIT_TOLERANCE = 0.02;
 
   /** A hypervisor's stall saturates a worker for less than this. */
-  public static final double SATURATION_SECONDS = 4;
+  public static final double SATURATION_SECONDS = 3;
 
   /** The compiler load that halves a report's weight, since cold code is slower. */
   public static final double COLD_COMPILER_LOAD = 0.04;

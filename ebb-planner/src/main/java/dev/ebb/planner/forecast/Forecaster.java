@@ -5,8 +5,8 @@ import dev.ebb.planner.RateHistory;
 import dev.ebb.planner.Tuning;
 import dev.ebb.planner.estimate.Demand;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Turns samples of the {@link Demand} into a {@link Forecast}. */
@@ -56,12 +56,16 @@ public final class Forecaster {
             : Tuning.RAMP_MARGIN * Numerics.divideOrZero(rampStartRate, rate);
     double rampRate = Math.min(maxRate, rate + (1 + margin) * rise);
     double catchUpRate = Math.min(maxRate, rate + backlogRecords / Tuning.WARM_UP_SECONDS);
-    return Collections.max(
-        List.of(
-            new Forecast(rate, placementRate, rate, "the present rate"),
-            new Forecast(rate, placementRate, patternRate, "the repeating pattern"),
-            new Forecast(rate, placementRate, rampRate, "a ramp"),
-            new Forecast(rate, placementRate, catchUpRate, "a backlog")),
-        Comparator.comparingDouble(Forecast::sizingRate));
+    double expectedRate =
+        Math.max(Math.min(maxRate, rate + rise), Math.max(patternRate, catchUpRate));
+    Map.Entry<String, Double> highest =
+        Collections.max(
+            List.of(
+                Map.entry("the present rate", rate),
+                Map.entry("the repeating pattern", patternRate),
+                Map.entry("a ramp", rampRate),
+                Map.entry("a backlog", catchUpRate)),
+            Map.Entry.comparingByValue());
+    return new Forecast(rate, placementRate, expectedRate, highest.getValue(), highest.getKey());
   }
 }

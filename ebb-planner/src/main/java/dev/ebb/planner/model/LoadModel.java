@@ -47,6 +47,10 @@ public final class LoadModel {
     return new LoadModel(costs, chains, flushInterval, maxDirectWorkers, targetLoad, newRate);
   }
 
+  public LoadModel withTargetLoad(double newTargetLoad) {
+    return new LoadModel(costs, chains, flushInterval, maxDirectWorkers, newTargetLoad, rate);
+  }
+
   public CostModel getCosts() {
     return costs;
   }

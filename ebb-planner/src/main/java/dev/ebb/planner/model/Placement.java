@@ -49,11 +49,15 @@ public final class Placement {
   }
 
   public Placement copy() {
-    return copyAtRate(model.getRate());
+    return copyWithModel(model);
   }
 
   public Placement copyAtRate(double rate) {
-    var copy = new Placement(model.withRate(rate), tasks);
+    return copyWithModel(model.withRate(rate));
+  }
+
+  public Placement copyWithModel(LoadModel newModel) {
+    var copy = new Placement(newModel, tasks);
     for (Bin bin : bins) {
       Bin binCopy = copy.addBin(bin.getMachine());
       bin.listTasks().forEach(task -> copy.assignTask(task, binCopy));

@@ -142,7 +142,11 @@ public final class Optimizer {
     return isCheap && repack.computeSaving() > 0 ? repack.after() : placement;
   }
 
-  private Placement improvePlacement(Placement placement, Problem problem) {
+  private Placement improvePlacement(Placement original, Problem problem) {
+    // No move lowers a load that all workers share, so only the excess over it may pay for one.
+    LoadModel model = original.getModel();
+    double sharedLoad = Math.clamp(original.predictMeanLoad(), model.getTargetLoad(), 1);
+    Placement placement = original.copyWithModel(model.withTargetLoad(sharedLoad));
     Placement rebalanced = Candidates.rebalanceWorkers(placement);
     List<Candidate> candidates =
         List.of(
@@ -150,17 +154,17 @@ public final class Optimizer {
             new Candidate(Action.REPACK, rebalanced, Candidates.repackWorkers(placement)));
     return placementLedger
         .selectCandidate(candidates, problem.elapsedSeconds(), problem.leadSeconds())
-        .map(Candidate::after)
-        .orElse(placement);
+        .map(candidate -> candidate.after().copyWithModel(model))
+        .orElse(original);
   }
 
   private Optional<Candidate> selectScaling(Placement placement, Problem problem) {
     if (problem.minCount() == problem.maxCount()) {
       return Optional.empty();
     }
-    double rate = problem.forecast().sizingRate();
-    Placement planned =
-        Candidates.addWorkers(placement.copyAtRate(rate), workerCount - placement.countBins());
+    Placement extended = Candidates.addWorkers(placement, workerCount - placement.countBins());
+    double rate = discountMargin(extended, problem.forecast());
+    Placement planned = Candidates.rebalanceWorkers(extended.copyAtRate(rate));
     var candidates = new ArrayList<Candidate>();
     candidates.add(
         new Candidate(
@@ -177,6 +181,18 @@ public final class Optimizer {
       }
     }
     return countLedger.selectCandidate(candidates, problem.elapsedSeconds(), problem.leadSeconds());
+  }
+
+  /**
+   * Returns the rate to size for. The forecast's margin is seldom needed, and an event that is e^n
+   * times less likely has the same expected risk at a load that is n scales higher.
+   */
+  private static double discountMargin(Placement placement, Forecast forecast) {
+    double marginLoad =
+        placement.copyAtRate(forecast.sizingRate()).predictMeanLoad()
+            - placement.copyAtRate(forecast.expectedRate()).predictMeanLoad();
+    double fraction = Math.min(1, Numerics.divideOrZero(2 * Tuning.RISK_SCALE, marginLoad));
+    return forecast.sizingRate() - fraction * (forecast.sizingRate() - forecast.expectedRate());
   }
 
   private @Nullable NodeId findIntendedNode(TaskProfile task, Set<@Nullable NodeId> activeNodes) {
