@@ -33,7 +33,7 @@ final class TrafficStatistics {
   }
 
   void addObservation(Observation observation, MachineStatistics machine) {
-    double weight = machine.getWeight(observation);
+    double weight = observation.getWeight();
     for (TaskReport task : observation.report().tasks()) {
       Sums sums = chains.get(task.task().chain());
       for (int target = 0; target < task.sentRecords().size(); target++) {
