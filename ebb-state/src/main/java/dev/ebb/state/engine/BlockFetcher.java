@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches the blocks of one task that cannot be read at once, from the disk or remotely. */
@@ -24,6 +25,7 @@ final class BlockFetcher {
 
   private final StateServices services;
   private final RunSet runSet;
+  private final Consumer<Run> onRemoteRead;
   private final Set<BlockId> awaitedBlocks = new HashSet<>();
   private final Map<BlockId, List<Runnable>> preloads = new HashMap<>();
   private final List<Runnable> waiters = new ArrayList<>();
@@ -39,9 +41,10 @@ final class BlockFetcher {
   private long maxFetchedBytes;
   private long tickCount;
 
-  BlockFetcher(StateServices services, RunSet runSet) {
+  BlockFetcher(StateServices services, RunSet runSet, Consumer<Run> onRemoteRead) {
     this.services = services;
     this.runSet = runSet;
+    this.onRemoteRead = onRemoteRead;
   }
 
   @Nullable Bytes getFetchedBlock(Run run, int block) {
@@ -135,6 +138,7 @@ final class BlockFetcher {
 
   private void fetchRemotely(BlockId id) {
     id.run.demand.recordRemoteRead(id.run.index.getBlockBytes(id.block));
+    onRemoteRead.accept(id.run);
     services
         .remoteReader()
         .read(

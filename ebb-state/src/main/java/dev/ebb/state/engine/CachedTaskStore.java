@@ -70,7 +70,7 @@ final class CachedTaskStore implements TaskStore {
     this.cache = cache;
     this.runSet = runSet;
     this.services = services;
-    fetcher = new BlockFetcher(services, runSet);
+    fetcher = new BlockFetcher(services, runSet, this::onRemoteRead);
     reader = new RunReader(services, runSet, fetcher);
     merger = new Merger(services, runSet, memory::getMergeBacklog);
     flusher = new Flusher(services, cache, runSet, memory::isOverLimit, this::onFlushed);
@@ -378,6 +378,13 @@ final class CachedTaskStore implements TaskStore {
       uploads.finishUpload(flushedBytes);
       phase = Phase.ACTIVE;
       checkpointFiles = state.runs();
+    }
+  }
+
+  private void onRemoteRead(Run run) {
+    boolean isRecovering = runSet.peer == null && checkpointFiles == null;
+    if (isRecovering) {
+      downloader.downloadForRecovery(runSet, run);
     }
   }
 

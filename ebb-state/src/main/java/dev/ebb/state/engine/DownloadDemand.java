@@ -41,6 +41,11 @@ final class DownloadDemand {
     isRequired = false;
   }
 
+  /** Returns whether the remote reads so far have cost more than {@code missingBytes} would. */
+  boolean hasExceededCostOf(long missingBytes) {
+    return costNanos > missingBytes * BackgroundJob.TRANSFER_NANOS_PER_BYTE;
+  }
+
   /** Returns the expected savings over the cost of {@code missingBytes}. From 1 on, it pays. */
   double getBenefitRatio(long missingBytes) {
     double savedNanos =

@@ -63,6 +63,28 @@ final class Downloader {
     }
   }
 
+  /**
+   * Copies the next chunk of a run that a recovery keeps reading. Clients wait for a recovery, and
+   * its reads leave no spare CPU time, so this is not paced.
+   */
+  void downloadForRecovery(RunSet runSet, Run run) {
+    int firstBlock = run.localBlockCount;
+    if (!run.isLocal()
+        && !run.isReleased
+        && !busyRuns.contains(run)
+        && run.demand.hasExceededCostOf(
+            run.index.getDataBytes() - run.index.getPosition(firstBlock))) {
+      reserveRun(run);
+      readChunk(
+          new Chunk(
+              runSet,
+              run,
+              firstBlock,
+              run.index.findEndBlock(firstBlock, MAX_URGENT_BYTES_PER_TASK),
+              true));
+    }
+  }
+
   void removeTask(RunSet runSet) {
     tasks.remove(runSet);
   }
