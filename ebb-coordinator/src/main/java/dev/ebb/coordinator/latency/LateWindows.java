@@ -78,6 +78,9 @@ public final class LateWindows {
     Optional<LateWindow> window = diagnoseWindow();
     window.ifPresent(this::retainWindow);
     windowIndex = nowMs / WINDOW_MS;
+    if (windowIndex > failureWindowIndex + 1) {
+      failedNode = null;
+    }
     outputCountsByLatency.clear();
     traces.clear();
     stallsByNode.clear();
@@ -122,8 +125,8 @@ public final class LateWindows {
                 .filter(trace -> trace.getDurationMs() >= Math.min(limitMs, tracedP99Ms))
                 .toList());
     // A cluster that is late by itself throttles its producers, whose wait is then only an effect.
-    WaitKind kind =
-        waits.findLongestWait(each -> each != WaitKind.PRODUCER || internalP99Ms <= limitMs);
+    boolean isThrottling = internalP99Ms > limitMs && failedNode == null;
+    WaitKind kind = waits.findLongestWait(each -> each != WaitKind.PRODUCER || !isThrottling);
     Cause cause = findCause(kind, waits);
     return Optional.of(
         new LateWindow(
@@ -139,7 +142,7 @@ public final class LateWindows {
   private Cause findCause(WaitKind kind, WaitBreakdown waits) {
     long waitMs = waits.getWaitMs(kind);
     if (WAITS_FOR_OWNER.contains(kind)) {
-      if (failedNode != null && windowIndex - failureWindowIndex <= 1) {
+      if (failedNode != null) {
         return new Cause(failedNode, "failover");
       }
       NodeId source =
