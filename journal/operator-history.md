@@ -14,3 +14,15 @@ Static provisioning used to be the most workers that were allocated, so `ebb sca
 like a saving. It is now the most that the planner needed.
 
 Retention keeps the latest 35 days that have data. Deleting by date would let one leader with a wrong clock erase everything.
+
+## Cost per event
+
+The history, the counters, tables and replays add work per message, block or report, and a check to each unkeyed handoff.
+`bin/ebb bench fleet --warm-up 40s --duration 25s` ran with and without them in turn, on six CPUs of a busy 32-CPU machine.
+
+| Build | Events per CPU-second |
+| --- | --- |
+| Without | 161,501; 153,778; 134,249 |
+| With | 160,481; 135,678; 148,641 |
+
+The means differ by 1.1% and the runs by 20%, so this shows no cost, and cannot exclude one of a few percent.

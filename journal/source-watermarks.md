@@ -35,3 +35,14 @@ now, amid a producer's backlog, looks like the end of that backlog. From a Kafka
 
 The skew rules are off while a block of release 0.1.0 is replayed. A watermark's new fields are sent only where they
 differ from their defaults, so such a replay writes the same bytes.
+
+## Result
+
+The clickstream example read 800,000 records from 48 Kafka partitions into 16 shards, beside a second source with 500
+empty partitions. None was late.
+
+The first connector sent one request per heartbeat, eight at a time. Each waits for two commits, so hundreds of partitions
+would have looked stopped. All now share one request.
+
+Two tests passed at first on the old code. A small backlog was copied within the wait that follows an idle period. And
+`--no-chaining` merged the device with the wrong clock into another partition.
