@@ -9,7 +9,6 @@ import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.metadata.Command;
-import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.LogCommand;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.cluster.metadata.NodeDescriptor;
@@ -189,15 +188,10 @@ final class Leader implements AutoCloseable {
       return;
     }
     sessions.broadcast(announced);
-    // A planner adapts to other costs, but not to another graph.
-    if (!listDownstreamChains(announced.deployment())
-        .equals(listDownstreamChains(previous.deployment()))) {
+    // A planner adapts to other costs, but not to other chains.
+    if (!announced.deployment().chains().equals(previous.deployment().chains())) {
       planner = createPlannerRunner();
     }
-  }
-
-  private static List<List<Integer>> listDownstreamChains(Deployment deployment) {
-    return deployment.chains().stream().map(Deployment.ChainDescriptor::downstreamChains).toList();
   }
 
   private void announceAllocation(Command command) {

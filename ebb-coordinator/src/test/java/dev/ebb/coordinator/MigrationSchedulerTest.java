@@ -8,11 +8,8 @@ import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.ControlMessage.Migrate;
 import dev.ebb.cluster.control.ControlMessage.MigrationAborted;
-import dev.ebb.cluster.control.CpuTime;
 import dev.ebb.cluster.control.TaskReport;
-import dev.ebb.cluster.control.WorkerReport;
 import dev.ebb.cluster.metadata.Command;
-import dev.ebb.cluster.trace.TraceReport;
 import dev.ebb.coordinator.state.ClusterState;
 import dev.ebb.simulation.Simulation;
 import java.time.Duration;
@@ -24,7 +21,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class MigrationSchedulerTest {
-  private static final long INTERVAL_NANOS = 1_000_000_000;
   private static final Incarnation A = new Incarnation(new NodeId(1), 10);
   private static final Incarnation B = new Incarnation(new NodeId(2), 20);
   private static final Incarnation C = new Incarnation(new NodeId(3), 30);
@@ -51,10 +47,10 @@ class MigrationSchedulerTest {
     addWorker(
         A,
         0.8,
-        reportTask(0, 0.10, 40 << 20),
-        reportTask(1, 0.05, 10 << 20),
-        reportTask(2, 0.10, 10 << 20),
-        reportTask(3, 0.02, 1 << 10));
+        Fixtures.createTaskReport(0, 0.10, 40 << 20),
+        Fixtures.createTaskReport(1, 0.05, 10 << 20),
+        Fixtures.createTaskReport(2, 0.10, 10 << 20),
+        Fixtures.createTaskReport(3, 0.02, 1 << 10));
     addWorker(B, 0.1);
 
     startMoves(Map.of(0, B, 1, B, 2, B, 3, B));
@@ -64,7 +60,7 @@ class MigrationSchedulerTest {
 
   @Test
   void reportsAnAbortAndDoublesTheDelayBeforeEachRetry() {
-    addWorker(A, 0.5, reportTask(0, 0.1, 0));
+    addWorker(A, 0.5, Fixtures.createTaskReport(0, 0.1, 0));
     addWorker(B, 0.1);
     startMoves(Map.of(0, B));
 
@@ -101,44 +97,6 @@ class MigrationSchedulerTest {
     for (TaskReport task : tasks) {
       state.apply(new Command.AssignTask(task.task(), 0, worker));
     }
-    long busyNanos = (long) (load * INTERVAL_NANOS);
-    reports.add(
-        worker,
-        new WorkerReport(
-            INTERVAL_NANOS,
-            1,
-            busyNanos,
-            0,
-            CpuTime.ofLoop(busyNanos),
-            0,
-            0,
-            0,
-            0,
-            0,
-            0,
-            0,
-            List.of(),
-            List.of(),
-            List.of(tasks),
-            TraceReport.EMPTY));
-  }
-
-  private static TaskReport reportTask(int shard, double load, long cachedBytes) {
-    long executionNanos = (long) (load * INTERVAL_NANOS);
-    return new TaskReport(
-        new TaskId(0, shard),
-        TaskReport.Phase.RUNNING,
-        "",
-        0,
-        0,
-        0,
-        0,
-        executionNanos,
-        List.of(),
-        0,
-        cachedBytes,
-        cachedBytes,
-        false,
-        0);
+    reports.add(worker, Fixtures.createWorkerReport(load, tasks));
   }
 }

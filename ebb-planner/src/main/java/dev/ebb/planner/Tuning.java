@@ -2,7 +2,7 @@ package dev.ebb.planner;
 
 import java.util.List;
 
-/** Every constant that tunes a decision. journal/planner.md has the effect of changing each. */
+/** Every constant that tunes a decision. journal/planner.md has their measured effects. */
 public final class Tuning {
   // Step 1: estimate.
 
@@ -96,6 +96,8 @@ public final class Tuning {
 
   /** The part of a disk that state may fill. The rest is for merges and growth. */
   public static final double TARGET_DISK_USE = 0.8;
+
+  // The flush interval.
 
   /** The latency that a producer's linger, the last commit and a consumer's fetch add. */
   public static final double FIXED_LATENCY_MS = 40;

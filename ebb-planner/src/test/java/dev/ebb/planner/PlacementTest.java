@@ -169,6 +169,29 @@ class PlacementTest {
   }
 
   @Test
+  void newLeaderMovesNothingWithoutReportsAlthoughAWorkerIsEmpty() {
+    var cluster = createSteadyCluster(HEAVY, 3, 20_000);
+    cluster.policy = createPolicy(6, 6);
+    cluster.runAtRate(90, 20_000);
+    cluster.policy = createPolicy(7, 7);
+    cluster.isMigrationEnabled = false;
+    while (cluster.workers.size() < 7) {
+      cluster.runAtRate(1, 20_000);
+    }
+
+    cluster.replaceLeader(Set.of());
+
+    assertThat(cluster.requestPlan().placement()).isEqualTo(cluster.getPlacement());
+  }
+
+  @Test
+  void keepsAnEvenSpreadWhileThereIsNoTraffic() {
+    var cluster = new SyntheticCluster(HEAVY, Platform.HIGH_OVERHEAD.withNoise(0), 12, 12, 1);
+
+    assertThat(cluster.runAtRate(300, 0).countMoves()).isZero();
+  }
+
+  @Test
   void repeatsAScaleInThatHasNotBeenCarriedOut() {
     var cluster = createSteadyCluster(LIGHT, 6, 300_000);
     cluster.policy = createPolicy(3, 3);

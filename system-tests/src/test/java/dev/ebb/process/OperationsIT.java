@@ -117,6 +117,16 @@ class OperationsIT {
   }
 
   @Test
+  void explainsThePlanByStageNames() throws Exception {
+    int leader = findLeader();
+    cluster.waitForText(leader, "/status", "at the target load of");
+
+    assertThat(cluster.runCommand("bin/ebb", "plan", "--url=" + cluster.getUrl(leader)))
+        .containsPattern("ns per record in \\S*parse\\+\\S*enrich")
+        .doesNotContainPattern("chain \\d");
+  }
+
+  @Test
   void rendersTheDashboard() throws Exception {
     assertThat(Browser.renderPage(directory, cluster.getUrl(1).toString()))
         .contains("<title>fleet · Ebb</title>", "node-3", "class=\"chain\"", "class=\"task ")

@@ -6,7 +6,6 @@ import java.util.List;
 
 /** The tasks of one worker in a {@link Placement}, with their totals. */
 public final class Bin {
-  final int id;
   final double[] shares;
 
   /** The predicted load, or NaN if it must be computed again. */
@@ -21,8 +20,7 @@ public final class Bin {
   private long stateBytes;
   private double work;
 
-  Bin(int id, Machine machine, int chainCount) {
-    this.id = id;
+  Bin(Machine machine, int chainCount) {
     this.machine = machine;
     shares = new double[chainCount];
     taskCounts = new int[chainCount];

@@ -23,8 +23,6 @@ public final class Placement {
   /** For each chain, the number of bins that have a task of it. */
   private final int[] hostCounts;
 
-  private int nextBinId;
-
   private Placement(LoadModel model, List<TaskProfile> tasks) {
     this.model = model;
     this.tasks = tasks;
@@ -91,7 +89,7 @@ public final class Placement {
   }
 
   public Bin addBin(Machine machine) {
-    var bin = new Bin(nextBinId++, machine, hostCounts.length);
+    var bin = new Bin(machine, hostCounts.length);
     invalidateLinks();
     bins.add(bin);
     if (machine.node() != null) {

@@ -13,7 +13,7 @@ public record Candidate(Action action, Placement before, Placement after) {
       // Under overload, the gain of removing a worker is an error of the model.
       case SCALE_IN -> Objective.isOverloaded(after) ? 0 : saving;
       case SWAP -> Objective.isOverloaded(after) ? 0 : Math.min(saving, computeFreedWorkers());
-      case REPACK -> computeFreedWorkers() + Math.min(0, saving);
+      case REPACK -> isWorkKnown() ? computeFreedWorkers() + Math.min(0, saving) : 0;
     };
   }
 
@@ -30,8 +30,13 @@ public record Candidate(Action action, Placement before, Placement after) {
    * Returns the capacity that a lower mean load frees, beyond the model's error. Unlike a better
    * balance, that lasts.
    */
-  double computeFreedWorkers() {
+  private double computeFreedWorkers() {
     double gain = before.predictMeanLoad() - after.predictMeanLoad() - Tuning.FIT_TOLERANCE;
     return gain * after.countBins() / after.getModel().getTargetLoad();
+  }
+
+  /** Until records cause most of the tasks' work, it does not show how to divide the workers. */
+  private boolean isWorkKnown() {
+    return before.computeMeanWork() > 2 * before.copyAtRate(0).computeMeanWork();
   }
 }

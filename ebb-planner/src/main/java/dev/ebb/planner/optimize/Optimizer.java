@@ -3,7 +3,6 @@ package dev.ebb.planner.optimize;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.planner.ClusterSnapshot;
-import dev.ebb.planner.Numerics;
 import dev.ebb.planner.Tuning;
 import dev.ebb.planner.forecast.Forecast;
 import dev.ebb.planner.model.Bin;
@@ -73,7 +72,8 @@ public final class Optimizer {
     Candidate scaling = null;
     if (problem.elapsedSeconds() > 0 && placement.countBins() > 0) {
       hasMeasurements = true;
-      placement = improvePlacement(anticipateRate(placement, problem.forecast()), problem);
+      double rate = PlanningRates.chooseRateForMoves(placement, problem.forecast());
+      placement = improvePlacement(placement.copyAtRate(rate), problem);
       scaling = selectScaling(placement, problem).orElse(null);
     }
     if (scaling != null) {
@@ -114,25 +114,13 @@ public final class Optimizer {
     if (model.getRate() > 0) {
       new Balancer(placement).placeUnassignedTasks();
       emptyBins.forEach(packer::fillBin);
-    } else if (emptyBins.isEmpty()) {
+    } else if (emptyBins.isEmpty() || !hasMeasurements) {
+      // A new leader does not know yet whether the cluster is idle.
       packer.spreadUnassignedTasks();
     } else {
       packer.spreadEvenly();
     }
     return placement;
-  }
-
-  /**
-   * Returns {@code placement} at the highest forecast rate that its workers have room for. Moves
-   * are safest while the loads are still low.
-   */
-  private static Placement anticipateRate(Placement placement, Forecast forecast) {
-    double load = placement.predictMeanLoad();
-    double room = placement.getModel().getTargetLoad() - load;
-    double rise = placement.copyAtRate(forecast.sizingRate()).predictMeanLoad() - load;
-    double fraction = Math.clamp(Numerics.divideOrZero(room, rise), 0, 1);
-    return placement.copyAtRate(
-        forecast.placementRate() + fraction * (forecast.sizingRate() - forecast.placementRate()));
   }
 
   /** A large scale-in moves most tasks anyway, so repacking then adds little to its price. */
@@ -163,7 +151,7 @@ public final class Optimizer {
       return Optional.empty();
     }
     Placement extended = Candidates.addWorkers(placement, workerCount - placement.countBins());
-    double rate = discountMargin(extended, problem.forecast());
+    double rate = PlanningRates.chooseRateForCount(extended, problem.forecast());
     Placement planned = Candidates.rebalanceWorkers(extended.copyAtRate(rate));
     var candidates = new ArrayList<Candidate>();
     candidates.add(
@@ -181,18 +169,6 @@ public final class Optimizer {
       }
     }
     return countLedger.selectCandidate(candidates, problem.elapsedSeconds(), problem.leadSeconds());
-  }
-
-  /**
-   * Returns the rate to size for. The forecast's margin is seldom needed, and an event that is e^n
-   * times less likely has the same expected risk at a load that is n scales higher.
-   */
-  private static double discountMargin(Placement placement, Forecast forecast) {
-    double marginLoad =
-        placement.copyAtRate(forecast.sizingRate()).predictMeanLoad()
-            - placement.copyAtRate(forecast.expectedRate()).predictMeanLoad();
-    double fraction = Math.min(1, Numerics.divideOrZero(2 * Tuning.RISK_SCALE, marginLoad));
-    return forecast.sizingRate() - fraction * (forecast.sizingRate() - forecast.expectedRate());
   }
 
   private @Nullable NodeId findIntendedNode(TaskProfile task, Set<@Nullable NodeId> activeNodes) {

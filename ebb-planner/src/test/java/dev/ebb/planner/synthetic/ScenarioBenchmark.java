@@ -2,6 +2,7 @@ package dev.ebb.planner.synthetic;
 
 import static dev.ebb.planner.synthetic.SyntheticCluster.createSettled;
 
+import dev.ebb.cluster.NodeId;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +66,14 @@ final class ScenarioBenchmark {
         "shape-sawtooth",
         seed -> runDay(light, low, second -> 200_000 + 2_000 * (second % 800), seed));
     scenarios.put(
+        "failure-on-ramp",
+        seed -> {
+          var cluster = createSettled(light, low, 12, day.applyAsDouble(0), 100, seed);
+          cluster.runProfile(330, day);
+          cluster.failWorker(new NodeId(1));
+          return cluster.runProfile(120, second -> day.applyAsDouble(330 + second));
+        });
+    scenarios.put(
         "steady",
         seed -> createSettled(light, low, 13, 1_500_000, 300, seed).runAtRate(600, 1_500_000));
     scenarios.put(
@@ -102,7 +111,7 @@ final class ScenarioBenchmark {
           var cluster = new SyntheticCluster(Workload.createHeavy(4_000), low, 1_000, 1_000, seed);
           cluster.runAtRate(30, 5_000_000);
           cluster.policy = SyntheticCluster.createPolicy(3, 1_000);
-          return cluster.runProfile(180, second -> second / 60 == 1 ? 4_500_000 : 9_000_000);
+          return cluster.runProfile(180, second -> second / 60 == 1 ? 4_000_000 : 6_000_000);
         });
     return scenarios;
   }
