@@ -10,6 +10,7 @@ import dev.ebb.coordinator.state.Membership;
 import dev.ebb.log.recovery.ReplicaProbe;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +48,7 @@ final class FailureDetector implements AutoCloseable {
   private final PartitionResolver partitions;
   private final Cancellable timer;
   private final Map<Incarnation, Liveness> nodes = new LinkedHashMap<>();
-  private Consumer<Incarnation> onLikelyFailure = _ -> {};
+  private Consumer<Set<Incarnation>> onLikelyFailure = _ -> {};
   private long clockMs;
 
   private static final class Liveness {
@@ -91,8 +92,8 @@ final class FailureDetector implements AutoCloseable {
     this.timer = loop.schedulePeriodically(Duration.ofMillis(TICK_MS), this::fenceExpiredNodes);
   }
 
-  /** {@code listener} gets each suspected node that has not answered its probe promptly either. */
-  void setFailureListener(Consumer<Incarnation> listener) {
+  /** {@code listener} gets the suspected nodes that have not answered their probes in time. */
+  void setFailureListener(Consumer<Set<Incarnation>> listener) {
     onLikelyFailure = listener;
   }
 
@@ -191,6 +192,7 @@ final class FailureDetector implements AutoCloseable {
     }
     Liveness node = getLiveness(incarnation);
     node.probe.cancel();
+    long startNanos = loop.getNanoTime();
     node.probe =
         ReplicaProbe.start(
             loop,
@@ -198,7 +200,11 @@ final class FailureDetector implements AutoCloseable {
             member,
             isAlive -> {
               if (!isAlive) {
-                fenceNode(incarnation, "it accepts no connection");
+                // A later failure may be a connect timeout, which a pause of either node can cause.
+                if (loop.getNanoTime() - startNanos
+                    < Duration.ofMillis(PROBE_TIMEOUT_MS).toNanos()) {
+                  fenceNode(incarnation, "its process has ended");
+                }
               } else if (!node.isDisconnected) {
                 node.probeDeadlineMs = Long.MAX_VALUE;
                 node.deadlineMs = Math.max(node.deadlineMs, clockMs + SILENCE_TIMEOUT_MS);
@@ -222,6 +228,7 @@ final class FailureDetector implements AutoCloseable {
   private void fenceExpiredNodes() {
     clockMs += TICK_MS;
     partitions.resolvePartition(this::isResponsive);
+    var likelyFailures = new HashSet<Incarnation>();
     for (var entry : List.copyOf(nodes.entrySet())) {
       Liveness node = entry.getValue();
       if (clockMs > node.deadlineMs) {
@@ -229,8 +236,11 @@ final class FailureDetector implements AutoCloseable {
             entry.getKey(),
             node.isDisconnected ? "its connection closed" : "its heartbeats timed out");
       } else if (clockMs == node.probeDeadlineMs) {
-        onLikelyFailure.accept(entry.getKey());
+        likelyFailures.add(entry.getKey());
       }
+    }
+    if (!likelyFailures.isEmpty()) {
+      onLikelyFailure.accept(likelyFailures);
     }
   }
 

@@ -97,13 +97,13 @@ final class Recovery {
     records.forEach(record -> assignTask(record, plan, spread));
   }
 
-  /** Has the tasks of {@code suspect} loaded and replayed elsewhere, while its timeout runs. */
-  void prepareFailover(Incarnation suspect) {
+  /** Has the tasks of {@code suspects} loaded and replayed elsewhere, while their timeouts run. */
+  void prepareFailover(Set<Incarnation> suspects) {
     FailoverSpread spread = createSpread();
     for (Route route : ownerships.listLiveRoutes()) {
-      if (route.owner().equals(suspect) && !preparedSuccessors.containsKey(route)) {
+      if (suspects.contains(route.owner()) && !preparedSuccessors.containsKey(route)) {
         Incarnation successor =
-            membership.getActiveWorker(spread.chooseWorker(route.task(), suspect.node()));
+            membership.getActiveWorker(spread.chooseWorker(route.task(), route.owner().node()));
         if (successor != null) {
           preparedSuccessors.put(route, successor);
           sessions.send(successor, new ControlMessage.PrepareRecovery(route.task(), route.epoch()));

@@ -80,6 +80,19 @@ class FailureDetectionTest {
   }
 
   @Test
+  void toleratesAShortPartition() {
+    List<SimulatedNode> inside = List.of(listOwners().getFirst());
+    List<Member> members = List.copyOf(cluster.readMetadata().getMembership().getMembers());
+
+    faults.blockLinks(inside, cluster.listNodes(_ -> true), Duration.ofMillis(1800));
+    faults.blockLinks(cluster.listNodes(_ -> true), inside, Duration.ofMillis(1800));
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(cluster.readMetadata().getMembership().getMembers())
+        .containsExactlyElementsOf(members);
+  }
+
+  @Test
   void evictsAWorkerUntilItsNetworkIsFastAgain() {
     SimulatedNode slow = listOwners().getFirst();
 
