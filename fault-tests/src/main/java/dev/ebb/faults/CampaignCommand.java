@@ -77,6 +77,11 @@ final class CampaignCommand implements Callable<Integer> {
   private boolean hasDedicatedCoordinators;
 
   @Option(
+      names = "--ingress-chain",
+      description = "Give the input topic half as many partitions as the pipeline has shards.")
+  private boolean hasIngressChain;
+
+  @Option(
       names = "--scaling-cycles",
       paramLabel = "N",
       description = "First check latency at steady load, and through N cycles of scaling.")
@@ -110,7 +115,10 @@ final class CampaignCommand implements Callable<Integer> {
             Path.of(System.getProperty("ebb.home", ".")),
             Files.createDirectories(directory).toAbsolutePath(),
             new ClusterSize(
-                minWorkerCount, maxWorkerCount, hasDedicatedCoordinators || hasCoordinatorOutage),
+                minWorkerCount,
+                maxWorkerCount,
+                hasDedicatedCoordinators || hasCoordinatorOutage,
+                hasIngressChain),
             hasFailingRecords);
     Path historyFile = directory.resolve("history.jsonl");
     try (var history = new History(historyFile)) {

@@ -58,6 +58,7 @@ public final class Cluster {
                     ? "--roles=coordinator"
                     : "--roles=coordinator,worker",
                 "--shards=" + size.getShardCount(),
+                "--partitions=" + size.getPartitionCount(),
                 "--min-workers=" + size.minWorkerCount(),
                 "--max-workers=" + size.maxWorkerCount()));
       } else {

@@ -4,9 +4,13 @@ package dev.ebb.faults.cluster;
  * The limits between which a campaign changes the worker count, and the pipeline's shards.
  *
  * @param hasDedicatedCoordinators if false, the coordinators are workers too
+ * @param hasIngressChain if true, the input topic has fewer partitions than the pipeline has shards
  */
 public record ClusterSize(
-    int minWorkerCount, int maxWorkerCount, boolean hasDedicatedCoordinators) {
+    int minWorkerCount,
+    int maxWorkerCount,
+    boolean hasDedicatedCoordinators,
+    boolean hasIngressChain) {
   public ClusterSize {
     if (minWorkerCount < Cluster.COORDINATOR_COUNT || maxWorkerCount <= minWorkerCount) {
       throw new IllegalArgumentException(
@@ -17,6 +21,10 @@ public record ClusterSize(
 
   public int getShardCount() {
     return maxWorkerCount + 3;
+  }
+
+  int getPartitionCount() {
+    return hasIngressChain ? getShardCount() / 2 : getShardCount();
   }
 
   int getNodeCount() {
