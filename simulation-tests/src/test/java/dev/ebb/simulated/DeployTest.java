@@ -7,6 +7,8 @@ import dev.ebb.api.KeyedStream;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.Windows;
 import dev.ebb.api.codec.Codecs;
+import dev.ebb.cluster.control.ControlMessage;
+import dev.ebb.cluster.metadata.Command;
 import dev.ebb.coordinator.ClusterStatus;
 import dev.ebb.simulated.cluster.ClusterConfig;
 import dev.ebb.simulated.cluster.SimulatedCluster;
@@ -14,11 +16,15 @@ import dev.ebb.simulated.cluster.SimulatedNode;
 import dev.ebb.simulated.fault.Faults;
 import dev.ebb.simulation.Machine;
 import dev.ebb.simulation.Simulation;
+import dev.ebb.worker.ownership.Manifest;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -194,6 +200,81 @@ class DeployTest {
     assertThat(client.listReceived("results", firstNumber)).isNotEmpty();
   }
 
+  /** The log has the block's version, and only a later checkpoint makes that entry obsolete. */
+  @Test
+  void replaysTheLastBlockOfAnIdleStatelessTaskWithItsOwnVersion() {
+    var isSlow = new AtomicBoolean();
+    LongPredicate acceptAll =
+        _ -> {
+          if (isSlow.get()) {
+            cluster.blockRunningWorker(Duration.ofMillis(400));
+          }
+          return true;
+        };
+    cluster = new SimulatedCluster(simulation, CONFIG, createFilterPipeline(acceptAll));
+    client = new NumberClient(cluster);
+    isSlow.set(true);
+    runUntilCheckpointHasUnprocessedInput();
+    isSlow.set(false);
+    simulation.runFor(Duration.ofSeconds(25));
+
+    List<SimulatedNode> workers = cluster.listNodes(SimulatedNode::isWorker);
+    workers.forEach(node -> node.stop(Machine::kill));
+    long minNumber = client.getNextNumber();
+    cluster.deployPipeline(
+        _ -> createFilterPipeline(number -> number >= minNumber), /* mayChangeKeys= */ true);
+    cluster.waitForStatus("version 2 is current", status -> status.pipeline().version() == 2);
+    workers.forEach(SimulatedNode::start);
+    cluster.waitForDeploy();
+    client.resumeProducing();
+
+    verifyOutputs();
+  }
+
+  /** Sends bursts, so that the input has ended by the time of that checkpoint. */
+  private void runUntilCheckpointHasUnprocessedInput() {
+    var isFound = new AtomicBoolean();
+    simulation.observeMessages(
+        sent -> {
+          if (sent.message()
+                  instanceof ControlMessage.Submit(_, Command.CommitCheckpoints(var commits))
+              && commits.stream().anyMatch(this::hasUnprocessedInput)) {
+            isFound.set(true);
+          }
+        });
+    for (int burst = 0; burst < 100 && !isFound.get(); burst++) {
+      client.resumeProducing();
+      simulation.runFor(Duration.ofMillis(160));
+      client.stopProducing();
+      simulation.runFor(Duration.ofSeconds(3));
+    }
+    assertThat(isFound).as("a checkpoint has an unprocessed input").isTrue();
+  }
+
+  private boolean hasUnprocessedInput(Command.CommitCheckpoint commit) {
+    try {
+      byte[] content = Manifest.readContent(simulation.getObjectStore(), commit.checkpoint());
+      return commit.task().chain() == 0
+          && Manifest.decode(content).snapshot().blocks().stream()
+              .anyMatch(block -> block.countRecords() > 0);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private static Pipeline createFilterPipeline(LongPredicate filter) {
+    var pipeline = new Pipeline();
+    pipeline
+        .readFrom("numbers")
+        .map("parse", NumberClient::toNumber, Codecs.LONG)
+        .filter("select", filter::test)
+        .startNewChain()
+        .keyBy(number -> number, KeyType.LONG)
+        .map("forward", number -> number, Codecs.LONG)
+        .sinkTo("results", NumberClient::toMessage);
+    return pipeline;
+  }
+
   /** A number is its own event time, and partition 0 gets none past the filter. */
   private static Pipeline createWindowPipeline() {
     var pipeline = new Pipeline();
@@ -221,6 +302,10 @@ class DeployTest {
     cluster.waitForStatus(
         "the version is current", status -> status.pipeline().version() == expectedVersion);
     cluster.waitForDeploy();
+    verifyOutputs();
+  }
+
+  private void verifyOutputs() {
     long resumedNumber = client.getNextNumber();
     simulation.runFor(Duration.ofSeconds(2));
     client.stopProducing();

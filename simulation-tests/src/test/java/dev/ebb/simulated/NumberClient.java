@@ -68,6 +68,10 @@ final class NumberClient {
     isProducing = false;
   }
 
+  void resumeProducing() {
+    isProducing = true;
+  }
+
   List<Long> listReceived(String topic, long minNumber) {
     return receivedByTopic.get(topic).stream().filter(number -> number >= minNumber).toList();
   }

@@ -31,6 +31,7 @@ final class TaskCheckpointer {
   private final WorkerServices worker;
   private long capturedExecutionNanos;
   private long committedBlockNumber = -1;
+  private int committedUnprocessedCount;
   private long committedLogIndex = -1;
   private int collectedEpoch;
   private int capturedVersion;
@@ -91,7 +92,7 @@ final class TaskCheckpointer {
             parent,
             logIndex,
             capturedVersion),
-        snapshot.nextBlockNumber() != committedBlockNumber
+        hasAdvanced(snapshot)
             || commitListener != null
             || task.getStore().hasChanges()
             || Optional.ofNullable(parent)
@@ -114,6 +115,7 @@ final class TaskCheckpointer {
 
   void recordManifest(String name, Manifest manifest) {
     committedBlockNumber = manifest.snapshot().nextBlockNumber();
+    committedUnprocessedCount = manifest.snapshot().blocks().size();
     collectGarbage(name, manifest);
     if (task.isAwaitingCheckpoint()) {
       task.resume();
@@ -122,6 +124,15 @@ final class TaskCheckpointer {
       commitListener.accept(name);
       commitListener = null;
     }
+  }
+
+  /**
+   * Processing a block counts even if it changes no state: a replay of it needs the version and the
+   * skipped calls from the log, which a later log index would drop.
+   */
+  private boolean hasAdvanced(TaskSnapshot snapshot) {
+    return snapshot.nextBlockNumber() != committedBlockNumber
+        || snapshot.blocks().size() != committedUnprocessedCount;
   }
 
   private boolean hasLongReplay() {
