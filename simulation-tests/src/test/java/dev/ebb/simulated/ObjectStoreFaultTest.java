@@ -73,11 +73,12 @@ class ObjectStoreFaultTest {
 
   @ParameterizedTest
   @CsvSource({
-    "false, is corrupt in the object store",
-    "true, the manifest does not match its checksum"
+    "false, false, is corrupt in the object store",
+    "true, false, the manifest does not match its checksum",
+    "true, true, exceeds the size 0 of bundles/.+"
   })
-  void statusNamesALostObjectUntilItIsRestored(boolean damagesManifests, String expectedReason)
-      throws IOException {
+  void statusNamesALostObjectUntilItIsRestored(
+      boolean damagesManifests, boolean isTruncated, String expectedReason) throws IOException {
     simulation.runFor(Duration.ofSeconds(2));
     verifyCompletion(Duration.ofSeconds(1));
     simulation.runFor(Duration.ofSeconds(25));
@@ -85,7 +86,7 @@ class ObjectStoreFaultTest {
     for (String name : store.listObjects("")) {
       if (name.endsWith(".run") || name.startsWith(Bundle.PREFIX)) {
         originals.put(name, store.get(name));
-        store.put(name, new byte[store.get(name).length]);
+        store.put(name, new byte[isTruncated ? 0 : store.get(name).length]);
       }
     }
     if (!damagesManifests) {
@@ -116,7 +117,7 @@ class ObjectStoreFaultTest {
 
   private void waitForReason(String reason) {
     cluster.waitForStatus(
-        reason, status -> status.waits().stream().anyMatch(wait -> wait.endsWith(reason)));
+        reason, status -> status.waits().stream().anyMatch(wait -> wait.matches(".*" + reason)));
   }
 
   private void verifyCompletion(Duration timeout) {
