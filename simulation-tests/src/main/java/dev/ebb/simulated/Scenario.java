@@ -53,7 +53,7 @@ final class Scenario {
   /** Draws a scenario and runs it. Any exception or error means that the seed has failed. */
   static void runRandomScenario(Simulation simulation) {
     RandomGenerator random = simulation.getRandom();
-    ClusterConfig config = ClusterConfig.draw(random);
+    ClusterConfig config = drawConfig(random);
     int kind = random.nextInt(20);
     if (kind == 0) {
       new DivergenceScenario(simulation, config).runAndCountStoppedTasks();
@@ -84,13 +84,18 @@ final class Scenario {
    */
   static void runDeployScenario(Simulation simulation) {
     RandomGenerator random = simulation.getRandom();
-    ClusterConfig config = ClusterConfig.draw(random);
+    ClusterConfig config = drawConfig(random);
     // Without chaining, a stage that is added between two others is a new chain, which is refused.
     Workload workload =
         config.isChainingEnabled() && random.nextInt(4) > 0
             ? new UpgradeWorkload()
             : random.nextBoolean() ? new WindowWorkload() : drawWorkload(random, config);
     new Scenario(simulation, config, workload).runDeploys(workload);
+  }
+
+  private static ClusterConfig drawConfig(RandomGenerator random) {
+    ClusterConfig config = ClusterConfig.draw(random);
+    return random.nextInt(4) == 0 ? config.withIngressChains() : config;
   }
 
   private static Workload drawWorkload(RandomGenerator random, ClusterConfig config) {

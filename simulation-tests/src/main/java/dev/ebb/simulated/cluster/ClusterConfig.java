@@ -11,6 +11,7 @@ import java.util.random.RandomGenerator;
  * @param minWorkerCount the workers at the start; the others stand by
  * @param zoneCount the zones, to which nodes are assigned in turn
  * @param relayThresholdScale multiplies the worker count from which handoffs are relayed
+ * @param partitionCount of each input topic
  */
 public record ClusterConfig(
     int coordinatorCount,
@@ -21,7 +22,8 @@ public record ClusterConfig(
     long cacheBytes,
     int minWorkerCount,
     int zoneCount,
-    double relayThresholdScale) {
+    double relayThresholdScale,
+    int partitionCount) {
   private static final int DEFAULT_MIN_WORKER_COUNT = 3;
 
   /** Never relayed, always relayed, and switching between three and four workers. */
@@ -45,6 +47,44 @@ public record ClusterConfig(
         DEFAULT_MIN_WORKER_COUNT,
         1,
         1);
+  }
+
+  /** Describes a cluster without ingress chains. */
+  public ClusterConfig(
+      int coordinatorCount,
+      boolean areCoordinatorsWorkers,
+      int workerCount,
+      int shardCount,
+      boolean isChainingEnabled,
+      long cacheBytes,
+      int minWorkerCount,
+      int zoneCount,
+      double relayThresholdScale) {
+    this(
+        coordinatorCount,
+        areCoordinatorsWorkers,
+        workerCount,
+        shardCount,
+        isChainingEnabled,
+        cacheBytes,
+        minWorkerCount,
+        zoneCount,
+        relayThresholdScale,
+        shardCount);
+  }
+
+  public ClusterConfig withIngressChains() {
+    return new ClusterConfig(
+        coordinatorCount,
+        areCoordinatorsWorkers,
+        workerCount,
+        shardCount,
+        isChainingEnabled,
+        cacheBytes,
+        minWorkerCount,
+        zoneCount,
+        relayThresholdScale,
+        shardCount - 1);
   }
 
   /** Draws a configuration. The smaller caches make the pipelines spill, evict and merge. */

@@ -30,7 +30,7 @@ final class SimulatedJars {
             definition.get().getStages(),
             config.isChainingEnabled(),
             previous == null ? Layout.EMPTY : previous.layout(),
-            ShardCounts.of(config.shardCount()));
+            new ShardCounts(config.shardCount(), config.partitionCount()));
     return new Deployment(
         "test",
         Integer.toString(definitions.size() - 1),
