@@ -13,12 +13,6 @@ import java.time.Duration;
  * miss the tick, so it is not paced. journal/producer-pacing.md has the alternatives.
  */
 final class ProducerPacer {
-  /** Sends the batches for all of a worker's partitions in one request. */
-  private static final String JAVA_CLIENT = "apache-kafka-java";
-
-  /** Sends a request for each partition. */
-  private static final String LIBRDKAFKA = "librdkafka";
-
   /** The requests that an idempotent producer may have in flight. */
   private static final int MAX_WINDOW_SIZE = 5;
 
@@ -40,7 +34,6 @@ final class ProducerPacer {
   private final InputSchedule schedule;
   private final int maxNarrowedWindowSize;
   private final Runnable onReleased;
-  private final RecentPartitions partitions = new RecentPartitions();
 
   // Requests are counted from the start of the connection, and pass these steps in order.
   private long receivedCount;
@@ -49,7 +42,7 @@ final class ProducerPacer {
   private long answeredCount;
 
   private long windowSize;
-  private String softwareName = "";
+  private boolean combinesPartitions;
   private int largestBatchBytes;
   private boolean wasFull;
   private boolean isProgressCheckScheduled;
@@ -71,8 +64,9 @@ final class ProducerPacer {
     resumeNanos = loop.getNanoTime();
   }
 
+  /** The Java client sends all of a worker's partitions in one request, and librdkafka does not. */
   void setSoftwareName(String name) {
-    softwareName = name;
+    combinesPartitions = name.equals("apache-kafka-java");
   }
 
   /** Counts a request of any API. */
@@ -92,9 +86,6 @@ final class ProducerPacer {
     isAwaitingRequest = false;
     long requestCount = ++receivedCount;
     windowSize = Math.max(windowSize, receivedCount - answeredCount);
-    if (isPaceable && softwareName.equals(LIBRDKAFKA)) {
-      isPaceable = !requestTicksIfNeeded(content);
-    }
     if (isPaceable && score >= PACING_SCORE && loop.getNanoTime() - resumeNanos >= 0) {
       schedule.whenInputIsDue(
           () -> {
@@ -127,16 +118,6 @@ final class ProducerPacer {
     releaseResponses(receivedCount);
   }
 
-  /** Returns whether the client needs more than one window to write each of its partitions once. */
-  private boolean requestTicksIfNeeded(RequestContent content) {
-    int partitionCount = partitions.addPartition(content.partitionHash(), loop.getNanoTime());
-    int tickCount = Math.ceilDiv(partitionCount, MAX_WINDOW_SIZE);
-    if (receivedCount - answeredCount >= MAX_WINDOW_SIZE && content.recordCount() > 1) {
-      schedule.requestTicks(tickCount);
-    }
-    return tickCount > 1;
-  }
-
   private void recordReaction(RequestContent content) {
     long reactionNanos = loop.getNanoTime() - responseNanos;
     boolean isPrompt = receivedCount > answeredCount || reactionNanos <= schedule.getLeadNanos();
@@ -151,9 +132,7 @@ final class ProducerPacer {
    * it allows. Each of those delays acknowledgements by an interval, so their number is limited.
    */
   private void releaseDueResponses() {
-    if (!softwareName.equals(JAVA_CLIENT)
-        || windowSize > maxNarrowedWindowSize
-        || score < STREAMING_SCORE) {
+    if (!combinesPartitions || windowSize > maxNarrowedWindowSize || score < STREAMING_SCORE) {
       releaseResponses(dueCount);
       return;
     }

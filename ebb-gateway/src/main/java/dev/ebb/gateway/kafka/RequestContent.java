@@ -9,24 +9,21 @@ import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
  * What a connection needs to know of a request's body.
  *
  * @param hasResponse false for a Produce request with {@code acks=0}
- * @param partitionHash identifies the partition of its last batch
  */
-record RequestContent(boolean hasResponse, long recordCount, int maxBatchBytes, int partitionHash) {
-  static final RequestContent NO_RECORDS = new RequestContent(true, 0, 0, 0);
+record RequestContent(boolean hasResponse, long recordCount, int maxBatchBytes) {
+  static final RequestContent NO_RECORDS = new RequestContent(true, 0, 0);
 
   static RequestContent of(ProduceRequestData request) {
     long recordCount = 0;
     int maxBatchBytes = 0;
-    int partitionHash = 0;
     for (TopicProduceData topic : request.topicData()) {
       for (PartitionProduceData partition : topic.partitionData()) {
         if (partition.records() != null) {
           recordCount += BatchHeader.peekRecordCount(partition.records());
           maxBatchBytes = Math.max(maxBatchBytes, partition.records().sizeInBytes());
-          partitionHash = 65_537 * topic.name().hashCode() + partition.index();
         }
       }
     }
-    return new RequestContent(request.acks() != 0, recordCount, maxBatchBytes, partitionHash);
+    return new RequestContent(request.acks() != 0, recordCount, maxBatchBytes);
   }
 }

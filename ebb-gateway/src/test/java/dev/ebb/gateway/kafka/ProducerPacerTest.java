@@ -20,8 +20,6 @@ class ProducerPacerTest {
   private final List<Runnable> inputActions = new ArrayList<>();
   private ProducerPacer pacer = createPacer(/* hasSlowAcknowledgements= */ false);
 
-  private int requestedTickCount;
-
   @ParameterizedTest
   @CsvSource({
     "apache-kafka-java, 2, 1",
@@ -52,18 +50,6 @@ class ProducerPacerTest {
   }
 
   @Test
-  void requestsATickForEachFivePartitionsOfLibrdkafka() {
-    pacer.setSoftwareName("librdkafka");
-    for (int index = 1; index <= 50; index++) {
-      pacer.addRequest(new RequestContent(true, 10, 1000, index % 11));
-      if (index % 5 == 0) {
-        assertThat(takeResponses()).isEqualTo(5);
-      }
-    }
-    assertThat(requestedTickCount).isEqualTo(3);
-  }
-
-  @Test
   void spreadsAWindowOverFiveTicksIfAcknowledgementsAreSlow() {
     pacer = createPacer(/* hasSlowAcknowledgements= */ true);
     pacer.setSoftwareName("apache-kafka-java");
@@ -87,9 +73,9 @@ class ProducerPacerTest {
   @Test
   void holdsNothingWhileBatchesAreFull() {
     streamRequests(4);
-    pacer.addRequest(new RequestContent(true, 1, 16_000, 0));
+    pacer.addRequest(new RequestContent(true, 1, 16_000));
     assertThat(takeResponses()).isEqualTo(4);
-    pacer.addRequest(new RequestContent(true, 1, 15_000, 0));
+    pacer.addRequest(new RequestContent(true, 1, 15_000));
     assertThat(takeResponses()).isEqualTo(2);
   }
 
@@ -126,7 +112,7 @@ class ProducerPacerTest {
 
   private void sendRequests(int count) {
     for (int index = 0; index < count; index++) {
-      pacer.addRequest(new RequestContent(true, 1, 100, 0));
+      pacer.addRequest(new RequestContent(true, 1, 100));
     }
   }
 
@@ -152,11 +138,6 @@ class ProducerPacerTest {
 
     @Override
     public void recordReactionTime(long reactionNanos) {}
-
-    @Override
-    public void requestTicks(int tickCount) {
-      requestedTickCount = tickCount;
-    }
 
     @Override
     public void whenInputIsDue(Runnable action) {

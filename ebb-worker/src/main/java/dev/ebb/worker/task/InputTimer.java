@@ -24,7 +24,6 @@ final class InputTimer implements InputSchedule {
   private long busyNanosAtTick;
   private double meanBusyNanos;
   private long reactionP99Nanos;
-  private int requestedTickCount = 1;
   private long leadNanos = MIN_REACTION_NANOS;
 
   InputTimer(EventLoop loop) {
@@ -44,18 +43,6 @@ final class InputTimer implements InputSchedule {
   @Override
   public void whenInputIsDue(Runnable action) {
     actions.add(action);
-  }
-
-  @Override
-  public void requestTicks(int tickCount) {
-    requestedTickCount = Math.max(requestedTickCount, tickCount);
-  }
-
-  /** Returns the highest count that was requested since the last call, or 1. */
-  int takeRequestedTickCount() {
-    int tickCount = requestedTickCount;
-    requestedTickCount = 1;
-    return tickCount;
   }
 
   /** Starts the interval of {@code intervalNanos} that ends at {@code nextTickNanos}. */

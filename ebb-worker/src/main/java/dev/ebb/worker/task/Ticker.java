@@ -11,15 +11,11 @@ import org.jspecify.annotations.Nullable;
 /** Runs a worker's ticks, at the times of the cluster's {@link TickSchedule}. */
 public final class Ticker implements AutoCloseable {
 
-  /** About the time that a commit and a producer's reaction take. */
-  private static final long MIN_EXTRA_TICK_SPACING_NANOS = Duration.ofMillis(15).toNanos();
-
   private final EventLoop loop;
   private final Supplier<TickSchedule> schedule;
   private final Runnable action;
   private final InputTimer inputTimer;
   private @Nullable Cancellable timer;
-  private Cancellable extraTickTimer = () -> {};
   private long tickNanos;
 
   public Ticker(EventLoop loop, Supplier<TickSchedule> schedule, Runnable action) {
@@ -44,7 +40,6 @@ public final class Ticker implements AutoCloseable {
 
   @Override
   public void close() {
-    extraTickTimer.cancel();
     if (timer != null) {
       timer.cancel();
     }
@@ -53,26 +48,8 @@ public final class Ticker implements AutoCloseable {
   private void runTick() {
 
     scheduleTick();
-    long intervalNanos = schedule.get().intervalNanos();
-    inputTimer.startInterval(intervalNanos, tickNanos);
-    long tickCount =
-        Math.clamp(
-            intervalNanos / MIN_EXTRA_TICK_SPACING_NANOS, 1, inputTimer.takeRequestedTickCount());
-    scheduleExtraTicks(tickCount - 1, Duration.ofNanos(intervalNanos / tickCount));
+    inputTimer.startInterval(schedule.get().intervalNanos(), tickNanos);
     action.run();
-  }
-
-  private void scheduleExtraTicks(long count, Duration spacing) {
-    extraTickTimer.cancel();
-    if (count > 0) {
-      extraTickTimer =
-          loop.schedule(
-              spacing,
-              () -> {
-                scheduleExtraTicks(count - 1, spacing);
-                action.run();
-              });
-    }
   }
 
   private void scheduleTick() {

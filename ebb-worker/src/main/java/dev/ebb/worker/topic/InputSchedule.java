@@ -14,9 +14,6 @@ public interface InputSchedule {
         public void recordReactionTime(long reactionNanos) {}
 
         @Override
-        public void requestTicks(int tickCount) {}
-
-        @Override
         public void whenInputIsDue(Runnable action) {
           action.run();
         }
@@ -27,11 +24,6 @@ public interface InputSchedule {
 
   /** Reports how long a producer with queued records took to send them when it was prompted. */
   void recordReactionTime(long reactionNanos);
-
-  /**
-   * Asks for {@code tickCount} ticks in the next interval, as a producer needs as many responses.
-   */
-  void requestTicks(int tickCount);
 
   /** Runs {@code action} after the next tick, {@link #getLeadNanos} before the one after it. */
   void whenInputIsDue(Runnable action);
