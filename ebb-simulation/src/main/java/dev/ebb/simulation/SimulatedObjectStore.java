@@ -1,5 +1,7 @@
 package dev.ebb.simulation;
 
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.io.ReadableFile;
 import java.io.EOFException;
@@ -10,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +23,7 @@ public final class SimulatedObjectStore implements ObjectStore {
   private final Map<String, Long> uploadEndNanos = new TreeMap<>();
   private boolean isAvailable = true;
   private final List<String> writtenNames = new ArrayList<>();
+  private int stalledReadCount;
   private boolean losesResponses;
   private double uploadBytesPerSecond = Double.POSITIVE_INFINITY;
   private long busyUntilNanos = Long.MIN_VALUE;
@@ -43,6 +47,11 @@ public final class SimulatedObjectStore implements ObjectStore {
   /** While {@code newValue} is true, every change takes effect and then throws. */
   public void setLosingResponses(boolean newValue) {
     losesResponses = newValue;
+  }
+
+  /** The next {@code count} calls of {@link #startRead} never complete. */
+  public void stallReads(int count) {
+    stalledReadCount = count;
   }
 
   /** Returns the name of each write so far. */
@@ -90,6 +99,15 @@ public final class SimulatedObjectStore implements ObjectStore {
               .formatted(target.remaining(), position, content.length, name));
     }
     target.put(content, (int) position, target.remaining());
+  }
+
+  @Override
+  public CompletableFuture<byte[]> startRead(EventLoop loop, ObjectRange range) {
+    if (stalledReadCount == 0) {
+      return ObjectStore.super.startRead(loop, range);
+    }
+    stalledReadCount--;
+    return new CompletableFuture<>();
   }
 
   @Override

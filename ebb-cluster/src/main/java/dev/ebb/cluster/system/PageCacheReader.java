@@ -25,6 +25,7 @@ final class PageCacheReader implements AutoCloseable {
   private static final int MAX_READ_BYTES = 128 << 10;
   private static final int O_RDONLY_CLOEXEC = 0x80000;
   private static final int RWF_NOWAIT = 8;
+  private static final int POSIX_FADV_RANDOM = 1;
   private static final int EAGAIN = 11;
 
   private static final MethodHandle OPEN =
@@ -33,6 +34,14 @@ final class PageCacheReader implements AutoCloseable {
           FunctionDescriptor.of(ValueLayout.JAVA_INT, ValueLayout.ADDRESS, ValueLayout.JAVA_INT));
   private static final MethodHandle CLOSE =
       findFunction("close", FunctionDescriptor.ofVoid(ValueLayout.JAVA_INT));
+  private static final MethodHandle POSIX_FADVISE =
+      findFunction(
+          "posix_fadvise",
+          FunctionDescriptor.ofVoid(
+              ValueLayout.JAVA_INT,
+              ValueLayout.JAVA_LONG,
+              ValueLayout.JAVA_LONG,
+              ValueLayout.JAVA_INT));
   private static final MethodHandle PREADV2 =
       findFunction(
           "preadv2",
@@ -57,6 +66,8 @@ final class PageCacheReader implements AutoCloseable {
   PageCacheReader(Path path) {
     try (Arena arena = Arena.ofConfined()) {
       descriptor = (int) OPEN.invokeExact(arena.allocateFrom(path.toString()), O_RDONLY_CLOEXEC);
+      // The kernel would take a read after a cached page for a sequential one, and read ahead.
+      POSIX_FADVISE.invokeExact(descriptor, 0L, 0L, POSIX_FADV_RANDOM);
     } catch (Throwable failure) {
       throw new LinkageError("cannot call open", failure);
     }

@@ -204,6 +204,21 @@ final class RemoteReadTest {
   }
 
   @Test
+  void stalledObjectReadsAreHedgedAndKeepNoPermit() {
+    StoreClient client = target.openInactive(TASK, 2, runs, null);
+    for (int id = 0; id < KEY_COUNT; id++) {
+      simulation.getObjectStore().stallReads(1);
+      Duration start = simulation.getElapsedTime();
+
+      client.assertRange(id, id + 1, VALUE_LENGTH);
+
+      // Later reads must first earn the credit for their hedge.
+      assertThat(simulation.getElapsedTime().minus(start))
+          .isLessThan(Duration.ofMillis(id < 50 ? 30 : 300));
+    }
+  }
+
+  @Test
   void runsAreDownloadedOnlyOnceTheirReadsJustifyIt() {
     StoreClient client = target.openInactive(TASK, 2, runs, source);
     client.store.activate();
