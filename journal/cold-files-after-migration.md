@@ -115,7 +115,7 @@ The limit has since been raised to 44 runs, which was not measured.
 ## Object-store requests
 
 Each task still uploads its own runs and manifest. One object per worker and round would be shared by tasks that later move
-apart, so deleting it needs reference counts across owners. That was not built.
+apart, so deleting it needs reference counts across owners. It came later: see [checkpoint-bundles.md](checkpoint-bundles.md).
 
 ## The swing before these changes
 
