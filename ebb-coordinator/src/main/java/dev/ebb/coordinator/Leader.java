@@ -253,6 +253,9 @@ final class Leader implements AutoCloseable {
   }
 
   private void assignTasks() {
+    // A failover waits for no plan. Only a task's first assignment needs one.
+    recovery.assignTasks(
+        listAssignableTasks().stream().filter(record -> record.owner() != null).toList(), plan);
     if (!listAssignableTasks().isEmpty() && !state.getMembership().listRunningWorkers().isEmpty()) {
       requestPlan();
     }

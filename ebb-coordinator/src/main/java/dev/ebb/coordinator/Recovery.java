@@ -93,6 +93,9 @@ final class Recovery {
 
   /** Assigns each task to its owner's successor, or else as near to {@code plan} as is quick. */
   void assignTasks(List<Ownership> records, Plan plan) {
+    if (records.isEmpty()) {
+      return;
+    }
     FailoverSpread spread = createSpread();
     records.forEach(record -> assignTask(record, plan, spread));
   }
@@ -148,22 +151,30 @@ final class Recovery {
 
   private void assignTask(Ownership record, Plan plan, FailoverSpread spread) {
     TaskId task = record.task();
-    NodeId plannedNode = plan.placement().get(task);
-    Incarnation owner = findOwnerOrSuccessor(record);
-    if (owner == null && record.owner() != null) {
-      owner = preparedSuccessors.remove(new Route(task, record.epoch(), record.owner()));
-    }
-    if (owner == null && plannedNode != null) {
-      owner =
-          membership.getActiveWorker(
-              record.owner() == null ? plannedNode : spread.chooseWorker(task, plannedNode));
-    }
+    Incarnation owner = chooseOwner(record, plan.placement().get(task), spread);
     if (owner != null) {
       tasksBeingAssigned.add(task);
       proposer.propose(
           new Command.AssignTask(task, record.epoch(), owner),
           _ -> tasksBeingAssigned.remove(task));
     }
+  }
+
+  private @Nullable Incarnation chooseOwner(
+      Ownership record, @Nullable NodeId plannedNode, FailoverSpread spread) {
+    Incarnation previous = record.owner();
+    if (previous == null) {
+      return plannedNode == null ? null : membership.getActiveWorker(plannedNode);
+    }
+    Incarnation owner = findOwnerOrSuccessor(record);
+    if (owner == null) {
+      owner = preparedSuccessors.remove(new Route(record.task(), record.epoch(), previous));
+    }
+    if (owner == null) {
+      NodeId preferred = Objects.requireNonNullElse(plannedNode, previous.node());
+      owner = membership.getActiveWorker(spread.chooseWorker(record.task(), preferred));
+    }
+    return owner;
   }
 
   /**
