@@ -9,8 +9,9 @@ import java.time.Duration;
  * flight is full sends the next one when a response arrives. So if all responses leave just before
  * a tick, all requests arrive in one burst, and each has the records of a whole interval.
  *
- * <p>Acknowledgements come later, and outputs do not. A client that pauses after a response would
- * miss the tick, so it is not paced. journal/producer-pacing.md has the alternatives.
+ * <p>Acknowledgements come later, but outputs do not wait for them. A client that pauses after a
+ * response would miss the tick, so it is not paced. journal/producer-pacing.md has the
+ * alternatives.
  */
 final class ProducerPacer {
   /** The requests that an idempotent producer may have in flight. */

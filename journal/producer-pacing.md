@@ -1,0 +1,71 @@
+# Pacing producers
+
+Statements about clients come from the source of kafka-clients 4.4.0 and of librdkafka's `rdkafka_broker.c`.
+
+## The problem
+
+On one-core VMs, a packet that arrives alone costs 140 to 300 µs, and clients sent almost half of an idle worker's packets.
+A producer with `linger.ms=10` sends up to five requests per flush interval, and each splits its records over all of the worker's partitions.
+
+## Options
+
+| Option | Result |
+|---|---|
+| `throttle_time_ms` until just before the tick | The first plan, dropped after reading `NetworkClient`: it logs a warning for every throttled response. |
+| Keep the window of five full, and release one response per tick | Acknowledgements take five intervals. A pool of threads that each await `send()` looks like a stream, and would run five times slower. Used only at [ingress chains](ingress-chains.md). |
+| Release all responses just before the tick | Chosen for every streaming client. It aligns requests, and does not reduce them. |
+| The same, and keep one response of a window of two | Chosen for the documented Java setting. One request per tick, and one request may miss a tick without blocking the next. |
+| `TCP_QUICKACK` after each read | A worker was 0.266 busy against 0.239. |
+| A pause of up to 3 ms before each poll, to read in larger bursts | 0.252 against 0.239. Both alternated every 3 s within one run of 11 workers at 5,000 events/s. |
+
+A paced request still takes three packets. Its TCP acknowledgement cannot wait for the next response, which is over 40 ms away.
+
+## Wrong guesses
+
+- **The benchmark did not have the problem.** Each of its producers wrote only a sixteenth of the partitions, so the first runs
+  had 30 kB batches and a third of the connections. `--all-partitions` corrects that.
+- **A fixed 8 ms for the client's reaction.** Generators at 75% CPU took 13 ms in the median, and about 50 ms at p99.
+  With a bug that made a missed tick cost two, alert p99 was 305 to 308 ms. The lead now tracks that percentile. With both fixed, two
+  windows had 264 and 278 ms and the first 370, while the median rose from 163 to 178 ms.
+- **A fixed size for "full".** A large batch is not a full one, and `batch.size` is not in the protocol. The connection's largest batch now estimates it.
+- **Per-batch work matters.** Parsing, validating, decompressing and admitting were 9% of the loop at 600,000 events/s, so batches
+  remain separate inputs in memory. Only their log headers became differences, whose gain was not measured by itself.
+
+## Measurements
+
+`benchmarks/measure-machines`, with 12 one-core AMD EPYC VMs, 72 shards placed evenly, a flush interval of 70 ms, 100,000 trucks,
+and 16 producers on two four-core VMs. Each row is one run with 20 timed seconds per rate, and every answer was correct. Similar runs
+differed by 15% or more as the hosts' load changed, and the JVMs were still compiling. Packets are the reliable column.
+
+| Producers | Cores at 600,000/s | Client packets/s per worker | Alerts in two windows, ms: mean p50; each p99 | Cores at 5,000/s |
+|---|---|---|---|---|
+| Java, five in flight, pacing off | 8.6 | 1,232 | 208; 868 and 735 | 3.9 |
+| Java, documented settings | 7.1 | 717 | 184; 414 and 284 | 3.3 |
+| Java, default settings | 8.9 | 1,587 | 173; 453 and 359 | 3.6 |
+| Java, with TLS on all ports | 8.4 | 3,550 | 235; 1,037 and 816 | 3.5 |
+| 100 Java producers, which saturated their machines | 7.6 | 1,433 | over 4,000 | 4.2 |
+| librdkafka 2.0.2, documented settings | 6.3 | 1,277 | 247; 755 and 409 | 2.5 |
+| librdkafka, default settings | 7.6 | 827 | 370; 670 and 738 | 3.3 |
+
+On 11 workers at 550,000 events/s, 24 shards took 6.1 cores and 144 took 7.7: 27% more, against a goal of 15%.
+The default for `--max-workers 36` fell from 144 to 72.
+
+Synchronous Java clients were timed on one machine, with an interval of 70 ms. A cycle took 69 to 76 ms for one thread, with one record or a flush of
+2,000, and with or without a pause of 20 ms. It took 87 ms with two threads, and 71 ms with twenty.
+
+## librdkafka
+
+It has the worst latency. A request holds one partition, and five may be in flight, so 18 partitions on a worker take four commits.
+Commit `979575ec` gave such a worker one tick per five partitions. These runs had four workers at 100,000 events/s:
+
+| Partitions per worker | | Cores | Alert p50 | p99 of three windows |
+|---|---|---|---|---|
+| 18 | Paced | 2.0 | 298 ms | 945 to 987 ms |
+| 18 | Extra ticks | 2.5 | 227 ms | 690 to 814 ms |
+| 4 | Paced | 2.0 | 191 ms | 317 to 383 ms |
+| 4 | Pacing off | 1.9 | 191 ms | 295 to 382 ms |
+
+The extra ticks cost 28% and still missed 300 ms. On 11 nearly saturated workers, p99 rose to seconds. They were removed.
+With four partitions per worker, the generators' machines were saturated, with or without pacing, for a reason that was not found.
+So pacing showed no gain for librdkafka.
+Not tried: advertising a worker as several brokers, each with a port and so a window of its own.
