@@ -70,7 +70,7 @@ that. The two tasks that took 4 and 5 s in the third run were not profiled.
 - **Rewriting each loaded entry into the newest run** would need no new object, but every leg would pass through all merge
   tiers again. That was estimated at 8% of the CPU, and not built.
 
-## What is left
+## What was left after the second round
 
 During a replay, the survivors' extra CPU time was about 30% execution, 25% cold reads and 25% compilation.
 
@@ -85,3 +85,46 @@ to load and replay a suspected worker's tasks during that wait.
 The standby was not built. One that executes each task's log would remove the loading and the replay. The three runs
 with 4 GB spent 0.4, 0.6 and 1.2 s on all else, so that is what it would reach. Execution is half of a worker's CPU time
 in their profile, so it would cost about 50% more core-hours, and twice the cache. Lazy restore with a working set stays.
+
+## Third round: suspicion, speculation and slow machines
+
+Twelve one-core AMD EPYC VMs behind a tunnel, 300,000 positions/s, 400,000 trucks with one leg, workers about 40% busy, clients with 3 s
+timeouts, and every answer correct. Each cell is the latest alert after one fault. Other changes landed between the rows, and
+machines differ by 2x, so no row isolates one change.
+
+| Build | Power loss or kill | Pause | Partition |
+|---|---|---|---|
+| Start, even placement | 5.3 s | 7.3 s | |
+| + writers report silent replicas; the log is read ahead | 3.4 s | 5.7 s | 4.7 s |
+| + speculative replay, smaller log reads; producers now write to all partitions | 4.6 s | 8.5 s | |
+| + downloads for a recovery; three zones, and workers as coordinators | 6.9 s | 6.7 s | |
+| The planner's placement, one zone | 3.9 s | | |
+| With checkpoints 2 s apart, as an experiment | 4.1 s | 4.3 s | |
+| Checkpoints as before; a failover waits for no plan | 8.9 s | 3.8 s | |
+
+- **Suspicion.** A writer notices a silent replica in 60 ms. A fence after 1 s was built first, and dropped: it broke the tolerance
+  of a 2 s stall. The first probe also took a connect timeout for an ended process, which fenced after 1.5 s of a partition.
+- **Speculative replay** uses the wait instead. In the last run, the source tasks served 0.8 to 0.9 s after the fence, against 2.9 and 3.3 s in the
+  second row. It cannot help after a kill, which is fenced at once.
+- **An incomplete working set** left one task with 7,250 remote reads in a local run, while its runs' download waited for spare CPU time. A recovery now
+  downloads a run once its reads have cost as much. The gain was not measured by itself.
+- **The failed worker's two replicas** delayed their own keys by over 1 s while they served its log, at about 12 ns a byte for the read and the
+  send. Large records now get their own log part, which other tasks' recoveries skip. The gain was not measured by itself.
+- **The 8.9 s.** The planner had put most of the alerting tasks on the victim. The spread gave four of them to one worker, evidently since it
+  already ran that chain, and they took up to 6.4 s. Workers that got one took 1.0 to 1.6 s.
+- **Checkpoints 2 s apart** cost about 8% more CPU time. One failure's source tasks then executed for 0.1 to 0.2 s, but the other's for 0.6
+  to 0.9 s, as before. That is unexplained, and the interval stays.
+- **Other keys** do not stay under 300 ms: in a failover's worst second, 25 to 92% of all alerts were late.
+
+**A zone.** A writer that lost a replica tried that zone's other nodes one by one, since its spares keep three zones. Two silent replicas
+now exclude their zone. At 80,000 positions/s, two cuts delayed alerts by 6.3 and 10.9 s, of which the longest recoveries took 5.3 and 8.4 s. In the
+second, several survivors were JVMs of about a minute's age.
+
+**Waiting for all three replicas.** The second acknowledgement took 4 to 5 ms at the median, and 10 to 20 ms at p99. The third added about 2
+and 10 ms. A quorum would thus save under a tenth of the limit, and a seal would need two replicas. It was not built.
+
+**A lossy worker.** With 10% loss and 100 ms of delay, 15% of the alerts were late for as long as the fault lasted. A drain would have
+to use that network, so the worker is fenced, here after 4.6 s. Alerts were on time again 11 s into the fault, and 6.4 s late at worst.
+
+**Half of a worker's CPU.** With a fixed placement, up to 13% of a second's alerts were late throughout. With the planner and a later build, no
+10 s window was late.
