@@ -84,5 +84,19 @@ therefore got the removed field back, and a key that was written did not.
 - Converting through every schema in the task's history fails for a task that did not use the state during the rollback. It would also erase fields that
   release 0.1.0 wrote after such a deploy, since those values have the older tag.
 - Instead, the deploy that restores a field adds a *projection* to the layout, through which all earlier values pass. Earlier deploys have none, so their data and replays are unchanged.
-- A JSON value is reset after it is decoded, since only its format understands the bytes. The layout knows only its top-level fields.
+- A JSON value is reset after it is decoded, since only its format understands the bytes.
 - For a descriptor that a call creates, each task adds the projections of the versions that it has run itself.
+
+That left two wrong answers, which `RollbackIT` reproduced: a field nested in a JSON value, and a descriptor that a call creates on a task
+that is idle during the rollback. In both, nothing had recorded that the rollback removed a field. Now each deploy reads the field names
+of the jar's data classes into the layout. A value is decoded without the fields that its classes have lost and regained since its tag,
+and Jackson skips them itself, at any depth.
+
+| Option | Why it was rejected |
+| --- | --- |
+| An idle task inspects the classes when it upgrades | A task can skip a version, and so can its replay, which would then diverge. |
+| Nested paths in the JSON schema | They change the schemas of stored links, cannot describe recursive types, and leave the second case. |
+| Discard every field that was added after the tag | It erases a field that an alias or a creator fills from an earlier form. |
+
+Classes are matched by name, so this misses a nested JSON class that the rollback also renames. A layout of release 0.1.0 has no classes, so it
+also misses a removal by the first deploy after that release.

@@ -4,6 +4,9 @@ import dev.ebb.api.Format;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.LegacyReplay;
+import dev.ebb.api.codec.StaleFields;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +30,9 @@ final class Binding<T> {
   private static final Pattern ESCAPED_SURROGATE = Pattern.compile("\\\\(?:\\\\|u(D[89A-F]..))");
 
   private final Class<T> type;
+  private final ObjectMapper mapper;
   private final ObjectReader reader;
+  private final Map<StaleFields, ObjectReader> filteringReaders = new ConcurrentHashMap<>();
   private final ObjectWriter writer;
   private final Function<Bytes, JsonParser> parserFactory;
 
@@ -41,6 +46,7 @@ final class Binding<T> {
       Function<Bytes, JsonParser> parserFactory) {
     this.parserFactory = parserFactory;
     this.type = type;
+    this.mapper = mapper;
     this.legacyMapper = legacyMapper;
     reader = mapper.readerFor(type);
     writer = mapper.writerFor(type);
@@ -72,9 +78,18 @@ final class Binding<T> {
     return Format.ofSlices(
         this::writeValue,
         json -> {
+          StaleFields staleFields = StaleFields.getCurrent();
+          if (!staleFields.isEmpty()) {
+            return readValue(getFilteringReader(staleFields), json);
+          }
           Object value = directReader == null ? null : DirectReaders.tryRead(directReader, json);
-          return value != null ? type.cast(value) : readValue(json);
+          return value != null ? type.cast(value) : readValue(reader, json);
         });
+  }
+
+  private ObjectReader getFilteringReader(StaleFields staleFields) {
+    return filteringReaders.computeIfAbsent(
+        staleFields, _ -> StaleFieldFilter.addFilter(mapper, staleFields).readerFor(type));
   }
 
   private byte[] writeValue(T value) {
@@ -82,9 +97,9 @@ final class Binding<T> {
         .writeValueAsBytes(value);
   }
 
-  private T readValue(Bytes json) {
+  private T readValue(ObjectReader valueReader, Bytes json) {
     try {
-      T value = readValueOrNull(json);
+      T value = readValueOrNull(valueReader, json);
       if (value == null) {
         throw new DecodingException("expected " + type.getSimpleName() + ", but got null");
       }
@@ -107,12 +122,12 @@ final class Binding<T> {
         : json;
   }
 
-  private @Nullable T readValueOrNull(Bytes json) {
+  private @Nullable T readValueOrNull(ObjectReader valueReader, Bytes json) {
     if (LegacyReplay.isActive()) {
       return legacyMapper.readValue(json.toByteArray(), type);
     }
     try (JsonParser parser = new ExactDecimalParser(parserFactory.apply(json))) {
-      return reader.readValue(parser);
+      return valueReader.readValue(parser);
     }
   }
 }

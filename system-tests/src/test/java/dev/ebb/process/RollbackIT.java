@@ -15,14 +15,14 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Deploys a version that adds a field to each kind of state, rolls back, and deploys it again. */
 class RollbackIT {
-  /** Emits a key's states, and then increments their fields. */
+  /** Emits a key's first state and any that differ from it, and then increments their fields. */
   private static final String SOURCE =
       """
       import dev.ebb.api.*;
       import dev.ebb.api.codec.*;
       import dev.ebb.api.state.*;
       import dev.ebb.json.Json;
-      import java.util.List;
+      import java.util.*;
 
       public class Totals implements PipelineDefinition {
         record Total(FIELDS) {
@@ -37,6 +37,12 @@ class RollbackIT {
             new MapState.Descriptor<>("map", Codecs.INT, Codecs.ofList(JSON.codec()));
         static final ListState.Descriptor<Total> LIST =
             new ListState.Descriptor<>("list", BINARY.codec());
+        record Wrapper(Total direct, Map<String, Total[]> byName) {}
+        static final ValueState.Descriptor<Wrapper> NESTED = new ValueState.Descriptor<>(
+            "nested", Json.createFormat(Wrapper.class), new Wrapper(Total.ZERO, Map.of()));
+        public static class Bean { public List<Total> totals; }
+        static final ListState.Descriptor<Bean> BEANS =
+            new ListState.Descriptor<>("beans", Json.createFormat(Bean.class));
 
         public String getName() { return "totals"; }
 
@@ -47,16 +53,36 @@ class RollbackIT {
                 var json = context.getState(JSON);
                 var map = context.getState(MAP);
                 var list = context.getState(LIST);
+                var nested = context.getState(NESTED);
+                var beans = context.getState(BEANS);
+                var localBinary = context.getState(
+                    new ValueState.Descriptor<>("local-binary", BINARY.codec(), Total.ZERO));
+                var localJson = context.getState(
+                    new ValueState.Descriptor<>("local-json", JSON.codec(), Total.ZERO));
                 if (list.size() > 0) {
-                  context.emit(key + " " + java.util.stream.Stream.of(
-                      binary.get(), json.get(), map.get(0).getFirst(), list.getAll().getLast())
-                      .distinct().toList());
+                  var mismatches = new TreeMap<>(Map.of(
+                      "json", json.get(),
+                      "map", map.get(0).getFirst(),
+                      "list", list.getAll().getLast(),
+                      "nested-direct", nested.get().direct(),
+                      "nested-array", nested.get().byName().get("name")[0],
+                      "nested-bean", beans.getAll().getLast().totals.getFirst(),
+                      "local-binary", localBinary.get(),
+                      "local-json", localJson.get()));
+                  mismatches.values().removeIf(binary.get()::equals);
+                  context.emit(key + " " + binary.get() + (mismatches.isEmpty() ? "" : mismatches));
                 }
                 Total next = binary.get().increment();
                 binary.set(next);
                 json.set(next);
                 map.put(0, List.of(next));
                 list.add(next);
+                nested.set(new Wrapper(next, Map.of("name", new Total[] {next})));
+                var bean = new Bean();
+                bean.totals = List.of(next);
+                beans.add(bean);
+                localBinary.set(next);
+                localJson.set(next);
               }, Codecs.STRING).sinkTo("totals", Format.TEXT::toMessage);
         }
       }
@@ -83,17 +109,17 @@ class RollbackIT {
     sendKeys(KEYS);
 
     deployJar("old");
-    assertThat(sendKeys(List.of("key-0"))).containsExactly("key-0 [Total[count=1]]");
+    assertThat(sendKeys(List.of("key-0"))).containsExactly("key-0 Total[count=1]");
     deployJar("new");
 
     List<String> otherKeys = KEYS.subList(1, KEYS.size());
-    assertThat(sendKeys(List.of("key-0"))).containsExactly("key-0 [Total[count=2, added=0]]");
+    assertThat(sendKeys(List.of("key-0"))).containsExactly("key-0 Total[count=2, added=0]");
     assertThat(sendKeys(otherKeys))
         .hasSameSizeAs(otherKeys)
-        .allMatch(line -> line.endsWith(" [Total[count=1, added=0]]"));
+        .allMatch(line -> line.endsWith(" Total[count=1, added=0]"));
     assertThat(sendKeys(otherKeys))
         .hasSameSizeAs(otherKeys)
-        .allMatch(line -> line.endsWith(" [Total[count=2, added=1]]"));
+        .allMatch(line -> line.endsWith(" Total[count=2, added=1]"));
   }
 
   /** Returns the outputs, which a task releases before it acknowledges their inputs. */

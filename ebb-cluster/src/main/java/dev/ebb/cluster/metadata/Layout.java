@@ -2,12 +2,15 @@ package dev.ebb.cluster.metadata;
 
 import dev.ebb.api.codec.Schema;
 import dev.ebb.cluster.TaskId;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.IntSummaryStatistics;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +58,10 @@ public record Layout(
       boolean isRemoved) {
     public StageDescriptor markRemoved() {
       return new StageDescriptor(name, kind, chain, key, timing, states, true);
+    }
+
+    private StageDescriptor withStates(List<StateDescriptor> newStates) {
+      return new StageDescriptor(name, kind, chain, key, timing, newStates, isRemoved);
     }
   }
 
@@ -139,9 +146,36 @@ public record Layout(
     return new Layout(version, resharded, stages, links);
   }
 
-  /** Returns whether the two layouts differ in their version at most. */
+  /**
+   * Returns the fields that each class of the pipeline has had, by the class's name. They are
+   * stored as removed states of the first stage, an input topic, which keeps the format of release
+   * 0.1.0.
+   */
+  public Map<String, SchemaHistory> getClassHistories() {
+    return stages.stream()
+        .limit(1)
+        .flatMap(stage -> stage.states.stream())
+        .collect(Collectors.toMap(StateDescriptor::name, StateDescriptor::values));
+  }
+
+  public Layout withClassHistories(Map<String, SchemaHistory> historiesByClass) {
+    List<StateDescriptor> states =
+        new TreeMap<>(historiesByClass)
+            .entrySet().stream()
+                .map(
+                    entry ->
+                        new StateDescriptor(entry.getKey(), null, entry.getValue(), false, true))
+                .toList();
+    var newStages = new ArrayList<>(stages);
+    newStages.set(0, stages.getFirst().withStates(states));
+    return new Layout(version, chains, List.copyOf(newStages), links);
+  }
+
+  /** Returns whether the two layouts differ in their version and class histories at most. */
   public boolean hasSameStructure(Layout other) {
-    return new Layout(other.version, chains, stages, links).equals(other);
+    return new Layout(other.version, chains, stages, links)
+        .withClassHistories(other.getClassHistories())
+        .equals(other);
   }
 
   /**

@@ -5,6 +5,7 @@ import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.metadata.ShardCounts;
+import dev.ebb.worker.schema.ClassHistories;
 import java.io.IOException;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
@@ -83,8 +84,16 @@ public record PipelineSource(
             fileHashes,
             isChainingEnabled,
             previousHash,
-            layout),
+            addDataClasses(layout)),
         contents);
+  }
+
+  /** {@code layout} has the class histories of its predecessor. */
+  private Layout addDataClasses(Layout layout) throws IOException {
+    return layout.withClassHistories(
+        new ClassHistories(layout.getClassHistories())
+            .addVersion(layout.version(), DataClassFinder.findFieldNames(jar))
+            .historiesByClass());
   }
 
   private static String addContent(List<byte[]> contents, byte[] content) {

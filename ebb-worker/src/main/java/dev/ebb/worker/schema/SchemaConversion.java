@@ -15,6 +15,7 @@ import dev.ebb.api.codec.Schema.RecordOf;
 import dev.ebb.api.codec.Schema.Reference;
 import dev.ebb.api.codec.Schema.Scalar;
 import dev.ebb.api.codec.Schema.UnionOf;
+import dev.ebb.api.codec.StaleFields;
 import dev.ebb.cluster.metadata.SchemaHistory;
 import dev.ebb.worker.schema.Change.Severity;
 import java.util.ArrayList;
@@ -87,18 +88,25 @@ public final class SchemaConversion {
    * written}.
    */
   public static <T> Function<Decoder, T> createReader(Schema written, Codec<T> codec) {
-    return createReader(written, List.of(), codec);
+    return createReader(written, List.of(), StaleFields.NONE, codec);
   }
 
   /**
    * Like {@link #createReader(Schema, Codec)}, but keeps only the fields of all {@code
-   * projections}.
+   * projections}, and discards the {@code staleFields} of records.
    */
   static <T> Function<Decoder, T> createReader(
-      Schema written, List<Schema> projections, Codec<T> codec) {
+      Schema written, List<Schema> projections, StaleFields staleFields, Codec<T> codec) {
     var discardedFields = new HashSet<Field>();
     projections.forEach(
         projection -> discardedFields.addAll(findRemovedFields(written, projection)));
+    for (Schema part : Schemas.listParts(written).toList()) {
+      if (part instanceof RecordOf(String typeName, List<Member> fields)) {
+        listNames(fields).stream()
+            .filter(name -> staleFields.containsField(typeName, name))
+            .forEach(name -> discardedFields.add(new Field(part, name)));
+      }
+    }
     Schema expected = codec.getSchema();
     var conversion = new SchemaConversion(written, written, expected, expected, discardedFields);
     if (conversion.changes.isEmpty()) {

@@ -4,12 +4,13 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.Schema;
+import dev.ebb.api.codec.StaleFields;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.metadata.SchemaHistory;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntFunction;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -19,6 +20,7 @@ import java.util.stream.Stream;
  */
 public final class StateSchemas {
   private final Map<String, SchemaHistory> histories;
+  private final Map<Integer, StaleFields> staleFieldsByTag = new HashMap<>();
   private Layout layout = Layout.EMPTY;
   private int version = 1;
 
@@ -30,6 +32,7 @@ public final class StateSchemas {
   public void setLayout(Layout newLayout) {
     layout = newLayout;
     version = newLayout.version();
+    staleFieldsByTag.clear();
   }
 
   /** Returns the codec of the stored form of {@code stateName}, whose values have {@code codec}. */
@@ -39,15 +42,10 @@ public final class StateSchemas {
         extendHistory(
             histories.getOrDefault(stateName, SchemaHistory.EMPTY), declared, codec.getSchema());
     histories.put(stateName, history);
-    IntFunction<List<Schema>> projectionsByTag =
-        tag ->
-            Stream.of(declared, history)
-                .flatMap(each -> each.listProjections(tag).stream())
-                .toList();
     return new TaggedCodec<>(
         history.revisions().getLast().firstVersion(),
         codec,
-        new HistoryDecoder<>(history, projectionsByTag, codec));
+        new HistoryDecoder<>(tag -> createReader(history, declared, tag, codec)));
   }
 
   /** Throws if {@code stateName} has had other keys, under which its entries would be hidden. */
@@ -70,6 +68,24 @@ public final class StateSchemas {
     return Map.copyOf(histories);
   }
 
+  private <V> Function<Decoder, V> createReader(
+      SchemaHistory history, SchemaHistory declared, int tag, Codec<V> codec) {
+    StaleFields staleFields = findStaleFields(tag);
+    List<Schema> projections =
+        Stream.of(declared, history).flatMap(each -> each.listProjections(tag).stream()).toList();
+    // A declared history is exact for binary records, also if their classes are renamed.
+    StaleFields staleRecordFields = declared.revisions().isEmpty() ? staleFields : StaleFields.NONE;
+    Function<Decoder, V> reader =
+        SchemaConversion.createReader(
+            history.getSchema(tag), projections, staleRecordFields, codec);
+    return decoder -> staleFields.callDecoder(() -> reader.apply(decoder));
+  }
+
+  private StaleFields findStaleFields(int tag) {
+    return staleFieldsByTag.computeIfAbsent(
+        tag, _ -> new ClassHistories(layout.getClassHistories()).findStaleFields(tag));
+  }
+
   private SchemaHistory extendHistory(
       SchemaHistory history, SchemaHistory declared, Schema schema) {
     if (history.revisions().isEmpty()) {
@@ -84,7 +100,7 @@ public final class StateSchemas {
       return history.addRevision(version, schema).addProjection(schema);
     }
     // The task may not have used the state in the version that removed a field.
-    return declared.listProjections(tag).isEmpty()
+    return declared.listProjections(tag).isEmpty() && findStaleFields(tag).isEmpty()
         ? history.addSchema(version, schema)
         : history.addRevision(version, schema);
   }
