@@ -111,7 +111,8 @@ machines differ by 2x, so no row isolates one change.
 - **The failed worker's two replicas** delayed their own keys by over 1 s while they served its log, at about 12 ns a byte for the read and the
   send. Large records now get their own log part, which other tasks' recoveries skip. The gain was not measured by itself.
 - **The 8.9 s.** The planner had put most of the alerting tasks on the victim. The spread gave four of them to one worker, evidently since it
-  already ran that chain, and they took up to 6.4 s. Workers that got one took 1.0 to 1.6 s.
+  already ran that chain, and they took up to 6.4 s. Workers that got one took 1.0 to 1.6 s. That preference is removed,
+  which was not measured again.
 - **Checkpoints 2 s apart** cost about 8% more CPU time. One failure's source tasks then executed for 0.1 to 0.2 s, but the other's for 0.6
   to 0.9 s, as before. That is unexplained, and the interval stays.
 - **Other keys** do not stay under 300 ms: in a failover's worst second, 25 to 92% of all alerts were late.

@@ -126,7 +126,7 @@ final class Recovery {
             .sorted(Comparator.comparingLong(this::getServingNanos))
             .map(Incarnation::node)
             .toList();
-    var spread = new FailoverSpread(workers, ownerships.listLiveRoutes());
+    var spread = new FailoverSpread(workers);
     preparedSuccessors.forEach(
         (route, successor) -> spread.addTask(route.task(), successor.node()));
     return spread;

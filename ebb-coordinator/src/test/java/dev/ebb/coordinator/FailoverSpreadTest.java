@@ -2,10 +2,8 @@ package dev.ebb.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
-import dev.ebb.cluster.control.Route;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -15,17 +13,12 @@ class FailoverSpreadTest {
 
   @Test
   void spreadsEvenlyAndFollowsThePlanInATie() {
-    assertThat(assignTasks(WORKERS, 4)).containsExactly(3, 1, 2, 3);
-  }
-
-  @Test
-  void usesAWorkerThatLacksTheChainOnlyWhenTheOthersHaveLargeShares() {
-    assertThat(assignTasks(WORKERS.subList(0, 2), 9)).containsExactly(1, 2, 1, 2, 1, 2, 1, 2, 3);
+    assertThat(assignTasks(4)).containsExactly(3, 1, 2, 3);
   }
 
   @Test
   void spreadsTheTasksOfDifferentChains() {
-    var spread = new FailoverSpread(WORKERS, List.of());
+    var spread = new FailoverSpread(WORKERS);
 
     assertThat(
             IntStream.range(0, 3)
@@ -33,12 +26,8 @@ class FailoverSpreadTest {
         .containsExactlyInAnyOrderElementsOf(WORKERS);
   }
 
-  private static List<Integer> assignTasks(List<NodeId> workersWithChain, int taskCount) {
-    List<Route> routes =
-        workersWithChain.stream()
-            .map(node -> new Route(new TaskId(0, 100 + node.value()), 1, new Incarnation(node, 1)))
-            .toList();
-    var spread = new FailoverSpread(WORKERS, routes);
+  private static List<Integer> assignTasks(int taskCount) {
+    var spread = new FailoverSpread(WORKERS);
     return IntStream.range(0, taskCount)
         .mapToObj(shard -> spread.chooseWorker(new TaskId(0, shard), WORKERS.getLast()).value())
         .toList();
