@@ -92,3 +92,28 @@ Every answer of every run was correct. At half the rate, the offline best was 6 
 - **The offline best is an upper bound, and noisy.** A stall of 0.6 s fails a minute, and most trials near the best
   count failed that way, not by saturation. The planner held `fan-out` on 7 workers, where the search failed eight
   times. The light profile passed 6 s trials on 5 workers of the same pool, in an earlier run.
+
+## The planner of release 0.1.0
+
+The goal is at most 1.10 times the offline best, rounded up, with p99 under 300 ms. **Of 15 runs, 11 met the count, and
+6 met both.** Every answer of every run was correct.
+
+Each cell is one run: the workers, and p99 in milliseconds over the last 60 s. Bold runs meet both goals.
+
+| Workload, positions/s | Commit | Offline best | Ebb's planner, from 1.3, 0.8 and 1.15 times the best |
+| --- | --- | --- | --- |
+| Fleet, light, 900,000 | `57ac6de` | 10 (226), `ebb`, 35 ms | **8 (219)**, 11 (386), **9 (194)** |
+| Fleet, heavy, 60,000 | `57ac6de` | 8 (227), `staged`, 55 ms | 12 (175), **9 (212)**, 11 (204) |
+| Fleet, heavy, 60,000 | `c8661fa` | 8 (263), `ebb`, 55 ms | **8 (269)**, 10 (3,025), 9 (573) |
+| `fan-out`, `work=1300`, 80,000 | `57ac6de` | 9 (271), `ebb`, 65 ms | **10 (289)**, 10 (316), **10 (275)** |
+| `rekey`, `work=6000`, 62,000 | `c8661fa` | 9 (282), `ebb`, 12 ms | 11 (269), 10 (918), 10 (317) |
+
+At 55% of the rate, the offline best was 6 for the light profile and 5 for the heavy one. With `--no-chaining`, no search
+finished: at 420,000/s, no count up to 13 held.
+
+- **Setup.** Each workload had its own pool of 14 or 15 VMs with one core and 4 GiB, whose speeds differ by up to 2x,
+  behind a user-space tunnel. `rekey` had 14 workers pinned to the cores of two VMs, and 32 shards. The coordinator, the
+  generator and MinIO shared a further VM. There were 40,000 trucks, with 4 legs for the fleet.
+- **Search.** It tried two flush intervals for each workload, with `staged`, `balanced`, `aligned` and `ebb`.
+- **The offline best is an upper bound, and noisy.** A stall of 0.6 s fails a minute, and most trials near the best
+  count failed that way, not by saturation.

@@ -1,5 +1,7 @@
 # The planner's estimators and controllers
 
+This is the planner of release 0.1.0. [One optimizer](planner-optimizer.md) has replaced it.
+
 **Problem.** Follow a load that changes 13-fold in a day, on workers whose costs are unknown, partly
 invisible to the process, and 3 to 10 times too high for their first seconds. This part describes
 the first version, and the later parts what real runs changed.

@@ -2,7 +2,7 @@ package dev.ebb.planner;
 
 import java.util.List;
 
-/** Every constant that tunes a decision. journal/planner.md has their measured effects. */
+/** Every constant that tunes a decision. See journal/planner-optimizer.md for their effects. */
 public final class Tuning {
   // Step 1: estimate.
 
