@@ -171,6 +171,16 @@ zstd finds few repeats in varints. `ColumnPacker` stores each column of a parsed
 It reads the records' bytes and no schema, so a custom codec cannot break it. The handoff to scoring would pack to 15 bytes,
 against 10 to 14 with zstd, since the benchmark's digests repeat. It stays as it is.
 
+## Logging under saturation
+
+Six one-core VMs fell behind at 700,000 positions/s, with 97 bytes per event between workers. One saturated worker's profile
+had no encoding of parsed records at all, and 8% in zstd. A block that was unfinished at its commit was logged as it came, with 66 bytes
+a position. So a worker that fell behind got more work. A wait for state had the same effect.
+
+Such a block now waits until it is processed, as its producers' acknowledgements do anyway. The gain was not measured by itself.
+Parsing it at the commit instead would tie an unprocessed block to one version of the pipeline. A block with a slice cannot wait, since
+a receipt depends on it, and is never compacted. That concerns most blocks of producers with another partitioner.
+
 ## Collection pauses under overload
 
 A queued batch was three objects per record, which each young collection copied. These are single runs of three
