@@ -40,6 +40,7 @@ public final class CostBasedPlanner implements Planner {
   private final Optimizer optimizer = new Optimizer();
   private final MoveScheduler scheduler = new MoveScheduler();
   private final FlushInterval flush = new FlushInterval();
+  private final ExtraTicks extraTicks = new ExtraTicks();
   private final Explainer explainer = new Explainer();
   private @Nullable Estimator estimator;
   private @Nullable Placement intendedPlacement;
@@ -69,7 +70,11 @@ public final class CostBasedPlanner implements Planner {
       lastRoundNanos = nowNanos;
     }
     Duration flushInterval =
-        flush.chooseInterval(deployment, policy.latencyLimit(), snapshot.workers().size());
+        flush.chooseInterval(
+            deployment,
+            policy.latencyLimit(),
+            snapshot.workers().size(),
+            extraTicks.countTicks(deployment.layout(), observations, nowNanos));
     double leadSeconds = Numerics.toSeconds(policy.provisioningDelay()) + Tuning.WARM_UP_SECONDS;
     double elapsedSeconds = startRound(nowNanos);
 

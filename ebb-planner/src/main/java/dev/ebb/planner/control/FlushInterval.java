@@ -10,7 +10,8 @@ final class FlushInterval {
   private boolean isRelayed;
 
   /** A record waits for up to one interval per chain, and then for the rest of the last batch. */
-  Duration chooseInterval(Deployment deployment, Duration latencyLimit, int workerCount) {
+  Duration chooseInterval(
+      Deployment deployment, Duration latencyLimit, int workerCount, int extraTickCount) {
     isRelayed =
         workerCount > (isRelayed ? Relays.MAX_DIRECT_WORKERS / 2 : Relays.MAX_DIRECT_WORKERS);
     int depth = deployment.layout().getPromptDepth();
@@ -18,7 +19,7 @@ final class FlushInterval {
     int tickCount = isRelayed ? Math.max(depth, 2 * depth - 2) : depth;
     double budgetMs =
         Math.max(latencyLimit.toMillis() - Tuning.FIXED_LATENCY_MS, latencyLimit.toMillis() / 2.0);
-    double intervalMs = budgetMs / (tickCount + Tuning.MAX_TARGET_LOAD);
+    double intervalMs = budgetMs / (tickCount + extraTickCount + Tuning.MAX_TARGET_LOAD);
     return Duration.ofMillis(Math.round(Math.clamp(intervalMs, 1, Tuning.MAX_FLUSH_MS)));
   }
 }
