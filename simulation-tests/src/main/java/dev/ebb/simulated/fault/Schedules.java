@@ -28,6 +28,7 @@ public final class Schedules {
   public enum Kind {
     RANDOM_FAULTS(8),
     FAULT_DURING_MIGRATION(8),
+    FAILOVER_AFTER_HANDOVER(2),
     CUT_OFF_WRITER(2),
     FORGOTTEN_SEAL(2),
     DELAYED_CHECKPOINT_COMMIT(2),
@@ -81,6 +82,7 @@ public final class Schedules {
     switch (kind) {
       case RANDOM_FAULTS -> injectRandomFaults();
       case FAULT_DURING_MIGRATION -> interruptMigration();
+      case FAILOVER_AFTER_HANDOVER -> crashBothEndsAfterHandover();
       case CUT_OFF_WRITER -> cutOffWriter();
       case FORGOTTEN_SEAL -> restartSealedReplica();
       case DELAYED_CHECKPOINT_COMMIT -> delayCheckpointCommit();
@@ -145,6 +147,29 @@ public final class Schedules {
     List<SimulatedNode> participants =
         List.of(migration.source(), migration.target(), cluster.getLeader());
     randomFaults.failNode(chooser.chooseElement(participants), participants);
+  }
+
+  /**
+   * The replay then needs the source's last entry, which no other replica gets after the handover.
+   * Slow disks let inputs arrive between the preceding commit and the freeze.
+   */
+  private void crashBothEndsAfterHandover() {
+    for (SimulatedNode node : cluster.listNodes(SimulatedNode::isWorker)) {
+      faults.delayIo(node, Duration.ofMillis(100), Duration.ofSeconds(8));
+    }
+    chooser.changeWorkerCount();
+    MigrationStep.HANDOVER
+        .runUntilReached(cluster)
+        .ifPresent(
+            migration -> {
+              List<SimulatedNode> ends = List.of(migration.source(), migration.target());
+              faults.blockLinks(
+                  List.of(migration.source()),
+                  cluster.listNodes(node -> !ends.contains(node)),
+                  Duration.ofSeconds(5));
+              simulation.runFor(chooser.drawDuration(200, 800));
+              ends.forEach(node -> faults.crashNode(node, chooser.drawDuration(100, 3000)));
+            });
   }
 
   /** Starts a failover, and fails the sender or the receiver of some of its messages. */
