@@ -68,7 +68,7 @@ final class CampaignCommand implements Callable<Integer> {
   @Option(
       names = "--max-workers",
       paramLabel = "N",
-      description = "The most workers. Over 16 use relays.")
+      description = "The most workers. Over 36 use relays.")
   private int maxWorkerCount = 5;
 
   @Option(
