@@ -1,6 +1,7 @@
 package dev.ebb.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.nio.file.Path;
 import java.util.List;
@@ -47,6 +48,17 @@ class RollbackIT {
         public String getName() { return "totals"; }
 
         public void define(Pipeline pipeline, Parameters parameters) {
+          var rows = pipeline.readFrom("rows").map("parse-row", Format.TEXT::readValue, Codecs.STRING)
+              .keyBy(key -> key, KeyType.STRING);
+          Total row = Total.ZERO.increment();
+          var binaryTable = rows.toTable("binary-table", _ -> row, BINARY.codec());
+          var jsonTable = rows.toTable("json-table", _ -> new Wrapper(row, Map.of()), NESTED.codec());
+          pipeline.readFrom("lookups").map("parse-lookup", Format.TEXT::readValue, Codecs.STRING)
+              .lookUp("read-binary", binaryTable, (key, table, context) ->
+                  context.emit(String.valueOf(table.get(key))), Codecs.STRING)
+              .lookUp("read-json", jsonTable, (line, table, context) -> context.emit(
+                  line + " " + table.values().stream().map(Wrapper::direct).toList()), Codecs.STRING)
+              .sinkTo("found-rows", Format.TEXT::toMessage);
           pipeline.readFrom("keys").map("parse", Format.TEXT::readValue, Codecs.STRING)
               .keyBy(key -> key, KeyType.STRING).process("total", (key, context) -> {
                 var binary = context.getState(BINARY);
@@ -104,9 +116,13 @@ class RollbackIT {
     ebb = new EbbProcesses(directory);
     buildJar("old", "int count", "0", "count + 1");
     buildJar("new", "int count, long added", "0, 0", "count + 1, added + 1");
-    ebb.startCluster(0, "--pipeline=totals", "--jar=old.jar");
+    ebb.startCluster(0, "--pipeline=totals", "--jar=old.jar", "--shards=4");
     deployJar("new");
     sendKeys(KEYS);
+    produceKeys("rows", List.of("row"));
+    await()
+        .atMost(EbbProcesses.TIMEOUT)
+        .until(() -> lookUpRow().contains("Total[count=1, added=1] [Total[count=1, added=1]]"));
 
     deployJar("old");
     assertThat(sendKeys(List.of("key-0"))).containsExactly("key-0 Total[count=1]");
@@ -120,18 +136,28 @@ class RollbackIT {
     assertThat(sendKeys(otherKeys))
         .hasSameSizeAs(otherKeys)
         .allMatch(line -> line.endsWith(" Total[count=2, added=1]"));
+    assertThat(lookUpRow()).containsExactly("Total[count=1, added=0] [Total[count=1, added=0]]");
+  }
+
+  private List<String> lookUpRow() {
+    produceKeys("lookups", List.of("row"));
+    return ebb.readLines("found-rows", "rows", _ -> true);
   }
 
   /** Returns the outputs, which a task releases before it acknowledges their inputs. */
   private List<String> sendKeys(List<String> keys) {
+    produceKeys("keys", keys);
+    return ebb.readLines("totals", "test", _ -> true);
+  }
+
+  private void produceKeys(String topic, List<String> keys) {
     try (var producer =
         new KafkaProducer<>(
             Map.of("bootstrap.servers", ebb.getBootstrapAddress()),
             new StringSerializer(),
             new StringSerializer())) {
-      keys.forEach(key -> producer.send(new ProducerRecord<>("keys", key, key)));
+      keys.forEach(key -> producer.send(new ProducerRecord<>(topic, key, key)));
     }
-    return ebb.readLines("totals", "test", _ -> true);
   }
 
   private void deployJar(String name) throws Exception {

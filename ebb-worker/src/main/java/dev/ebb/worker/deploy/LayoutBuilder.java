@@ -4,6 +4,7 @@ import dev.ebb.api.KeyType;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.codec.Schema;
 import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
@@ -134,8 +135,9 @@ final class LayoutBuilder {
     boolean carriesIngress =
         graph.getChains().get(sourceChain).isSource() && edge.assignsFirstKey();
     SchemaHistory records =
-        (earlier == null ? SchemaHistory.EMPTY : earlier.records())
-            .addSchema(version, edge.input().codec().getSchema());
+        extendHistory(
+            earlier == null ? SchemaHistory.EMPTY : earlier.records(),
+            edge.input().codec().getSchema());
     Map<Integer, String> earlierKeys = earlier == null ? Map.of() : earlier.sampleKeys();
     return new Link(
         edge.getOutputName(),
@@ -199,11 +201,15 @@ final class LayoutBuilder {
                         .isEmpty())
             .findFirst()
             .orElse(found.getFirst());
-    SchemaHistory values = earlier.values().addSchema(version, state.values().getLatest());
-    if (SchemaConversion.restoresField(earlier.values(), values.getLatest())) {
-      values = values.addProjection(earlier.values().getLatest());
-    }
+    SchemaHistory values = extendHistory(earlier.values(), state.values().getLatest());
     return new StateDescriptor(state.name(), state.key(), values, state.hasTtl(), false);
+  }
+
+  private SchemaHistory extendHistory(SchemaHistory history, Schema schema) {
+    SchemaHistory extended = history.addSchema(version, schema);
+    return SchemaConversion.restoresField(history, schema)
+        ? extended.addProjection(history.getLatest())
+        : extended;
   }
 
   private List<StateDescriptor> listStates(Stage stage) {

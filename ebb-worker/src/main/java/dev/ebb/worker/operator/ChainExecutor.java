@@ -88,8 +88,7 @@ public final class ChainExecutor {
       Operator target = operatorsByStage.get(edge.target().index());
       int linkIndex = topology.getLinkIndex(edge);
       if (target != null && linkIndex >= 0) {
-        readersByLink[linkIndex] =
-            new HandoffReader(chain, edge, target, links.get(linkIndex).records());
+        readersByLink[linkIndex] = new HandoffReader(chain, edge, target, linkIndex);
       }
       if (upstream != null) {
         routers.add(new Router(chain, edge, target, upstream.checksum));

@@ -5,7 +5,6 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
-import dev.ebb.cluster.metadata.SchemaHistory;
 import dev.ebb.worker.deploy.Edge;
 import dev.ebb.worker.keyed.BatchKeys;
 import dev.ebb.worker.schema.HistoryDecoder;
@@ -31,7 +30,7 @@ final class HandoffReader implements CallSite {
   private int offset;
   private int length;
 
-  HandoffReader(ChainContext chain, Edge edge, Operator target, SchemaHistory history) {
+  HandoffReader(ChainContext chain, Edge edge, Operator target, int linkIndex) {
     this.chain = chain;
     this.edge = edge;
     this.target = target;
@@ -39,7 +38,7 @@ final class HandoffReader implements CallSite {
     keySelector = edge.input().keySelector();
     codec = edge.input().codec();
     version = chain.topology.getVersion();
-    earlierRecords = new HistoryDecoder<>(history, codec);
+    earlierRecords = HistoryDecoder.forLink(chain.topology.layout(), linkIndex, codec);
   }
 
   Operator getTarget() {

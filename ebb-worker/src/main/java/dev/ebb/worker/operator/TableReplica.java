@@ -80,9 +80,8 @@ final class TableReplica extends AbstractMap<Object, Object> {
     keyCodec = Objects.requireNonNull(source.keyType()).codec();
     updateCodec = edge.input().codec();
     updates =
-        new HistoryDecoder<>(
-            chain.topology.layout().links().get(chain.topology.getLinkIndex(edge)).records(),
-            updateCodec);
+        HistoryDecoder.forLink(
+            chain.topology.layout(), chain.topology.getLinkIndex(edge), updateCodec);
     indexTable = state.openTable(TABLE_PREFIX + source.name() + "/indexes");
     slotTable = state.openTable(TABLE_PREFIX + source.name() + "/slots");
     summaryTable = state.openTable(TABLE_PREFIX + source.name() + "/summary");

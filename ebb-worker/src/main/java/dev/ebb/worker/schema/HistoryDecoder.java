@@ -3,6 +3,7 @@ package dev.ebb.worker.schema;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.StaleFields;
+import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.metadata.SchemaHistory;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,18 +15,25 @@ public final class HistoryDecoder<T> {
   private final IntFunction<Function<Decoder, T>> readerFactory;
   private final Map<Integer, Function<Decoder, T>> readersByVersion = new HashMap<>();
 
-  public HistoryDecoder(SchemaHistory history, Codec<T> codec) {
-    this(
-        version ->
-            SchemaConversion.createReader(
-                history.getSchema(version),
-                history.listProjections(version),
-                StaleFields.NONE,
-                codec));
-  }
-
   HistoryDecoder(IntFunction<Function<Decoder, T>> readerFactory) {
     this.readerFactory = readerFactory;
+  }
+
+  /** Returns a decoder of the records that have passed a link of {@code layout}. */
+  public static <T> HistoryDecoder<T> forLink(Layout layout, int linkIndex, Codec<T> codec) {
+    SchemaHistory history = layout.links().get(linkIndex).records();
+    return new HistoryDecoder<>(
+        version -> {
+          StaleFields staleFields =
+              new ClassHistories(layout.getClassHistories()).findStaleFields(version);
+          Function<Decoder, T> reader =
+              SchemaConversion.createReader(
+                  history.getSchema(version),
+                  history.listProjections(version),
+                  StaleFields.NONE,
+                  codec);
+          return decoder -> staleFields.callDecoder(() -> reader.apply(decoder));
+        });
   }
 
   /** Reads a value that {@code version} of the pipeline wrote. */
