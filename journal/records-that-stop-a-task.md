@@ -23,8 +23,10 @@ the heap, so that its worker could not report the crash, and the task was never 
   ends, and the next owner skips the record.
 - **The first version blamed the wrong record.** After a cache miss, the rest of the batch runs without effect. If one of those calls
   failed, the report named the record that had missed, and `ebb skip` made that one a dead letter. One seed in 900 found it.
+- **A call can mutate its record,** so the hash in its report matches no retry. Hashing every record beforehand would slow all calls. A task does that
+  only while it searches for a record to skip. If a call with the same stage, key and reason then fails, its earlier hash replaces the request, once.
 - **The command that kills a JVM after an `OutOfMemoryError` inherits its sockets.** Its `sleep 4` held the port. It now ends with the JVM.
 
 ## Limits
 
-A slow call delays all tasks of its worker. A record that its own call modifies gets another hash, and cannot be skipped.
+A slow call delays all tasks of its worker.

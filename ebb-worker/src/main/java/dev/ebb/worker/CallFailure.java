@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Why a task has ended its worker's incarnation.
  *
  * @param call null if the task was not in user code
+ * @param unmatchedRequest the last of {@code recordsToSkip}, or null if a call has matched it
  */
 record CallFailure(
     TaskId task,
@@ -24,7 +25,8 @@ record CallFailure(
     String reason,
     StackTraceElement[] stack,
     Action action,
-    List<FailedRecord> recordsToSkip) {
+    List<FailedRecord> recordsToSkip,
+    @Nullable FailedRecord unmatchedRequest) {
   private static final int MAX_FRAME_COUNT = 20;
 
   static CallFailure ofError(TaskId task, CallGuard guard, Error error) {
@@ -39,7 +41,13 @@ record CallFailure(
             ? String.valueOf(error.getMessage())
             : "threw %.500s".formatted(error);
     return new CallFailure(
-        task, guard.findCall(), reason, error.getStackTrace(), action, guard.listRecordsToSkip());
+        task,
+        guard.findCall(),
+        reason,
+        error.getStackTrace(),
+        action,
+        guard.listRecordsToSkip(),
+        guard.findUnmatchedRequest());
   }
 
   /** Runs the record's codec. */
@@ -47,11 +55,13 @@ record CallFailure(
     if (call == null) {
       return createCommandWithoutRecord(worker);
     }
-    var record = new FailedRecord(call.computeFingerprint(), reason);
-    // If skipping the record has not prevented the failure, it would recur without end.
-    Action chosen = action == Action.SKIP && recordsToSkip.contains(record) ? Action.RETRY : action;
+    var record =
+        new FailedRecord(
+            call.computeFingerprint(),
+            call.hasInitialFingerprint() ? null : call.toString(),
+            reason);
     return new Command.RecordFailedCall(
-        task, worker, describeError(worker), record, chosen, recordsToSkip);
+        task, worker, describeError(worker), record, chooseAction(call, record), recordsToSkip);
   }
 
   Command createCommandWithoutRecord(Incarnation worker) {
@@ -71,5 +81,19 @@ record CallFailure(
                             frame.getFileName(),
                             frame.getLineNumber()))
             .collect(Collectors.joining());
+  }
+
+  private Action chooseAction(Call failedCall, FailedRecord record) {
+    // A request that misses a repeat of its own failure has the hash of a mutated record.
+    if (unmatchedRequest != null
+        && failedCall.hasInitialFingerprint()
+        && failedCall.toString().equals(unmatchedRequest.startedCall())
+        && reason.equals(unmatchedRequest.reason())) {
+      return Action.REPLACE_SKIP;
+    }
+    // If skipping the record has not prevented the failure, it would recur without end.
+    boolean wasSkipped =
+        recordsToSkip.stream().anyMatch(other -> other.fingerprint() == record.fingerprint());
+    return action == Action.SKIP && wasSkipped ? Action.RETRY : action;
   }
 }

@@ -131,7 +131,8 @@ final class Watchdog implements AutoCloseable {
             hasFilledHeap ? "was about to cause an OutOfMemoryError" : describeTimeout(timeout),
             turn.stackSampler().get(),
             Command.RecordFailedCall.Action.STOP,
-            guard.listRecordsToSkip());
+            guard.listRecordsToSkip(),
+            guard.findUnmatchedRequest());
     var exit = new Exit(turn.task() + " failed " + failure.describeError(worker));
     // The codec is user code too, and may be what does not return.
     Runnable reportWithoutRecord =

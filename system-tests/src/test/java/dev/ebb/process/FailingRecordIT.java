@@ -44,12 +44,14 @@ class FailingRecordIT {
         public void define(Pipeline pipeline, Parameters parameters) {
           pipeline.readFrom("commands").map("parse", Format.TEXT::readValue, Codecs.STRING)
               .keyBy(_ -> "first", KeyType.STRING).filter("forward", _ -> true)
+              .map("encode", String::getBytes, Codecs.BYTE_ARRAY)
               .keyBy(_ -> "main", KeyType.STRING)
               .process("execute", Failing::execute, Codecs.STRING)
               .sinkTo("results", Format.TEXT::toMessage);
         }
 
-        static void execute(String command, KeyedContext<String, String> context) {
+        static void execute(byte[] input, KeyedContext<String, String> context) {
+          String command = new String(input);
           ValueState<Long> count = context.getState(COUNT);
           context.emit(command + " " + count.get());
           count.set(count.get() + 1);
@@ -57,6 +59,7 @@ class FailingRecordIT {
           switch (command) {
             case "slow" -> { while (System.nanoTime() < endNanos) LockSupport.parkNanos(1 << 20); }
             case "endless" -> { while (true) count.get(); }
+            case "mutate" -> { while (true) new java.util.Random().nextBytes(input); }
             case "emit" -> { while (true) context.emit("line " + endNanos++); }
             case "allocate" -> { for (var list = new ArrayList<>(); ; ) list.add(new int[4 << 20]); }
             case "link" -> { for (Object[] list = null; ; ) list = sink = new Object[] {list}; }
@@ -109,6 +112,7 @@ class FailingRecordIT {
   @ParameterizedTest(name = "{0}")
   @CsvSource({
     "endless, exceeded the record timeout of 10 s",
+    "mutate, exceeded the record timeout of 10 s",
     "emit, emitted more than 128 MiB",
     "allocate, OutOfMemoryError",
     "link, OutOfMemoryError"

@@ -156,7 +156,9 @@ public sealed interface Command {
       RETRY,
       STOP,
       /** It recovers, and the record becomes a dead letter. */
-      SKIP
+      SKIP,
+      /** Like {@link #SKIP}, but the record replaces the last of {@code recordsToSkip}. */
+      REPLACE_SKIP
     }
   }
 

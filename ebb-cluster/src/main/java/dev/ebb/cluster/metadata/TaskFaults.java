@@ -61,6 +61,15 @@ public record TaskFaults(
         Stream.concat(recordsToSkip.stream(), records.stream()).toList());
   }
 
+  public TaskFaults removeRecordToSkip(FailedRecord record) {
+    return new TaskFaults(
+        crashCount,
+        lastError,
+        waiver,
+        failedRecord,
+        recordsToSkip.stream().filter(other -> !other.equals(record)).toList());
+  }
+
   /** Drops the operator's decisions, which apply to one recovery. */
   public TaskFaults clearDecisions() {
     return new TaskFaults(crashCount, lastError, Waiver.NONE, failedRecord, List.of());

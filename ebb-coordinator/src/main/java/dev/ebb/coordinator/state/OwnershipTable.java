@@ -213,6 +213,8 @@ public final class OwnershipTable {
                 case RETRY -> faults;
                 case STOP -> faults.reachCrashLimit();
                 case SKIP -> faults.skipFailedRecord();
+                case REPLACE_SKIP ->
+                    faults.removeRecordToSkip(command.recordsToSkip().getLast()).skipFailedRecord();
               }));
     }
     return membership.setStatus(command.owner(), Member.Status.FENCED);

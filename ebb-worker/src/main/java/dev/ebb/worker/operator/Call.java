@@ -14,6 +14,7 @@ public final class Call {
   private final @Nullable Object key;
   private final Object record;
   private final Codec<Object> codec;
+  private @Nullable Long initialFingerprint;
 
   @SuppressWarnings("unchecked") // The codec gets only this record.
   <T> Call(String stageName, @Nullable Object key, T record, Codec<T> codec) {
@@ -23,8 +24,21 @@ public final class Call {
     this.codec = (Codec<Object>) codec;
   }
 
+  /** Computes the fingerprint before the call, which may mutate the record, and keeps it. */
+  long captureFingerprint() {
+    initialFingerprint = computeFingerprint();
+    return initialFingerprint;
+  }
+
+  public boolean hasInitialFingerprint() {
+    return initialFingerprint != null;
+  }
+
   /** Returns a hash that a retry of the record repeats. It runs the record's codec. */
   public long computeFingerprint() {
+    if (initialFingerprint != null) {
+      return initialFingerprint;
+    }
     Message message = toMessage();
     var encoder = new Encoder();
     Codecs.STRING.encode(stageName, encoder);

@@ -21,6 +21,8 @@ public final class CallGuard {
   /** Identifies a call among all of the task. */
   public record Position(long blockCount, int siteId, long callNumber) {}
 
+  private record CheckedCall(Position position, Call call) {}
+
   private static final class SkipException extends RuntimeException {
     SkipException(String reason) {
       super(reason, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
@@ -39,6 +41,7 @@ public final class CallGuard {
   private final List<FailedRecord> recordsSkippedInBlock = new ArrayList<>();
   private final List<SkippedCall> skippedCalls = new ArrayList<>();
   private @Nullable CallSite site;
+  private @Nullable CheckedCall checkedCall;
   private long blockCount;
   private boolean isReplay;
   private boolean mayDiverge;
@@ -60,6 +63,11 @@ public final class CallGuard {
   /** Returns the requests that no finished block has met. */
   public List<FailedRecord> listRecordsToSkip() {
     return Stream.concat(recordsSkippedInBlock.stream(), recordsToSkip.stream()).toList();
+  }
+
+  /** Returns the latest request that no call has matched, or null. */
+  public @Nullable FailedRecord findUnmatchedRequest() {
+    return recordsToSkip.isEmpty() ? null : recordsToSkip.getLast();
   }
 
   /** Announces that the replay will reach a skipped call, which no speculation may run earlier. */
@@ -91,6 +99,7 @@ public final class CallGuard {
   public void finishBlock() {
     recordsSkippedInBlock.clear();
     site = null;
+    checkedCall = null;
   }
 
   /** Returns the decisions of the latest block. */
@@ -100,6 +109,10 @@ public final class CallGuard {
 
   /** See {@link CallSite#describeCall}. */
   public @Nullable Call findCall() {
+    CheckedCall checked = checkedCall;
+    if (checked != null && checked.position.equals(getPosition())) {
+      return checked.call;
+    }
     CallSite current = site;
     return current == null ? null : current.describeCall();
   }
@@ -192,7 +205,9 @@ public final class CallGuard {
     if (recordsToSkip.isEmpty()) {
       return null;
     }
-    long fingerprint = Objects.requireNonNull(caller.describeCall()).computeFingerprint();
+    Call call = Objects.requireNonNull(caller.describeCall());
+    long fingerprint = call.captureFingerprint();
+    checkedCall = new CheckedCall(getPosition(), call);
     for (int index = 0; index < recordsToSkip.size(); index++) {
       if (recordsToSkip.get(index).fingerprint() == fingerprint) {
         recordsSkippedInBlock.add(recordsToSkip.remove(index));
