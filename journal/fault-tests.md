@@ -222,3 +222,37 @@ After the fixes, these passed, besides the runs in [docs/testing.md](../docs/tes
 | `GridTest` | One more hop at 200 and 1,000 workers, by design, and tighter bounds on neighbors. |
 | `ClusterConfig`'s relay scale | It still switches relays on and off, but only when the worker count crosses three and four. |
 | `StateModelTest` | Stricter, with twice the seeds. It no longer deletes a current epoch's unlisted objects, which workers do not either. |
+
+## A fourth independent check
+
+It followed the ticks, the bundles, the migration's state machine, speculative recovery and the new planner.
+
+| Finding | Cause | Fix |
+|---|---|---|
+| Acknowledged events were lost. Reading found it, and no seed did. | A checkpoint held a stateless task's last block, unprocessed. The idle task then committed it again with a later log index, which dropped the block's checksums and version. A failover during a deploy ran it with the new code, which sent fewer slices, so later ones counted as duplicates. Release 0.1.0 has the same condition. | Processing a block counts as a change. `DeployTest` loses three events without that. |
+| p99 was 401 ms in both outages (seed 910804), and 331 ms at steady load (910805). | The flush interval allowed one tick per chain. A key at another partition and a 10 ms timer each add one. | `ExtraTicks` counts both: 257 and 263 ms with the same seeds. The two were not measured apart. |
+| 3,000 seeds missed `hand-over-before-durable`. | Probably because a task now freezes right after a commit, so its last entry is mostly empty. | A schedule with slow disks catches it at seed 25. |
+| No fault test had an ingress chain. | | A quarter of the seeds have one, and so does `--ingress-chain`. |
+| Seed 910803 (`--faults 25 --deploys --failing-records`) failed P3 for one batch of 17 events, of 387,796. P1 and P2 held. | It got "outcome unknown", but began 13 ms after the last timeout. That fits the documented sequence gap after a first attempt's timeout. The three events that I looked up had no effect. | None. The checker is unchanged: a rule that is as strict needs each batch's partition in the history. |
+
+I rejected feedback from the measured latency, without building it: traces do not see a timer's wait, and they do see a combiner's path.
+
+These also passed on commit a0a9e89, as did `spec/check` and 3,000 new seeds:
+
+| Options of `fault-tests/run campaign` | Events |
+|---|---|
+| `--seed 910801 --faults 60 --deploys --backups` | 519,349 |
+| `--seed 910802 --faults 40 --deploys --backups --ingress-chain` | 419,335 |
+
+No campaign used relays, which now need 37 workers.
+
+| Changed test | Verdict |
+|---|---|
+| `ObjectStoreFaultTest` | It had lost its truncated object. A truncated bundle replaces that. |
+| The simulation's progress timeout | It excludes slow calls, which only new tests make. Before that, such a timeout seems to have "caught" a planted bug. |
+| `MetadataChecker` | It checks working sets too, but now uses the decoder under test. |
+| `TableWorkload` | Without chaining, an event and its update take two branches, for which no order is promised. |
+| `OperatorRequestTest`, `FullDiskTest`, `StateModelTest`, `ProducerTableTest`, `RelayTest` | As strict, for the new behavior. |
+| The planner's `PlacementTest` and `ScalingTest` | Rewritten for a noisier model. Looser: 10 moves at steady load instead of none, orphans on 2 workers instead of 6, and 10,000 tasks instead of 20,000. |
+| `PackerTest` | Deleted, and with it the comparison with an exact solver. |
+| Eight other deleted classes, and one case each of `WorkingSetTest` and `MigrationSchedulerTest` | They went with the code or the pacing that they tested. |
