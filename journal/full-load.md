@@ -84,3 +84,68 @@ timed out removed the file of its retry. Buffering each request in nginx avoids 
 - A copy of 6.5 MB saturates a source at 80% load for 3 s. The target could load the working set from the object store instead.
 - A new worker warms only its chains, not the gateway and the log.
 - The day makes about 1,700 moves of 360 tasks, and each leaves its task with remote reads.
+
+## The days of release 0.1.0
+
+Workers start 10 s after the request, each with a new JVM and an empty disk. Each run is the first day of a new cluster, so the
+planner knows no pattern.
+
+| Over 1,246 million events | Commit `6929e24` | Commit `26ba900` |
+| --- | --- | --- |
+| Alert latency | p50 132 ms, p99 1,408 ms | p50 121 ms, p99 585 ms |
+| Late windows, with a p99 of 300 ms or more | 52 of 144, the worst 7.9 s | 46 of 144, the worst 3.3 s |
+| Workers' core-hours, against 14.4 for 36 static workers | 7.0 | 7.2 |
+| Migration pause, over about 1,700 moves | p50 38 ms, p99 163 ms, at most 239 ms | p50 34 ms, p99 146 ms, at most 354 ms |
+| Workers' network bytes per event, received and sent | 248 and 161 | 262 and 178 |
+| Object-store requests per million events | | 1,324 GET, 107 PUT, 107 DELETE |
+| Largest resident memory of a worker | 2.1 GB | 2.0 GB |
+
+| Hours of the second run | Workers | Late windows | Median and worst window p99 |
+| --- | --- | --- | --- |
+| 0 to 4, the night | 9 to 4 | 2 of 24 | 205 and 340 ms |
+| 4 to 7, the ramp | up to 36 | 16 of 18 | 835 and 3,322 ms |
+| 7 to 9, the peak | 36 to 32 | 12 of 12 | 531 and 1,260 ms |
+| 9 to 16 | 32 to 21 | 16 of 42 | 268 and 1,452 ms |
+| 16 to 24 | 21 to 5 | 0 of 48 | 221 and 292 ms |
+
+The present planner, of commit `3d52879`, has run only the morning, once, on the second run's machines with 24 legs (20 GB).
+Its ramp had 12 late windows of 18, with a median of 370 ms and at worst 1,772 ms. The first 80 s of the peak had 7 of 8, with 349 and 618 ms.
+
+A day of 24 minutes leaves little time to download files after a move, so most legs are read from the object store.
+
+```sh
+benchmarks/copy-build /tmp/ebb-build   # send it to every machine, with start-store-shard and the fences
+bin/ebb bench fences --seed 6311 --trucks 400000 --output /tmp/ebb-build/fences.geojson
+
+start=benchmarks/start-machine
+cluster="--coordinators c1 --store http://s1:9000/ebb --data /var/lib/ebb"   # spread workers over s1 to s7
+benchmarks/start-store-shard 9000/ebb s1,s2,s3,s4,s5,s6,s7 /var/lib/store
+$start coordinator $cluster --host c1 --selection-file selection -- --pipeline fleet \
+  --param fences=fences.geojson --max-workers 36 --provision-delay 10s
+$start worker $cluster --host w1 --id 11 --on-release replace                # three; the others are standbys
+
+workload="--seed 6311 --trucks 400000 --legs 72 --warm-up 120s --day-peak-rate 2000000 --generator-count 2 --threads 5"
+generate="bin/ebb bench generate --bootstrap w1:9092 --credentials credentials/admin $workload"
+$generate --generator-index $index --phase preload                           # on both generators
+$generate --generator-index 1 --phase load --start-time $time                # corrected for this clock's skew
+$start generator $cluster --bootstrap w1 -- $workload --start-time $time --latency-trace trace.csv
+```
+
+The preload took three minutes, after `ebb scale 36` and with `planner=even` in the selection file. Twenty seconds into the
+warm-up, `ebb scale auto` and `planner=ebb` followed.
+
+## Moving half of the state in release 0.1.0
+
+One run at commit `f88e87f` with the migration changes up to `4d7bcc0`, on 32 such workers with an even placement and a flush interval of 60 ms. It had
+24 legs (20 GB) and `--rate 1200000`, so it was below the full size and the peak. `planner=swap-even` made 16 workers exchange
+all their 160 tasks, which took about 22 s. An alert's key has moved if its truck's or its depot's task has.
+
+| Figure | Measured | Goal |
+| --- | --- | --- |
+| Pause | p50 40 ms, p99 193 ms, at most 203 ms | p99 100 ms, at most 300 ms |
+| p99 of other keys, before and during | 271 and 364 ms, a rise of 34% | under 20% |
+| p99 of moved keys, before and during | 224 and 814 ms | |
+
+```sh
+java tools/CompareMovedKeys.java START_INSTANT END_INSTANT trace.csv WORKER_LOG...
+```

@@ -1,0 +1,34 @@
+# Large clusters with common ticks
+
+## Problem
+
+[Earlier runs](two-hundred-machines.md) were lost to the stand-in store, and to asking many questions at once. So one script,
+`measure-machines`, now runs at every size, with a small state. The store hashes objects by name and renames complete uploads into
+place. It took a preload of 59 GB in five minutes on six 2-core machines.
+
+## Zones
+
+One grid over all workers sent a frame through relays in any zone, so a byte could cross up to four times, and the loss of one zone
+broke paths between the two others. Each zone now has a grid, and the first hop enters the target's. The hop count is unchanged at 40,
+200 and 1,000 workers. At 1,000 I expected at most 22 neighbors, as with one grid; an incomplete last layer allows 26. Only unit tests and
+the simulation cover this.
+
+## Runs
+
+All used twice the heavy profile's `work`, and 16 producers that each write to every partition. Every verdict was correct.
+
+| Build | Workers | Positions/s | Placement | Alert p50 and p99 | Finding |
+| --- | --- | --- | --- | --- | --- |
+| `aad905a` | 20 | 46,000 | Even, 65 ms | 145 and 284 ms | The script works. |
+| `2794ab60` | 200 | 460,000 | Even, 45 ms | 384 and 1,778 ms | The 50 workers with an ingress task were saturated. |
+| The optimizer, shortly before `74852505` | 200 | 400,000 | The planner's, 46 ms | 320 and 727 ms | The cluster's own p99 was 420 ms. The rest was spent in the producers. |
+
+Two causes followed, by reasoning and not by a further run of 200:
+
+- An acknowledgement from an ingress chain waits for a relayed receipt, which took a tick per hop. Five requests in flight did not cover
+  that. Such receipts now take the forward order of turns.
+- Frames arrive in the last turn of an interval, so a busy relayed chain misses the next tick and costs two. Five chains cannot fit
+  300 ms, so outputs no longer get a chain of their own by default.
+
+On an ordinary worker of the 200, the pipeline's `work` was 64% of the JVM's samples, and no engine method had over 6%. The tunnel took
+a further 0.15 of the core. On the leader, planning was 11% of the samples, and socket reads and writes about 30%.
