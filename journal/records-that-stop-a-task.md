@@ -30,3 +30,9 @@ the heap, so that its worker could not report the crash, and the task was never 
 ## Limits
 
 A slow call delays all tasks of its worker.
+
+## Speculative calls shared one timeout
+
+Simulation seed 7310005 never finished: after each resume, a task stalled on a read and crashed its worker 10 s later. The rest of a
+stalled batch runs without effect, and those calls do not use up their numbers, so the watchdog took several slow calls for one.
+A call's position now includes the count of aborted calls.

@@ -2,6 +2,7 @@ package dev.ebb.simulated;
 
 import dev.ebb.simulated.cluster.ClusterConfig;
 import dev.ebb.simulation.Simulation;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -12,5 +13,11 @@ class FailingRecordTest {
     var simulation = new Simulation(seed);
     new FailingRecordScenario(simulation, ClusterConfig.draw(simulation.getRandom()))
         .runAndVerify();
+  }
+
+  /** Several slow calls follow a state read that stalls, and together exceed the record timeout. */
+  @Test
+  void timesEachSpeculativeCallSeparately() {
+    Scenario.runRandomScenario(new Simulation(7_310_005));
   }
 }

@@ -18,8 +18,8 @@ public final class CallGuard {
   /** A producer may have given up on the record, and the search for it slows every call. */
   private static final int MAX_SEARCHED_BLOCKS = 5000;
 
-  /** Identifies a call among all of the task. */
-  public record Position(long blockCount, int siteId, long callNumber) {}
+  /** Identifies a call among all of the task. An aborted call does not use up its number. */
+  public record Position(long blockCount, long abortCount, int siteId, long callNumber) {}
 
   private record CheckedCall(Position position, Call call) {}
 
@@ -43,6 +43,7 @@ public final class CallGuard {
   private @Nullable CallSite site;
   private @Nullable CheckedCall checkedCall;
   private long blockCount;
+  private long abortCount;
   private boolean isReplay;
   private boolean mayDiverge;
   private boolean hasLoggedSkips;
@@ -102,6 +103,10 @@ public final class CallGuard {
     checkedCall = null;
   }
 
+  void recordAbort() {
+    abortCount++;
+  }
+
   /** Returns the decisions of the latest block. */
   public List<SkippedCall> listSkippedCalls() {
     return List.copyOf(skippedCalls);
@@ -121,8 +126,8 @@ public final class CallGuard {
   public Position getPosition() {
     CallSite current = site;
     return current == null
-        ? new Position(blockCount, -1, 0)
-        : new Position(blockCount, current.getSiteId(), current.getCallNumber());
+        ? new Position(blockCount, abortCount, -1, 0)
+        : new Position(blockCount, abortCount, current.getSiteId(), current.getCallNumber());
   }
 
   /** Returns whether the current block must repeat the decisions of an earlier owner. */

@@ -177,6 +177,7 @@ abstract class Operator implements Context<Object>, CallSite {
 
   @Override
   public final void abortCall() {
+    chain.guard.recordAbort();
     chain.state.getStore().rollback();
     if (counters != null) {
       counters.undoCall(callNumber);
