@@ -19,8 +19,16 @@ broker is never sent again, and one that moves away from it is sent again under 
 KafkaJS does not name itself. It asks for Metadata version 6, which selects the single leader, and produces with version 7 on
 connections that have no KIP-511 software name, which selects forwarding. A client that is mistaken for it pays one hop.
 
-What remains: KafkaJS partitions records again in each retry, so one without a key can be stored twice after a failure.
-The server cannot tell such a record from one with an explicit partition.
+### Keyless records
+
+`sendMessages.js` calls the partitioner in each retry, and the partitioner advances a round-robin counter for each keyless
+record. The retry is then a valid next batch of another partition, with new timestamps. Deduplication by content would drop
+distinct records with equal values. So the gateway rejects keyless records, including those with an explicit partition, which
+the request does not mark. It rejects the whole request, because KafkaJS rolls back the sequence numbers of all its partitions.
+
+A false match now costs more than a hop, so the rejection also requires partition leader epoch 0 in the batch. According to
+their sources, aiokafka writes -1, and kafka-python writes 0 and is excluded by its default client id, `kafka-python*`.
+Neither was run. Any other client with Produce 7 or lower, no software name and leader epoch 0 is treated as KafkaJS.
 
 ## `acks=0`
 

@@ -35,6 +35,8 @@ producer. It grows by one entry per producer and partition, and is never trimmed
 failure. Timestamps cannot decide either: KafkaJS renews them in a retry, and one wrong clock would lock everyone out.
 
 A restore with another shard count still evicts every producer. Ids rise with time, so a new one is above the evicted ids.
+Keeping the positions by partition index would be unsound: KafkaJS repartitions a retry by the new partition count, so a
+stored record would arrive at another partition with that partition's next sequence number.
 
 ## Rejected
 

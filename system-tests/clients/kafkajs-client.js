@@ -1,6 +1,6 @@
 // Usage: produce BOOTSTRAP TOPIC, or consume BOOTSTRAP TOPIC GROUP. The producer sends each input line,
 // "key<tab>value<tab>key<tab>value...", in one call, and prints it once it is acknowledged.
-// It has the settings that docs/clients.md recommends.
+// An empty key is sent as null. It has the settings that docs/clients.md recommends.
 const readline = require('node:readline');
 const { Kafka, Partitioners } = require('kafkajs');
 
@@ -20,7 +20,8 @@ async function produceLines() {
   });
   await producer.connect();
   for await (const line of readline.createInterface({ input: process.stdin })) {
-    const messages = Array.from(line.matchAll(/([^\t]+)\t([^\t]+)/g), ([, key, value]) => ({ key, value }));
+    const pairs = line.matchAll(/([^\t]*)\t([^\t]+)\t?/g);
+    const messages = Array.from(pairs, ([, key, value]) => ({ key: key || null, value }));
     await producer.send({ topic, messages });
     console.log(line);
   }

@@ -40,6 +40,9 @@ import tools.jackson.databind.json.JsonMapper;
 class ProducersIT {
   private static final int KEY_COUNT = 10;
 
+  /** Twice the documented delay until workers apply a topic setting. */
+  private static final Duration SETTINGS_PROPAGATION_DELAY = Duration.ofSeconds(4);
+
   @TempDir private static Path directory;
   private static LocalCluster cluster;
 
@@ -81,6 +84,22 @@ class ProducersIT {
       kafkaJs.awaitExit(0);
     }
     verifyStored("scaling");
+  }
+
+  @Test
+  void rejectsKeylessKafkaJsRecordsUnlessTheTopicIsAtLeastOnce() throws Exception {
+    try (Program kafkaJs = startKafkaJs()) {
+      kafkaJs.writeLine("a\tkeyless-sibling-a\tb\tkeyless-sibling-b\t\tkeyless-rejected");
+      assertThat(kafkaJs.awaitExit(1).readErrors()).contains("POLICY_VIOLATION");
+    }
+    configureInputTopic("--at-least-once");
+    try (Program kafkaJs = startKafkaJs()) {
+      kafkaJs.writeLine("\t" + createValue("keyless"));
+      kafkaJs.awaitExit(0);
+    } finally {
+      configureInputTopic("--no-at-least-once");
+    }
+    verifyStored("keyless");
   }
 
   @Test
@@ -182,16 +201,23 @@ class ProducersIT {
         new StringSerializer());
   }
 
-  private static void scaleTo(int workerCount) throws InterruptedException {
+  private static void runEbb(String arguments) throws InterruptedException {
     List<String> command =
-        List.of(
-            Client.HOME.resolve("bin/ebb").toString(),
-            "scale",
-            "" + workerCount,
-            "--url=" + cluster.getAdminUri());
-    try (var scale = new Program(command, directory)) {
-      scale.awaitExit(0);
+        Client.append(
+            List.of(Client.HOME.resolve("bin/ebb").toString()),
+            arguments + " --url=" + cluster.getAdminUri());
+    try (var ebb = new Program(command, directory)) {
+      ebb.awaitExit(0);
     }
+  }
+
+  private static void configureInputTopic(String option) throws InterruptedException {
+    runEbb("topics telemetry " + option);
+    Thread.sleep(SETTINGS_PROPAGATION_DELAY);
+  }
+
+  private static void scaleTo(int workerCount) throws InterruptedException {
+    runEbb("scale " + workerCount);
     await()
         .atMost(Program.TIMEOUT)
         .until(

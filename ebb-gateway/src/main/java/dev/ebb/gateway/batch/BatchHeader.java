@@ -24,6 +24,7 @@ public record BatchHeader(
   public static final int SIZE_BYTES = 61;
 
   private static final int LENGTH_POSITION = 8;
+  private static final int LEADER_EPOCH_POSITION = 12;
   private static final int MAGIC_POSITION = 16;
   private static final int ATTRIBUTES_POSITION = 21;
   private static final int COMPRESSION_MASK = 0x07;
@@ -68,6 +69,11 @@ public record BatchHeader(
     return records instanceof MemoryRecords batch && batch.sizeInBytes() >= SIZE_BYTES
         ? Math.max(1, batch.buffer().slice().getInt(SIZE_BYTES - Integer.BYTES))
         : 1;
+  }
+
+  /** Returns the partition leader epoch field of the valid {@code batch}. */
+  public static int readLeaderEpoch(Bytes batch) {
+    return batch.toByteBuffer().getInt(LEADER_EPOCH_POSITION);
   }
 
   /** Returns the value that the checksum field of {@code batch} must have. */

@@ -15,6 +15,11 @@ public record DecodedBatch(Bytes payload, List<Message> messages, long heapBytes
 
   private static final int MAX_SMALL_BYTES = 1 << 20;
 
+  /** Returns a copy with the same {@link #heapBytes} and no {@link #messages}. */
+  public DecodedBatch removeMessages() {
+    return new DecodedBatch(payload, List.of(), heapBytes);
+  }
+
   /** Returns the part of the decoded size that is out of proportion to the size as sent. */
   long getExcessBytes() {
     return Math.max(0, heapBytes - (long) ORDINARY_EXPANSION_FACTOR * payload.length());

@@ -48,8 +48,6 @@ public final class ProduceHandler {
    */
   private static final Duration PAUSE_PER_EXCESS_MIB = Duration.ofMillis(10);
 
-  private static final short KAFKAJS_VERSION = 7;
-
   @FunctionalInterface
   private interface BatchSink {
     void writeBatch(
@@ -88,6 +86,10 @@ public final class ProduceHandler {
             gaps,
             exchange,
             isAcknowledged ? exchange::sendResponse : createDiscardCounter(request, exchange));
+    KafkaJsRequest kafkaJsRequest =
+        isAcknowledged && KafkaJsRequest.requiresKeyCheck(exchange)
+            ? new KafkaJsRequest(this::allowsDuplicates)
+            : null;
     long initialExcessBytes = validator.getExcessBytes();
     for (TopicProduceData topicData : request.topicData()) {
       TopicDescriptor topic = directory.findTopic(topicData.name());
@@ -98,19 +100,27 @@ public final class ProduceHandler {
         try {
           TopicDescriptor input = checkWritable(topic, data.index());
           if (validator.getExcessBytes() - initialExcessBytes < Limits.MAX_EXPANDED_BATCH_BYTES) {
-            sink.writeBatch(
-                input,
-                data.index(),
-                validateBatch(input, data.records(), isAcknowledged, exchange.getConnectionId()),
-                pending.expectResult(input, response));
+            ValidBatch batch =
+                validateBatch(input, data.records(), isAcknowledged, exchange.getConnectionId());
+            Consumer<ValidBatch> batchWriter =
+                valid ->
+                    sink.writeBatch(
+                        input, data.index(), valid, pending.expectResult(input, response));
+            if (kafkaJsRequest == null) {
+              batchWriter.accept(batch);
+            } else {
+              kafkaJsRequest.addBatch(input, batch, response, batchWriter);
+            }
           } else {
             pending.expectResult(input, response).accept(new ProduceResult.Refused());
           }
         } catch (ApiException e) {
-          response.setErrorCode(Errors.forException(e).code()).setErrorMessage(e.getMessage());
-          logRejection(exchange, e.getMessage());
+          rejectBatch(exchange, response, e);
         }
       }
+    }
+    if (kafkaJsRequest != null) {
+      kafkaJsRequest.flushBatches((response, error) -> rejectBatch(exchange, response, error));
     }
     long excessMib = (validator.getExcessBytes() - initialExcessBytes) >> 20;
     if (excessMib > 0) {
@@ -120,8 +130,7 @@ public final class ProduceHandler {
   }
 
   private BatchSink chooseSink(ProduceRequestData request, Exchange exchange) {
-    boolean mayBeKafkaJs = exchange.getVersion() <= KAFKAJS_VERSION && !exchange.hasSoftwareName();
-    if (request.acks() != 0 && !mayBeKafkaJs) {
+    if (request.acks() != 0 && !KafkaJsRequest.matchesClient(exchange)) {
       return writer::offerBatch;
     }
     // Forwarding hides migrations, so the client must refresh its metadata before this worker
@@ -209,6 +218,12 @@ public final class ProduceHandler {
           "topic '" + topic.name() + "' is an output of the pipeline, and is read-only");
     }
     return topic;
+  }
+
+  private void rejectBatch(
+      Exchange exchange, PartitionProduceResponse response, ApiException error) {
+    response.setErrorCode(Errors.forException(error).code()).setErrorMessage(error.getMessage());
+    logRejection(exchange, error.getMessage());
   }
 
   /** Responses before version 8 have no message, so their clients' users need the log. */

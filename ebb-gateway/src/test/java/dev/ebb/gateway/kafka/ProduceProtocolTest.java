@@ -2,15 +2,18 @@ package dev.ebb.gateway.kafka;
 
 import static dev.ebb.gateway.batch.Batches.createProduceRequest;
 import static dev.ebb.gateway.batch.Batches.editBatch;
+import static dev.ebb.gateway.batch.Batches.encodeBatch;
 import static dev.ebb.gateway.batch.Batches.encodeValue;
 import static dev.ebb.gateway.batch.Batches.getOnlyPartition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.ebb.cluster.catalog.CatalogChange;
 import dev.ebb.gateway.Limits;
 import dev.ebb.gateway.batch.BatchHeader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -18,9 +21,15 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -190,6 +199,43 @@ class ProduceProtocolTest {
     assertThat(getOnlyPartition(response).errorCode())
         .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
     assertThat(cluster.getValues(0)).containsExactly("first");
+  }
+
+  @Test
+  void rejectsWholeKafkaJsRequestWithKeylessRecord() throws IOException {
+    assertThat(produceAsKafkaJs(encodeKeyedValue("rejected"), encodeValue(0, "keyless")))
+        .containsExactly(Errors.POLICY_VIOLATION, Errors.POLICY_VIOLATION);
+    assertThat(produceAsKafkaJs(encodeKeyedValue("next"))).containsExactly(Errors.NONE);
+    assertThat(cluster.getValues(0)).containsExactly("next");
+    assertThat(cluster.getValues(1)).isEmpty();
+  }
+
+  @Test
+  void acceptsKeylessKafkaJsRecordIfTheTopicAllowsDuplicates() throws IOException {
+    var change = new CatalogChange.ConfigureTopic(FakeCluster.INPUT, true, null, null, null);
+    cluster.updateCatalog(catalog -> catalog.changeCatalog(change).join());
+    assertThat(produceAsKafkaJs(encodeValue(0, "keyless"))).containsExactly(Errors.NONE);
+    assertThat(cluster.getValues(0)).containsExactly("keyless");
+  }
+
+  /** Sends {@code batches[i]} to partition i, with leader epoch 0, in one request of version 7. */
+  private List<Errors> produceAsKafkaJs(byte[]... batches) throws IOException {
+    var topic = new TopicProduceData().setName(FakeCluster.INPUT);
+    for (int index = 0; index < batches.length; index++) {
+      var records = MemoryRecords.readableRecords(ByteBuffer.wrap(batches[index]).putInt(12, 0));
+      topic.partitionData().add(new PartitionProduceData().setIndex(index).setRecords(records));
+    }
+    var request = new ProduceRequestData().setAcks((short) -1);
+    request.topicData().add(topic);
+    return client.call(request, 7, ProduceResponseData.class).responses().stream()
+        .flatMap(response -> response.partitionResponses().stream())
+        .map(partition -> Errors.forCode(partition.errorCode()))
+        .toList();
+  }
+
+  private static byte[] encodeKeyedValue(String value) {
+    byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
+    return encodeBatch(CompressionType.NONE, 0, new SimpleRecord(0, bytes, bytes));
   }
 
   private void sendWithoutAcknowledgement(int partition, String value) throws IOException {
