@@ -149,3 +149,32 @@ all their 160 tasks, which took about 22 s. An alert's key has moved if its truc
 ```sh
 java tools/CompareMovedKeys.java START_INSTANT END_INSTANT trace.csv WORKER_LOG...
 ```
+
+## The days with common ticks and the optimizer
+
+[The manual](../docs/full-load.md) has two days on commit `0b3e6604`: 6.05 and 6.98 core-hours, with 80 and 85 late windows. The release
+had 7.0 and 7.2, with 52 and 46. The two pairs are not alike. The release's days had ten producers, each writing to a tenth of the
+partitions, and a separate, uncounted coordinator. The release was not run on the present workload, so neither a gain nor a
+regression is established.
+
+| Earlier run | Result |
+| --- | --- |
+| The release's engine, 19 workers, 38 shards, even placement, producers with ranges of partitions, 2,000,000/s | 14.8 busy cores, 85 bytes per event between workers and 33 to the store. The slowest machine saturated, and p99 reached 32 s. |
+| The first optimizer, a morning with a pool of 24 | It stopped at 16 workers, the threshold for relays. From 1,500,000/s the backlog grew to a minute. Stopped without a verdict. |
+| `b86b6762`, a morning with 16 legs and a pool of 24 | 17.0 busy cores at the peak. 21 of 30 windows were late, the worst 8.9 s. |
+
+What the days showed:
+
+- **The peak is 17 cores on 24 workers and 20 on 31**, so a further worker still costs about 0.4. Thirteen workers would need a cheaper
+  event as well as a lower fixed cost.
+- **The cluster sees only some late windows**: 28 against the clients' 80, and 49 against 85. A trace counts a producer's wait from its
+  batch's newest record, and pacing holds the oldest for up to an interval. All 77 were waits in a queue, and 66 named CPU contention, which
+  includes the tunnel's threads.
+- **A source task is about a quarter of a core at the peak**, so one task more saturates a worker. Halving the shards made moves coarser.
+- **The ramp is bought early.** At 410,000/s the planner had 19 or 20 workers.
+- **A failover at night took 49 s.** The survivors took 9 to 20 s to recover their tasks, of which replay was under a second per task, and
+  the backlog did the rest. The host does not say why the machine was lost, and a lack of memory is not excluded.
+- On a scoring worker, compressing log records took 14% of the JVM's samples, and decompressing frames 6.5%. The stage itself took 8.5%.
+
+Next, in the order of expected gain: keep each chain on workers of its own, which saved a quarter [by hand](ticks.md); log a received frame
+as it arrived, or only its order; trace from a batch's oldest record; and load the working set before a failover's replay.
