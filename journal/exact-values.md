@@ -16,9 +16,10 @@ To find the rest of this kind, about 70 values of JDK types went through `ebb-js
 | Names with an unpaired surrogate and numbers of over 1,000 digits, which Jackson writes and then refuses | Read from the stored form |
 | Null in a `ValueState`, which became the default | Kept |
 | The order of a parsed map, when the log held parsed records and a replay decoded them | Such blocks are logged as they came |
-
-Three differences remain, as JSON has no form for them: an `Optional` that is null or untyped, the width of a number
-within a `JsonNode`, and a subclass in a field of its base class without `@JsonTypeInfo`. The test driver reports them.
+| A null or untyped `Optional`, and the width of a number in a `JsonNode` | A marker or a tag in the stored form |
+| The class of a subclass without `@JsonTypeInfo` | Rejected in the stored form, unless a round trip restores it |
+| The fields that a subclass of the format's own type adds | Written |
+| An unpaired surrogate in a message's text, key or header, which became `?` | Rejected |
 
 ## Options
 
@@ -27,7 +28,9 @@ within a `JsonNode`, and a subclass in a field of its base class without `@JsonT
 - **`USE_BIG_DECIMAL_FOR_FLOATS`** would break every cast to `Double`. Only a decimal that a double would change becomes a `BigDecimal`.
 - **Jackson's default typing** wraps every list and map, which changes the bytes of stored keys, and cannot read earlier state.
 - **Wrong guess: Jackson's parser for characters accepts an escaped unpaired surrogate in a name.** It accepts only an unescaped one.
-- **Refusing an unpaired surrogate in a text message** would make a dead letter of every `substring` that splits a pair. It stays `?`, as
-  in a key's text form, so keys keep their shards.
+- **Writing `?` for an unpaired surrogate in a text message** spares a `substring` that splits a pair, but changes data silently. Only the
+  text form that selects a key's shard keeps `?`, so keys keep their shards.
+- **A tag for every subclass** would store values that cannot be read, such as anonymous classes. Rejecting every subclass would break
+  creators that select the class. The round trip's result is not cached, since a replay must make the same decision for each value.
 
 Logs of 0.1.0 hold checksums of the lossy results, so their replay runs inside `LegacyReplay`, which restores the earlier behavior.

@@ -20,10 +20,10 @@ import java.util.function.Function;
 public final class Format<T> implements Codec<T> {
   public static final Format<Bytes> BYTES = of(Bytes::toByteArray, Bytes::wrap);
 
-  /** Text in UTF-8. An unpaired surrogate is kept between stages, and is '?' in a message. */
+  /** Text in UTF-8. An unpaired surrogate is kept between stages, but rejected in a message. */
   public static final Format<String> TEXT =
       Format.<String>of(
-              text -> text.getBytes(StandardCharsets.UTF_8),
+              text -> Bytes.encodeUtf8Exact(text).array(),
               bytes ->
                   StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString())
           .withCodec(Codecs.STRING, Map.of());
@@ -110,7 +110,7 @@ public final class Format<T> implements Codec<T> {
   }
 
   public Message toMessage(String key, T value) {
-    return new Message(Bytes.encodeUtf8(key), serialize(value));
+    return new Message(Bytes.encodeUtf8Exact(key), serialize(value));
   }
 
   @Override

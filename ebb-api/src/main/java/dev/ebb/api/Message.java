@@ -25,10 +25,10 @@ public record Message(
     this(key, value, List.of(), NO_TIMESTAMP);
   }
 
-  /** Returns a copy with one more header. */
+  /** Returns a copy with one more header. {@code text} must have no unpaired surrogate. */
   public Message withHeader(String name, String text) {
     var extended = new ArrayList<>(headers);
-    extended.add(new Header(name, Bytes.encodeUtf8(text)));
+    extended.add(new Header(name, Bytes.encodeUtf8Exact(text)));
     return new Message(key, value, List.copyOf(extended), timestampMs);
   }
 }

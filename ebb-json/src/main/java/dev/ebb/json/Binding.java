@@ -17,6 +17,7 @@ import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.ObjectMapper;
 import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.ObjectWriter;
+import tools.jackson.databind.SerializationFeature;
 
 /** Reads and writes one type with Jackson. */
 final class Binding<T> {
@@ -34,6 +35,10 @@ final class Binding<T> {
   private final ObjectReader reader;
   private final Map<StaleFields, ObjectReader> filteringReaders = new ConcurrentHashMap<>();
   private final ObjectWriter writer;
+
+  /** Also writes the properties that a subclass of {@link #type} adds. */
+  private final ObjectWriter subclassWriter;
+
   private final Function<Bytes, JsonParser> parserFactory;
 
   /** Replaces the reader and the writer during a {@link LegacyReplay}. */
@@ -49,7 +54,13 @@ final class Binding<T> {
     this.mapper = mapper;
     this.legacyMapper = legacyMapper;
     reader = mapper.readerFor(type);
-    writer = mapper.writerFor(type);
+    writer = mapper.writer(SerializationFeature.EAGER_SERIALIZER_FETCH).forType(type);
+    // A type that is only read may have no valid serializer.
+    boolean isBean =
+        writer.hasPrefetchedSerializer()
+            && SubclassCheck.isBeanSerializer(
+                mapper._serializationContext().findTypedValueSerializer(type, true));
+    subclassWriter = isBean ? mapper.writer() : writer;
   }
 
   static <T> Binding<T> forMessages(Class<T> type, ObjectMapper mapper, ObjectMapper legacyMapper) {
@@ -75,8 +86,10 @@ final class Binding<T> {
 
   /** Returns a format that tries {@code directReader} first. */
   Format<T> toFormat(@Nullable ValueReader directReader) {
+    Function<T, byte[]> serializer = this::writeValue;
+    Function<byte[], T> parser = json -> readValue(reader, Bytes.wrap(json));
     return Format.ofSlices(
-        this::writeValue,
+        value -> SubclassCheck.writeValue(value, serializer, parser),
         json -> {
           StaleFields staleFields = StaleFields.getCurrent();
           if (!staleFields.isEmpty()) {
@@ -93,7 +106,10 @@ final class Binding<T> {
   }
 
   private byte[] writeValue(T value) {
-    return (LegacyReplay.isActive() ? legacyMapper.writerFor(type) : writer)
+    if (LegacyReplay.isActive()) {
+      return legacyMapper.writerFor(type).writeValueAsBytes(value);
+    }
+    return (value == null || value.getClass() == type ? writer : subclassWriter)
         .writeValueAsBytes(value);
   }
 

@@ -52,6 +52,8 @@ final class ExactValues {
                 override.setIncludeAsProperty(
                     JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, null)))
         .addModules(
+            ExactNodes.createModule(),
+            ExactOptionals.createModule(),
             createTextModule(
                 Timestamp.class,
                 time -> time.toInstant().toString(),

@@ -130,6 +130,7 @@ public final class Json {
             .build();
     MapperBuilder<?, ?> storedBuilder = ExactValues.configureStored(lenientMapper.rebuild());
     TypeTags.register(storedBuilder, findClassLoader(type));
+    storedBuilder.addModule(SubclassCheck.createModule(type));
     Binding<T> messages =
         Binding.forMessages(
             type, ExactValues.configure(messageMapper.rebuild()).build(), messageMapper);

@@ -57,15 +57,27 @@ final class TypeTags {
                 .addDeserializer(Number.class, new TagReader<>(Number.class)));
   }
 
+  static boolean isTagWriter(TypeSerializer serializer) {
+    return serializer instanceof TagWriter;
+  }
+
+  /** Returns whether JSON would read {@code value} back as another class. */
+  static boolean needsTag(Number value) {
+    return switch (value) {
+      case Integer _ -> false;
+      case Long number -> number == number.intValue();
+      case Double number -> !Double.isFinite(number);
+      case BigInteger number -> number.bitLength() < Long.SIZE;
+      case BigDecimal number -> number.scale() == 0 || ExactDecimalParser.fitsDouble(number);
+      default -> true;
+    };
+  }
+
   /** Returns null if {@code value} needs no tag. */
   private static @Nullable String findTypeName(Object value, Class<?> serializedType) {
     return switch (value) {
-      case String _, Boolean _, Integer _, List<?> _ -> null;
-      case Long number when number != number.intValue() -> null;
-      case Double number when Double.isFinite(number) -> null;
-      case BigInteger number when number.bitLength() >= Long.SIZE -> null;
-      case BigDecimal number when number.scale() != 0 && !ExactDecimalParser.fitsDouble(number) ->
-          null;
+      case String _, Boolean _, List<?> _ -> null;
+      case Number number when !needsTag(number) -> null;
       case Map<?, ?> map ->
           map.keySet().stream().allMatch(TypeTags::isPlainKey) ? null : getMapTypeName(map);
       case Set<?> _ -> LinkedHashSet.class.getName();

@@ -19,8 +19,24 @@ public record Bytes(byte[] array, int offset, int length) {
     return new Bytes(array, 0, array.length);
   }
 
+  /** Writes '?' for an unpaired surrogate, unlike {@link #encodeUtf8Exact}. */
   public static Bytes encodeUtf8(String text) {
     return wrap(text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /**
+   * Returns {@code text} in UTF-8.
+   *
+   * @throws IllegalArgumentException if {@code text} has an unpaired surrogate
+   */
+  public static Bytes encodeUtf8Exact(String text) {
+    int index = StringCodec.findUnpairedSurrogate(text, 0);
+    if (index >= 0 && !LegacyReplay.isActive()) {
+      throw new IllegalArgumentException(
+          "text has the unpaired surrogate U+%04X at index %s, which UTF-8 cannot encode"
+              .formatted((int) text.charAt(index), index));
+    }
+    return encodeUtf8(text);
   }
 
   public String decodeUtf8() {

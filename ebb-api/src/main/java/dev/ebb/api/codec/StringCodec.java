@@ -35,7 +35,7 @@ record StringCodec() implements Codec<String> {
     return text.indexOf(REPLACEMENT_CHARACTER) < 0 ? text : decodeWithSurrogates(bytes);
   }
 
-  private static int findUnpairedSurrogate(String text, int startIndex) {
+  static int findUnpairedSurrogate(String text, int startIndex) {
     for (int index = startIndex; index < text.length(); index++) {
       if (Character.isSurrogate(text.charAt(index))
           && Character.isBmpCodePoint(text.codePointAt(index))

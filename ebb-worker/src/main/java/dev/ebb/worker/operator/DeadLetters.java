@@ -97,8 +97,13 @@ final class DeadLetters {
   private static Message describeFailure(String stageName, Message original, Throwable cause) {
     return original
         .withHeader("stage", stageName)
-        .withHeader("error", cause.toString())
-        .withHeader("stack", formatStack(cause));
+        .withHeader("error", replaceUnpairedSurrogates(cause.toString()))
+        .withHeader("stack", replaceUnpairedSurrogates(formatStack(cause)));
+  }
+
+  /** An exception's message may quote any text, and the dead letter must still be written. */
+  private static String replaceUnpairedSurrogates(String text) {
+    return Bytes.encodeUtf8(text).decodeUtf8();
   }
 
   /** Omits the engine's frames below the call, which differ in a replay. */

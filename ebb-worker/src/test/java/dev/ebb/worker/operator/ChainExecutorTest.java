@@ -2,6 +2,7 @@ package dev.ebb.worker.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ebb.api.Format;
 import dev.ebb.api.KeyType;
 import dev.ebb.api.KeyedContext;
 import dev.ebb.api.KeyedProcessFunction;
@@ -76,6 +77,26 @@ class ChainExecutorTest {
     runBlock(createExecutor(List.of()), 0, "1", "one", "2");
 
     assertThat(listOutputs()).containsExactly("1", "2");
+    assertThat(deadLetters).hasSize(1);
+  }
+
+  @Test
+  void keepsRecordWhoseMessageHasUnpairedSurrogate() {
+    words.sinkTo("results", word -> Format.TEXT.toMessage(word.substring(0, 1)));
+
+    runBlock(createExecutor(List.of()), 0, "ab", Character.toString(0x1F69A));
+
+    assertThat(listOutputs()).containsExactly("a");
+    assertThat(deadLetters).hasSize(1);
+  }
+
+  @Test
+  void keepsRecordWhoseErrorHasUnpairedSurrogate() {
+    sinkWords(words.keyBy(word -> Integer.valueOf(word.substring(0, 1)), KeyType.INT));
+
+    runBlock(createExecutor(List.of()), 0, "1", Character.toString(0x1F69A));
+
+    assertThat(listOutputs()).containsExactly("1");
     assertThat(deadLetters).hasSize(1);
   }
 

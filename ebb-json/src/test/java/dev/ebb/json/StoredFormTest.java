@@ -1,0 +1,217 @@
+package dev.ebb.json;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import dev.ebb.api.Format;
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.codec.LegacyReplay;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.sql.Timestamp;
+import java.util.Collections;
+import java.util.Date;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+class StoredFormTest {
+  sealed interface Event permits Optionals {}
+
+  record Optionals(Optional<String> text, OptionalInt count, Optional<JsonNode> node)
+      implements Event {}
+
+  record OptionalList(List<Optional<Long>> values) {}
+
+  record Untyped(Object value) {}
+
+  record Tree(JsonNode node) {}
+
+  static class Vehicle {
+    public int wheelCount = 4;
+  }
+
+  static class Truck extends Vehicle {
+    public int loadKg = 7;
+  }
+
+  record Fleet(Vehicle leader, Map<String, List<Optional<Vehicle>>> depots) {}
+
+  record Dated(Date date) {}
+
+  interface Shape {
+    @JsonCreator
+    static Shape createShape(@JsonProperty("radius") int radius) {
+      return new Circle(radius);
+    }
+  }
+
+  record Circle(int radius) implements Shape {}
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
+  sealed interface Payment {}
+
+  record Cash(int cents) implements Payment {}
+
+  record Order(Shape shape, Optional<Payment> payment, @JsonUnwrapped Circle circle, Order next) {}
+
+  private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
+
+  @Test
+  void distinguishesNullEmptyAndPresentOptionals() {
+    for (Optionals value :
+        List.of(
+            new Optionals(null, null, null),
+            new Optionals(null, OptionalInt.empty(), Optional.empty()),
+            new Optionals(Optional.empty(), null, Optional.of(NODES.nullNode())),
+            new Optionals(
+                Optional.of("a"),
+                OptionalInt.of(1),
+                Optional.of(NODES.stringNode("\0optional:null"))))) {
+      assertRoundTrip(Json.createFormat(Optionals.class), value);
+      assertRoundTrip(Json.createUnionFormat(Event.class, "type", null), value);
+    }
+    assertRoundTrip(
+        Json.createFormat(OptionalList.class),
+        new OptionalList(List.of(Optional.empty(), Optional.of(1L))));
+  }
+
+  @Test
+  void keepsUntypedOptionals() {
+    for (Object value :
+        List.of(
+            Optional.empty(),
+            Optional.of("a"),
+            Optional.of(5L),
+            Optional.of(Optional.empty()),
+            List.of(Optional.of(new Circle(1))),
+            OptionalInt.empty(),
+            OptionalLong.of(1),
+            OptionalDouble.of(0.5))) {
+      assertRoundTrip(Json.createFormat(Untyped.class), new Untyped(value));
+    }
+  }
+
+  @Test
+  void keepsClassOfEachLeafWithoutModifyingTree() {
+    ObjectNode tree =
+        NODES
+            .objectNode()
+            .put("int", 1)
+            .put("short", (short) 1)
+            .put("long", 1L)
+            .put("float", 0.1f)
+            .put("double", 0.1)
+            .put("nan", Double.NaN)
+            .put("integer", BigInteger.ONE)
+            .put("decimal", new BigDecimal("1.10"))
+            .put("binary", new byte[] {1})
+            .put("text", "\0node:Long:1");
+    tree.putArray("array").add(2L).add(1L << 40).addNull().add(NODES.missingNode());
+    ObjectNode expected = tree.deepCopy();
+
+    assertRoundTrip(Json.createFormat(ObjectNode.class), tree);
+    assertRoundTrip(Json.createFormat(Untyped.class), new Untyped(tree));
+    for (JsonNode child : tree) {
+      assertRoundTrip(Json.createFormat(JsonNode.class), child);
+      assertRoundTrip(Json.createFormat(Tree.class), new Tree(child));
+      assertRoundTrip(Json.createFormat(Untyped.class), new Untyped(child));
+    }
+    assertThat((Object) tree).isEqualTo(expected);
+  }
+
+  @Test
+  void keepsSubclassesThatJacksonRestores() {
+    assertRoundTrip(Json.createFormat(Shape.class), new Circle(1));
+    assertRoundTrip(Json.createFormat(Payment.class), new Cash(1));
+    var last = new Order(null, Optional.empty(), new Circle(4), null);
+    assertRoundTrip(
+        Json.createFormat(Order.class),
+        new Order(new Circle(1), Optional.of(new Cash(2)), new Circle(3), last));
+  }
+
+  @Test
+  void rejectsSubclassThatWouldLoseItsClass() {
+    String expected = Truck.class.getName() + " that is declared as " + Vehicle.class.getName();
+    assertRejected(Vehicle.class, new Truck(), expected);
+    assertRejected(Fleet.class, new Fleet(new Truck(), null), expected);
+    assertRejected(
+        Fleet.class,
+        new Fleet(new Vehicle(), Map.of("a", List.of(Optional.of(new Truck())))),
+        expected);
+    assertRejected(Untyped.class, new Untyped(new Fleet(new Truck(), null)), expected);
+    assertRejected(Dated.class, new Dated(new Timestamp(1)), "java.sql.Timestamp");
+  }
+
+  @Test
+  void rejectsValuesWithoutStoredForm() {
+    assertRejected(Tree.class, new Tree(NODES.pojoNode(new Circle(1))), "POJONode of Circle");
+    assertRejected(
+        OptionalList.class, new OptionalList(Collections.singletonList(null)), "null element");
+    assertRejected(
+        Optionals.class,
+        new Optionals(Optional.of("\0optional:null"), null, null),
+        "reserved string");
+  }
+
+  @Test
+  void writesPlainJsonInMessagesAndLegacyReplays() {
+    assertPlainJson(
+        Optionals.class,
+        new Optionals(null, null, Optional.empty()),
+        "{\"text\":null,\"count\":null,\"node\":null}");
+    assertPlainJson(Untyped.class, new Untyped(Optional.of(5L)), "{\"value\":5}");
+    assertPlainJson(Tree.class, new Tree(NODES.numberNode(5L)), "{\"node\":5}");
+    assertPlainJson(
+        Fleet.class,
+        new Fleet(new Truck(), null),
+        "{\"leader\":{\"loadKg\":7,\"wheelCount\":4},\"depots\":null}");
+  }
+
+  @Test
+  void writesFieldsOfRootSubclassExceptInLegacyReplay() {
+    Format<Vehicle> format = Json.createFormat(Vehicle.class);
+
+    assertThat(format.toMessage(new Truck()))
+        .isEqualTo(Format.TEXT.toMessage("{\"loadKg\":7,\"wheelCount\":4}"));
+    assertThat(LegacyReplay.call(() -> format.toMessage(new Truck())))
+        .isEqualTo(Format.TEXT.toMessage("{\"wheelCount\":4}"));
+  }
+
+  @Test
+  void readsNullAndAbsentOptionalsOfEarlierStateAsEmpty() {
+    Optionals value =
+        Json.createFormat(Optionals.class)
+            .fromByteArray(Codecs.STRING.toByteArray("{\"text\":null}"));
+
+    assertThat(value.text()).isEmpty();
+    assertThat(value.count()).isEmpty();
+  }
+
+  private static <T> void assertRoundTrip(Format<T> format, T value) {
+    assertThat(format.fromByteArray(format.toByteArray(value))).isEqualTo(value);
+  }
+
+  private static <T> void assertRejected(Class<T> type, T value, String expectedMessage) {
+    assertThatThrownBy(() -> Json.createFormat(type).toByteArray(value))
+        .hasMessageContaining(expectedMessage);
+  }
+
+  private static <T> void assertPlainJson(Class<T> type, T value, String expectedJson) {
+    Format<T> format = Json.createFormat(type);
+    assertThat(Format.TEXT.readValue(format.toMessage(value))).isEqualTo(expectedJson);
+    assertThat(Codecs.STRING.fromByteArray(LegacyReplay.call(() -> format.toByteArray(value))))
+        .isEqualTo(expectedJson);
+  }
+}
