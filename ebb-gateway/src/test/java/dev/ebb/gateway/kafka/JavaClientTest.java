@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -30,6 +31,7 @@ import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RecordBatchTooLargeException;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.header.Header;
@@ -313,6 +315,30 @@ class JavaClientTest {
     assertThat(permanentFailures)
         .isNotEmpty()
         .allMatch(failure -> String.valueOf(failure.getMessage()).startsWith("outcome unknown"));
+  }
+
+  @Test
+  void failsOneLaterBatchAfterADeliveryTimeoutInTheFirstAttempt() throws Exception {
+    int timeoutMs = 3000;
+    var settings =
+        Map.of("linger.ms", 0, "request.timeout.ms", timeoutMs, "delivery.timeout.ms", timeoutMs);
+    try (var producer = cluster.createProducer(settings)) {
+      var expiredSend = new CompletableFuture<Future<RecordMetadata>>();
+      // The callback blocks the network thread, so the next batch expires as soon as it is sent.
+      producer.send(
+          new ProducerRecord<>(INPUT, 0, null, "first"),
+          (_, _) -> {
+            cluster.updatePartition(0, partition -> partition.remainingRefusalCount = 1);
+            var result = producer.send(new ProducerRecord<>(INPUT, 0, null, "expired"));
+            expiredSend.completeOnTimeout(result, timeoutMs + 1, TimeUnit.MILLISECONDS).join();
+          });
+      assertThatThrownBy(expiredSend.get()::get).hasCauseInstanceOf(TimeoutException.class);
+
+      assertThatThrownBy(producer.send(new ProducerRecord<>(INPUT, 0, null, "after gap"))::get)
+          .hasMessageContaining("outcome unknown");
+      producer.send(new ProducerRecord<>(INPUT, 0, null, "next epoch")).get();
+    }
+    assertThat(cluster.getValues(0)).containsExactly("first", "next epoch");
   }
 
   private static List<String> createValues(int count) {
