@@ -25,6 +25,7 @@ final class FaultyS3Server implements AutoCloseable {
   private final HttpServer server;
   private Fault fault;
   private int faultCount;
+  private String lastAuthorization;
 
   FaultyS3Server() throws IOException {
     var address = new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0);
@@ -46,6 +47,10 @@ final class FaultyS3Server implements AutoCloseable {
     return faultCount;
   }
 
+  synchronized String getLastAuthorization() {
+    return lastAuthorization;
+  }
+
   @Override
   public void close() {
     server.stop(0);
@@ -53,6 +58,7 @@ final class FaultyS3Server implements AutoCloseable {
 
   private synchronized void handleRequest(HttpExchange exchange) throws IOException {
     try (exchange) {
+      lastAuthorization = exchange.getRequestHeaders().getFirst("Authorization");
       String key = exchange.getRequestURI().getPath().replaceFirst("^/bucket/?", "");
       switch (exchange.getRequestMethod()) {
         case "PUT" -> putObject(exchange, key);

@@ -89,7 +89,7 @@ class ObjectStoreIT {
   }
 
   @Test
-  void usesTheRoleOfItsPod() throws Exception {
+  void usesTheRoleAndRegionOfItsPod() throws Exception {
     byte[] answer =
         """
         <AssumeRoleWithWebIdentityResponse><AssumeRoleWithWebIdentityResult><Credentials>
@@ -110,6 +110,7 @@ class ObjectStoreIT {
               }
             });
     tokenService.start();
+    ebb.setVariable("AWS_REGION", "eu-north-1");
     ebb.setVariable("AWS_ROLE_ARN", "arn:aws:iam::123456789012:role/ebb");
     ebb.setVariable(
         "AWS_WEB_IDENTITY_TOKEN_FILE",
@@ -121,6 +122,7 @@ class ObjectStoreIT {
           "--s3-pod-role",
           "--sts-endpoint=http://127.0.0.1:" + tokenService.getAddress().getPort());
       sendRound();
+      assertThat(server.getLastAuthorization()).contains("Credential=key/", "/eu-north-1/s3/");
     } finally {
       tokenService.stop(0);
     }
