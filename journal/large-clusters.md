@@ -32,3 +32,17 @@ Two causes followed, by reasoning and not by a further run of 200:
 
 On an ordinary worker of the 200, the pipeline's `work` was 64% of the JVM's samples, and no engine method had over 6%. The tunnel took
 a further 0.15 of the core. On the leader, planning was 11% of the samples, and socket reads and writes about 30%.
+
+## The first run on 1,000 machines
+
+Commit `398ddd6a` ran on 985 workers, three 4-core coordinators, eight 4-core generators and four store machines, at 1,700,000 positions/s
+for 150 s after a warm-up of 60 s. All 333,513,949 positions and 3,312,529 alerts were correct. The rate was not sustained, so the planned
+faults and scaling were left out.
+
+| Finding | Next |
+| --- | --- |
+| The first generator also runs the checker, whose consumer connects to every worker. Its machine was saturated and it fell 38.8 s behind, which is the p99. The other seven lagged at most 1.2 s. I had proved the generators' rate, but not the consumer's fan-out. | A machine for the checker alone, and outputs on few workers by default. `dead-letters` and `rejects` have partitions everywhere. |
+| The cluster's own p99 was 12.9 s early, and then 863 to 1,538 ms, with 282 to 438 ms of waiting for the consumer. | The same |
+| The planner estimated that 1,125 to 1,176 workers were needed, and moved tasks throughout: 1,077 moves, the longest pause 1,815 ms. | A lower rate first |
+| 81 moves exceeded the 800 ms timeout after their handover. | The cause is not established. A first packet between two of these machines can be delayed. |
+| Seven generators did not report their counters. | Not investigated |
