@@ -129,6 +129,12 @@ final class ClientOptions {
     return new Generator(workload, slice, producers, usesAllPartitions);
   }
 
+  Generator createIdleGenerator(String bootstrap, Workload workload) {
+    try (Producer<byte[], byte[]> producer = createProducer(bootstrap, Map.of())) {
+      return Generator.createIdle(workload, producer);
+    }
+  }
+
   Checker createChecker(String bootstrap, Workload workload) {
     return new Checker(PipelineOutput.of(workload), createConsumer(bootstrap));
   }

@@ -46,7 +46,7 @@ public final class GenerateCommand implements Callable<Integer> {
         Phases.runPreload(generator);
       }
       if (phase != Phase.PRELOAD) {
-        sendLoad(workload, generator, start.awaitClock(slice));
+        sendLoad(workload, generator, start.awaitGeneratorClock(generatorIndex));
       }
     }
     return CommandLine.ExitCode.OK;

@@ -72,11 +72,14 @@ public final class RunCommand implements Callable<Integer> {
     var slice = new Generator.Slice(0, start.generatorCount);
     try (Writer trace = traceFile == null ? null : Files.newBufferedWriter(traceFile);
         Checker checker = clients.createChecker(bootstrap.servers, workload);
-        Generator generator = clients.createGenerator(bootstrap.servers, workload, slice)) {
-      if (start.startTimeMillis == null) {
+        Generator generator =
+            start.hasSeparateChecker
+                ? clients.createIdleGenerator(bootstrap.servers, workload)
+                : clients.createGenerator(bootstrap.servers, workload, slice)) {
+      if (start.startTimeMillis == null && !start.hasSeparateChecker) {
         Phases.runPreload(generator);
       }
-      LoadClock clock = start.awaitClock(slice);
+      LoadClock clock = start.awaitCheckerClock();
       LatencyRecorder latency = checker.recordLatency(workload, clock);
       if (trace != null) {
         checker.addListenerFactory(
@@ -85,7 +88,9 @@ public final class RunCommand implements Callable<Integer> {
       var machines = new MachineProbe(machineAddresses, workload, clock);
       var probes = new ArrayList<Probe>(List.of(machines));
       probes.add(Probe.ofSchedule(workload, clock));
-      probes.add(Probe.ofGenerator(generator));
+      if (!start.hasSeparateChecker) {
+        probes.add(Probe.ofGenerator(generator));
+      }
       probes.add(Probe.ofChecker(checker, latency));
       if (monitor != null) {
         probes.add(new ClusterProbe(monitor, clock));
@@ -99,7 +104,9 @@ public final class RunCommand implements Callable<Integer> {
         } else {
           new UsageReport(workload, latency, monitor).printUsage();
         }
-        Report.printGenerator(generator);
+        if (!start.hasSeparateChecker) {
+          Report.printGenerator(generator);
+        }
         machines.printReport();
       }
       return exitCode;

@@ -17,7 +17,9 @@ final class StartOptions {
   @Option(
       names = "--rendezvous",
       paramLabel = "<host:port>",
-      description = "The address of generator 0, where all wait for each other after the preload.")
+      description =
+          "Where all wait for each other after the preload: the address of the separate checker, or"
+              + " else of generator 0.")
   private @Nullable Rendezvous rendezvous;
 
   @Option(
@@ -26,14 +28,31 @@ final class StartOptions {
       description = "When the load starts, if the preload was sent separately.")
   @Nullable Long startTimeMillis;
 
+  @Option(
+      names = "--separate-checker",
+      description =
+          "'bench run' only checks, and 'bench generate' sends every slice. Pass it to all.")
+  boolean hasSeparateChecker;
+
   void requireSharedStart() {
-    if (generatorCount > 1 && (startTimeMillis == null) == (rendezvous == null)) {
+    if ((generatorCount > 1 || hasSeparateChecker)
+        && (startTimeMillis == null) == (rendezvous == null)) {
       throw new IllegalArgumentException(
           "several generators need a shared --start-time or --rendezvous, but not both");
     }
   }
 
-  LoadClock awaitClock(Generator.Slice slice) throws IOException, InterruptedException {
+  LoadClock awaitCheckerClock() throws IOException, InterruptedException {
+    return awaitClock(0);
+  }
+
+  LoadClock awaitGeneratorClock(int generatorIndex) throws IOException, InterruptedException {
+    return awaitClock(hasSeparateChecker ? generatorIndex + 1 : generatorIndex);
+  }
+
+  private LoadClock awaitClock(int processIndex) throws IOException, InterruptedException {
+    var slice =
+        new Generator.Slice(processIndex, hasSeparateChecker ? generatorCount + 1 : generatorCount);
     return rendezvous == null
         ? Phases.createClock(startTimeMillis)
         : new LoadClock(rendezvous.awaitStartTime(slice));

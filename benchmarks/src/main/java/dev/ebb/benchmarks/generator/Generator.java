@@ -35,6 +35,7 @@ public final class Generator implements AutoCloseable {
   private static final int BUCKETS_PER_GROUP = 1_024;
 
   private final List<TruckSender> senders = new ArrayList<>();
+  private final long endMillis;
   private final int partitionCount;
   private final boolean usesAllPartitions;
   private final ExecutorService executor =
@@ -51,8 +52,7 @@ public final class Generator implements AutoCloseable {
       Slice slice,
       List<? extends Producer<byte[], byte[]>> producers,
       boolean usesAllPartitions) {
-    this.usesAllPartitions = usesAllPartitions;
-    partitionCount = producers.getFirst().partitionsFor(TOPIC).size();
+    this(workload, producers.getFirst(), usesAllPartitions);
     int totalProducerCount = slice.count() * producers.size();
     for (int i = 0; i < producers.size(); i++) {
       int producerIndex = slice.index() * producers.size() + i;
@@ -62,6 +62,18 @@ public final class Generator implements AutoCloseable {
               .filter(id -> getProducerIndex(id, totalProducerCount) == producerIndex);
       senders.add(new TruckSender(workload, producers.get(i), truckIds));
     }
+  }
+
+  private Generator(
+      Workload workload, Producer<byte[], byte[]> metadataSource, boolean usesAllPartitions) {
+    this.usesAllPartitions = usesAllPartitions;
+    endMillis = workload.getEndMillis();
+    partitionCount = metadataSource.partitionsFor(TOPIC).size();
+  }
+
+  /** Returns a generator without trucks, which only waits while other processes send the load. */
+  public static Generator createIdle(Workload workload, Producer<byte[], byte[]> metadataSource) {
+    return new Generator(workload, metadataSource, /* usesAllPartitions= */ true);
   }
 
   /** Returns the partition that the default partitioner chooses for {@code truck}. */
@@ -86,6 +98,9 @@ public final class Generator implements AutoCloseable {
   /** Sends the load in an open loop, and returns once all of it is acknowledged. */
   public void sendLoad(LoadClock clock) throws InterruptedException, ExecutionException {
     runSenders(sender -> sender.sendLoad(clock));
+    if (senders.isEmpty()) {
+      clock.sleepUntil(endMillis);
+    }
   }
 
   /** Returns the number of events handed to the producers so far, including the preload. */
