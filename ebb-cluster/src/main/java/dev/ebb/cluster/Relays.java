@@ -6,4 +6,9 @@ public final class Relays {
   public static final int MAX_DIRECT_WORKERS = 36;
 
   private Relays() {}
+
+  /** Returns whether a cluster with {@code activeWorkerCount} relays its handoffs. */
+  public static boolean isRelayed(double activeWorkerCount) {
+    return activeWorkerCount > MAX_DIRECT_WORKERS;
+  }
 }

@@ -63,7 +63,7 @@ final class Watchdog implements AutoCloseable {
   Watchdog(WorkerEnvironment environment, ControlPlane control, RunningTasks runningTasks) {
     this.control = control;
     this.runningTasks = runningTasks;
-    loop = environment.watchdogLoop();
+    loop = environment.systemLoop();
     recordTimeout = environment.recordTimeout();
     worker = control.getSelf().getIncarnation();
     candidate = control.getCandidate();

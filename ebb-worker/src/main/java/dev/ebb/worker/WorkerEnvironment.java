@@ -19,7 +19,7 @@ import java.util.function.Supplier;
  * @param stallsMs the stalls of the process since the previous call; called only on the loop
  * @param relayThresholdScale multiplies the worker count from which handoffs are relayed; it is 1
  *     except in simulations, which lower it to use relays in small clusters
- * @param watchdogLoop another loop than {@code loop}, which runs no user code
+ * @param systemLoop another loop than {@code loop}, which runs no user code
  * @param recordTimeout the longest call of user code
  */
 public record WorkerEnvironment(
@@ -32,5 +32,5 @@ public record WorkerEnvironment(
     Supplier<CpuTime> cpuTime,
     Supplier<Map<Stall, Long>> stallsMs,
     double relayThresholdScale,
-    EventLoop watchdogLoop,
+    EventLoop systemLoop,
     Duration recordTimeout) {}

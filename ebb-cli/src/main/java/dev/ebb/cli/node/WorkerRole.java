@@ -51,7 +51,7 @@ final class WorkerRole {
       Network network,
       ObjectStore store,
       long cacheBytes,
-      EventLoop watchdogLoop,
+      EventLoop systemLoop,
       Duration recordTimeout)
       throws IOException {
     this.options = options;
@@ -72,7 +72,7 @@ final class WorkerRole {
             cpuClock::getCpuTime,
             stallMeter::takeStallsMs,
             /* relayThresholdScale= */ 1,
-            watchdogLoop,
+            systemLoop,
             recordTimeout);
   }
 

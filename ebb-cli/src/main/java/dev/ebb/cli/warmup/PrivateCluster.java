@@ -143,7 +143,7 @@ final class PrivateCluster {
             () -> CpuTime.ofLoop(loop.getBusyNanos()),
             Map::of,
             /* relayThresholdScale= */ 1,
-            /* watchdogLoop= */ loop,
+            /* systemLoop= */ loop,
             /* recordTimeout= */ Duration.ofMinutes(1));
     return new Node(
         incarnation,

@@ -2,7 +2,10 @@ package dev.ebb.worker.handoff;
 
 import dev.ebb.cluster.Relays;
 
-/** Decides whether a worker sends its frames directly or through relays. */
+/**
+ * Follows the cluster's use of {@link Relays}, unless this worker's frames are too large to gain
+ * from them.
+ */
 final class RelayPolicy {
   /** Forwarding a frame of this size costs as much as the message that it saves. */
   private static final double BREAK_EVEN_FRAME_BYTES = 28_000;
@@ -34,10 +37,10 @@ final class RelayPolicy {
     return (long) (RECEIPT_TIMEOUT_FACTOR * meanReceiptDelayNanos);
   }
 
-  /** Decides again. Each of {@code workerCount} peers counts for less the larger the frames are. */
   void update(int workerCount) {
-    double limit = thresholdScale * Relays.MAX_DIRECT_WORKERS * (shouldRelay ? HYSTERESIS : 1);
-    shouldRelay = workerCount * (1 - meanFrameBytes / BREAK_EVEN_FRAME_BYTES) > limit;
+    shouldRelay =
+        Relays.isRelayed(workerCount / thresholdScale)
+            && meanFrameBytes < BREAK_EVEN_FRAME_BYTES * (shouldRelay ? 1 : HYSTERESIS);
   }
 
   boolean shouldRelay() {
