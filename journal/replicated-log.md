@@ -76,3 +76,12 @@ acknowledgements of 3,023 entries, at 150,000 positions/s on three workers that 
 | Third | 4.3 ms | 17.7 ms | 31 ms |
 
 With healthy replicas, a quorum would save 2 to 7 ms a hop, and no bytes. Separate machines were not measured.
+
+## Spares within one zone
+
+The first test of zones on real processes, `ZoneIT`, failed: two logs were never sealed, although every entry had a copy in each
+zone. The two nodes that were not coordinators shared the lost zone, and so did their spare for a coordinator outage. A seal cannot
+know that an unreachable spare is empty. With two zones, the spare without the only remote replica has the same fault. The
+simulation's zone test has three equal zones, where neither occurs.
+
+Such spares are no longer registered. In those layouts, the failure that they covered now needs Raft, which costs only time.

@@ -1,5 +1,6 @@
 package dev.ebb.log;
 
+import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.cluster.metadata.NodeDescriptor;
@@ -10,6 +11,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
@@ -25,6 +27,9 @@ public final class Placement {
 
   private static final Comparator<Member> BY_STRIDED_ID =
       Comparator.comparingInt(member -> member.getNodeId().value() % ID_STRIDE);
+
+  private static final List<Function<NodeDescriptor, String>> FAILURE_DOMAINS =
+      List.of(NodeDescriptor::getZoneName, NodeDescriptor::getMachineName);
 
   private final List<Member> ring;
   private final Set<String> zones;
@@ -85,6 +90,24 @@ public final class Placement {
       chosen.add(best);
     }
     return chosen;
+  }
+
+  /** Returns whether one zone or machine has all {@code replicas}, unlike {@code preferred}. */
+  public boolean isLessSpread(List<Incarnation> replicas, List<Incarnation> preferred) {
+    return !replicas.equals(preferred)
+        && FAILURE_DOMAINS.stream()
+            .anyMatch(
+                domain ->
+                    countDomains(replicas, domain) == 1 && countDomains(preferred, domain) > 1);
+  }
+
+  private long countDomains(List<Incarnation> replicas, Function<NodeDescriptor, String> domain) {
+    return ring.stream()
+        .map(Member::descriptor)
+        .filter(node -> replicas.contains(node.incarnation()))
+        .map(domain)
+        .distinct()
+        .count();
   }
 
   /** Ranks a shared zone as worse than a shared host, and that as worse than a non-worker. */

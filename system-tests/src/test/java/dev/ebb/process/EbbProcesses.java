@@ -47,6 +47,11 @@ public final class EbbProcesses {
     launcherCommand.add(1, name + "=" + value);
   }
 
+  void setPorts(int kafkaPort, int httpPort) {
+    bootstrapAddress = "127.0.0.1:" + kafkaPort;
+    urlOption = "--url=http://127.0.0.1:" + httpPort;
+  }
+
   public String getBootstrapAddress() {
     return bootstrapAddress;
   }
@@ -70,8 +75,7 @@ public final class EbbProcesses {
   /** Starts {@code ebb local} on free ports, and returns its output once it is ready. */
   public String startCluster(int number, String... pipelineOptions) throws IOException {
     int port = FreePorts.findRange(2);
-    bootstrapAddress = "127.0.0.1:" + port;
-    urlOption = "--url=http://127.0.0.1:" + (port + 1);
+    setPorts(port, port + 1);
     var arguments =
         new ArrayList<>(
             List.of(

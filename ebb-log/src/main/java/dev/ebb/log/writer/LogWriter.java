@@ -225,6 +225,7 @@ public final class LogWriter implements AutoCloseable {
     }
     return current.hasReachedLimit(loop.getNanoTime())
         || preferred.replicas().size() > current.getReplicas().size()
+        || getPlacement().isLessSpread(current.getReplicas(), preferred.replicas())
         || current.getReplicas().stream()
             .anyMatch(
                 replica ->

@@ -20,7 +20,8 @@ final class SparePlan {
    * nodes are usable.
    *
    * <p>Sets of two are avoided: a seal must hear from both replicas of such a spare if one has
-   * restarted, even though the spare was never used.
+   * restarted, even though the spare was never used. For the same reason, a spare within one zone
+   * or machine would not survive its loss.
    */
   static List<List<Incarnation>> planReplicaSets(
       Placement placement, Incarnation writer, Peers peers) {
@@ -65,7 +66,12 @@ final class SparePlan {
         && independent.getFirst().getIncarnation().equals(writer)) {
       sets.add(independent);
     }
-    return sets.stream().map(SparePlan::toSortedIncarnations).distinct().toList();
+    List<Incarnation> preferredSet = toSortedIncarnations(preferred);
+    return sets.stream()
+        .map(SparePlan::toSortedIncarnations)
+        .filter(set -> !placement.isLessSpread(set, preferredSet))
+        .distinct()
+        .toList();
   }
 
   /** Returns the other zones with two silent replicas. Trying each of their nodes would be slow. */

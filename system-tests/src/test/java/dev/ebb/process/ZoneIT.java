@@ -1,0 +1,108 @@
+package dev.ebb.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.ebb.benchmarks.cluster.FreePorts;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+class ZoneIT {
+  /** By node id. The east has three neighbors on the ring, and both nodes that are only workers. */
+  private static final List<String> ZONES = List.of("north", "west", "east", "east", "east");
+
+  private static final int KEY_COUNT = 50;
+
+  private EbbProcesses ebb;
+
+  @AfterEach
+  void stopProcesses() {
+    ebb.stopProcesses();
+  }
+
+  @Test
+  void keepsAllRecordsWhenAZoneWithThreeMachinesIsLost(@TempDir Path directory) throws Exception {
+    ebb = new EbbProcesses(directory);
+    startNodes();
+    sendLines("first");
+
+    for (JsonNode node : ebb.fetchStatus().get("nodes")) {
+      if (ZONES.get(node.get("id").asInt() - 1).equals("east")) {
+        ProcessHandle.of(node.get("pid").asLong()).orElseThrow().destroyForcibly();
+      }
+    }
+    sendLines("second");
+
+    List<String> expectedLines =
+        IntStream.range(0, 2 * KEY_COUNT)
+            .mapToObj(index -> "key-" + index / 2 + (index % 2 == 0 ? " first 0 0" : " second 1 1"))
+            .toList();
+    var lines = new ArrayList<String>();
+    await()
+        .atMost(EbbProcesses.TIMEOUT)
+        .until(
+            () -> {
+              lines.addAll(ebb.readLines("counted", "reader", _ -> true));
+              return lines.size() >= expectedLines.size();
+            });
+    assertThat(lines).containsExactlyInAnyOrderElementsOf(expectedLines);
+  }
+
+  private void startNodes() throws IOException {
+    Path jar = ebb.writePipelineJar(CountingPipeline.class);
+    int kafkaPort = FreePorts.findRange(2 + ZONES.size());
+    int httpPort = kafkaPort + 1;
+    ebb.setPorts(kafkaPort, httpPort);
+    for (int id = 1; id <= ZONES.size(); id++) {
+      ebb.startEbb(
+          List.of(
+              "node",
+              "--id=" + id,
+              "--zone=" + ZONES.get(id - 1) + "/machine-" + id,
+              "--roles=" + (id <= 3 ? "worker,coordinator" : "worker"),
+              "--port=" + (id == 1 ? kafkaPort : 0),
+              "--http-port=" + (id == 1 ? httpPort : 0),
+              "--internal-port=" + (httpPort + id),
+              "--coordinators=1=127.0.0.1:%d,2=127.0.0.1:%d,3=127.0.0.1:%d"
+                  .formatted(httpPort + 1, httpPort + 2, httpPort + 3),
+              "--data=node-" + id,
+              "--store=store",
+              "--jar=" + jar,
+              "--pipeline=counting",
+              "--min-workers=" + ZONES.size(),
+              "--max-workers=" + ZONES.size(),
+              "--cores=1",
+              "--memory=64m"));
+    }
+    await()
+        .atMost(EbbProcesses.TIMEOUT)
+        .ignoreExceptions()
+        .untilAsserted(
+            () ->
+                assertThat(ebb.fetchStatus().get("nodes").values())
+                    .hasSameSizeAs(ZONES)
+                    .allMatch(node -> node.get("tasks").asInt() > 0));
+  }
+
+  private void sendLines(String word) throws Exception {
+    Map<String, Object> settings = Map.of("bootstrap.servers", ebb.getBootstrapAddress());
+    try (var producer =
+        new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+      for (int index = 0; index < KEY_COUNT; index++) {
+        String key = "key-" + index;
+        producer.send(new ProducerRecord<>("lines", key, key + " " + word)).get();
+      }
+    }
+  }
+}
