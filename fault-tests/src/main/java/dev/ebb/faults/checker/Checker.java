@@ -42,8 +42,11 @@ public final class Checker {
   void addEntry(Entry entry) {
     switch (entry) {
       case Entry.Send send -> events.put(send.event(), new EventRecord(send));
-      case Entry.Acknowledgement acknowledgement ->
-          getEvent(acknowledgement.event()).acknowledgement = acknowledgement;
+      case Entry.Acknowledgement acknowledgement -> {
+        EventRecord event = getEvent(acknowledgement.event());
+        event.acknowledgement = acknowledgement;
+        timeoutChecker.addAcknowledgement(event.send, acknowledgement);
+      }
       case Entry.Failure failure -> {
         EventRecord event = getEvent(failure.event());
         event.failure = failure;

@@ -1,6 +1,7 @@
 package dev.ebb.faults.checker;
 
 import dev.ebb.faults.history.Entry;
+import java.util.HashSet;
 import java.util.Set;
 
 /** Checks that each failed send is one of the client's timeouts, and that it had elapsed. */
@@ -20,14 +21,31 @@ final class TimeoutChecker {
           "NotLeaderOrFollowerException",
           "NotEnoughReplicasException");
 
-  /** Follows a delivery timeout, for the batches that were in flight behind the failed one. */
+  /**
+   * Follows a delivery timeout: for the batches that were in flight behind the failed one, and for
+   * the next batch of its partition, if the client left a sequence gap.
+   */
   private static final String UNKNOWN_OUTCOME_ERROR = "UnknownServerException";
 
+  private record Batch(int partition, long startMs) {}
+
   private final Report report;
+
+  /** The partitions whose last answered batch timed out. */
+  private final Set<Integer> partitionsWithGap = new HashSet<>();
+
+  private final Set<Batch> batchesAfterGap = new HashSet<>();
   private long lastTimeoutMs = Long.MIN_VALUE;
 
   TimeoutChecker(Report report) {
     this.report = report;
+  }
+
+  /** An acknowledgement proves that its partition has no sequence gap. */
+  void addAcknowledgement(Entry.Send send, Entry.Acknowledgement acknowledgement) {
+    if (send.hasShortTimeout()) {
+      partitionsWithGap.remove(acknowledgement.partition());
+    }
   }
 
   /** Takes the failures in the order of the history. */
@@ -43,7 +61,8 @@ final class TimeoutChecker {
       return REFUSAL_ERRORS.contains(failure.error()) && elapsedMs >= Entry.Send.MAX_BLOCK_MS;
     }
     if (failure.error().equals(UNKNOWN_OUTCOME_ERROR)) {
-      return send.hasShortTimeout() && failure.batchStartMs() <= lastTimeoutMs;
+      return send.hasShortTimeout()
+          && (followsGap(failure) || failure.batchStartMs() <= lastTimeoutMs);
     }
     boolean isTimeout =
         send.hasShortTimeout()
@@ -51,7 +70,17 @@ final class TimeoutChecker {
             && elapsedMs >= Entry.Send.SHORT_TIMEOUT_MS;
     if (isTimeout) {
       lastTimeoutMs = failure.timeMs();
+      partitionsWithGap.add(failure.partition());
     }
     return isTimeout;
+  }
+
+  /** The error makes the client raise its epoch, so a gap explains the failure of one batch. */
+  private boolean followsGap(Entry.Failure failure) {
+    var batch = new Batch(failure.partition(), failure.batchStartMs());
+    if (partitionsWithGap.remove(failure.partition())) {
+      batchesAfterGap.add(batch);
+    }
+    return batchesAfterGap.contains(batch);
   }
 }

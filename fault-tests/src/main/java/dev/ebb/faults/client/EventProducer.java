@@ -102,7 +102,7 @@ final class EventProducer {
         (metadata, failure) -> {
           long timeMs = System.currentTimeMillis();
           if (failure == null) {
-            history.append(new Entry.Acknowledgement(timeMs, event));
+            history.append(new Entry.Acknowledgement(timeMs, metadata.partition(), event));
             progress.addAcknowledgement(event);
             blockedKeys.remove(event.key());
           } else {
@@ -114,7 +114,12 @@ final class EventProducer {
                     : findBatchStartMs(failure, metadata.partition(), callMs, timeMs);
             history.append(
                 new Entry.Failure(
-                    timeMs, startMs, event, isRefusal, failure.getClass().getSimpleName()));
+                    timeMs,
+                    startMs,
+                    metadata.partition(),
+                    event,
+                    isRefusal,
+                    failure.getClass().getSimpleName()));
             progress.addFailure(event);
           }
         });

@@ -50,7 +50,7 @@ final class HttpProducer {
                   .formatted(HashChainPipeline.INPUT_TOPIC, producer, sequence),
               events.stream().map(EventId::toJson).collect(Collectors.joining("\n")));
       for (EventId event : events) {
-        history.append(new Entry.Acknowledgement(System.currentTimeMillis(), event));
+        history.append(new Entry.Acknowledgement(System.currentTimeMillis(), -1, event));
         progress.addAcknowledgement(event);
       }
     }

@@ -22,7 +22,8 @@ public sealed interface Entry {
     public static final int MAX_BLOCK_MS = 60_000;
   }
 
-  record Acknowledgement(long timeMs, EventId event) implements Entry {}
+  /** A send succeeds. {@code partition} is -1 over HTTP. */
+  record Acknowledgement(long timeMs, int partition, EventId event) implements Entry {}
 
   /**
    * A send fails with an exception of the class {@code error}.
@@ -30,8 +31,10 @@ public sealed interface Entry {
    * @param isRefusal whether the event was never transmitted; otherwise it may have been stored
    * @param batchStartMs when the batch's first event was passed to the producer, which starts the
    *     timeout
+   * @param partition the batch's partition, or -1 if the event got none
    */
-  record Failure(long timeMs, long batchStartMs, EventId event, boolean isRefusal, String error)
+  record Failure(
+      long timeMs, long batchStartMs, int partition, EventId event, boolean isRefusal, String error)
       implements Entry {}
 
   /** The consumer that follows the output topics receives a record. */

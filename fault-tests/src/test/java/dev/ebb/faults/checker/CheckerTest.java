@@ -169,7 +169,7 @@ class CheckerTest {
     entries.add(new Entry.Send(timeMs, SECOND, false));
     entries.add(
         new Entry.Failure(
-            timeMs, timeMs - Entry.Send.MAX_BLOCK_MS, SECOND, false, "NetworkException"));
+            timeMs, timeMs - Entry.Send.MAX_BLOCK_MS, 0, SECOND, false, "NetworkException"));
     assertViolations(Promise.P3_EXPLICIT_BACKPRESSURE);
   }
 
@@ -184,7 +184,7 @@ class CheckerTest {
     addAcknowledged(FIRST);
     addOutputs(FIRST);
     entries.add(new Entry.Send(timeMs, SECOND, true));
-    entries.add(new Entry.Failure(timeMs + elapsedMs, timeMs, SECOND, isRefusal, error));
+    entries.add(new Entry.Failure(timeMs + elapsedMs, timeMs, 0, SECOND, isRefusal, error));
     assertViolations(Promise.P3_EXPLICIT_BACKPRESSURE);
   }
 
@@ -195,9 +195,31 @@ class CheckerTest {
     addAcknowledged(FIRST);
     addOutputs(FIRST);
     entries.add(new Entry.Send(0, SECOND, true));
-    entries.add(new Entry.Failure(3500, 0, SECOND, false, "TimeoutException"));
+    entries.add(new Entry.Failure(3500, 0, 0, SECOND, false, "TimeoutException"));
     entries.add(new Entry.Send(batchStartMs, OTHER, true));
-    entries.add(new Entry.Failure(4000, batchStartMs, OTHER, false, "UnknownServerException"));
+    entries.add(new Entry.Failure(4000, batchStartMs, 1, OTHER, false, "UnknownServerException"));
+    if (isAccepted) {
+      assertViolations();
+    } else {
+      assertViolations(Promise.P3_EXPLICIT_BACKPRESSURE);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"none, true", "acknowledgement, false", "unknown, false"})
+  void acceptsUnknownOutcomeOnlyForThePartitionsNextBatchAfterATimeout(
+      String interveningAnswer, boolean isAccepted) throws IOException {
+    addAcknowledged(FIRST);
+    addOutputs(FIRST);
+    addFailed(SECOND, false, "TimeoutException");
+    if (interveningAnswer.equals("acknowledgement")) {
+      entries.add(new Entry.Send(++timeMs, OTHER, true));
+      entries.add(new Entry.Acknowledgement(timeMs, 0, OTHER));
+      addOutputs(OTHER);
+    } else if (interveningAnswer.equals("unknown")) {
+      addUnknownOutcome(OTHER);
+    }
+    addUnknownOutcome(new EventId(OTHER.key() + 1, 0));
     if (isAccepted) {
       assertViolations();
     } else {
@@ -358,7 +380,7 @@ class CheckerTest {
   private void addAcknowledged(EventId... events) {
     for (EventId event : events) {
       entries.add(new Entry.Send(timeMs, event, false));
-      entries.add(new Entry.Acknowledgement(timeMs, event));
+      entries.add(new Entry.Acknowledgement(timeMs, -1, event));
     }
   }
 
@@ -368,9 +390,15 @@ class CheckerTest {
         new Entry.Failure(
             timeMs,
             timeMs - (isRefusal ? Entry.Send.MAX_BLOCK_MS : Entry.Send.SHORT_TIMEOUT_MS),
+            0,
             event,
             isRefusal,
             error));
+  }
+
+  private void addUnknownOutcome(EventId event) {
+    entries.add(new Entry.Send(++timeMs, event, true));
+    entries.add(new Entry.Failure(timeMs, timeMs, 0, event, false, "UnknownServerException"));
   }
 
   private Trace applyEvent(EventId event) {
