@@ -34,9 +34,19 @@ after 10,100 short-lived producers. The others now go to a table in the task's s
 producer. It grows by one entry per producer and partition, and is never trimmed. A larger limit would only have moved the
 failure. Timestamps cannot decide either: KafkaJS renews them in a retry, and one wrong clock would lock everyone out.
 
-A restore with another shard count still evicts every producer. Ids rise with time, so a new one is above the evicted ids.
-Keeping the positions by partition index would be unsound: KafkaJS repartitions a retry by the new partition count, so a
-stored record would arrive at another partition with that partition's next sequence number.
+## Another shard count
+
+A restore with another shard count first evicted every producer, which ended KafkaJS, HTTP and Python producers. Now each partition
+index keeps its positions, and shard 0 keeps those of removed indexes for a later restore. That suffices for clients that retry
+a batch where they first sent it. KafkaJS and HTTP partition a retry by the new count, so a stored record can arrive at another
+partition with that partition's next sequence number. Every partition therefore also gets the producer's last request to each
+other partition, until it has admitted a new one. An HTTP request is identified by its sequence, and a KafkaJS request by a sum of
+its records' hashes. The last record of each batch would not do: only one of the new partitions receives it.
+A KafkaJS request that release 0.1.0 stored has no such sum, and matches every request.
+
+The test found a second case: KafkaJS keeps the old partition count in its metadata until an error. A request that the new cluster stored
+could then be retried with the new count. So a request is written whole or rejected whole, and a producer's first request that disagrees with the
+default partitioner gets an error that refreshes its metadata.
 
 ## Rejected
 

@@ -10,13 +10,14 @@ import dev.ebb.cluster.metadata.ClusterSeed;
 import dev.ebb.cluster.metadata.SchemaHistory;
 import dev.ebb.worker.deploy.Chain;
 import dev.ebb.worker.format.TaskSnapshot;
-import dev.ebb.worker.input.ProducerTable;
+import dev.ebb.worker.input.ProducerResharder;
 import dev.ebb.worker.keyed.EntryResharder;
 import dev.ebb.worker.keyed.TaskState;
 import dev.ebb.worker.operator.EventTimeTables;
 import dev.ebb.worker.operator.ReplicatedTables;
 import dev.ebb.worker.output.OutputPartition;
 import dev.ebb.worker.ownership.Manifest;
+import dev.ebb.worker.task.StoredProducers;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +43,7 @@ final class ChainResharder {
   private final Path directory;
   private final List<String> tableNames;
   private final SpillFiles spill;
+  private final ProducerResharder producers = new ProducerResharder();
   private final Set<String> droppedTables = new HashSet<>();
 
   /** By table, and then by old shard. */
@@ -53,7 +56,10 @@ final class ChainResharder {
     this.directory = directory;
     tableNames =
         EntryResharder.mergeTableNames(
-            tasks.stream().flatMap(old -> old.task().getState().getTableNames().stream()).toList());
+            Stream.concat(
+                    tasks.stream().flatMap(old -> old.task().getState().getTableNames().stream()),
+                    Stream.of(StoredProducers.TABLE_NAME))
+                .toList());
     spill = new SpillFiles(directory, shardCount);
   }
 
@@ -62,18 +68,21 @@ final class ChainResharder {
       throws IOException {
     for (DrainedTask old : tasks) {
       spillEntries(old);
+      producers.addSnapshot(old.id().shard(), old.snapshot().producers());
     }
     topics.forEach(topic -> offsets.moveRecords(topic, tasks, spill));
-    var producers =
-        ProducerTable.mergeSnapshots(
-            tasks.stream().map(old -> old.snapshot().producers()).toList());
     for (int shard = 0; shard < shardCount; shard++) {
       spillEventTime(shard);
       var task = new TaskId(chain.index(), shard);
       try (var runDirectory = TemporaryDirectory.createIn(directory)) {
         var builder = new ShardBuilder(task, tableNames, runDirectory.path(), destination);
         spill.takeItems(shard, builder::addItem);
-        TaskSnapshot snapshot = createSnapshot(producers, builder.finishOutputs());
+        StoredProducers archive = builder.openProducerArchive();
+        if (shard == 0) {
+          producers.forEachRemovedPosition(shardCount, archive::storeRemovedPosition);
+        }
+        TaskSnapshot snapshot =
+            createSnapshot(producers.buildPartition(shard, archive), builder.finishOutputs());
         destination.put(
             ClusterSeed.getCheckpointName(task),
             new Manifest(snapshot, builder.finishRuns()).encode());
@@ -94,7 +103,9 @@ final class ChainResharder {
               if (tableName.startsWith(OutputPartition.TABLE_PREFIX)) {
                 return;
               }
-              if (EventTimeTables.containsTable(tableName)) {
+              if (tableName.equals(StoredProducers.TABLE_NAME)) {
+                StoredProducers.exportEntry(old.id().shard(), key, value, producers);
+              } else if (EventTimeTables.containsTable(tableName)) {
                 eventTimeValues
                     .computeIfAbsent(tableName, _ -> new HashMap<>())
                     .put(old.id().shard(), value.toByteArray());

@@ -13,6 +13,7 @@ import dev.ebb.worker.keyed.EntryResharder;
 import dev.ebb.worker.keyed.TaskState;
 import dev.ebb.worker.output.OutputImporter;
 import dev.ebb.worker.output.OutputPartition;
+import dev.ebb.worker.task.StoredProducers;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -63,6 +64,10 @@ final class ShardBuilder {
     if (store.getCachedBytes() >= MAX_HEAP_BYTES) {
       writeRun();
     }
+  }
+
+  StoredProducers openProducerArchive() {
+    return new StoredProducers(state);
   }
 
   /** Returns the bounds of the output partitions. Call it before {@link #finishRuns}. */

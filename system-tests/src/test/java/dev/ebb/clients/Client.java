@@ -110,11 +110,15 @@ record Client(String name, List<String> producerCommand, List<String> consumerCo
   }
 
   static List<String> createKafkaJsCommand() {
+    return createNodeCommand("kafkajs-client.js");
+  }
+
+  static List<String> createNodeCommand(String script) {
     return List.of(
         "env",
         "NODE_PATH=" + INSTALL_DIRECTORY + "/node_modules",
         "node",
-        HOME.resolve("system-tests/clients/kafkajs-client.js").toString());
+        HOME.resolve("system-tests/clients/" + script).toString());
   }
 
   /** Returns the command for a main class of Apache Kafka. */

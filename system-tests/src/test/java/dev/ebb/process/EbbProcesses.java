@@ -38,6 +38,7 @@ public final class EbbProcesses {
   private final List<String> launcherCommand = new ArrayList<>(List.of("env", LAUNCHER.toString()));
   private String bootstrapAddress;
   private String urlOption;
+  private int port;
 
   public EbbProcesses(Path directory) {
     this.directory = directory;
@@ -74,7 +75,12 @@ public final class EbbProcesses {
 
   /** Starts {@code ebb local} on free ports, and returns its output once it is ready. */
   public String startCluster(int number, String... pipelineOptions) throws IOException {
-    int port = FreePorts.findRange(2);
+    port = FreePorts.findRange(2);
+    return replaceCluster(number, pipelineOptions);
+  }
+
+  /** Starts {@code ebb local} on the ports of the previous cluster, which must have stopped. */
+  public String replaceCluster(int number, String... pipelineOptions) throws IOException {
     setPorts(port, port + 1);
     var arguments =
         new ArrayList<>(

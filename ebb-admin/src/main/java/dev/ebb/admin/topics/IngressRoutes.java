@@ -96,18 +96,23 @@ public final class IngressRoutes {
   private long parseProducer(String text) {
     if (text.matches("[0-7][0-9a-f]{23}")) {
       long id = HexFormat.fromHexDigitsToLong(text, 0, PRODUCER_ID_DIGITS);
-      if (formatProducer(id).equals(text)) {
+      // Release 0.1.0 used the cluster id as the salt, which a restore changes.
+      if (formatProducer(id).equals(text)
+          || formatProducer(id, client.getLayout().clusterId()).equals(text)) {
         return id;
       }
     }
-    throw TopicRoutes.createInvalid(
-        "producer '" + text + "' is not from this cluster's POST /producers");
+    throw TopicRoutes.createInvalid("producer '" + text + "' is not from POST /producers");
   }
 
   /** The checksum catches an id that is made up, and that two clients might share. */
-  private String formatProducer(long id) {
+  private static String formatProducer(long id) {
+    return formatProducer(id, /* salt= */ "");
+  }
+
+  private static String formatProducer(long id, String salt) {
     var crc = new CRC32C();
-    crc.update((client.getLayout().clusterId() + id).getBytes(StandardCharsets.UTF_8));
+    crc.update((salt + id).getBytes(StandardCharsets.UTF_8));
     return HexFormat.of().toHexDigits(id) + HexFormat.of().toHexDigits((int) crc.getValue());
   }
 }

@@ -14,7 +14,9 @@ import dev.ebb.worker.topic.TopicService;
 import dev.ebb.worker.topic.TopicService.TopicDescriptor;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ApiException;
@@ -60,6 +62,7 @@ public final class ProduceHandler {
   private final BatchValidator validator;
   private final PartitionWriter writer;
   private final SequenceGaps gaps = new SequenceGaps();
+  private final SequencedSet<Long> refreshedProducerIds = new LinkedHashSet<>();
   private long nextWarningNanos;
 
   public ProduceHandler(
@@ -88,7 +91,7 @@ public final class ProduceHandler {
             isAcknowledged ? exchange::sendResponse : createDiscardCounter(request, exchange));
     KafkaJsRequest kafkaJsRequest =
         isAcknowledged && KafkaJsRequest.requiresKeyCheck(exchange)
-            ? new KafkaJsRequest(this::allowsDuplicates)
+            ? new KafkaJsRequest(this::allowsDuplicates, refreshedProducerIds)
             : null;
     long initialExcessBytes = validator.getExcessBytes();
     for (TopicProduceData topicData : request.topicData()) {
@@ -116,6 +119,9 @@ public final class ProduceHandler {
           }
         } catch (ApiException e) {
           rejectBatch(exchange, response, e);
+          if (kafkaJsRequest != null) {
+            kafkaJsRequest.rejectRequest(e);
+          }
         }
       }
     }

@@ -127,7 +127,9 @@ public final class TopicWriter {
       case ProduceResult.OutcomeUnknown() ->
           new RelayException(
               Kind.CONFLICT,
-              "outcome unknown: a partition has evicted the producer, so create a new one");
+              "outcome unknown: sequence "
+                  + request.sequence()
+                  + " may have been stored before the shard count changed");
     };
   }
 

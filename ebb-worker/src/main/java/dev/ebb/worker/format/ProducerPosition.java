@@ -27,7 +27,11 @@ public record ProducerPosition(
 
   private static final int MAX_UNCONFIRMED_COUNT = 32;
 
-  /** The identity of a {@link ProducerBatch}, and the offset that it received. */
+  /**
+   * The identity of a {@link ProducerBatch}, and the offset that it received. A <i>foreign</i> one
+   * stands for a request that another partition admitted before the partition count changed. It has
+   * no records, and its {@code baseSequence} is the request's epoch.
+   */
   public record AdmittedBatch(
       int baseSequence,
       int recordCount,
@@ -35,9 +39,19 @@ public record ProducerPosition(
       long sessionId,
       RecordFingerprint lastRecord,
       long baseOffset) {
+    public boolean isForeign() {
+      return recordCount == 0;
+    }
+
+    public AdmittedBatch toForeign(int epoch) {
+      RecordFingerprint request = lastRecord.isRequest() ? lastRecord : RecordFingerprint.NONE;
+      return new AdmittedBatch(epoch, 0, 0, 0, request, -1);
+    }
+
     public boolean overlaps(ProducerBatch batch) {
-      return subtractSequences(batch.baseSequence(), baseSequence) < recordCount
-          || subtractSequences(baseSequence, batch.baseSequence()) < batch.recordCount();
+      return !isForeign()
+          && (subtractSequences(batch.baseSequence(), baseSequence) < recordCount
+              || subtractSequences(baseSequence, batch.baseSequence()) < batch.recordCount());
     }
 
     public boolean matches(ProducerBatch batch) {
@@ -51,6 +65,7 @@ public record ProducerPosition(
   public ProducerPosition advance(ProducerBatch batch, long baseOffset) {
     // The first batch of an epoch is admitted only if it is new, and then so are all later records.
     var batches = new ArrayList<>(batch.producerEpoch() == epoch ? unconfirmed : List.of());
+    batches.removeIf(AdmittedBatch::isForeign);
     int sessionBatchCount = 0;
     for (int index = batches.size() - 1; index >= 0; index--) {
       if (batches.get(index).sessionId() == batch.sessionId()
@@ -60,7 +75,8 @@ public record ProducerPosition(
     }
     long timestampMs = evictedTimestampMs;
     if (batches.size() == MAX_UNCONFIRMED_COUNT) {
-      timestampMs = Math.max(timestampMs, batches.removeFirst().lastRecord().timestampMs());
+      timestampMs =
+          Math.max(timestampMs, batches.removeFirst().lastRecord().getRecordTimestampMs());
     }
     batches.add(
         new AdmittedBatch(
@@ -82,17 +98,33 @@ public record ProducerPosition(
   public boolean mayHaveAdmitted(List<Message> messages) {
     Set<RecordFingerprint> lastRecords =
         unconfirmed.stream().map(AdmittedBatch::lastRecord).collect(Collectors.toSet());
+    long maxTimestampMs =
+        lastRecords.stream()
+            .filter(RecordFingerprint::isRequest)
+            .mapToLong(RecordFingerprint::getRecordTimestampMs)
+            .reduce(evictedTimestampMs, Math::max);
     return messages.stream()
         .anyMatch(
             message ->
-                message.timestampMs() <= evictedTimestampMs
+                message.timestampMs() <= maxTimestampMs
                     || lastRecords.contains(RecordFingerprint.of(message)));
+  }
+
+  /** Returns whether {@code batch} may be part of a foreign request that was partitioned anew. */
+  public boolean mayBeStoredElsewhere(ProducerBatch batch) {
+    return batch.lastRecord().isRequest()
+        && unconfirmed.stream()
+            .anyMatch(
+                admitted ->
+                    admitted.isForeign()
+                        && batch.producerEpoch() <= admitted.baseSequence()
+                        && admitted.lastRecord().mayBeSameRequest(batch.lastRecord()));
   }
 
   /** Returns a timestamp that no unconfirmed batch's last record exceeds. */
   public long getMaxTimestampMs() {
     return unconfirmed.stream()
-        .mapToLong(batch -> batch.lastRecord().timestampMs())
+        .mapToLong(batch -> batch.lastRecord().getRecordTimestampMs())
         .reduce(evictedTimestampMs, Math::max);
   }
 

@@ -9,11 +9,8 @@ import dev.ebb.worker.topic.BatchDecoder;
 import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;
 import dev.ebb.worker.topic.RecordFingerprint;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.TreeMap;
-import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,45 +20,12 @@ import org.jspecify.annotations.Nullable;
  * certainly new. journal/producer-epochs.md has the argument.
  *
  * <p>The producers that wrote last are in memory and in snapshots, and all others in the {@link
- * ProducerArchive}. Only those up to {@code maxEvictedId} may be in neither: a change of the
- * partition count evicts all, and release 0.1.0 evicted what is now archived.
+ * ProducerArchive}. Only those up to {@code maxEvictedId} may be in neither, since release 0.1.0
+ * evicted them.
  */
 public final class ProducerTable {
   static final int MAX_PRODUCER_COUNT = 10_000;
   static final int MAX_SOURCE_COUNT = MAX_PRODUCER_COUNT / 2;
-
-  /**
-   * Returns the table of every partition after a change of their count. Sequence numbers belong to
-   * a partition, so all producers count as evicted. A source's offset does not, and is kept.
-   *
-   * @throws IllegalArgumentException if one partition cannot hold all the sources
-   */
-  public static ProducerSnapshot mergeSnapshots(List<ProducerSnapshot> snapshots) {
-    var sources = new TreeMap<Long, ProducerPosition>();
-    BinaryOperator<ProducerPosition> laterSource =
-        BinaryOperator.maxBy(
-            Comparator.comparingLong(source -> source.unconfirmed().getLast().fingerprint()));
-    long maxId = ProducerSnapshot.EMPTY.maxEvictedId();
-    long timestampMs = ProducerSnapshot.EMPTY.evictedTimestampMs();
-    for (ProducerSnapshot snapshot : snapshots) {
-      maxId = Math.max(maxId, snapshot.maxEvictedId());
-      timestampMs = Math.max(timestampMs, snapshot.evictedTimestampMs());
-      for (ProducerPosition position : snapshot.positions()) {
-        if (isSource(position.producerId())) {
-          sources.merge(position.producerId(), position, laterSource);
-        } else {
-          maxId = Math.max(maxId, position.producerId());
-          timestampMs = Math.max(timestampMs, position.getMaxTimestampMs());
-        }
-      }
-    }
-    if (sources.size() > MAX_SOURCE_COUNT) {
-      throw new IllegalArgumentException(
-          "a topic has %d sources, but can change its shard count only with up to %d"
-              .formatted(sources.size(), MAX_SOURCE_COUNT));
-    }
-    return new ProducerSnapshot(List.copyOf(sources.values()), maxId, timestampMs);
-  }
 
   /** How a batch relates to those admitted before. */
   public enum Verdict {
@@ -73,7 +37,10 @@ public final class ProducerTable {
     STALE_EPOCH,
     /** Has the sequence numbers of an admitted batch, and other records. */
     REUSED_SEQUENCE,
-    /** May repeat records that were admitted in an earlier epoch, or before an eviction. */
+    /**
+     * May repeat records that were admitted in an earlier epoch, in another partition, or before an
+     * eviction.
+     */
     POSSIBLE_DUPLICATE
   }
 
@@ -117,6 +84,9 @@ public final class ProducerTable {
     }
     if (batch.recordCount() == 0) {
       return Verdict.QUERY;
+    }
+    if (position != null && position.mayBeStoredElsewhere(batch)) {
+      return Verdict.POSSIBLE_DUPLICATE;
     }
     if (position != null && batch.producerEpoch() <= position.epoch()) {
       return batch.producerEpoch() < position.epoch()
@@ -214,7 +184,7 @@ public final class ProducerTable {
     return new ProducerSnapshot(List.copyOf(positions.values()), maxEvictedId, evictedTimestampMs);
   }
 
-  private static boolean isSource(long producerId) {
+  static boolean isSource(long producerId) {
     return producerId < ProducerBatch.NO_PRODUCER_ID;
   }
 

@@ -102,7 +102,6 @@ public final class EntryResharder {
             .readBucket(dueTimeMs, chunk -> moveWakeups(queueName, dueTimeMs, chunk));
       }
       case "timer-chunks", "timer-times" -> {} // A queue is rebuilt from its buckets.
-      case "producers" -> {} // Sequence numbers belong to a partition.
       default ->
           throw new IllegalStateException(
               "table '" + tableNames.get(table) + "' has an unknown kind");

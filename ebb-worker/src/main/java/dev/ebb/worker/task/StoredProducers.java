@@ -1,15 +1,19 @@
 package dev.ebb.worker.task;
 
+import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.Encoder;
 import dev.ebb.worker.format.ProducerPosition;
 import dev.ebb.worker.input.ProducerArchive;
+import dev.ebb.worker.input.ProducerResharder;
 import dev.ebb.worker.keyed.TaskState;
 import org.jspecify.annotations.Nullable;
 
 /** Archives producers in a table of their task's state, which exists once the first is stored. */
 public final class StoredProducers implements ProducerArchive {
-  private static final String TABLE_NAME = "producers";
+  public static final String TABLE_NAME = "producers";
   private static final Codec<ProducerPosition> CODEC = Codecs.ofRecord(ProducerPosition.class);
 
   private final TaskState state;
@@ -32,5 +36,23 @@ public final class StoredProducers implements ProducerArchive {
     state.beginKey(state.openTable(TABLE_NAME)).writeVarLong(position.producerId());
     state.put(CODEC, position);
     state.getStore().commit();
+  }
+
+  /** Keeps a position in a {@code partition} that a restore has removed, for a later restore. */
+  public void storeRemovedPosition(int partition, ProducerPosition position) {
+    Encoder key = state.beginKey(state.openTable(TABLE_NAME));
+    key.writeVarLong(position.producerId());
+    key.writeVarLong(partition);
+    state.put(CODEC, position);
+    state.getStore().commit();
+  }
+
+  /** Passes an entry of the table of {@code shard} to {@code resharder}. */
+  public static void exportEntry(int shard, Bytes key, Bytes value, ProducerResharder resharder) {
+    var decoder = new Decoder(key);
+    decoder.readVarLong(); // The table number.
+    decoder.readVarLong(); // The producer id.
+    int partition = decoder.getRemaining() > 0 ? (int) decoder.readVarLong() : shard;
+    resharder.addPosition(partition, CODEC.decode(new Decoder(value)));
   }
 }

@@ -41,8 +41,10 @@ class ProducerTableTest {
     other.advance(new Input.Produced(new ProducerBatch(sourceId, 0, 0, 1, 40, Bytes.EMPTY), 0));
     table.advance(new Input.Produced(new ProducerBatch(sourceId, 0, 0, 2, 70, Bytes.EMPTY), 0));
 
-    var producers =
-        ProducerTable.mergeSnapshots(List.of(table.takeSnapshot(), other.takeSnapshot()));
+    var resharder = new ProducerResharder();
+    resharder.addSnapshot(0, table.takeSnapshot());
+    resharder.addSnapshot(1, other.takeSnapshot());
+    var producers = resharder.buildPartition(0, new StoredProducers(TaskStates.openEmptyState()));
     var merged =
         createTable(
             new TaskSnapshot(
