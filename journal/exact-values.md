@@ -18,6 +18,8 @@ To find the rest of this kind, about 70 values of JDK types went through `ebb-js
 | The order of a parsed map, when the log held parsed records and a replay decoded them | Such blocks are logged as they came |
 | A null or untyped `Optional`, and the width of a number in a `JsonNode` | A marker or a tag in the stored form |
 | The class of a subclass without `@JsonTypeInfo` | Rejected in the stored form, unless a round trip restores it |
+| The same with `@JsonValue` or a custom serializer, which Jackson's serializer modifiers do not all see | Rejected likewise |
+| A null or untyped `AtomicReference` | Like an `Optional` |
 | The fields that a subclass of the format's own type adds | Written |
 | An unpaired surrogate in a message's text, key or header, which became `?` | Rejected |
 

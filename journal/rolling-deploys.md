@@ -98,5 +98,13 @@ and Jackson skips them itself, at any depth.
 | Nested paths in the JSON schema | They change the schemas of stored links, cannot describe recursive types, and leave the second case. |
 | Discard every field that was added after the tag | It erases a field that an alias or a creator fills from an earlier form. |
 
-Classes are matched by name, so this misses a nested JSON class that the rollback also renames. A layout of release 0.1.0 has no classes, so it
-also misses a removal by the first deploy after that release.
+Matching the classes that code names, by their names, still missed three cases:
+
+| Case | Now |
+| --- | --- |
+| The rollback also renames a nested class. | A class succeeds the one that the same field, descriptor or subtype name had in the previous jar. If a class has two predecessors and only one lost the field, the deploy needs `--allow-loss`. |
+| Only reflection names the class. | The catalog has every class of the jar. That exceeds a layout's size limit, so it is an object in the store, and the layout lists only the restored fields. |
+| Release 0.1.0, or the first later deploy, removed the field. | The deploy downloads the jars of the versions that have no catalog. |
+
+Two cases cannot be decided from stored data. If 0.1.0 both removed and restored a nested field, it wrote the stale and the new values under
+one tag, so all are kept. And if a rollback renames a class that only a run-time value selects, neither jar connects the two names.

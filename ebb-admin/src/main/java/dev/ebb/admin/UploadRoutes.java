@@ -11,12 +11,15 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
- * The routes by which {@code ebb deploy} uploads a jar or a file. A request must arrive within
+ * The routes by which {@code ebb deploy} transfers jars and files. A request must arrive within
  * seconds, so the content comes in parts, which wait in the object store until they are joined.
  */
 public final class UploadRoutes {
@@ -27,6 +30,8 @@ public final class UploadRoutes {
   public static final int MAX_PART_COUNT = 256;
   private static final String PART_PREFIX = "uploads/";
   private static final int PART_ID_LINE_BYTES = 37;
+  private static final int DOWNLOAD_PART_BYTES = 8 << 20;
+  private static final Pattern CONTENT_PART = Pattern.compile("([0-9a-f]{64})/([0-9]{1,9})");
 
   private final ObjectStore store;
 
@@ -38,7 +43,8 @@ public final class UploadRoutes {
     var routes = new UploadRoutes(store);
     return List.of(
         new Route("POST", "/deployment/parts", Right.ADMINISTER, routes::storePart),
-        new Route("POST", "/deployment/content", Right.ADMINISTER, routes::joinParts));
+        new Route("POST", "/deployment/content", Right.ADMINISTER, routes::joinParts),
+        new Route("GET", "/deployment/content/*", Right.ADMINISTER, routes::readPart));
   }
 
   private Response storePart(Request request) throws IOException {
@@ -68,6 +74,25 @@ public final class UploadRoutes {
       }
       return Response.createJson(
           Map.of("hash", new ContentStore(store).putContent(content.toByteArray())));
+    } catch (IOException failure) {
+      throw createStoreException(failure);
+    }
+  }
+
+  /** The path ends with HASH/OFFSET. */
+  private Response readPart(Request request) {
+    Matcher path = CONTENT_PART.matcher(request.pathSuffix());
+    if (!path.matches()) {
+      throw new HttpException(
+          HttpURLConnection.HTTP_BAD_REQUEST,
+          "the path must end with a SHA-256 hash and an offset");
+    }
+    try {
+      byte[] content = new ContentStore(store).getContent(path.group(1));
+      int start = Math.min(Integer.parseInt(path.group(2)), content.length);
+      int end = Math.min(start + DOWNLOAD_PART_BYTES, content.length);
+      return Response.createJson(
+          Map.of("size", content.length, "part", Arrays.copyOfRange(content, start, end)));
     } catch (IOException failure) {
       throw createStoreException(failure);
     }

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
@@ -24,6 +25,7 @@ import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.annotation.JsonDeserialize;
+import tools.jackson.databind.deser.jdk.AtomicReferenceDeserializer;
 import tools.jackson.databind.deser.std.DelegatingDeserializer;
 import tools.jackson.databind.ext.jdk8.Jdk8OptionalDeserializer;
 import tools.jackson.databind.ext.jdk8.OptionalDoubleDeserializer;
@@ -42,8 +44,9 @@ import tools.jackson.databind.type.MapType;
 import tools.jackson.databind.type.ReferenceType;
 
 /**
- * Distinguishes the stored optionals that Jackson writes identically. JSON's null keeps the meaning
- * that Jackson reads it with, so earlier state is unaffected, and the other values get markers.
+ * Distinguishes the stored optionals and atomic references that Jackson writes identically. JSON's
+ * null keeps the meaning that Jackson reads it with, so earlier state is unaffected, and the other
+ * values get markers.
  */
 final class ExactOptionals {
   private static final String NULL_MARKER = "\0optional:null";
@@ -66,7 +69,9 @@ final class ExactOptionals {
   }
 
   private static boolean isOptional(JavaType type) {
-    return type.hasRawClass(Optional.class) || PRIMITIVE_READERS.containsKey(type.getRawClass());
+    return type.hasRawClass(Optional.class)
+        || type.hasRawClass(AtomicReference.class)
+        || PRIMITIVE_READERS.containsKey(type.getRawClass());
   }
 
   /** Returns whether Jackson reads JSON's null as an instance of {@code type}. */
@@ -151,6 +156,10 @@ final class ExactOptionals {
         return new Reader(
             new Jdk8OptionalDeserializer(type, null, contentTypeReader, contentReader));
       }
+      if (type.hasRawClass(AtomicReference.class)) {
+        return new Reader(
+            new AtomicReferenceDeserializer(type, null, contentTypeReader, contentReader));
+      }
       ValueDeserializer<?> standard = PRIMITIVE_READERS.get(type.getRawClass());
       return standard == null ? null : new Reader(standard);
     }
@@ -211,10 +220,19 @@ final class ExactOptionals {
 
     @Override
     public void serialize(Object value, JsonGenerator generator, SerializationContext context) {
-      Object content = value instanceof Optional<?> optional ? optional.orElse(null) : value;
+      Object content =
+          switch (value) {
+            case Optional<?> optional -> optional.orElse(null);
+            case AtomicReference<?> _ when value.getClass() != AtomicReference.class ->
+                throw new IllegalArgumentException(
+                    "cannot store a " + value.getClass().getName() + " as an AtomicReference");
+            case AtomicReference<?> reference -> reference.get();
+            default -> value;
+          };
       if (NULL_MARKER.equals(content) || EMPTY_MARKER.equals(content)) {
         throw new IllegalArgumentException(
-            "cannot store an Optional of the reserved string " + content);
+            "cannot store an %s of the reserved string %s"
+                .formatted(value.getClass().getSimpleName(), content));
       }
       if (content == null && needsEmptyMarker && !isUnwrappingSerializer()) {
         generator.writeString(EMPTY_MARKER);
@@ -258,9 +276,12 @@ final class ExactOptionals {
         context.setAttribute(Reader.class, parser);
         return null;
       }
-      return hasMarker(parser, EMPTY_MARKER)
-          ? Optional.empty()
-          : super.deserialize(parser, context);
+      if (hasMarker(parser, EMPTY_MARKER)) {
+        return _delegatee instanceof AtomicReferenceDeserializer
+            ? new AtomicReference<>()
+            : Optional.empty();
+      }
+      return super.deserialize(parser, context);
     }
 
     /** Jackson also calls this method when {@link #deserialize} has returned null. */

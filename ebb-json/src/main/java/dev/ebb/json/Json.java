@@ -130,7 +130,7 @@ public final class Json {
             .build();
     MapperBuilder<?, ?> storedBuilder = ExactValues.configureStored(lenientMapper.rebuild());
     TypeTags.register(storedBuilder, findClassLoader(type));
-    storedBuilder.addModule(SubclassCheck.createModule(type));
+    SubclassCheck.register(storedBuilder, type);
     Binding<T> messages =
         Binding.forMessages(
             type, ExactValues.configure(messageMapper.rebuild()).build(), messageMapper);

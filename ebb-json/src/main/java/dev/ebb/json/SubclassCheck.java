@@ -8,19 +8,19 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
-import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.BeanProperty;
-import tools.jackson.databind.JacksonModule;
 import tools.jackson.databind.JavaType;
-import tools.jackson.databind.SerializationConfig;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.annotation.JsonDeserialize;
-import tools.jackson.databind.module.SimpleModule;
-import tools.jackson.databind.ser.ValueSerializerModifier;
+import tools.jackson.databind.cfg.MapperBuilder;
+import tools.jackson.databind.jsontype.TypeSerializer;
 import tools.jackson.databind.ser.bean.BeanSerializerBase;
 import tools.jackson.databind.ser.impl.UnknownSerializer;
+import tools.jackson.databind.ser.jackson.JsonValueSerializer;
 import tools.jackson.databind.ser.std.DelegatingSerializer;
+import tools.jackson.databind.util.ClassUtil;
 
 /**
  * Rejects a stored value if an instance of a subclass in it would be read back as another class. A
@@ -41,22 +41,25 @@ final class SubclassCheck {
 
   private SubclassCheck() {}
 
-  /** Returns a module for a mapper that writes only within {@link #writeValue}. */
-  static JacksonModule createModule(Class<?> rootType) {
-    var modifier =
-        new ValueSerializerModifier() {
-          @Override
-          public ValueSerializer<?> modifySerializer(
-              SerializationConfig config,
-              BeanDescription.Supplier description,
-              ValueSerializer<?> standard) {
-            return isBeanSerializer(standard) || description.getType().isTypeOrSubTypeOf(Date.class)
+  /** Configures a mapper that writes only within {@link #writeValue}. */
+  static void register(MapperBuilder<?, ?> builder, Class<?> rootType) {
+    SerializerWrapping.register(
+        builder,
+        (standard, type) ->
+            type == null || mayLoseClass(standard, type)
                 ? new UpcastDetector(
-                    standard, description.getBeanClass(), config.constructType(rootType))
-                : standard;
-          }
-        };
-    return new SimpleModule(SubclassCheck.class.getName()).setSerializerModifier(modifier);
+                    standard, type == null ? Object.class : type.getRawClass(), rootType)
+                : standard);
+  }
+
+  /** Jackson's own forms of the JDK's types and of trees are exact, or have their own checks. */
+  private static boolean mayLoseClass(ValueSerializer<?> serializer, JavaType type) {
+    return isBeanSerializer(serializer)
+        || serializer instanceof JsonValueSerializer
+        || type.isTypeOrSubTypeOf(Date.class)
+        || !(ClassUtil.isJDKClass(type.getRawClass())
+            || type.isContainerType()
+            || type.isTypeOrSubTypeOf(JsonNode.class));
   }
 
   /** Returns whether {@code serializer} writes the properties of one class, if there are any. */
@@ -105,60 +108,82 @@ final class SubclassCheck {
 
   /** Removes itself once Jackson supplies the property, and so the declared class. */
   private static final class UpcastDetector extends DelegatingSerializer {
-    private final Class<?> runtimeClass;
-    private final JavaType rootType;
+    private final Class<?> writtenClass;
+    private final Class<?> rootType;
 
-    UpcastDetector(ValueSerializer<?> standard, Class<?> runtimeClass, JavaType rootType) {
+    UpcastDetector(ValueSerializer<?> standard, Class<?> writtenClass, Class<?> rootType) {
       super(standard);
-      this.runtimeClass = runtimeClass;
+      this.writtenClass = writtenClass;
       this.rootType = rootType;
     }
 
     @Override
     protected ValueSerializer<Object> newDelegatingInstance(ValueSerializer<?> standard) {
-      return new UpcastDetector(standard, runtimeClass, rootType);
+      return new UpcastDetector(standard, writtenClass, rootType);
     }
 
     @Override
     public ValueSerializer<?> createContextual(
         SerializationContext context, @Nullable BeanProperty property) {
-      JavaType declaredType = property == null ? rootType : property.getType();
-      while (declaredType.getContentType() != null) {
+      JavaType declaredType =
+          property == null ? context.constructType(rootType) : property.getType();
+      while (declaredType.getContentType() != null
+          && !declaredType.isTypeOrSuperTypeOf(writtenClass)) {
         declaredType = declaredType.getContentType();
       }
+      Class<?> declaredClass = declaredType.getRawClass();
       ValueSerializer<?> standard = context.handleSecondaryContextualization(_delegatee, property);
-      return needsCheck(declaredType.getRawClass())
-          ? new UpcastRecorder(standard, new Upcast(runtimeClass, declaredType.getRawClass()))
-          : standard;
-    }
-
-    private boolean needsCheck(Class<?> declaredClass) {
-      JsonDeserialize annotation = declaredClass.getAnnotation(JsonDeserialize.class);
-      return declaredClass != runtimeClass
-          && declaredClass != Object.class
-          && declaredClass.isAssignableFrom(runtimeClass)
-          && (annotation == null || annotation.as() != runtimeClass);
+      boolean isExact =
+          declaredType.isFinal()
+              || declaredType.isEnumType()
+              || (isBeanSerializer(standard)
+                  && (declaredClass == Object.class || declaredClass == writtenClass));
+      return isExact ? standard : new UpcastRecorder(standard, declaredClass);
     }
   }
 
-  /** Does not override {@code serializeWithType}, since a type ID keeps the class. */
   private static final class UpcastRecorder extends DelegatingSerializer {
-    private final Upcast upcast;
+    private final Class<?> declaredClass;
+    private final Class<?> defaultClass;
 
-    UpcastRecorder(ValueSerializer<?> standard, Upcast upcast) {
+    UpcastRecorder(ValueSerializer<?> standard, Class<?> declaredClass) {
       super(standard);
-      this.upcast = upcast;
+      this.declaredClass = declaredClass;
+      JsonDeserialize annotation = declaredClass.getAnnotation(JsonDeserialize.class);
+      defaultClass = annotation == null ? declaredClass : annotation.as();
     }
 
     @Override
     protected ValueSerializer<Object> newDelegatingInstance(ValueSerializer<?> standard) {
-      return new UpcastRecorder(standard, upcast);
+      return new UpcastRecorder(standard, declaredClass);
     }
 
     @Override
     public void serialize(Object value, JsonGenerator generator, SerializationContext context) {
-      UPCASTS.orElseThrow(() -> new UncheckedUpcastException(upcast)).add(upcast);
+      recordUpcast(value);
       super.serialize(value, generator, context);
+    }
+
+    /** A type ID keeps the class, but a custom serializer need not write one. */
+    @Override
+    public void serializeWithType(
+        Object value,
+        JsonGenerator generator,
+        SerializationContext context,
+        TypeSerializer typeSerializer) {
+      if (!isBeanSerializer(_delegatee)) {
+        recordUpcast(value);
+      }
+      super.serializeWithType(value, generator, context, typeSerializer);
+    }
+
+    private void recordUpcast(Object value) {
+      if (declaredClass.isInstance(value)
+          && value.getClass() != declaredClass
+          && value.getClass() != defaultClass) {
+        var upcast = new Upcast(value.getClass(), declaredClass);
+        UPCASTS.orElseThrow(() -> new UncheckedUpcastException(upcast)).add(upcast);
+      }
     }
   }
 }

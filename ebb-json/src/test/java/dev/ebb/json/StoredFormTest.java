@@ -7,6 +7,7 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.fasterxml.jackson.annotation.JsonValue;
 import dev.ebb.api.Format;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.LegacyReplay;
@@ -21,10 +22,13 @@ import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.annotation.JsonSerialize;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.ser.std.ToStringSerializer;
 
 class StoredFormTest {
   sealed interface Event permits Optionals {}
@@ -65,6 +69,37 @@ class StoredFormTest {
   record Cash(int cents) implements Payment {}
 
   record Order(Shape shape, Optional<Payment> payment, @JsonUnwrapped Circle circle, Order next) {}
+
+  static class Code {
+    @JsonValue final String text;
+
+    @JsonCreator
+    Code(String text) {
+      this.text = text;
+    }
+  }
+
+  static class PostalCode extends Code {
+    PostalCode() {
+      super("8001");
+    }
+  }
+
+  @JsonSerialize(using = ToStringSerializer.class)
+  static class CustomCode extends Code {
+    CustomCode() {
+      super("custom");
+    }
+  }
+
+  record Coded(
+      Code plain,
+      @JsonSerialize(using = ToStringSerializer.class) Code custom,
+      @JsonSerialize(contentUsing = ToStringSerializer.class) List<Code> elements) {}
+
+  record References(AtomicReference<Object> untyped, AtomicReference<Optional<Long>> optional) {}
+
+  static class Holder<T> extends AtomicReference<T> {}
 
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
 
@@ -155,6 +190,33 @@ class StoredFormTest {
   }
 
   @Test
+  void rejectsSubclassWhoseCustomFormLosesItsClass() {
+    String expected = "that is declared as " + Code.class.getName();
+    for (Code code : List.of(new PostalCode(), new CustomCode())) {
+      assertRejected(Code.class, code, expected);
+      assertRejected(Coded.class, new Coded(code, null, null), expected);
+      assertRejected(Coded.class, new Coded(null, code, null), expected);
+      assertRejected(Coded.class, new Coded(null, null, List.of(code)), expected);
+      assertRejected(Untyped.class, new Untyped(code), "declared as java.lang.Object");
+    }
+    assertEqualFields(Coded.class, new Coded(new Code("a"), null, null));
+    assertEqualFields(Untyped.class, new Untyped(new Code("a")));
+  }
+
+  @Test
+  void keepsAtomicReferences() {
+    for (References value :
+        List.of(
+            new References(null, null),
+            new References(new AtomicReference<>(), new AtomicReference<>()),
+            new References(new AtomicReference<>(5L), new AtomicReference<>(Optional.empty())))) {
+      assertEqualFields(References.class, value);
+      assertEqualFields(Untyped.class, new Untyped(value.untyped()));
+    }
+    assertRejected(References.class, new References(new Holder<>(), null), "Holder");
+  }
+
+  @Test
   void rejectsValuesWithoutStoredForm() {
     assertRejected(Tree.class, new Tree(NODES.pojoNode(new Circle(1))), "POJONode of Circle");
     assertRejected(
@@ -201,6 +263,14 @@ class StoredFormTest {
 
   private static <T> void assertRoundTrip(Format<T> format, T value) {
     assertThat(format.fromByteArray(format.toByteArray(value))).isEqualTo(value);
+  }
+
+  private static <T> void assertEqualFields(Class<T> type, T value) {
+    Format<T> format = Json.createFormat(type);
+    assertThat(format.fromByteArray(format.toByteArray(value)))
+        .usingRecursiveComparison()
+        .withStrictTypeChecking()
+        .isEqualTo(value);
   }
 
   private static <T> void assertRejected(Class<T> type, T value, String expectedMessage) {

@@ -21,6 +21,33 @@ class ExactValuesIT {
   private static final Path FIXTURES =
       Path.of(System.getProperty("ebb.home"), "system-tests/stored-data/values");
 
+  private static final String CODES_SOURCE =
+      """
+      import com.fasterxml.jackson.annotation.*;
+      import dev.ebb.api.*;
+
+      public class Codes implements PipelineDefinition {
+        static class Code {
+          @JsonValue final String text;
+          @JsonCreator Code(String text) { this.text = text; }
+        }
+        record Coded(Code code, java.util.concurrent.atomic.AtomicReference<String> reference) {}
+
+        public String getName() { return "codes"; }
+
+        public void define(Pipeline pipeline, Parameters parameters) {
+          pipeline.readFrom("codes").map("parse", message -> {
+                String text = Format.TEXT.readValue(message);
+                return new Coded(text.equals("2") ? new Code(text) {} : new Code(text), null);
+              }, dev.ebb.json.Json.createFormat(Coded.class))
+              .startNewChain()
+              .map("describe", coded -> coded.code().text + " isNull=" + (coded.reference() == null),
+                  Format.TEXT)
+              .sinkTo("decoded", Format.TEXT::toMessage);
+        }
+      }
+      """;
+
   @TempDir private static Path directory;
   private static EbbProcesses ebb;
 
@@ -49,7 +76,7 @@ class ExactValuesIT {
 
     ebb.runEbb("produce", "visitors", "keys.txt", ebb.getUrlOption());
 
-    assertThat(readLines("visits", keys.size()))
+    assertThat(readLines(ebb, "visits", keys.size()))
         .containsExactlyInAnyOrderElementsOf(keys.stream().map(key -> "1 [" + key + "]").toList());
   }
 
@@ -58,7 +85,7 @@ class ExactValuesIT {
     ebb.runEbb(
         "produce", "events", FIXTURES.resolve("events.jsonl").toString(), ebb.getUrlOption());
 
-    assertThat(readLines("descriptions", 4))
+    assertThat(readLines(ebb, "descriptions", 4))
         .containsExactlyInAnyOrder(
             "d800 2026-04-01T02:30:15Z 1.2345678901234567E9 Integer:1",
             "d801 2026-04-01T02:30:15Z 0.5 Integer:2",
@@ -66,13 +93,30 @@ class ExactValuesIT {
             "d801 2026-03-31T21:30:15-05:00 0.5 Long:1");
   }
 
-  private static List<String> readLines(String topic, int minLineCount) {
+  @Test
+  void keepsAtomicReferencesAndRejectsSubclassesWithCustomForms(@TempDir Path clusterDirectory)
+      throws Exception {
+    PipelineJars.buildJar(clusterDirectory.resolve("codes"), "Codes", CODES_SOURCE);
+    Files.write(clusterDirectory.resolve("codes.txt"), List.of("1", "2"));
+    var cluster = new EbbProcesses(clusterDirectory);
+    try {
+      cluster.startCluster(0, "--pipeline=codes", "--jar=codes.jar", "--shards=1");
+      cluster.runEbb("produce", "codes", "codes.txt", cluster.getUrlOption());
+
+      assertThat(readLines(cluster, "decoded", 1)).containsExactly("1 isNull=true");
+      assertThat(readLines(cluster, "dead-letters", 1)).hasSize(1);
+    } finally {
+      cluster.stopProcesses();
+    }
+  }
+
+  private static List<String> readLines(EbbProcesses cluster, String topic, int minLineCount) {
     var lines = new ArrayList<String>();
     await(topic)
         .atMost(EbbProcesses.TIMEOUT)
         .untilAsserted(
             () -> {
-              lines.addAll(ebb.readLines(topic, "test", _ -> true));
+              lines.addAll(cluster.readLines(topic, "test", _ -> true));
               assertThat(lines).hasSizeGreaterThanOrEqualTo(minLineCount);
             });
     return lines;

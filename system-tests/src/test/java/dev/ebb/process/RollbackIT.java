@@ -3,6 +3,10 @@ package dev.ebb.process;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.ebb.cli.client.AdminClient;
+import dev.ebb.cli.client.UrlOption;
+import dev.ebb.cluster.metadata.Deployment;
+import dev.ebb.worker.deploy.PipelineSource;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -11,10 +15,12 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
 
-/** Deploys a version that adds a field to each kind of state, rolls back, and deploys it again. */
+/** Rolls back a version that has one more field in each kind of state, and deploys it again. */
 class RollbackIT {
   /** Emits a key's first state and any that differ from it, and then increments their fields. */
   private static final String SOURCE =
@@ -45,6 +51,22 @@ class RollbackIT {
         static final ListState.Descriptor<Bean> BEANS =
             new ListState.Descriptor<>("beans", Json.createFormat(Bean.class));
 
+        record RENAMED(FIELDS) {}
+        record Holder(List<RENAMED> renamed, Object reflected) {}
+        public static class Reflected { PROPERTIES }
+        static final ValueState.Descriptor<Holder> HOLDER = new ValueState.Descriptor<>(
+            "holder", Json.createFormat(Holder.class), new Holder(null, null));
+        static final tools.jackson.databind.ObjectMapper MAPPER =
+            new tools.jackson.databind.ObjectMapper();
+
+        static Object createReflected(Total total) {
+          try {
+            return MAPPER.convertValue(total, Class.forName("Totals$Reflected"));
+          } catch (ClassNotFoundException e) {
+            throw new IllegalStateException(e);
+          }
+        }
+
         public String getName() { return "totals"; }
 
         public void define(Pipeline pipeline, Parameters parameters) {
@@ -71,6 +93,9 @@ class RollbackIT {
                     new ValueState.Descriptor<>("local-binary", BINARY.codec(), Total.ZERO));
                 var localJson = context.getState(
                     new ValueState.Descriptor<>("local-json", JSON.codec(), Total.ZERO));
+                var holder = context.getState(HOLDER);
+                var localRenamed = context.getState(new ListState.Descriptor<>(
+                    "local-renamed", Json.createFormat(RENAMED.class)));
                 if (list.size() > 0) {
                   var mismatches = new TreeMap<>(Map.of(
                       "json", json.get(),
@@ -81,6 +106,12 @@ class RollbackIT {
                       "nested-bean", beans.getAll().getLast().totals.getFirst(),
                       "local-binary", localBinary.get(),
                       "local-json", localJson.get()));
+                  Map.of(
+                      "renamed", holder.get().renamed().getFirst(),
+                      "reflected", holder.get().reflected(),
+                      "local-renamed", localRenamed.getAll().getLast())
+                      .forEach((name, value) ->
+                          mismatches.put(name, MAPPER.convertValue(value, Total.class)));
                   mismatches.values().removeIf(binary.get()::equals);
                   context.emit(key + " " + binary.get() + (mismatches.isEmpty() ? "" : mismatches));
                 }
@@ -95,6 +126,9 @@ class RollbackIT {
                 beans.add(bean);
                 localBinary.set(next);
                 localJson.set(next);
+                var renamed = MAPPER.convertValue(next, RENAMED.class);
+                holder.set(new Holder(List.of(renamed), createReflected(next)));
+                localRenamed.add(renamed);
               }, Codecs.STRING).sinkTo("totals", Format.TEXT::toMessage);
         }
       }
@@ -111,20 +145,24 @@ class RollbackIT {
     ebb.stopProcesses();
   }
 
-  @Test
-  void givesARestoredFieldItsDefaultForEveryKey() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void givesARestoredFieldItsDefaultForEveryKey(boolean hasLegacyRollback) throws Exception {
     ebb = new EbbProcesses(directory);
     buildJar("old", "int count", "0", "count + 1");
     buildJar("new", "int count, long added", "0, 0", "count + 1, added + 1");
-    ebb.startCluster(0, "--pipeline=totals", "--jar=old.jar", "--shards=4");
-    deployJar("new");
+    ebb.startCluster(0, "--pipeline=totals", "--jar=new.jar", "--shards=4");
     sendKeys(KEYS);
     produceKeys("rows", List.of("row"));
     await()
         .atMost(EbbProcesses.TIMEOUT)
         .until(() -> lookUpRow().contains("Total[count=1, added=1] [Total[count=1, added=1]]"));
 
-    deployJar("old");
+    if (hasLegacyRollback) {
+      deployWithoutCatalog("old");
+    } else {
+      deployJar("old");
+    }
     assertThat(sendKeys(List.of("key-0"))).containsExactly("key-0 Total[count=1]");
     deployJar("new");
 
@@ -164,11 +202,36 @@ class RollbackIT {
     ebb.runEbb("deploy", ebb.getUrlOption(), "--pipeline=totals", "--jar=" + name + ".jar");
   }
 
+  /** Deploys a layout like those of release 0.1.0, which say nothing about classes. */
+  private void deployWithoutCatalog(String name) throws Exception {
+    try (AdminClient client =
+        CommandLine.populateCommand(new UrlOption(), ebb.getUrlOption()).createClient()) {
+      PipelineSource.Draft draft =
+          new PipelineSource(directory.resolve(name + ".jar"), "totals", Map.of(), true)
+              .draftNextVersion(client.getDeployment(), client::downloadContent);
+      for (byte[] content : draft.contents()) {
+        client.uploadContent(content);
+      }
+      Deployment next = draft.deployment();
+      client.proposeDeployment(next.withLayout(next.layout().withClassHistories(Map.of())), false);
+      await()
+          .atMost(EbbProcesses.TIMEOUT)
+          .until(
+              () -> client.getStatus().pipeline(),
+              status -> status.version() == next.getVersion() && status.outdatedTasks() == 0);
+    }
+  }
+
   private void buildJar(String name, String fields, String zeros, String increments)
       throws Exception {
     PipelineJars.buildJar(
         directory.resolve(name),
         "Totals",
-        SOURCE.replace("FIELDS", fields).replace("ZEROS", zeros).replace("INCREMENTS", increments));
+        SOURCE
+            .replace("RENAMED", "Renamed_" + name)
+            .replace("PROPERTIES", "public " + fields.replace(",", "; public") + ";")
+            .replace("FIELDS", fields)
+            .replace("ZEROS", zeros)
+            .replace("INCREMENTS", increments));
   }
 }

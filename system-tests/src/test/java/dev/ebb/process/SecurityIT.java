@@ -195,6 +195,8 @@ class SecurityIT {
   @Test
   void letsOnlyAnAdministratorReadOrReplaceThePipeline() throws Exception {
     assertThat(sendHttp("monitor", "/deployment", null).statusCode()).isEqualTo(403);
+    assertThat(sendHttp("monitor", "/deployment/content/0/0", null).statusCode()).isEqualTo(403);
+    assertThat(sendHttp("admin", "/deployment/content/0/0", null).statusCode()).isEqualTo(400);
     assertThat(sendHttp("admin", "/deployment", null).statusCode()).isEqualTo(200);
     for (String path : List.of("/deployment", "/deployment/parts", "/deployment/content")) {
       assertThat(sendHttp(null, path, "{}").statusCode()).isEqualTo(401);

@@ -6,7 +6,6 @@ import dev.ebb.cli.options.CodeOptions;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.system.ConfigurationException;
 import dev.ebb.coordinator.ClusterStatus;
-import dev.ebb.worker.deploy.LayoutComparison;
 import dev.ebb.worker.deploy.PipelineSource;
 import dev.ebb.worker.schema.Change;
 import dev.ebb.worker.schema.Change.Severity;
@@ -57,9 +56,9 @@ public final class DeployCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     try (AdminClient client = urlOption.createClient()) {
       Deployment current = client.getDeployment();
-      PipelineSource.Draft draft = codeOptions.draftNextVersion(current);
+      PipelineSource.Draft draft = codeOptions.draftNextVersion(current, client::downloadContent);
       Deployment next = draft.deployment();
-      List<Change> changes = LayoutComparison.listChanges(current.layout(), next.layout());
+      List<Change> changes = draft.changes();
       refuseChanges(
           changes,
           Severity.INCOMPATIBLE,

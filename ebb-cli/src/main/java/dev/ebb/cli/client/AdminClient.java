@@ -8,7 +8,9 @@ import dev.ebb.cluster.metadata.Waiver;
 import dev.ebb.cluster.system.ConfigurationException;
 import dev.ebb.coordinator.ClusterStatus;
 import dev.ebb.planner.CapacityEstimate;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -109,6 +111,23 @@ public final class AdminClient implements AutoCloseable {
             .header("Content-Type", UploadRoutes.CONTENT_TYPE)
             .POST(BodyPublishers.ofString(partIds.toString())),
         JOIN_TIMEOUT);
+  }
+
+  /** Returns the content that has {@code hash}, such as an earlier version's jar. */
+  public byte[] downloadContent(String hash) throws IOException {
+    var content = new ByteArrayOutputStream();
+    try {
+      JsonNode response;
+      do {
+        String path = "/deployment/content/" + hash + "/" + content.size();
+        response = send(HttpRequest.newBuilder(url.resolve(path)), JOIN_TIMEOUT);
+        content.writeBytes(response.path("part").binaryValue());
+      } while (content.size() < response.path("size").intValue());
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("the download of " + hash + " was interrupted");
+    }
+    return content.toByteArray();
   }
 
   public void proposeDeployment(Deployment deployment, boolean mayChangeKeys)

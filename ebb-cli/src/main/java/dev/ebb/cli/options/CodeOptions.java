@@ -37,8 +37,10 @@ public final class CodeOptions {
     PipelineSource.Draft createDraft(PipelineSource source) throws IOException;
   }
 
-  public PipelineSource.Draft draftNextVersion(Deployment current) throws IOException {
-    return createDraft(current.isChainingEnabled(), source -> source.draftNextVersion(current));
+  public PipelineSource.Draft draftNextVersion(
+      Deployment current, PipelineSource.ContentReader reader) throws IOException {
+    return createDraft(
+        current.isChainingEnabled(), source -> source.draftNextVersion(current, reader));
   }
 
   boolean isEmpty() {

@@ -147,7 +147,7 @@ public record Layout(
   }
 
   /**
-   * Returns the fields that each class of the pipeline has had, by the class's name. They are
+   * Returns the entries that describe how the pipeline's classes have changed, by name. They are
    * stored as removed states of the first stage, an input topic, which keeps the format of release
    * 0.1.0.
    */

@@ -73,6 +73,9 @@ public final class LayoutComparison {
           subject + " changes from " + before.timing() + " to " + after.timing());
     }
     checkKey(after);
+    if (after.kind().isTopic()) {
+      return; // Its only states are the class histories.
+    }
     comparePairs(
         before.states(),
         after.states(),

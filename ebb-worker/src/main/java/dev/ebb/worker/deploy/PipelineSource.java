@@ -5,7 +5,9 @@ import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.metadata.ShardCounts;
-import dev.ebb.worker.schema.ClassHistories;
+import dev.ebb.worker.schema.Change;
+import dev.ebb.worker.schema.ClassCatalog;
+import dev.ebb.worker.schema.RestoredFields;
 import java.io.IOException;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
@@ -13,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +27,10 @@ public record PipelineSource(
     Path jar, String pipelineName, Map<String, String> parameters, boolean isChainingEnabled) {
   /**
    * A deployment, and the contents that must be in the {@link ContentStore} before it is proposed.
+   *
+   * @param changes what it means for the data of the previous version
    */
-  public record Draft(Deployment deployment, List<byte[]> contents) {
+  public record Draft(Deployment deployment, List<byte[]> contents, List<Change> changes) {
     public Draft {
       int sizeBytes = Deployment.CODEC.toByteArray(deployment).length;
       if (sizeBytes > Deployment.MAX_BYTES) {
@@ -43,14 +48,32 @@ public record PipelineSource(
     }
   }
 
+  /** Reads from the cluster's {@link ContentStore}. */
+  @FunctionalInterface
+  public interface ContentReader {
+    byte[] getContent(String hash) throws IOException;
+  }
+
   /** Checks the pipeline by defining it, and describes it as version 1 of a new cluster. */
   public Draft draftFirstVersion(ShardCounts counts) throws IOException {
     return createDraft(null, counts);
   }
 
   /** Checks the pipeline by defining it, and describes it as the successor of {@code current}. */
-  public Draft draftNextVersion(Deployment current) throws IOException {
-    return createDraft(current, current.layout().getShardCounts());
+  public Draft draftNextVersion(Deployment current, ContentReader reader) throws IOException {
+    Draft draft = createDraft(current, current.layout().getShardCounts());
+    Layout layout = draft.deployment.layout();
+    ClassCatalog catalog =
+        readCatalog(current, reader)
+            .addVersion(layout.version(), ClassScanner.scanJar(Files.readAllBytes(jar)));
+    var contents = new ArrayList<>(draft.contents);
+    String catalogHash = addContent(contents, ClassCatalog.CODEC.toByteArray(catalog));
+    var changes = new ArrayList<>(LayoutComparison.listChanges(current.layout(), layout));
+    catalog.ambiguousFields().forEach(text -> changes.add(new Change(Change.Severity.LOSSY, text)));
+    return new Draft(
+        draft.deployment.withLayout(RestoredFields.addCatalog(layout, catalog, catalogHash)),
+        contents,
+        changes);
   }
 
   private Draft createDraft(@Nullable Deployment previous, ShardCounts counts) throws IOException {
@@ -84,16 +107,28 @@ public record PipelineSource(
             fileHashes,
             isChainingEnabled,
             previousHash,
-            addDataClasses(layout)),
-        contents);
+            layout),
+        contents,
+        List.of());
   }
 
-  /** {@code layout} has the class histories of its predecessor. */
-  private Layout addDataClasses(Layout layout) throws IOException {
-    return layout.withClassHistories(
-        new ClassHistories(layout.getClassHistories())
-            .addVersion(layout.version(), DataClassFinder.findFieldNames(jar))
-            .historiesByClass());
+  private static ClassCatalog readCatalog(Deployment deployment, ContentReader reader)
+      throws IOException {
+    Optional<String> hash = RestoredFields.findCatalogHash(deployment.layout());
+    if (hash.isPresent()) {
+      return ClassCatalog.CODEC.fromByteArray(reader.getContent(hash.get()));
+    }
+    ClassCatalog previous =
+        deployment.previousHash() == null
+            ? ClassCatalog.EMPTY
+            : readCatalog(
+                Deployment.CODEC.fromByteArray(reader.getContent(deployment.previousHash())),
+                reader);
+    // Release 0.1.0 has written the new values of a restored field under the old values' tag.
+    return previous
+        .addVersion(
+            deployment.getVersion(), ClassScanner.scanJar(reader.getContent(deployment.jarHash())))
+        .withoutRestoredFields();
   }
 
   private static String addContent(List<byte[]> contents, byte[] content) {

@@ -24,8 +24,7 @@ public final class HistoryDecoder<T> {
     SchemaHistory history = layout.links().get(linkIndex).records();
     return new HistoryDecoder<>(
         version -> {
-          StaleFields staleFields =
-              new ClassHistories(layout.getClassHistories()).findStaleFields(version);
+          StaleFields staleFields = RestoredFields.findStaleFields(layout, version);
           Function<Decoder, T> reader =
               SchemaConversion.createReader(
                   history.getSchema(version),

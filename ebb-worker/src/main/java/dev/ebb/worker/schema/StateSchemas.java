@@ -82,8 +82,7 @@ public final class StateSchemas {
   }
 
   private StaleFields findStaleFields(int tag) {
-    return staleFieldsByTag.computeIfAbsent(
-        tag, _ -> new ClassHistories(layout.getClassHistories()).findStaleFields(tag));
+    return staleFieldsByTag.computeIfAbsent(tag, _ -> RestoredFields.findStaleFields(layout, tag));
   }
 
   private SchemaHistory extendHistory(

@@ -13,7 +13,7 @@ class PipelineSourceTest {
   void refusesADeploymentThatNoRaftEntryCanHold() {
     Map<String, String> parameters = Map.of("table", "x".repeat(Deployment.MAX_BYTES));
     var deployment = new Deployment("test", "", parameters, Map.of(), true, null, Layout.EMPTY);
-    assertThatThrownBy(() -> new PipelineSource.Draft(deployment, List.of()))
+    assertThatThrownBy(() -> new PipelineSource.Draft(deployment, List.of(), List.of()))
         .hasMessageContaining("give large values as files");
   }
 }
