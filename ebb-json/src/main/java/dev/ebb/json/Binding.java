@@ -85,13 +85,13 @@ final class Binding<T> {
   }
 
   /** Returns a format that tries {@code directReader} first. */
-  Format<T> toFormat(@Nullable ValueReader directReader) {
+  Format<T> toFormat(@Nullable ValueReader directReader, boolean isStored) {
     Function<T, byte[]> serializer = this::writeValue;
     Function<byte[], T> parser = json -> readValue(reader, Bytes.wrap(json));
     return Format.ofSlices(
         value -> SubclassCheck.writeValue(value, serializer, parser),
         json -> {
-          StaleFields staleFields = StaleFields.getCurrent();
+          StaleFields staleFields = isStored ? StaleFields.getCurrent() : StaleFields.NONE;
           if (!staleFields.isEmpty()) {
             return readValue(getFilteringReader(staleFields), json);
           }

@@ -77,11 +77,13 @@ final class DirectReaders {
         ValueReader elementReader = deriveReader(list.getActualTypeArguments()[0]);
         yield scanner -> readList(elementReader, scanner);
       }
-      case Class<?> sealed when union != null && sealed == union.type() -> deriveUnionReader(union);
+      case Class<?> sealed when union != null && sealed == union.type() ->
+          new AdaptiveReader(deriveUnionReader(union));
       case Class<?> record when record.isRecord() -> {
         var fields = new HashMap<String, Field>();
         RecordReader.Variant variant = deriveVariant(record, fields);
-        yield new RecordReader(fields, fields.size(), null, Map.of(), variant, new MemberCache());
+        yield new AdaptiveReader(
+            new RecordReader(fields, fields.size(), null, Map.of(), variant, new MemberCache()));
       }
       case Class<?> enumType when enumType.isEnum() -> deriveEnumReader(enumType);
       case Class<?> scalar ->
@@ -91,7 +93,7 @@ final class DirectReaders {
     };
   }
 
-  private ValueReader deriveUnionReader(Union tagged) throws ReflectiveOperationException {
+  private RecordReader deriveUnionReader(Union tagged) throws ReflectiveOperationException {
     var fields = new HashMap<String, Field>();
     Field tag = addField(tagged.tagName(), String.class, fields);
     var variants = new HashMap<String, RecordReader.Variant>();
@@ -117,6 +119,7 @@ final class DirectReaders {
         type.getDeclaredConstructor(
             Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new));
     var getters = new MethodHandle[components.length];
+    var componentFields = new ArrayList<Field>();
     long componentMask = 0;
     long requiredMask = 0;
     for (int index = 0; index < components.length; index++) {
@@ -125,15 +128,17 @@ final class DirectReaders {
       requireSupported(name.equals(getName(component, constructor.getParameters()[index])));
       Field field = addField(name, component.getGenericType(), fields);
       getters[index] = FieldValues.createGetter(field, component.getType());
+      componentFields.add(field);
       componentMask |= field.getMask();
       requiredMask |= component.getType().isPrimitive() ? field.getMask() : 0;
     }
     requireSupported(
         Long.bitCount(componentMask) == components.length && constructor.trySetAccessible());
-    MethodHandle factory =
-        MethodHandles.filterArguments(
-            MethodHandles.lookup().unreflectConstructor(constructor).asFixedArity(), 0, getters);
+    MethodHandle creator = MethodHandles.lookup().unreflectConstructor(constructor).asFixedArity();
+    MethodHandle factory = MethodHandles.filterArguments(creator, 0, getters);
     return new RecordReader.Variant(
+        creator,
+        componentFields,
         MethodHandles.permuteArguments(
                 factory, methodType(type, FieldValues.class), new int[getters.length])
             .asType(methodType(Object.class, FieldValues.class)),

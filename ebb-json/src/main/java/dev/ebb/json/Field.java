@@ -1,6 +1,7 @@
 package dev.ebb.json;
 
 import java.lang.reflect.Type;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A name of a JSON object that a {@link RecordReader} binds.
@@ -30,6 +31,12 @@ record Field(int slot, Kind kind, Type type, ValueReader reader) {
       kind = Kind.DOUBLE;
     }
     return new Field(slot, kind, type, reader);
+  }
+
+  @Nullable Object readNullable(JsonScanner scanner) {
+    return scanner.peekToken() == 'n' && scanner.tryConsume("null")
+        ? null
+        : reader.readValue(scanner);
   }
 
   long getMask() {

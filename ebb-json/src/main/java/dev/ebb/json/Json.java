@@ -136,8 +136,8 @@ public final class Json {
             type, ExactValues.configure(messageMapper.rebuild()).build(), messageMapper);
     Binding<T> stored = Binding.forStoredValues(type, storedBuilder.build(), lenientMapper);
     return messages
-        .toFormat(directReader)
-        .withStoredForm(stored.toFormat(directReader), fieldTypes);
+        .toFormat(directReader, /* isStored= */ false)
+        .withStoredForm(stored.toFormat(directReader, /* isStored= */ true), fieldTypes);
   }
 
   /** Returns the loader of the pipeline's classes, also if {@code type} is one of the JDK's. */

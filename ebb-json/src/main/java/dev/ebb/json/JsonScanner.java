@@ -38,6 +38,7 @@ final class JsonScanner {
   private final int limit;
   private int position;
   private boolean hasFailed;
+  private boolean hasRewound;
 
   JsonScanner(Bytes json) {
     input = json.array();
@@ -64,6 +65,22 @@ final class JsonScanner {
 
   int getPosition() {
     return position;
+  }
+
+  /** Continues after a failure from {@code earlierPosition}. */
+  void rewindTo(int earlierPosition) {
+    position = earlierPosition;
+    hasFailed = false;
+    hasRewound = true;
+  }
+
+  /** A document is rewound at most once, or nested objects could take exponential time. */
+  boolean hasRewound() {
+    return hasRewound;
+  }
+
+  JsonScanner createScannerAt(int start) {
+    return new JsonScanner(new Bytes(input, start, limit - start));
   }
 
   void skipBytes(int byteCount) {
@@ -112,7 +129,18 @@ final class JsonScanner {
       position += count;
       return convertDigits(word, count);
     }
-    return readAnyLong();
+    return count == Long.BYTES && (byte) word != 0 ? readTwoWords(word) : readAnyLong();
+  }
+
+  /** Reads an integer that starts with the eight digits of {@code firstWord}, such as a time. */
+  private long readTwoWords(long firstWord) {
+    long word = getDigitWord(position + Long.BYTES);
+    int count = countDigits(word);
+    if (count % Long.BYTES == 0) {
+      return readAnyLong();
+    }
+    position += Long.BYTES + count;
+    return convertDigits(firstWord, Long.BYTES) * POWERS_OF_TEN[count] + convertDigits(word, count);
   }
 
   int readInt() {
@@ -212,7 +240,14 @@ final class JsonScanner {
   }
 
   void skipValue() {
-    skipValue(0);
+    long word = getDigitWord(position);
+    int count = countDigits(word);
+    int next = getCharacter(word, count);
+    if (isShortInteger(word, count) && (next == ',' || next == '}')) {
+      position += count;
+    } else {
+      skipValue(0);
+    }
   }
 
   /** Returns eight bytes. Those past the array are zero. */

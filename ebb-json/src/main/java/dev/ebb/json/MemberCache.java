@@ -10,41 +10,8 @@ import org.jspecify.annotations.Nullable;
 final class MemberCache {
   private static final int MAX_MEMBER_COUNT = 64;
   private static final int ENTRIES_PER_MEMBER = 4;
-  private static final int PART_BYTES = 2 * Long.BYTES;
 
-  /** Two masked words, and then {@code rest} if {@code length} exceeds them. */
-  private record Entry(
-      long low,
-      long lowMask,
-      long high,
-      long highMask,
-      @Nullable Entry rest,
-      int length,
-      Field field) {
-    static Entry ofRange(JsonScanner scanner, int start, int length, Field field) {
-      return new Entry(
-          scanner.getWord(start),
-          createMask(length),
-          scanner.getWord(start + Long.BYTES),
-          createMask(Math.max(length - Long.BYTES, 0)),
-          length > PART_BYTES
-              ? ofRange(scanner, start + PART_BYTES, length - PART_BYTES, field)
-              : null,
-          length,
-          field);
-    }
-
-    boolean matchesPart(JsonScanner scanner, int start) {
-      return (((scanner.getWord(start) ^ low) & lowMask)
-              | ((scanner.getWord(start + Long.BYTES) ^ high) & highMask))
-          == 0;
-    }
-
-    boolean matches(JsonScanner scanner, int start) {
-      return matchesPart(scanner, start)
-          && (rest == null || rest.matches(scanner, start + PART_BYTES));
-    }
-  }
+  private record Entry(Literal prefix, Field field) {}
 
   private final @Nullable Entry[] entries = new Entry[MAX_MEMBER_COUNT * ENTRIES_PER_MEMBER];
 
@@ -52,17 +19,17 @@ final class MemberCache {
   @Nullable Field tryConsume(JsonScanner scanner, int memberIndex) {
     int firstSlot = getFirstSlot(memberIndex);
     Entry entry = entries[firstSlot];
-    if (entry == null || !entry.matches(scanner, scanner.getPosition())) {
+    if (entry == null || !entry.prefix.isNext(scanner)) {
       return tryConsumeOlder(scanner, firstSlot);
     }
-    scanner.skipBytes(entry.length);
+    scanner.skipBytes(entry.prefix.length());
     return entry.field;
   }
 
   /** Caches the bytes from {@code start} to the scanner's position. */
   void addEntry(JsonScanner scanner, int memberIndex, int start, Field field) {
     insertFirst(
-        Entry.ofRange(scanner, start, scanner.getPosition() - start, field),
+        new Entry(Literal.ofRange(scanner, start, scanner.getPosition()), field),
         getFirstSlot(memberIndex),
         ENTRIES_PER_MEMBER - 1);
   }
@@ -70,9 +37,9 @@ final class MemberCache {
   private @Nullable Field tryConsumeOlder(JsonScanner scanner, int firstSlot) {
     for (int age = 1; age < ENTRIES_PER_MEMBER; age++) {
       Entry entry = entries[firstSlot + age];
-      if (entry != null && entry.matches(scanner, scanner.getPosition())) {
+      if (entry != null && entry.prefix.isNext(scanner)) {
         insertFirst(entry, firstSlot, age);
-        scanner.skipBytes(entry.length);
+        scanner.skipBytes(entry.prefix.length());
         return entry.field;
       }
     }
@@ -86,9 +53,5 @@ final class MemberCache {
 
   private static int getFirstSlot(int memberIndex) {
     return Math.min(memberIndex, MAX_MEMBER_COUNT - 1) * ENTRIES_PER_MEMBER;
-  }
-
-  private static long createMask(int byteCount) {
-    return byteCount >= Long.BYTES ? -1 : ~(-1L << (byteCount * Byte.SIZE));
   }
 }

@@ -51,7 +51,7 @@ class DirectReadersTest {
 
   private final Random random = new Random(7);
   private final Union union = new Union(Event.class, "type", Event.Numbers.class);
-  private final ValueReader reader = DirectReaders.findReader(Event.class, union);
+  private ValueReader reader = DirectReaders.findReader(Event.class, union);
   private final ObjectMapper mapper = Json.requirePrimitives(Json.createMapper(union));
 
   @Test
@@ -76,14 +76,33 @@ class DirectReadersTest {
   }
 
   @Test
+  void agreesWithJacksonInCompiledLayouts() {
+    int acceptedCount = 0;
+    for (int layoutIndex = 0; layoutIndex < INPUT_COUNT / 100; layoutIndex++) {
+      reader = DirectReaders.findReader(Event.class, union);
+      String json = generateObject();
+      var bytes = Bytes.wrap(json.getBytes(StandardCharsets.ISO_8859_1));
+      for (int count = 0; count < AdaptiveReader.SAMPLE_PERIOD; count++) {
+        DirectReaders.tryRead(reader, bytes);
+      }
+      acceptedCount += countAcceptedInputs(() -> selectText(json, mutateInput(json)), 100);
+    }
+    assertThat(acceptedCount).isGreaterThan(INPUT_COUNT / 8);
+  }
+
+  @Test
   void leavesOtherTypesToJackson() {
     assertThat(List.of(Aliased.class, Timed.class, Tree.class))
         .allMatch(type -> DirectReaders.findReader(type, null) == null);
   }
 
   private int countAcceptedInputs(Supplier<String> inputs) {
+    return countAcceptedInputs(inputs, INPUT_COUNT);
+  }
+
+  private int countAcceptedInputs(Supplier<String> inputs, int inputCount) {
     int acceptedCount = 0;
-    for (int iteration = 0; iteration < INPUT_COUNT; iteration++) {
+    for (int iteration = 0; iteration < inputCount; iteration++) {
       String text = inputs.get();
       // The reader must not take the bytes after its slice for input.
       byte[] array =
