@@ -88,10 +88,6 @@ public final class Cluster {
         "--jar=" + ebbHome.resolve("fault-tests/target/hash-chain-pipeline.jar"));
   }
 
-  public boolean hasFailingRecords() {
-    return hasFailingRecords;
-  }
-
   public ClusterSize getSize() {
     return size;
   }

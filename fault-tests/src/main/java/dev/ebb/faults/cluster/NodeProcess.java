@@ -1,25 +1,34 @@
 package dev.ebb.faults.cluster;
 
+import dev.ebb.faults.pipeline.RecordFailures;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One node, across the restarts of its process. It has a file system of its own. */
 public final class NodeProcess {
   private static final long DISK_BYTES = 16L << 30;
 
+  /** A halt, and the SIGKILL after an {@link OutOfMemoryError}. */
+  private static final Set<Integer> FATAL_CALL_EXIT_CODES = Set.of(1, 137);
+
   private final int id;
   private final Path mountPoint;
   private final Path dataDirectory;
   private final Path backupDirectory;
   private final ProcessBuilder builder;
+  private final File logFile;
   private @Nullable Process process;
+  private long processOutputOffset;
 
   NodeProcess(int id, Path directory, List<String> command) throws IOException {
     this.id = id;
@@ -33,12 +42,11 @@ public final class NodeProcess {
     arguments.addAll(
         List.of(
             "--id=" + id, "--bind=" + VirtualNetwork.getAddress(id), "--data=" + dataDirectory));
+    logFile = directory.resolve("node-" + id + ".log").toFile();
     builder =
         new ProcessBuilder(arguments)
             .redirectErrorStream(true)
-            .redirectOutput(
-                ProcessBuilder.Redirect.appendTo(
-                    directory.resolve("node-" + id + ".log").toFile()));
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile));
   }
 
   public int getId() {
@@ -53,6 +61,7 @@ public final class NodeProcess {
   public synchronized void startProcess() {
     if (process == null || !process.isAlive()) {
       try {
+        processOutputOffset = logFile.length();
         process = builder.start();
       } catch (IOException failure) {
         throw new UncheckedIOException(failure);
@@ -60,11 +69,23 @@ public final class NodeProcess {
     }
   }
 
-  /** Restarts a process that has ended with an error, as a supervisor would. */
-  public synchronized void restartIfFailed() {
-    if (findExitCode().orElse(0) == 1) {
+  /** Restarts a process that a failing record has ended, as a supervisor would. */
+  public synchronized void restartAfterFatalCall() {
+    if (FATAL_CALL_EXIT_CODES.contains(findExitCode().orElse(0))
+        && readProcessOutput().contains(RecordFailures.FATAL_CALL_MARKER)) {
       startProcess();
     }
+  }
+
+  /** Restarts a process that has exited, and returns its code unless a failing record caused it. */
+  public synchronized OptionalInt restartIfExited() {
+    if (findExitCode().isEmpty()) {
+      return OptionalInt.empty();
+    }
+    restartAfterFatalCall();
+    OptionalInt exitCode = findExitCode();
+    startProcess();
+    return exitCode;
   }
 
   public synchronized void killProcess() {
@@ -142,6 +163,15 @@ public final class NodeProcess {
 
   public void restoreDiskSize() {
     resizeDisk(DISK_BYTES);
+  }
+
+  private String readProcessOutput() {
+    try (InputStream log = Files.newInputStream(logFile.toPath())) {
+      log.skipNBytes(processOutputOffset);
+      return new String(log.readAllBytes(), StandardCharsets.UTF_8);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   private long measureUsedBytes() {

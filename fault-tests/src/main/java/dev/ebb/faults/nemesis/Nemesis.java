@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeoutException;
@@ -197,13 +196,8 @@ public final class Nemesis {
 
   private void restartCrashedNodes() {
     for (NodeProcess node : cluster.getNodes()) {
-      OptionalInt exitCode = node.findExitCode();
-      if (exitCode.isPresent()) {
-        if (!cluster.hasFailingRecords()) {
-          history.appendError(node + " exited by itself, with code " + exitCode.getAsInt());
-        }
-        node.startProcess();
-      }
+      node.restartIfExited()
+          .ifPresent(code -> history.appendError(node + " exited by itself, with code " + code));
     }
   }
 

@@ -89,7 +89,7 @@ public final class Operator {
   }
 
   private void skipRecords(NodeProcess node) {
-    cluster.getNodes().forEach(NodeProcess::restartIfFailed);
+    cluster.getNodes().forEach(NodeProcess::restartAfterFatalCall);
     cluster.getAdmin().fetchStatus().stream()
         .flatMap(status -> status.waits().stream())
         .filter(wait -> wait.contains("'ebb skip'"))

@@ -11,13 +11,20 @@ public final class RecordFailures {
   public static final String PARAMETER = "failing-records";
   public static final Duration RECORD_TIMEOUT = Duration.ofSeconds(10);
 
+  /** Printed before a call that ends its process, so that only such exits are accepted. */
+  public static final String FATAL_CALL_MARKER = "A fatal call starts for event ";
+
   private RecordFailures() {}
 
   static void disturbCall(Trace trace, Context<Trace> context) {
     if (!trace.event().causesException()) {
       return;
     }
-    switch (new SplittableRandom(trace.event().hashCode()).nextInt(200)) {
+    int failureKind = new SplittableRandom(trace.event().hashCode()).nextInt(200);
+    if (failureKind >= 1 && failureKind <= 3) {
+      System.err.println(FATAL_CALL_MARKER + trace.event());
+    }
+    switch (failureKind) {
       case 0 -> blockThread(RECORD_TIMEOUT.dividedBy(2));
       case 1 -> blockThread(Duration.ofDays(1));
       case 2 -> {
