@@ -42,6 +42,11 @@ public final class CacheEntry {
     return NativeMemory.getInt(entry + VALUE_LENGTH_OFFSET);
   }
 
+  /** Returns whether the last access was the first since the entry was loaded, or went unused. */
+  public static boolean hasOneAccess(long entry) {
+    return getAccessCount(entry) == 1;
+  }
+
   /** Appends the value, if any, to {@code target}. */
   public static void appendValue(long entry, Encoder target) {
     append(getValueAddress(entry), Math.max(getValueLength(entry), 0), target);
@@ -117,9 +122,13 @@ public final class CacheEntry {
 
   /** Hashes the key, with {@code scratch} as a temporary buffer. */
   static long computeHash(long entry, long seed, Encoder scratch) {
-    scratch.clear();
-    append(entry + KEY_OFFSET, getKeyLength(entry), scratch);
+    copyKey(entry, scratch);
     return KeyHash.compute(scratch.getArray(), 0, scratch.getSize(), seed);
+  }
+
+  static void copyKey(long entry, Encoder target) {
+    target.clear();
+    append(entry + KEY_OFFSET, getKeyLength(entry), target);
   }
 
   /** Appends the entry in the form that {@link EntryCursor} reads. */
@@ -134,6 +143,10 @@ public final class CacheEntry {
     int count = Math.min(getAccessCount(entry) + 1, MAX_ACCESS_COUNT);
     NativeMemory.setInt(
         entry + USAGE_OFFSET, (time << TIME_SHIFT) | (count << COUNT_SHIFT) | getKeyLength(entry));
+  }
+
+  static void clearAccessCount(long entry) {
+    NativeMemory.setInt(entry + USAGE_OFFSET, getUsage(entry) & ~(MAX_ACCESS_COUNT << COUNT_SHIFT));
   }
 
   static void decrementAccessCount(long entry) {

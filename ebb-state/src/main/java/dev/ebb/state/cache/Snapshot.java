@@ -3,7 +3,7 @@ package dev.ebb.state.cache;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.state.format.EntryCursor;
 import dev.ebb.state.format.EntrySource;
-import dev.ebb.state.format.KeyHash;
+import dev.ebb.state.format.KeyOrder;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 
 /** An off-heap copy of dirty entries. It is created and freed on the loop, and read elsewhere. */
@@ -81,7 +81,8 @@ public final class Snapshot {
       entries = new long[entryCount];
       long entry = address;
       for (int position = 0; position < entryCount; position++) {
-        hashes[position] = CacheEntry.computeHash(entry, KeyHash.RUN_SEED, scratch);
+        CacheEntry.copyKey(entry, scratch);
+        hashes[position] = KeyOrder.computeHash(scratch);
         entries[position] = entry;
         entry += CacheEntry.getSize(entry);
       }

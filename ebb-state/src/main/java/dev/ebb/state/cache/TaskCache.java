@@ -43,6 +43,19 @@ public final class TaskCache {
     return entry;
   }
 
+  /** Returns whether {@code key} is cached, without counting an access. */
+  public boolean contains(Encoder key) {
+    return index.find(key) != CacheEntry.NONE;
+  }
+
+  /** Lets the next sweep evict {@code key}, unless it is dirty or is accessed again. */
+  public void markUnused(Encoder key) {
+    long entry = index.find(key);
+    if (entry != CacheEntry.NONE) {
+      CacheEntry.clearAccessCount(entry);
+    }
+  }
+
   public EntryHandles createHandles() {
     return new EntryHandles(this, index, prefetcher);
   }
@@ -68,6 +81,21 @@ public final class TaskCache {
       export.addLoadedEntry(key, CacheEntry.getSize(entry));
     }
     return entry;
+  }
+
+  /**
+   * Caches the current entry of the runs that {@code stored} is at, unless its key is cached. An
+   * export skips it until it is read.
+   */
+  public void insertUnused(EntryCursor stored, Encoder scratch) {
+    scratch.clear();
+    scratch.writeRaw(stored.getArray(), stored.getKeyOffset(), stored.getKeyLength());
+    if (!contains(scratch)) {
+      int length = stored.getValueLength();
+      long entry = createEntry(scratch, length, shared.getTime() - CacheExport.HOT_TIME_UNITS);
+      CacheEntry.setValue(entry, stored.getArray(), stored.getValueOffset(), length);
+      index.insert(scratch, entry);
+    }
   }
 
   /** Sets the value of {@code key} within the transaction. A length of -1 removes it. */

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches the blocks of one task that cannot be read at once, from the disk or remotely. */
@@ -23,11 +24,14 @@ final class BlockFetcher {
 
   private record FetchedBlock(Bytes content, long lastUseTick) {}
 
+  /** A read in progress. {@code preloads} run while its blocks are available. */
+  private record Fetch(Extent extent, Consumer<Bytes> onContent, List<Runnable> preloads) {}
+
   private final StateServices services;
   private final RunSet runSet;
   private final Consumer<Run> onRemoteRead;
   private final Set<BlockId> awaitedBlocks = new HashSet<>();
-  private final Map<BlockId, List<Runnable>> preloads = new HashMap<>();
+  private final Map<BlockId, Fetch> fetchesByBlock = new HashMap<>();
   private final List<Runnable> waiters = new ArrayList<>();
 
   /**
@@ -36,6 +40,7 @@ final class BlockFetcher {
    */
   private final LinkedHashMap<BlockId, FetchedBlock> fetchedBlocks = new LinkedHashMap<>();
 
+  private int fetchCount;
   private long fetchedBytes;
   private long requestedBytesSinceCommit;
   private long maxFetchedBytes;
@@ -58,41 +63,46 @@ final class BlockFetcher {
   }
 
   boolean isFetching(Run run, int block) {
-    var id = new BlockId(run, block);
-    return awaitedBlocks.contains(id) || preloads.containsKey(id);
+    return fetchesByBlock.containsKey(new BlockId(run, block));
   }
 
-  /** Fetches a block that {@link #whenIdle} then waits for. */
-  void fetchBlock(Run run, int block) {
-    var id = new BlockId(run, block);
+  /**
+   * Fetches {@code extent}, whose first block {@link #whenIdle} then waits for. {@code onContent}
+   * does not run if that block is being fetched already.
+   */
+  void fetchExtent(Extent extent, Consumer<Bytes> onContent) {
+    var id = new BlockId(extent.run(), extent.firstBlock());
     // The first fetch is the one that blocks the task. Further ones are speculative.
     boolean isAdmitted = awaitedBlocks.isEmpty() || requestedBytesSinceCommit < maxFetchedBytes;
     if (!isAdmitted || !awaitedBlocks.add(id)) {
       return;
     }
-    requestedBytesSinceCommit += run.index.getBlockBytes(block);
-    if (!preloads.containsKey(id)) {
-      services.parallelAccess().runOnLoop(() -> readBlock(id));
+    requestedBytesSinceCommit += id.run.index.getBlockBytes(id.block);
+    if (!fetchesByBlock.containsKey(id)) {
+      Fetch fetch = addFetch(extent, onContent);
+      services.parallelAccess().runOnLoop(() -> startFetch(fetch));
     }
     services.parallelAccess().runOnLoop(services.readBatcher()::startPreloads);
   }
 
-  /** Fetches a block and keeps it while {@code onFetched} runs. It may do nothing instead. */
-  void preloadBlock(Run run, int block, Runnable onFetched) {
-    var id = new BlockId(run, block);
-    if (preloads.size() < MAX_PRELOAD_COUNT && !isFetching(run, block)) {
-      preloads.put(id, new ArrayList<>());
+  /**
+   * Like {@link #fetchExtent}, but nothing waits, and the first block is kept only while {@code
+   * preload} runs. It may do nothing instead.
+   */
+  void preloadExtent(Extent extent, Consumer<Bytes> onContent, Runnable preload) {
+    Fetch existing = fetchesByBlock.get(new BlockId(extent.run(), extent.firstBlock()));
+    if (existing == null && fetchCount < MAX_PRELOAD_COUNT) {
+      Fetch fetch = addFetch(extent, onContent);
+      fetch.preloads.add(preload);
       services
           .parallelAccess()
-          .runOnLoop(() -> services.readBatcher().delayPreload(() -> readBlock(id)));
-    }
-    List<Runnable> actions = preloads.get(id);
-    if (actions != null && actions.size() < MAX_ACTIONS_PER_PRELOAD) {
-      actions.add(onFetched);
+          .runOnLoop(() -> services.readBatcher().delayPreload(() -> startFetch(fetch)));
+    } else if (existing != null && existing.preloads.size() < MAX_ACTIONS_PER_PRELOAD) {
+      existing.preloads.add(preload);
     }
   }
 
-  /** Runs {@code action} once all blocks of {@link #fetchBlock} are here, which may be at once. */
+  /** Runs {@code action} once all blocks of {@link #fetchExtent} are here, which may be at once. */
   void whenIdle(Runnable action) {
     if (awaitedBlocks.isEmpty()) {
       action.run();
@@ -121,51 +131,77 @@ final class BlockFetcher {
     }
   }
 
-  private void readBlock(BlockId id) {
-    // A released run's file may be deleted, and its remote read ends without a request.
-    if (id.block >= id.run.localBlockCount || id.run.isReleased) {
-      fetchRemotely(id);
-    } else {
+  private Fetch addFetch(Extent extent, Consumer<Bytes> onContent) {
+    var fetch = new Fetch(extent, onContent, new ArrayList<>());
+    listBlocks(extent).forEach(id -> fetchesByBlock.putIfAbsent(id, fetch));
+    fetchCount++;
+    return fetch;
+  }
+
+  private void startFetch(Fetch fetch) {
+    if (fetch.extent.isLocal()) {
       services
           .readBatcher()
           .readDisk(
-              id.run,
-              id.block,
-              content -> onFetched(id, Optional.of(content)),
-              () -> fetchRemotely(id));
+              fetch.extent,
+              content -> finishFetch(fetch, Optional.of(content)),
+              () -> fetchRemotely(fetch));
+    } else {
+      fetchRemotely(fetch);
     }
   }
 
-  private void fetchRemotely(BlockId id) {
-    id.run.demand.recordRemoteRead(id.run.index.getBlockBytes(id.block));
-    onRemoteRead.accept(id.run);
+  /** For a released run, this ends without a request. */
+  private void fetchRemotely(Fetch fetch) {
+    Extent extent = fetch.extent;
+    Run run = extent.run();
+    run.demand.recordRemoteRead(extent.getByteCount());
+    onRemoteRead.accept(run);
     services
         .remoteReader()
         .read(
-            id.run.createRequest(id.block, id.block + 1, /* isUrgent= */ true, runSet.peer),
-            result -> onFetched(id, result));
+            run.createRequest(
+                extent.firstBlock(), extent.endBlock(), /* isUrgent= */ true, runSet.peer),
+            result -> finishFetch(fetch, result));
   }
 
-  private void onFetched(BlockId id, Optional<Bytes> result) {
-    List<Runnable> preloadActions = preloads.remove(id);
-    int preloadCount = preloads.size();
-    boolean isAwaited = awaitedBlocks.remove(id);
-    if (result.isPresent() && !id.run.isReleased) {
-      fetchedBlocks.put(id, new FetchedBlock(result.get(), tickCount));
-      fetchedBytes += result.get().length();
-      if (preloadActions != null) {
-        preloadActions.forEach(Runnable::run);
-      }
-      // A preload that continues in an older run will read this block again.
-      if (!isAwaited && preloads.size() == preloadCount) {
-        dropBlock(id);
-      }
+  private void finishFetch(Fetch fetch, Optional<Bytes> result) {
+    List<BlockId> blocks = listBlocks(fetch.extent);
+    blocks.forEach(fetchesByBlock::remove);
+    fetchCount--;
+    if (result.isPresent() && !fetch.extent.run().isReleased) {
+      fetch.onContent.accept(result.get());
+      keepBlocks(fetch, blocks, result.get());
     }
+    blocks.forEach(awaitedBlocks::remove);
     if (awaitedBlocks.isEmpty()) {
       List<Runnable> ready = List.copyOf(waiters);
       waiters.clear();
       ready.forEach(Runnable::run);
     }
+  }
+
+  /** Shows the blocks to the preloads, and keeps those that will be read again. */
+  private void keepBlocks(Fetch fetch, List<BlockId> blocks, Bytes content) {
+    List<BlockId> newBlocks = blocks.stream().filter(id -> !fetchedBlocks.containsKey(id)).toList();
+    for (BlockId id : newBlocks) {
+      // A slice would retain the whole extent.
+      Bytes copy = Bytes.wrap(fetch.extent.sliceBlock(content, id.block).toByteArray());
+      fetchedBlocks.put(id, new FetchedBlock(copy, tickCount));
+      fetchedBytes += copy.length();
+    }
+    int previousFetchCount = fetchCount;
+    fetch.preloads.forEach(Runnable::run);
+    // A preload that continues in an older run will read its block again.
+    if (fetchCount == previousFetchCount) {
+      newBlocks.stream().filter(id -> !awaitedBlocks.contains(id)).forEach(this::dropBlock);
+    }
+  }
+
+  private static List<BlockId> listBlocks(Extent extent) {
+    return IntStream.range(extent.firstBlock(), extent.endBlock())
+        .mapToObj(block -> new BlockId(extent.run(), block))
+        .toList();
   }
 
   private void dropBlock(BlockId id) {

@@ -7,7 +7,6 @@ import dev.ebb.state.AccessHistory;
 import dev.ebb.state.KeyBatch;
 import dev.ebb.state.RunFile;
 import dev.ebb.state.StateExport;
-import dev.ebb.state.StateUnavailableException;
 import dev.ebb.state.StoredState;
 import dev.ebb.state.TaskStore;
 import dev.ebb.state.UploadBacklog;
@@ -46,7 +45,7 @@ final class CachedTaskStore implements TaskStore {
   private final TaskCache cache;
   private final RunSet runSet;
   private final BlockFetcher fetcher;
-  private final RunReader reader;
+  private final CacheLoader loader;
   private final Flusher flusher;
   private final Merger merger;
   private final Uploader uploader;
@@ -71,7 +70,7 @@ final class CachedTaskStore implements TaskStore {
     this.runSet = runSet;
     this.services = services;
     fetcher = new BlockFetcher(services, runSet, this::onRemoteRead);
-    reader = new RunReader(services, runSet, fetcher);
+    loader = new CacheLoader(services, memory, cache, runSet, fetcher);
     merger = new Merger(services, runSet, memory::getMergeBacklog);
     flusher = new Flusher(services, cache, runSet, memory::isOverLimit, this::onFlushed);
     uploader = new Uploader(services, this::getUploadBacklog);
@@ -133,14 +132,7 @@ final class CachedTaskStore implements TaskStore {
 
   @Override
   public void preload(Encoder key) {
-    if (cache.find(key) == CacheEntry.NONE) {
-      memory.enforceBudgetIfGrown();
-      try {
-        insertEntry(key, reader.findOrPreload(key, this::preload));
-      } catch (StateUnavailableException _) {
-        // The reader calls this method again once it has the block.
-      }
-    }
+    loader.preloadEntry(key);
   }
 
   @Override
@@ -357,20 +349,18 @@ final class CachedTaskStore implements TaskStore {
 
   private long findEntry(Encoder key) {
     long entry = cache.find(key);
-    return entry != CacheEntry.NONE ? entry : loadEntry(key);
+    return entry == CacheEntry.NONE || CacheEntry.hasOneAccess(entry)
+        ? loadEntry(key, entry)
+        : entry;
   }
 
-  private long loadEntry(Encoder key) {
-    services.parallelAccess().checkCacheCapacity();
-    memory.enforceBudgetIfGrown();
-    return insertEntry(key, reader.find(key));
-  }
-
-  private long insertEntry(Encoder key, @Nullable EntryCursor stored) {
-    return stored == null
-        ? cache.insertClean(key, Bytes.EMPTY.array(), 0, EntryCursor.TOMBSTONE)
-        : cache.insertClean(
-            key, stored.getArray(), stored.getValueOffset(), stored.getValueLength());
+  /** Handles a miss, or the first read of {@code entry}. */
+  private long loadEntry(Encoder key, long entry) {
+    if (entry == CacheEntry.NONE) {
+      return loader.loadEntry(key);
+    }
+    loader.preloadSuccessor(key);
+    return entry;
   }
 
   private void finishCheckpoint(StoredState state, long flushedBytes) {
@@ -396,7 +386,8 @@ final class CachedTaskStore implements TaskStore {
           key.clear();
           key.writeRaw(entry.getArray(), entry.getKeyOffset(), entry.getKeyLength());
           if (phase != Phase.CLOSED && cache.find(key) == CacheEntry.NONE) {
-            insertEntry(key, entry);
+            cache.insertClean(
+                key, entry.getArray(), entry.getValueOffset(), entry.getValueLength());
             memory.enforceBudgetIfGrown();
           }
         };

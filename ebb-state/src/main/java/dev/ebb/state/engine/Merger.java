@@ -1,6 +1,8 @@
 package dev.ebb.state.engine;
 
+import dev.ebb.state.format.EntrySource;
 import dev.ebb.state.format.MergedSource;
+import dev.ebb.state.format.ResortedSource;
 import dev.ebb.state.format.RunIndex;
 import java.io.IOException;
 import java.time.Duration;
@@ -71,16 +73,26 @@ final class Merger {
 
   private void startMerge() {
     List<Run> runs = runSet.getRuns();
+    int legacyCount = (int) runs.stream().takeWhile(run -> run.index.isLegacy()).count();
+    if (isEnabled && legacyCount > 0) {
+      // Converting the newest first keeps the legacy runs a prefix.
+      Run legacyRun = runs.get(legacyCount - 1);
+      legacyRun.demand.requireDownload();
+      if (isMergeable(legacyRun)) {
+        new Merge(runs, new MergePolicy.Range(legacyCount - 1, legacyCount)).start();
+        return;
+      }
+    }
     int firstLocal = runs.size();
-    while (isEnabled && firstLocal > 0 && isMergeable(runs.get(firstLocal - 1))) {
+    while (isEnabled && firstLocal > legacyCount && isMergeable(runs.get(firstLocal - 1))) {
       firstLocal--;
     }
     List<RunIndex> indexes = runs.stream().map(run -> run.index).toList();
-    if (isEnabled && firstLocal > 0) {
+    if (isEnabled && firstLocal > legacyCount) {
       // Without this, each move would leave small runs and garbage behind for good.
       // Merely to have fewer large runs would not repay their download.
       policy
-          .chooseRuns(indexes, 0, services.getLargeRunBytes())
+          .chooseRuns(indexes, legacyCount, services.getLargeRunBytes())
           .ifPresent(
               range ->
                   runs.subList(range.start(), range.end())
@@ -120,7 +132,10 @@ final class Merger {
 
     void start() {
       inputs.forEach(run -> run.localFile.retain());
-      var source = new MergedSource(inputs.stream().map(RunScanner::new).toList());
+      EntrySource source =
+          inputs.getFirst().index.isLegacy()
+              ? new ResortedSource(new RunScanner(inputs.getFirst()), services.getLargeRunBytes())
+              : new MergedSource(inputs.stream().map(RunScanner::new).toList());
       new RunBuilder(
               services,
               source,

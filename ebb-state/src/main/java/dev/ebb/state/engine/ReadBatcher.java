@@ -8,22 +8,26 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
  * Groups the block reads of all stores, because a wake-up costs a small VM more than a read. Reads
- * that no task waits for are delayed until others join them, and disk reads share a thread.
+ * that no task waits for are delayed until others join them. Disk reads are collected from the page
+ * cache, and only slow ones share a thread.
  */
 final class ReadBatcher {
   private static final Duration MAX_PRELOAD_DELAY = Duration.ofMillis(100);
+  private static final Duration DISK_POLL_DELAY = Duration.ofMillis(1);
   private static final int MAX_THREAD_COUNT = 8;
   private static final int MAX_READS_PER_THREAD = 32;
 
-  private record DiskRead(Run run, int block, Consumer<Bytes> onRead, Runnable onDamaged) {}
+  private record DiskRead(Extent extent, Consumer<Bytes> onRead, Runnable onDamaged) {}
 
   private final EventLoop loop;
   private final Background background;
   private final ArrayDeque<Runnable> preloads = new ArrayDeque<>();
+  private final List<DiskRead> polledReads = new ArrayList<>();
   private final ArrayDeque<DiskRead> diskReads = new ArrayDeque<>();
   private Cancellable preloadTimer = () -> {};
   private int threadCount;
@@ -47,16 +51,28 @@ final class ReadBatcher {
     }
   }
 
-  /**
-   * Reads a local block. The attempt that missed the page cache has started the device's read, so
-   * the reads of one thread overlap.
-   */
-  void readDisk(Run run, int block, Consumer<Bytes> onRead, Runnable onDamaged) {
-    run.localFile.retain();
-    diskReads.add(new DiskRead(run, block, onRead, onDamaged));
-    if (diskReads.size() == 1) {
-      background.schedule(Duration.ZERO, this::startDiskReads);
+  /** Reads a local extent. The attempt that missed the page cache has started the device's read. */
+  void readDisk(Extent extent, Consumer<Bytes> onRead, Runnable onDamaged) {
+    extent.run().localFile.retain();
+    polledReads.add(new DiskRead(extent, onRead, onDamaged));
+    if (polledReads.size() == 1) {
+      background.schedule(DISK_POLL_DELAY, this::pollPageCache);
     }
+  }
+
+  private void pollPageCache() {
+    List<DiskRead> reads = List.copyOf(polledReads);
+    polledReads.clear();
+    for (DiskRead read : reads) {
+      Bytes content = read.extent.tryRead(loop);
+      if (content == null) {
+        diskReads.add(read);
+      } else {
+        read.extent.run().localFile.release();
+        read.onRead.accept(content);
+      }
+    }
+    startDiskReads();
   }
 
   private void startDiskReads() {
@@ -66,7 +82,7 @@ final class ReadBatcher {
         reads.add(diskReads.remove());
       }
       background.run(
-          () -> reads.stream().map(this::readBlock).toList(),
+          () -> reads.stream().map(this::readExtent).toList(),
           completions -> {
             threadCount--;
             completions.forEach(Runnable::run);
@@ -79,9 +95,11 @@ final class ReadBatcher {
   }
 
   /** Blocks, and returns what the loop must then do. */
-  private Runnable readBlock(DiskRead read) {
+  private Runnable readExtent(DiskRead read) {
+    Extent extent = read.extent;
     try {
-      Bytes content = read.run.readBlocks(read.block, read.block + 1, Bytes.EMPTY.array());
+      Bytes content =
+          extent.run().readBlocks(extent.firstBlock(), extent.endBlock(), Bytes.EMPTY.array());
       return () -> read.onRead.accept(content);
     } catch (Run.DamagedRunException damage) {
       return () -> {
@@ -89,7 +107,7 @@ final class ReadBatcher {
         read.onDamaged.run();
       };
     } finally {
-      read.run.localFile.release();
+      extent.run().localFile.release();
     }
   }
 }

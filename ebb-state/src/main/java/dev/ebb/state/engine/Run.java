@@ -100,15 +100,15 @@ final class Run {
     }
   }
 
-  /** Like {@link #readBlocks} for one block, but returns null unless it is in the page cache. */
-  @Nullable Bytes tryReadBlock(int block, byte[] buffer) throws DamagedRunException {
-    int length = index.getBlockBytes(block);
+  /** Like {@link #readBlocks}, but returns null unless they are in the page cache. */
+  @Nullable Bytes tryReadBlocks(int firstBlock, int endBlock) throws DamagedRunException {
+    int position = index.getPosition(firstBlock);
+    int length = index.getPosition(endBlock) - position;
     try {
-      Bytes content =
-          localFile.tryRead(index.getPosition(block), fitBuffer(buffer, length), length);
-      return content == null ? null : verifyBlocks(block, block + 1, content);
+      Bytes content = localFile.tryRead(position, new byte[length], length);
+      return content == null ? null : verifyBlocks(firstBlock, endBlock, content);
     } catch (IOException e) {
-      throw new DamagedRunException(this, block, e);
+      throw new DamagedRunException(this, firstBlock, e);
     }
   }
 

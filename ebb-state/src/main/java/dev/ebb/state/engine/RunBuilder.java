@@ -154,6 +154,9 @@ final class RunBuilder {
   }
 
   private void addEntry(long hash, EntryCursor entry) throws IOException {
+    if (hash < lastHash) {
+      finishRun(); // A ResortedSource has begun its next slice.
+    }
     if (!registerKey(hash, entry)
         || (entry.getValueLength() == EntryCursor.TOMBSTONE && !needsTombstone.test(hash))) {
       return;

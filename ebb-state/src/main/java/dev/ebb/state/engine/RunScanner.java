@@ -64,7 +64,7 @@ final class RunScanner implements EntrySource {
       }
       advanceBlock();
     }
-    hash = cursor.computeHash();
+    hash = index.isLegacy() ? RunIndex.computeLegacyHash(cursor.getKey()) : cursor.computeHash();
     return true;
   }
 

@@ -38,6 +38,11 @@ final class RunSet {
     return runs;
   }
 
+  /** Returns the runs that are newer than {@code run}, which must not be released. */
+  List<Run> listRunsAfter(Run run) {
+    return runs.subList(runs.indexOf(run) + 1, runs.size());
+  }
+
   long getSizeBytes() {
     return sizeBytes;
   }

@@ -45,19 +45,24 @@ public final class StoredRun {
     target.write(index.encode().toByteBuffer(), index.getDataBytes());
   }
 
+  /** See {@link RunIndex#isLegacy}. */
+  public boolean isLegacy() {
+    return index.isLegacy();
+  }
+
   public EntrySource scanEntries() {
     return new RunScanner(index, this::readBlocks);
   }
 
   /** Returns a cursor at the entry of {@code key}, or null if the run has none. */
   public @Nullable EntryCursor findEntry(Bytes key, long hash) throws IOException {
-    if (!index.mayContain(hash)) {
+    int block = index.findBlock(key, hash);
+    if (block == RunIndex.NO_BLOCK) {
       return null;
     }
-    int block = index.findBlock(hash);
     Bytes content = readBlocks(block, block + 1, Bytes.EMPTY.array());
     var cursor = new EntryCursor();
-    cursor.reset(content.array(), 0, content.length() - RunIndex.CHECKSUM_BYTES);
+    cursor.resetToBlock(content);
     return cursor.seekKey(key.array(), key.offset(), key.length()) ? cursor : null;
   }
 

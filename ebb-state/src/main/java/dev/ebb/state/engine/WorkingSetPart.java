@@ -18,7 +18,7 @@ import java.util.function.Consumer;
  */
 final class WorkingSetPart {
 
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final int HEADER_BYTES = 3 * Integer.BYTES;
 
   // A part is restored in one step on the loop.
@@ -30,8 +30,7 @@ final class WorkingSetPart {
 
   /** Returns a hash of the key of {@code entry}, and of the runs that may contain it. */
   static long computeSignature(EntryCursor entry, List<Run> runs) {
-    long keyHash =
-        KeyHash.computeForRun(entry.getArray(), entry.getKeyOffset(), entry.getKeyLength());
+    long keyHash = entry.computeHash();
     long signature = keyHash;
     for (Run run : runs) {
       if (run.index.mayContain(keyHash)) {

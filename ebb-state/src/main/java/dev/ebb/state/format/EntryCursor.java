@@ -36,6 +36,11 @@ public final class EntryCursor {
     limit = offset + length;
   }
 
+  /** Positions this cursor before the first entry of a run's block. */
+  public void resetToBlock(Bytes block) {
+    reset(block.array(), block.offset(), block.length() - RunIndex.CHECKSUM_BYTES);
+  }
+
   /** Moves to the next entry, and returns whether there is one. */
   public boolean advance() {
     if (end == limit) {
@@ -71,7 +76,12 @@ public final class EntryCursor {
   }
 
   public long computeHash() {
-    return KeyHash.computeForRun(array, keyOffset, keyLength);
+    return KeyOrder.computeHash(array, keyOffset, keyLength);
+  }
+
+  /** Returns a view of the current key. */
+  public Bytes getKey() {
+    return new Bytes(array, keyOffset, keyLength);
   }
 
   public byte[] getArray() {

@@ -2,7 +2,7 @@ package dev.ebb.state.format;
 
 import java.io.IOException;
 
-/** Entries in ascending order of {@link KeyHash}. Of two with the same key, the newer is first. */
+/** Entries in ascending order of {@link KeyOrder}. Of two with the same key, the newer is first. */
 public interface EntrySource {
   /** Returns the number of entries, including repeated keys. */
   long getEntryCount();

@@ -9,17 +9,12 @@ public final class KeyHash {
   private static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-  /** The seed of the hash by which runs are sorted. */
+  /** The seed of the hashes in runs. */
   public static final long RUN_SEED = 0x243F6A8885A308D3L;
 
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   private KeyHash() {}
-
-  /** Returns the hash by which runs are sorted, as signed numbers. */
-  public static long computeForRun(byte[] array, int offset, int length) {
-    return compute(array, offset, length, RUN_SEED);
-  }
 
   public static long compute(byte[] array, int offset, int length, long seed) {
     long hash = seed;

@@ -11,9 +11,16 @@ import java.util.zip.CRC32C;
 public final class RunIndex {
   public static final int CHECKSUM_BYTES = Integer.BYTES;
 
-  private static final int VERSION = 1;
+  public static final int NO_BLOCK = -1;
+
+  static final int VERSION = 2;
+
+  /** Sorted and filtered by a plain hash of the whole key. */
+  private static final int LEGACY_VERSION = 1;
+
   private static final int HEADER_BYTES = 5 * Integer.BYTES;
 
+  private final int version;
   private final int entryCount;
   private final int contentChecksum;
   private final long[] lastHashes;
@@ -21,7 +28,13 @@ public final class RunIndex {
   private final BloomFilter filter;
 
   RunIndex(
-      int entryCount, int contentChecksum, long[] lastHashes, int[] blockEnds, BloomFilter filter) {
+      int version,
+      int entryCount,
+      int contentChecksum,
+      long[] lastHashes,
+      int[] blockEnds,
+      BloomFilter filter) {
+    this.version = version;
     this.entryCount = entryCount;
     this.contentChecksum = contentChecksum;
     this.lastHashes = lastHashes;
@@ -36,8 +49,9 @@ public final class RunIndex {
     }
     ByteBuffer buffer = bytes.toByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
     int version = buffer.getInt();
-    if (version != VERSION) {
-      throw new DecodingException("run format version is " + version + ", expected " + VERSION);
+    if (version < LEGACY_VERSION || version > VERSION) {
+      throw new DecodingException(
+          "run format version is " + version + ", expected at most " + VERSION);
     }
     int entryCount = buffer.getInt();
     int contentChecksum = buffer.getInt();
@@ -64,7 +78,7 @@ public final class RunIndex {
       previousEnd = blockEnd;
     }
     return new RunIndex(
-        entryCount, contentChecksum, lastHashes, blockEnds, new BloomFilter(filterWords));
+        version, entryCount, contentChecksum, lastHashes, blockEnds, new BloomFilter(filterWords));
   }
 
   public Bytes encode() {
@@ -72,7 +86,7 @@ public final class RunIndex {
     var buffer =
         ByteBuffer.allocate(blockEndsOffset + blockEnds.length * Integer.BYTES)
             .order(ByteOrder.LITTLE_ENDIAN);
-    buffer.putInt(VERSION).putInt(entryCount).putInt(contentChecksum);
+    buffer.putInt(version).putInt(entryCount).putInt(contentChecksum);
     buffer.putInt(lastHashes.length).putInt(filter.words().length);
     buffer.asLongBuffer().put(lastHashes).put(filter.words());
     buffer.position(blockEndsOffset).asIntBuffer().put(blockEnds);
@@ -85,14 +99,33 @@ public final class RunIndex {
     return (int) checksum.getValue();
   }
 
-  /** Returns false only if no key of the run has {@code hash}. */
-  public boolean mayContain(long hash) {
-    return filter.mayContain(hash) && hash <= lastHashes[lastHashes.length - 1];
+  /** Returns whether the run is not in {@link KeyOrder}, and so cannot be merged as it is. */
+  public boolean isLegacy() {
+    return version == LEGACY_VERSION;
   }
 
-  /** Returns the only block that can hold {@code hash}, for which {@link #mayContain} is true. */
-  public int findBlock(long hash) {
-    int index = Arrays.binarySearch(lastHashes, hash);
+  /** Returns the hash by which a {@linkplain #isLegacy legacy} run is sorted. */
+  public static long computeLegacyHash(Bytes key) {
+    return KeyHash.compute(key.array(), key.offset(), key.length(), KeyHash.RUN_SEED);
+  }
+
+  /** Returns false only if no key of the run has the {@link KeyOrder} {@code hash}. */
+  public boolean mayContain(long hash) {
+    return isLegacy() || filter.mayContain(KeyHash.mix(hash));
+  }
+
+  /**
+   * Returns the only block that can hold {@code key}, or {@link #NO_BLOCK}.
+   *
+   * @param hash the key's hash in {@link KeyOrder}
+   */
+  public int findBlock(Bytes key, long hash) {
+    long sortHash = isLegacy() ? computeLegacyHash(key) : hash;
+    if (!filter.mayContain(isLegacy() ? sortHash : KeyHash.mix(hash))
+        || sortHash > lastHashes[lastHashes.length - 1]) {
+      return NO_BLOCK;
+    }
+    int index = Arrays.binarySearch(lastHashes, sortHash);
     return index >= 0 ? index : -index - 1;
   }
 

@@ -41,7 +41,7 @@ public final class RunWriter {
       }
     }
     entry.copyEntry(buffer);
-    filter.add(hash);
+    filter.add(KeyHash.mix(hash));
     lastHash = hash;
     entryCount++;
   }
@@ -55,6 +55,7 @@ public final class RunWriter {
     finishBlock();
     writeBuffer();
     return new RunIndex(
+        RunIndex.VERSION,
         entryCount,
         (int) contentChecksum.getValue(),
         lastHashes.toLongArray(),

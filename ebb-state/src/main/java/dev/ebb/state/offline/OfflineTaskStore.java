@@ -7,7 +7,7 @@ import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.state.RunFile;
 import dev.ebb.state.engine.StoredRun;
 import dev.ebb.state.format.EntryCursor;
-import dev.ebb.state.format.KeyHash;
+import dev.ebb.state.format.KeyOrder;
 import dev.ebb.state.format.MergedSource;
 import dev.ebb.state.format.RunIndex;
 import dev.ebb.state.format.RunWriter;
@@ -37,7 +37,7 @@ public final class OfflineTaskStore extends SynchronousTaskStore {
 
   private record HashedKey(long hash, Bytes bytes) {
     HashedKey(Bytes bytes) {
-      this(KeyHash.computeForRun(bytes.array(), bytes.offset(), bytes.length()), bytes);
+      this(KeyOrder.computeHash(bytes.array(), bytes.offset(), bytes.length()), bytes);
     }
   }
 
@@ -70,24 +70,10 @@ public final class OfflineTaskStore extends SynchronousTaskStore {
 
   /** Passes each key and its present value to {@code consumer}, which may read but not write. */
   public void forEachEntry(EntryConsumer consumer) throws IOException {
-    var source = new MergedSource(openRuns().stream().map(StoredRun::scanEntries).toList());
-    var keysWithLastHash = new ArrayList<Bytes>();
-    for (long lastHash = 0; source.advance(); lastHash = source.getHash()) {
-      if (source.getHash() != lastHash) {
-        keysWithLastHash.clear();
-      }
-      EntryCursor entry = source.getEntry();
-      var key =
-          Bytes.wrap(
-              Arrays.copyOfRange(entry.getArray(), entry.getKeyOffset(), entry.getValueOffset()));
-      if (entry.getValueLength() != EntryCursor.TOMBSTONE
-          && !keysWithLastHash.contains(key)
-          && !changes.containsKey(new HashedKey(source.getHash(), key))) {
-        consumer.accept(
-            key, new Bytes(entry.getArray(), entry.getValueOffset(), entry.getValueLength()));
-      }
-      keysWithLastHash.add(key);
-    }
+    int legacyCount = (int) openRuns().stream().takeWhile(StoredRun::isLegacy).count();
+    List<StoredRun> newerRuns = openRuns.subList(legacyCount, openRuns.size());
+    scanRuns(openRuns.subList(0, legacyCount), newerRuns, consumer);
+    scanRuns(newerRuns, List.of(), consumer);
     for (var change : changes.entrySet()) {
       if (change.getValue().isPresent()) {
         consumer.accept(change.getKey().bytes, Bytes.wrap(change.getValue().get()));
@@ -141,16 +127,12 @@ public final class OfflineTaskStore extends SynchronousTaskStore {
       return changed.orElse(null);
     }
     try {
-      for (StoredRun run : openRuns().reversed()) {
-        EntryCursor entry = run.findEntry(key, hashed.hash);
-        if (entry != null) {
-          int offset = entry.getValueOffset();
-          return entry.getValueLength() == EntryCursor.TOMBSTONE
-              ? null
-              : Arrays.copyOfRange(entry.getArray(), offset, offset + entry.getValueLength());
-        }
+      EntryCursor entry = findEntry(openRuns(), hashed);
+      if (entry == null || entry.getValueLength() == EntryCursor.TOMBSTONE) {
+        return null;
       }
-      return null;
+      int offset = entry.getValueOffset();
+      return Arrays.copyOfRange(entry.getArray(), offset, offset + entry.getValueLength());
     } catch (IOException e) {
       throw new IOError(e);
     }
@@ -164,6 +146,39 @@ public final class OfflineTaskStore extends SynchronousTaskStore {
         previous == null
             ? HEAP_BYTES_PER_CHANGE + key.length()
             : -previous.map(old -> old.length).orElse(0);
+  }
+
+  /** Passes on the entries of {@code runs}, which have one order, that nothing supersedes. */
+  private void scanRuns(List<StoredRun> runs, List<StoredRun> newerRuns, EntryConsumer consumer)
+      throws IOException {
+    var source = new MergedSource(runs.stream().map(StoredRun::scanEntries).toList());
+    var keysWithLastHash = new ArrayList<HashedKey>();
+    for (long lastHash = 0; source.advance(); lastHash = source.getHash()) {
+      if (source.getHash() != lastHash) {
+        keysWithLastHash.clear();
+      }
+      EntryCursor entry = source.getEntry();
+      var key = new HashedKey(Bytes.wrap(entry.getKey().toByteArray()));
+      if (entry.getValueLength() != EntryCursor.TOMBSTONE
+          && !keysWithLastHash.contains(key)
+          && !changes.containsKey(key)
+          && findEntry(newerRuns, key) == null) {
+        consumer.accept(
+            key.bytes, new Bytes(entry.getArray(), entry.getValueOffset(), entry.getValueLength()));
+      }
+      keysWithLastHash.add(key);
+    }
+  }
+
+  private static @Nullable EntryCursor findEntry(List<StoredRun> runs, HashedKey key)
+      throws IOException {
+    for (StoredRun run : runs.reversed()) {
+      EntryCursor entry = run.findEntry(key.bytes, key.hash);
+      if (entry != null) {
+        return entry;
+      }
+    }
+    return null;
   }
 
   private List<StoredRun> openRuns() throws IOException {

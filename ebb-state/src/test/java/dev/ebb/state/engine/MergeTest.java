@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.state.RunFile;
 import dev.ebb.state.format.KeyHash;
+import dev.ebb.state.format.KeyOrder;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
@@ -82,7 +83,7 @@ final class MergeTest {
     var hashes = new HashSet<Long>();
     for (int id = 0; id < 200; id++) {
       Encoder key = createCollidingKey(id);
-      hashes.add(KeyHash.computeForRun(key.getArray(), 0, key.getSize()));
+      hashes.add(KeyOrder.computeHash(key));
       client.put(key, createValue(id, 100));
       client.put(createCollidingKey(id / 2), createValue(id / 2, 50));
       checkpointAfterMerges();
@@ -153,10 +154,11 @@ final class MergeTest {
   /** The second word cancels the hash of the first. */
   private static Encoder createCollidingKey(long id) {
     long multiplier = 0x9E3779B97F4A7C15L;
-    long state = KeyHash.RUN_SEED ^ id;
+    long state = KeyHash.RUN_SEED ^ (id << Byte.SIZE);
     var key = new Encoder();
-    key.writeLong(id);
+    key.writeLong(id << Byte.SIZE);
     key.writeLong((state * multiplier) ^ Math.unsignedMultiplyHigh(state, multiplier));
+    key.writeInt(0);
     return key;
   }
 

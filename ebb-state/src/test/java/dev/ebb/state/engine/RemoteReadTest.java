@@ -197,7 +197,7 @@ final class RemoteReadTest {
     source.machine.pause();
     Duration start = simulation.getElapsedTime();
 
-    client.assertRange(1, 2, VALUE_LENGTH);
+    client.assertRange(5, 6, VALUE_LENGTH);
 
     assertThat(simulation.getElapsedTime().minus(start))
         .isBetween(Duration.ofMillis(20), Duration.ofMillis(50));

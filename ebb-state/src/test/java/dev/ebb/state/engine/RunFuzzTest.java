@@ -61,10 +61,9 @@ final class RunFuzzTest {
       } catch (DecodingException _) {
         continue;
       }
-      long hash = fuzzer.getRandom().nextLong();
-      if (index.mayContain(hash)) {
-        assertThat(index.getBlockBytes(index.findBlock(hash)))
-            .isGreaterThan(RunIndex.CHECKSUM_BYTES);
+      int block = index.findBlock(Bytes.EMPTY, fuzzer.getRandom().nextLong());
+      if (block != RunIndex.NO_BLOCK) {
+        assertThat(index.getBlockBytes(block)).isGreaterThan(RunIndex.CHECKSUM_BYTES);
       }
     }
   }

@@ -1,0 +1,126 @@
+package dev.ebb.state.engine;
+
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Encoder;
+import dev.ebb.state.StateUnavailableException;
+import dev.ebb.state.cache.CacheEntry;
+import dev.ebb.state.cache.TaskCache;
+import dev.ebb.state.engine.ReadAhead.Window;
+import dev.ebb.state.format.EntryCursor;
+import dev.ebb.state.format.KeyOrder;
+import dev.ebb.state.format.RunIndex;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Brings entries from a task's runs into its cache. It never waits for the disk or the network. */
+final class CacheLoader {
+  private final StateServices services;
+  private final MemoryManager memory;
+  private final TaskCache cache;
+  private final RunSet runSet;
+  private final BlockFetcher fetcher;
+  private final ReadAhead readAhead;
+  private final EntryCursor cursor = new EntryCursor();
+  private final Encoder successor = new Encoder();
+
+  CacheLoader(
+      StateServices services,
+      MemoryManager memory,
+      TaskCache cache,
+      RunSet runSet,
+      BlockFetcher fetcher) {
+    this.services = services;
+    this.memory = memory;
+    this.cache = cache;
+    this.runSet = runSet;
+    this.fetcher = fetcher;
+    readAhead = new ReadAhead(cache, runSet);
+  }
+
+  /**
+   * Returns a new entry for {@code key}, which is not cached.
+   *
+   * @throws StateUnavailableException if a block must be fetched first
+   */
+  long loadEntry(Encoder key) {
+    services.parallelAccess().checkCacheCapacity();
+    memory.enforceBudgetIfGrown();
+    long entry = tryLoadEntry(key, this::fetchWindow);
+    if (entry == CacheEntry.NONE) {
+      throw StateUnavailableException.READS_PENDING;
+    }
+    return entry;
+  }
+
+  /** Starts to load {@code key} unless it is cached. No task waits for that. */
+  void preloadEntry(Encoder key) {
+    if (!cache.contains(key)) {
+      memory.enforceBudgetIfGrown();
+      tryLoadEntry(key, this::preloadWindow);
+    }
+  }
+
+  /** Call it at the first read of a cached entry, whose address stays valid. */
+  void preloadSuccessor(Encoder key) {
+    if (readAhead.advanceSequence(key, successor)) {
+      tryLoadEntry(successor, this::preloadWindow);
+    }
+  }
+
+  /** Returns {@link CacheEntry#NONE} after passing a read that must wait to {@code onMiss}. */
+  private long tryLoadEntry(Encoder key, BiConsumer<Encoder, Window> onMiss) {
+    Bytes keyBytes = key.asBytes();
+    long hash = KeyOrder.computeHash(key);
+    for (Run run : runSet.getRuns().reversed()) {
+      int block = run.index.findBlock(keyBytes, hash);
+      if (block == RunIndex.NO_BLOCK) {
+        continue;
+      }
+      Bytes content = fetcher.getFetchedBlock(run, block);
+      if (content == null) {
+        Window window = readAhead.chooseWindow(key, hash, run, block);
+        content = tryReadFirstBlock(window);
+        if (content == null) {
+          onMiss.accept(key, window);
+          return CacheEntry.NONE;
+        }
+      }
+      cursor.resetToBlock(content);
+      if (cursor.seekKey(key.getArray(), 0, key.getSize())) {
+        return cache.insertClean(
+            key, cursor.getArray(), cursor.getValueOffset(), cursor.getValueLength());
+      }
+    }
+    return cache.insertClean(key, Bytes.EMPTY.array(), 0, EntryCursor.TOMBSTONE);
+  }
+
+  /** Reads {@code window} if the page cache holds it. */
+  private @Nullable Bytes tryReadFirstBlock(Window window) {
+    Extent extent = window.extent();
+    if (!extent.isLocal() || fetcher.isFetching(extent.run(), extent.firstBlock())) {
+      return null;
+    }
+    Bytes content = extent.tryRead(services.loop());
+    if (content == null) {
+      return null;
+    }
+    readAhead.cacheEntries(window, content);
+    return extent.sliceBlock(content, extent.firstBlock());
+  }
+
+  private void fetchWindow(Encoder unusedKey, Window window) {
+    fetcher.fetchExtent(window.extent(), content -> cacheWindow(window, content));
+  }
+
+  private void preloadWindow(Encoder key, Window window) {
+    var copy = new Encoder(key.getSize());
+    copy.writeRaw(key.getArray(), 0, key.getSize());
+    fetcher.preloadExtent(
+        window.extent(), content -> cacheWindow(window, content), () -> preloadEntry(copy));
+  }
+
+  private void cacheWindow(Window window, Bytes content) {
+    readAhead.cacheEntries(window, content);
+    memory.enforceBudgetIfGrown();
+  }
+}
