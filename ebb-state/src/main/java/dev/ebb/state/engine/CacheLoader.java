@@ -1,5 +1,6 @@
 package dev.ebb.state.engine;
 
+import java.util.List;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.state.StateUnavailableException;
@@ -71,7 +72,10 @@ final class CacheLoader {
   private long tryLoadEntry(Encoder key, BiConsumer<Encoder, Window> onMiss) {
     Bytes keyBytes = key.asBytes();
     long hash = KeyOrder.computeHash(key);
-    for (Run run : runSet.getRuns().reversed()) {
+    List<Run> runs = runSet.getRuns();
+    for (int index = runs.size() - 1; index >= 0; index--) {
+      Run run = runs.get(index);
+      run.probeCount++;
       int block = run.index.findBlock(keyBytes, hash);
       if (block == RunIndex.NO_BLOCK) {
         continue;

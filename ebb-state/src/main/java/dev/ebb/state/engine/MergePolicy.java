@@ -1,5 +1,6 @@
 package dev.ebb.state.engine;
 
+import dev.ebb.cluster.background.BackgroundJob;
 import dev.ebb.state.format.RunIndex;
 import java.util.HashMap;
 import java.util.List;
@@ -8,11 +9,21 @@ import java.util.Optional;
 
 /**
  * Chooses adjacent runs to merge. A merge either halves their bytes or doubles the size of the run
- * that holds each byte, so cold data is rewritten a bounded number of times.
+ * that holds each byte, so cold data is rewritten a bounded number of times. A large run without
+ * garbage stays as it is until lookups have spent as much on it as its rewrite would cost.
  */
 final class MergePolicy {
   private static final int MIN_RUN_COUNT = 4;
   private static final int SAMPLE_COUNT = Long.SIZE;
+
+  /** What a further run adds to a lookup: cache misses in its filter, and false positives. */
+  private static final long PROBE_NANOS = 300;
+
+  private static final long REWRITE_NANOS_PER_BYTE =
+      RunBuilder.NANOS_PER_BYTE + BackgroundJob.TRANSFER_NANOS_PER_BYTE;
+
+  /** Bounds the manifests and the open files of a task that is seldom read. */
+  static final int MAX_UNMERGED_RUN_COUNT = 100;
 
   private final int largeRunBytes;
 
@@ -29,13 +40,14 @@ final class MergePolicy {
   record Range(int start, int end) {}
 
   /** Chooses among {@code runs}, oldest first, from index {@code firstCandidate} on. */
-  Optional<Range> chooseRuns(List<RunIndex> runs, int firstCandidate, int maxRunBytes) {
-    List<RunIndex> largeRuns = runs.stream().filter(this::isLarge).toList();
+  Optional<Range> chooseRuns(List<Run> runs, int firstCandidate, int maxRunBytes) {
+    List<RunIndex> indexes = runs.stream().map(run -> run.index).toList();
+    List<RunIndex> largeRuns = indexes.stream().filter(this::isLarge).toList();
     if (!largeRuns.equals(sampledRuns)) {
       sampledRuns = largeRuns;
       supersededSamples.clear();
     }
-    return findMostlyGarbage(runs, firstCandidate, maxRunBytes)
+    return findMostlyGarbage(indexes, firstCandidate, maxRunBytes)
         .or(() -> findSimilarSizes(runs, firstCandidate, maxRunBytes));
   }
 
@@ -57,14 +69,18 @@ final class MergePolicy {
   }
 
   /** Returns the first range that fits in one run, and of which no run is more than half. */
-  private static Optional<Range> findSimilarSizes(
-      List<RunIndex> runs, int firstCandidate, int maxRunBytes) {
+  private Optional<Range> findSimilarSizes(
+      List<Run> runs, int firstCandidate, int maxRunBytes) {
     Optional<Range> range = Optional.empty();
     for (int start = firstCandidate; start < runs.size() && range.isEmpty(); start++) {
       long totalBytes = 0;
       long largestBytes = 0;
       for (int end = start + 1; end <= runs.size() && totalBytes <= maxRunBytes; end++) {
-        int runBytes = runs.get(end - 1).getDataBytes();
+        Run run = runs.get(end - 1);
+        if (runs.size() <= MAX_UNMERGED_RUN_COUNT && !isWorthRewriting(run)) {
+          break;
+        }
+        int runBytes = run.index.getDataBytes();
         totalBytes += runBytes;
         largestBytes = Math.max(largestBytes, runBytes);
         if (end - start >= MIN_RUN_COUNT
@@ -75,6 +91,11 @@ final class MergePolicy {
       }
     }
     return range;
+  }
+
+  private boolean isWorthRewriting(Run run) {
+    return !isLarge(run.index)
+        || run.probeCount * PROBE_NANOS >= run.index.getDataBytes() * REWRITE_NANOS_PER_BYTE;
   }
 
   private long estimateGarbageBytes(RunIndex run, List<RunIndex> newerRuns) {

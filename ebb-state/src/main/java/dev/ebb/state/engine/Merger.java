@@ -17,7 +17,7 @@ final class Merger {
   private static final Logger LOG = LoggerFactory.getLogger(Merger.class);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
 
-  /** A merge must end before any store has this many small runs. Each checkpoint adds one. */
+  /** A merge must end before any store has this backlog. Each checkpoint adds a run. */
   private static final int MAX_BACKLOG = 44;
 
   private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(5);
@@ -28,6 +28,7 @@ final class Merger {
   private final MergePolicy policy;
   private boolean isEnabled;
   private boolean isBusy;
+  private int settledRunCount;
 
   /** Counts the calls of {@link #cancelMerge}. */
   private int generation;
@@ -37,6 +38,7 @@ final class Merger {
     this.runSet = runSet;
     this.maxBacklog = maxBacklog;
     policy = new MergePolicy(services.getLargeRunBytes());
+    settledRunCount = runSet.getRuns().size();
   }
 
   void enable() {
@@ -55,13 +57,9 @@ final class Merger {
     generation++;
   }
 
-  /** Returns about how many of the small runs that this store has written wait for a merge. */
+  /** Returns how many runs the store has gained since it last needed no merge. */
   long getBacklog() {
-    if (!isBusy) {
-      return 0;
-    }
-    List<Run> runs = runSet.getRuns().stream().filter(run -> !run.isInherited).toList();
-    return runs.size() - Run.sumSizes(runs) / (services.maxRunBytes() / 4);
+    return isBusy ? runSet.getRuns().size() - settledRunCount : 0;
   }
 
   void mergeIfNeeded() {
@@ -87,23 +85,23 @@ final class Merger {
     while (isEnabled && firstLocal > legacyCount && isMergeable(runs.get(firstLocal - 1))) {
       firstLocal--;
     }
-    List<RunIndex> indexes = runs.stream().map(run -> run.index).toList();
     if (isEnabled && firstLocal > legacyCount) {
       // Without this, each move would leave small runs and garbage behind for good.
       // Merely to have fewer large runs would not repay their download.
       policy
-          .chooseRuns(indexes, legacyCount, services.getLargeRunBytes())
+          .chooseRuns(runs, legacyCount, services.getLargeRunBytes())
           .ifPresent(
               range ->
                   runs.subList(range.start(), range.end())
                       .forEach(run -> run.demand.requireDownload()));
     }
     policy
-        .chooseRuns(indexes, firstLocal, services.maxRunBytes())
+        .chooseRuns(runs, firstLocal, services.maxRunBytes())
         .ifPresentOrElse(
             range -> new Merge(runs, range).start(),
             () -> {
               isBusy = false;
+              settledRunCount = runs.size();
               services.mergePermits().release();
             });
   }

@@ -33,8 +33,8 @@ final class Run {
 
   boolean isUploaded;
 
-  /** Whether an earlier owner wrote the run. */
-  boolean isInherited;
+  /** The number of lookups that have queried this run's filter. */
+  long probeCount;
 
   /**
    * Whether the run is uploaded ahead of the first checkpoint that lists it. No merge may replace

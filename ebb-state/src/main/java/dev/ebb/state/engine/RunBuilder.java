@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RunBuilder {
   /** What a byte costs a small VM to sort or merge, and to write. */
-  private static final long NANOS_PER_BYTE = 6;
+  static final long NANOS_PER_BYTE = 6;
 
   private static final int STEP_BYTES = 1 << 20;
 

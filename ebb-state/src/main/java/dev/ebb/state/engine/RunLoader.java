@@ -93,7 +93,6 @@ final class RunLoader {
     try {
       var run = new Run(file, RunIndex.decode(index), localFiles.get(position));
       run.isUploaded = true;
-      run.isInherited = true;
       run.localBlockCount = isLocal ? run.index.getBlockCount() : 0;
       loadedRuns.put(position, run);
     } catch (DecodingException e) {

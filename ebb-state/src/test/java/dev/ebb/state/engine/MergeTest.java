@@ -7,6 +7,7 @@ import static dev.ebb.state.engine.TestCluster.TASK;
 import static dev.ebb.state.engine.TestCluster.sumSizes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.state.RunFile;
 import dev.ebb.state.format.KeyHash;
@@ -21,6 +22,7 @@ final class MergeTest {
   private final TestCluster cluster = new TestCluster(1);
   private final TestCluster.Node node = cluster.addNode(64 << 20);
   private final StoreClient client = node.open(TASK, List.of());
+  private long lastAbsentId;
 
   @Test
   void hotUpdatesDoNotRewriteColdRuns() {
@@ -40,6 +42,7 @@ final class MergeTest {
   void runCountAndRunSizeStayBounded() {
     for (int start = 0; start < 20_000; start += 100) {
       client.putRange(start, start + 100, 50);
+      readAbsentKeys(100);
       checkpointAfterMerges();
     }
 
@@ -47,6 +50,20 @@ final class MergeTest {
     assertThat(runs).hasSizeLessThan(20);
     assertThat(runs).allMatch(run -> run.sizeBytes() - run.indexBytes() < MAX_RUN_BYTES * 1.01);
     reopenStore(runs).assertRange(0, 20_000, 50);
+  }
+
+  @Test
+  void bulkLoadIsRewrittenOnlyBeyondTheRunLimit() {
+    var firstRuns = new ArrayList<RunFile>();
+    for (int round = 0; round < 2 * MergePolicy.MAX_UNMERGED_RUN_COUNT; round++) {
+      client.putRange(5 * round, 5 * round + 5, 2048);
+      List<RunFile> runs = checkpointAfterMerges();
+      if (round < MergePolicy.MAX_UNMERGED_RUN_COUNT) {
+        firstRuns.add(runs.getLast());
+        assertThat(runs).isEqualTo(firstRuns);
+      }
+      assertThat(runs).hasSizeLessThanOrEqualTo(MergePolicy.MAX_UNMERGED_RUN_COUNT);
+    }
   }
 
   @Test
@@ -141,9 +158,18 @@ final class MergeTest {
       client.putRange(start, start + 10, 2048);
       client.checkpoint();
     }
+    readAbsentKeys(2000);
+    client.putRange(40, 41, 1);
+    client.checkpoint();
     for (int step = 0; countObjects() < 5; step++) {
       assertThat(step).isLessThan(100_000);
       cluster.simulation.runFor(Duration.ofNanos(1000));
+    }
+  }
+
+  private void readAbsentKeys(int count) {
+    for (int index = 0; index < count; index++) {
+      assertThat(client.get(encodeKey(--lastAbsentId))).isNull();
     }
   }
 
