@@ -5,18 +5,23 @@ import dev.ebb.state.format.EntryCursor;
 import dev.ebb.state.format.EntrySource;
 import dev.ebb.state.format.KeyOrder;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
+import java.util.List;
 
-/** An off-heap copy of dirty entries. It is created and freed on the loop, and read elsewhere. */
+/**
+ * An off-heap copy of dirty entries. It is created and freed on the loop, and read elsewhere. Its
+ * pages have the cache's size, so they reuse its memory: a fresh mapping costs a VM 4 ns a byte.
+ */
 public final class Snapshot {
-  private final NativeMemory memory;
-  private final long address;
-  private long end;
+  private final SharedCache shared;
+  private final TaskCache owner;
+  private final List<Page> pages = new ArrayList<>();
+  private long byteCount;
   private int entryCount;
 
-  Snapshot(NativeMemory memory, long byteCount) {
-    this.memory = memory;
-    address = memory.allocate(byteCount);
-    end = address;
+  Snapshot(SharedCache shared, TaskCache owner) {
+    this.shared = shared;
+    this.owner = owner;
   }
 
   /** Returns the entries. The first {@link EntrySource#advance} sorts them. */
@@ -25,18 +30,22 @@ public final class Snapshot {
   }
 
   public long getByteCount() {
-    return end - address;
+    return byteCount;
   }
 
   /** Frees the copy, which no thread may be reading. */
   public void free() {
-    memory.free(address);
+    pages.forEach(page -> shared.memory.free(page.address));
   }
 
   void addEntry(long entry) {
     int size = CacheEntry.getSize(entry);
-    NativeMemory.copy(entry, end, size);
-    end += size;
+    if (pages.isEmpty() || !pages.getLast().hasCapacity(size)) {
+      int capacity = size > shared.pageBytes / 4 ? size : shared.pageBytes;
+      pages.add(new Page(owner, shared.memory.allocate(capacity), capacity));
+    }
+    NativeMemory.copy(entry, pages.getLast().allocateEntry(size), size);
+    byteCount += size;
     entryCount++;
   }
 
@@ -79,12 +88,13 @@ public final class Snapshot {
     private void sortEntries() {
       hashes = new long[entryCount];
       entries = new long[entryCount];
-      long entry = address;
-      for (int position = 0; position < entryCount; position++) {
-        CacheEntry.copyKey(entry, scratch);
-        hashes[position] = KeyOrder.computeHash(scratch);
-        entries[position] = entry;
-        entry += CacheEntry.getSize(entry);
+      int position = 0;
+      for (Page page : pages) {
+        for (long entry = page.address; entry < page.end; entry += CacheEntry.getSize(entry)) {
+          CacheEntry.copyKey(entry, scratch);
+          hashes[position] = KeyOrder.computeHash(scratch);
+          entries[position++] = entry;
+        }
       }
       LongArrays.radixSort(hashes, entries);
     }

@@ -128,7 +128,7 @@ public final class TaskCache {
    * until the matching {@link #finishFlush}.
    */
   public Snapshot startFlush() {
-    var snapshot = new Snapshot(shared.memory, dirty.getByteCount());
+    var snapshot = new Snapshot(shared, this);
     startedFlushCount++;
     for (int position = 0; position < dirty.getEntryCount(); position++) {
       long entry = dirty.getEntry(position);

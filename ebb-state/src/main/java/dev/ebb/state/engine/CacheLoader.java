@@ -1,6 +1,5 @@
 package dev.ebb.state.engine;
 
-import java.util.List;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.state.StateUnavailableException;
@@ -10,6 +9,7 @@ import dev.ebb.state.engine.ReadAhead.Window;
 import dev.ebb.state.format.EntryCursor;
 import dev.ebb.state.format.KeyOrder;
 import dev.ebb.state.format.RunIndex;
+import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 

@@ -69,8 +69,7 @@ final class MergePolicy {
   }
 
   /** Returns the first range that fits in one run, and of which no run is more than half. */
-  private Optional<Range> findSimilarSizes(
-      List<Run> runs, int firstCandidate, int maxRunBytes) {
+  private Optional<Range> findSimilarSizes(List<Run> runs, int firstCandidate, int maxRunBytes) {
     Optional<Range> range = Optional.empty();
     for (int start = firstCandidate; start < runs.size() && range.isEmpty(); start++) {
       long totalBytes = 0;

@@ -3,7 +3,6 @@ package dev.ebb.state.engine;
 import dev.ebb.state.format.EntrySource;
 import dev.ebb.state.format.MergedSource;
 import dev.ebb.state.format.ResortedSource;
-import dev.ebb.state.format.RunIndex;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -7,13 +7,13 @@ import static dev.ebb.state.engine.TestCluster.TASK;
 import static dev.ebb.state.engine.TestCluster.sumSizes;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.state.RunFile;
 import dev.ebb.state.format.KeyHash;
 import dev.ebb.state.format.KeyOrder;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
