@@ -17,8 +17,8 @@ final class ReadAhead {
   /** The distance between consecutive integers in zigzag form. */
   private static final int STRIDE = 2;
 
-  private static final int INITIAL_ENTRY_COUNT = 6;
-  private static final int MAX_PREDECESSOR_COUNT = 32;
+  private static final int SUCCESSORS_PER_PREDECESSOR = 3;
+  private static final int MAX_PREDECESSOR_COUNT = 5;
   private static final int MAX_BYTES = 56 << 10;
 
   /** A read, whose entries with hashes in {@code (startHash, endHash]} will be needed next. */
@@ -40,7 +40,7 @@ final class ReadAhead {
     if (predecessorCount == 0) {
       return new Window(new Extent(run, block, block + 1), hash, hash);
     }
-    long endHash = hash + (long) STRIDE * (INITIAL_ENTRY_COUNT + predecessorCount);
+    long endHash = hash + (long) STRIDE * SUCCESSORS_PER_PREDECESSOR * predecessorCount;
     int maxEndBlock = run.index.findEndBlock(block, MAX_BYTES);
     if (block < run.localBlockCount) {
       maxEndBlock = Math.min(maxEndBlock, run.localBlockCount);
@@ -49,7 +49,8 @@ final class ReadAhead {
     while (endBlock < maxEndBlock && run.index.getLastHash(endBlock - 1) < endHash) {
       endBlock++;
     }
-    return new Window(new Extent(run, block, endBlock), hash, endHash);
+    // The last block may hold a further entry at no cost.
+    return new Window(new Extent(run, block, endBlock), hash, endHash + STRIDE);
   }
 
   /** Caches the entries of {@code window} that are current. Its run must not be released. */

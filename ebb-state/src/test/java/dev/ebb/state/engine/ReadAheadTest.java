@@ -37,7 +37,7 @@ final class ReadAheadTest {
       assertThat(reader.get(createKey(1, number))).isEqualTo(getInitialValue(1, number));
     }
 
-    assertThat(reader.retryCount).isLessThanOrEqualTo(5);
+    assertThat(reader.retryCount).isLessThan(SEQUENCE_LENGTH / 10);
   }
 
   @Test
@@ -67,19 +67,19 @@ final class ReadAheadTest {
 
   @Test
   void windowNeverReplacesNewerValues() {
-    writer.put(createKey(1, 20), createValue(-1, 10));
-    writer.runTransaction(() -> writer.store.remove(createKey(1, 21)));
+    writer.put(createKey(1, 10), createValue(-1, 10));
+    writer.runTransaction(() -> writer.store.remove(createKey(1, 11)));
     StoreClient reader = openRemoteReader();
-    reader.put(createKey(1, 22), createValue(-2, 10));
+    reader.put(createKey(1, 12), createValue(-2, 10));
 
-    for (int number = 0; number < 20; number++) {
+    for (int number = 0; number < 10; number++) {
       reader.get(createKey(1, number));
     }
 
-    assertThat(reader.getNow(createKey(1, 23))).isEqualTo(getInitialValue(1, 23));
-    assertThat(reader.get(createKey(1, 20))).isEqualTo(createValue(-1, 10));
-    assertThat(reader.get(createKey(1, 21))).isNull();
-    assertThat(reader.get(createKey(1, 22))).isEqualTo(createValue(-2, 10));
+    assertThat(reader.getNow(createKey(1, 13))).isEqualTo(getInitialValue(1, 13));
+    assertThat(reader.get(createKey(1, 10))).isEqualTo(createValue(-1, 10));
+    assertThat(reader.get(createKey(1, 11))).isNull();
+    assertThat(reader.get(createKey(1, 12))).isEqualTo(createValue(-2, 10));
   }
 
   /** An inactive store downloads nothing. */
