@@ -95,7 +95,12 @@ public final class Worker implements AutoCloseable {
     table = new TaskTable(services);
     handoffs =
         new Handoffs(
-            taskServices, network, control, table::getTask, environment.relayThresholdScale());
+            taskServices,
+            environment.systemLoop(),
+            network,
+            control,
+            table::getTask,
+            environment.relayThresholdScale());
     warmUp = new WarmUpController(services, table, warmUpRunner);
     migrations = new Migrations(services, table, warmUp);
     cutService = new CutService(services, table);

@@ -14,8 +14,4 @@ public record TickSchedule(long intervalNanos, long originNanos) {
     long phaseNanos = originNanos + (long) (phase * intervalNanos);
     return earliestNanos + Math.floorMod(phaseNanos - earliestNanos, Math.max(1, intervalNanos));
   }
-
-  public TickSchedule divideInterval(int divisor) {
-    return new TickSchedule(intervalNanos / divisor, originNanos);
-  }
 }

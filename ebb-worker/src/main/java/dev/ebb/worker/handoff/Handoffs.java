@@ -10,7 +10,6 @@ import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.worker.format.Compression;
 import dev.ebb.worker.output.Channel;
-import dev.ebb.worker.relay.RelayMap;
 import dev.ebb.worker.relay.Tunnels;
 import dev.ebb.worker.task.Task;
 import dev.ebb.worker.task.TaskServices;
@@ -39,16 +38,17 @@ public final class Handoffs implements AutoCloseable {
   private final HandoffReceiver receiver;
   private final Cancellable pathUpdates;
   private final List<Channel> readyChannels = new ArrayList<>();
-  private @Nullable RelayMap relayMap;
   private boolean isRetryScheduled;
 
   /**
    * Starts to listen.
    *
+   * @param relayLoop forwards the frames of other workers
    * @param relayThresholdScale multiplies the worker count from which frames are relayed
    */
   public Handoffs(
       TaskServices services,
+      EventLoop relayLoop,
       Network network,
       ControlPlane control,
       Function<TaskId, @Nullable Task> tasks,
@@ -63,12 +63,13 @@ public final class Handoffs implements AutoCloseable {
     tunnels =
         new Tunnels<>(
             loop,
+            relayLoop,
             network,
             control,
             codec,
             message -> message instanceof HandoffMessage.Receipt receipt && receipt.isPrompt(),
-            this::getRelayMap,
-            receiver);
+            receiver,
+            services::startRound);
     var context =
         new PeerLink.Context(
             loop,
@@ -77,7 +78,7 @@ public final class Handoffs implements AutoCloseable {
             services.metrics(),
             Compression.createCompressor(network.getAddress()),
             this::scheduleRetry);
-    links = new PeerLinks(context, network, control, tunnels, this::getRelayMap);
+    links = new PeerLinks(context, network, control, tunnels);
     pathUpdates = loop.schedulePeriodically(PATH_UPDATE_INTERVAL, this::updatePaths);
     updatePaths();
   }
@@ -92,7 +93,7 @@ public final class Handoffs implements AutoCloseable {
   }
 
   public void tick() {
-
+    tunnels.updateTickSchedule();
     links.closeFailedLinks();
     flush();
   }
@@ -112,10 +113,9 @@ public final class Handoffs implements AutoCloseable {
   }
 
   public void onMembersChanged() {
-    relayMap = null;
     tunnels.onMembersChanged();
     links.onMembersChanged();
-    policy.update(getRelayMap().getWorkerCount());
+    policy.update(tunnels.getRelayMap().getWorkerCount());
   }
 
   @Override
@@ -125,13 +125,6 @@ public final class Handoffs implements AutoCloseable {
     links.close();
     tunnels.close();
     readyChannels.clear();
-  }
-
-  private RelayMap getRelayMap() {
-    if (relayMap == null) {
-      relayMap = RelayMap.of(control.getMembers());
-    }
-    return relayMap;
   }
 
   private void onReceipt(NodeId peer, HandoffMessage.Receipt receipt) {
@@ -152,7 +145,7 @@ public final class Handoffs implements AutoCloseable {
   }
 
   private void updatePaths() {
-    policy.update(getRelayMap().getWorkerCount());
+    policy.update(tunnels.getRelayMap().getWorkerCount());
     links.retireObsoleteLinks();
   }
 }

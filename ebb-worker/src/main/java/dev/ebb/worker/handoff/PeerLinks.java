@@ -7,7 +7,6 @@ import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.metadata.Member;
-import dev.ebb.worker.relay.RelayMap;
 import dev.ebb.worker.relay.Tunnels;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +42,6 @@ final class PeerLinks implements AutoCloseable {
   private final RelayPolicy policy;
   private final NodeId self;
   private final PeerLink.Context context;
-  private final Supplier<RelayMap> relayMap;
   private final Map<Incarnation, Entry> entries = new LinkedHashMap<>();
 
   /** Replaced links, which stay open until their receipts arrive so that nothing is sent twice. */
@@ -56,10 +53,8 @@ final class PeerLinks implements AutoCloseable {
       PeerLink.Context context,
       Network network,
       ControlPlane control,
-      Tunnels<HandoffMessage> tunnels,
-      Supplier<RelayMap> relayMap) {
+      Tunnels<HandoffMessage> tunnels) {
     this.context = context;
-    this.relayMap = relayMap;
     this.network = network;
     this.control = control;
     this.tunnels = tunnels;
@@ -105,10 +100,8 @@ final class PeerLinks implements AutoCloseable {
   }
 
   void onMembersChanged() {
-
     for (Entry entry : entries.values()) {
-      if (control.findLiveMember(entry.peer) == null
-          || entry.path.stream().anyMatch(this::isFenced)) {
+      if (control.findLiveMember(entry.peer) == null) {
         entry.link.close();
       }
     }
@@ -140,10 +133,6 @@ final class PeerLinks implements AutoCloseable {
     retiredEntries.clear();
   }
 
-  private boolean isFenced(NodeId node) {
-    return Objects.requireNonNull(control.getMember(node)).status() == Member.Status.FENCED;
-  }
-
   private @Nullable Entry findEntry(NodeId peer) {
     Member member = control.getMember(peer);
     return member == null ? null : entries.get(member.getIncarnation());
@@ -170,7 +159,7 @@ final class PeerLinks implements AutoCloseable {
     int attempt = chooseAttempt(peer);
     return attempt == DIRECT_ATTEMPT
         ? List.of()
-        : relayMap.get().findPath(self, peer.node(), /* isAlternate= */ attempt > 0);
+        : tunnels.getRelayMap().findPath(self, peer.node(), /* isAlternate= */ attempt > 0);
   }
 
   private int chooseAttempt(Incarnation peer) {

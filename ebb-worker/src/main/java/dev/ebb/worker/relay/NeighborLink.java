@@ -1,41 +1,55 @@
 package dev.ebb.worker.relay;
 
 import dev.ebb.cluster.NodeId;
-import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The connection to one neighbor, and the packets that wait for its next bundle. */
 final class NeighborLink {
-
   private static final long IDLE_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
   private static final long MIN_ADOPTION_AGE_NANOS = Duration.ofSeconds(2).toNanos();
   private static final int MAX_BUNDLE_BYTES = 1 << 20;
-  private static final int PACKET_HEADER_BYTES = 32;
+  private static final long NO_EXCHANGE = Long.MIN_VALUE;
 
   private final EventLoop loop;
   private final NodeId self;
-
   private final long creationNanos;
   private Connection<RelayMessage> connection;
   private List<RelayMessage.Packet> packets = new ArrayList<>();
   private int packetBytes;
-  private @Nullable Cancellable flushTimer;
-
-  private long flushNanos;
+  private int turn;
+  private boolean isLate;
+  private boolean hasAnnouncedBundle;
+  private long awaitedExchangeNumber = NO_EXCHANGE;
+  private int awaitedTurn;
   private long lastUseNanos;
 
-  NeighborLink(EventLoop loop, NodeId self, Connection<RelayMessage> connection) {
+  NeighborLink(EventLoop loop, NodeId self, int turn, Connection<RelayMessage> connection) {
     this.loop = loop;
-    this.connection = connection;
     this.self = self;
-
+    this.turn = turn;
+    this.connection = connection;
     creationNanos = loop.getNanoTime();
     lastUseNanos = creationNanos;
+  }
+
+  int getTurn() {
+    return turn;
+  }
+
+  void setTurn(int newTurn) {
+    turn = newTurn;
+  }
+
+  boolean isLate() {
+    return isLate && !packets.isEmpty();
+  }
+
+  void markLate() {
+    isLate = true;
   }
 
   long getQueuedBytes() {
@@ -50,8 +64,24 @@ final class NeighborLink {
     return connection.equals(candidate);
   }
 
-  void recordBundle() {
+  void recordBundle(RelayMessage.Bundle bundle, long exchangeNumber) {
     lastUseNanos = loop.getNanoTime();
+    if (bundle.turn() != RelayMessage.Bundle.NO_TURN) {
+      awaitedExchangeNumber = bundle.packets().isEmpty() ? NO_EXCHANGE : exchangeNumber + 1;
+      awaitedTurn = bundle.turn();
+    }
+  }
+
+  /**
+   * Returns whether a bundle is missing that the neighbor announced for a turn before {@code
+   * endTurn}.
+   */
+  boolean awaitsBundle(long exchangeNumber, int endTurn) {
+    return awaitedExchangeNumber == exchangeNumber && awaitedTurn < endTurn;
+  }
+
+  void stopAwaitingBundle() {
+    awaitedExchangeNumber = NO_EXCHANGE;
   }
 
   /** Switches to {@code newConnection}, unless bundles may still wait for a handshake. */
@@ -64,36 +94,35 @@ final class NeighborLink {
     }
   }
 
-  void add(RelayMessage.Packet packet, long deadlineNanos) {
+  void addPacket(RelayMessage.Packet packet) {
     packets.add(packet);
-    packetBytes += PACKET_HEADER_BYTES + (packet.content() == null ? 0 : packet.content().length());
+    packetBytes += packet.getSizeBytes();
     if (packetBytes >= MAX_BUNDLE_BYTES) {
       flush();
-    } else if (flushTimer == null || deadlineNanos - flushNanos < 0) {
-      cancelFlush();
-      flushNanos = deadlineNanos;
-      long delayNanos = deadlineNanos - loop.getNanoTime();
-      flushTimer = loop.schedule(Duration.ofNanos(delayNanos), this::flush);
     }
+  }
+
+  void takeTurn() {
+    if (hasAnnouncedBundle || !packets.isEmpty()) {
+      hasAnnouncedBundle = !packets.isEmpty();
+      sendBundle(turn);
+    }
+  }
+
+  /** Sends the queued packets outside the link's turn. */
+  void flush() {
+    sendBundle(RelayMessage.Bundle.NO_TURN);
   }
 
   void close() {
-    cancelFlush();
     connection.close();
   }
 
-  private void flush() {
-    cancelFlush();
+  private void sendBundle(int bundleTurn) {
     lastUseNanos = loop.getNanoTime();
-    connection.send(new RelayMessage.Bundle(self, packets));
+    connection.send(new RelayMessage.Bundle(self, bundleTurn, packets));
     packets = new ArrayList<>();
     packetBytes = 0;
-  }
-
-  private void cancelFlush() {
-    if (flushTimer != null) {
-      flushTimer.cancel();
-      flushTimer = null;
-    }
+    isLate = false;
   }
 }

@@ -2,21 +2,20 @@ package dev.ebb.worker.relay;
 
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
-import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.control.TickSchedule;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.io.Receiver;
-import dev.ebb.cluster.metadata.Member;
+import dev.ebb.worker.relay.RelayMessage.Packet;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
-import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Moves packets along their paths. It drops what it cannot send, which the tunnels notice. */
@@ -24,77 +23,83 @@ final class PacketRouter implements Receiver<RelayMessage>, AutoCloseable {
   /** Above the limit at which a sender stops, so that only a slow neighbor causes drops. */
   private static final long MAX_QUEUED_BYTES = 8 << 20;
 
-  /** Late packets leave at this many times per interval, so that they still share bundles. */
-  private static final int CATCH_UP_SLOT_COUNT = 10;
+  /** Receives what concerns this worker's own tunnels. */
+  interface Listener {
+    void onPackets(List<Packet> packets);
+
+    void onExchangeEnded();
+
+    void onLinkClosed(NodeId neighbor);
+  }
 
   private final EventLoop loop;
   private final Network network;
-  private final ControlPlane control;
   private final NodeId self;
-  private final Supplier<RelayMap> relayMap;
-  private final Consumer<RelayMessage.Packet> onArrival;
-  private final Consumer<NodeId> onLinkFailed;
+  private final Listener listener;
   private final Map<NodeId, NeighborLink> links = new LinkedHashMap<>();
-  private final Cancellable listener;
+  private final ExchangeScheduler scheduler;
+  private RelayMap relayMap;
+  private Cancellable listening = () -> {};
 
+  /** Any thread may create a router, but only {@code loop} may call it. */
   PacketRouter(
       EventLoop loop,
       Network network,
-      ControlPlane control,
-      Supplier<RelayMap> relayMap,
-      Consumer<RelayMessage.Packet> onArrival,
-      Consumer<NodeId> onLinkFailed) {
+      NodeId self,
+      RelayMap relayMap,
+      TickSchedule ticks,
+      Listener listener) {
     this.loop = loop;
     this.network = network;
-    this.control = control;
+    this.self = self;
     this.relayMap = relayMap;
-    this.onArrival = onArrival;
-    this.onLinkFailed = onLinkFailed;
-    self = control.getSelf().getNodeId();
-    listener = network.listen(RelayMessage.PROTOCOL, loop, this);
+    this.listener = listener;
+    scheduler =
+        new ExchangeScheduler(
+            loop, ticks, links.values(), () -> this.relayMap.getTurnCount(), this::endExchange);
   }
 
-  /** Queues {@code packet} for the node after this one on its path, or delivers it. */
-  void routePacket(RelayMessage.Packet packet) {
-    List<NodeId> path = packet.path();
-    int index = path.lastIndexOf(self); // The last one, so that no path can form a cycle.
-    if (index < 0 || path.size() < 2) {
-      return;
-    }
-    if (index == path.size() - 1) {
-      onArrival.accept(packet);
-      return;
-    }
-    NeighborLink link = getLink(path.get(index + 1), this::connectTo);
-    if (link != null && link.getQueuedBytes() < MAX_QUEUED_BYTES) {
-      link.add(packet, findFlushNanos(path.get(index + 1), packet));
-    }
+  void startListening() {
+    listening = network.listen(RelayMessage.PROTOCOL, loop, this);
   }
 
-  long getQueuedBytes(NodeId neighbor) {
-    NeighborLink link = links.get(neighbor);
-    return link == null ? 0 : link.getQueuedBytes();
+  void setRelayMap(RelayMap newMap) {
+    relayMap = newMap;
+    closeLinksIf((neighbor, _) -> !newMap.isAlive(neighbor));
+    links.forEach((neighbor, link) -> link.setTurn(newMap.getTurn(self, neighbor)));
   }
 
-  boolean isAlive(NodeId node) {
-    Member member = control.getMember(node);
-    return member != null && member.status() != Member.Status.FENCED;
+  void setTickSchedule(TickSchedule ticks) {
+    scheduler.setTickSchedule(ticks);
   }
 
-  void closeUnusedLinks() {
-    for (var entry : List.copyOf(links.entrySet())) {
-      if (entry.getValue().isIdle() || !isAlive(entry.getKey())) {
-        links.remove(entry.getKey());
-        entry.getValue().close();
+  /** Queues each packet for the node after this one on its path, or delivers it. */
+  void routePackets(List<Packet> packets) {
+    var arrivals = new ArrayList<Packet>();
+    for (Packet packet : packets) {
+      List<NodeId> path = packet.path();
+      int index = path.lastIndexOf(self); // The last one, so that no path can form a cycle.
+      if (index >= 0 && index < path.size() - 1) {
+        queuePacket(packet, index);
+      } else if (index > 0 && !path.getFirst().equals(self)) {
+        arrivals.add(packet);
       }
     }
+    if (!arrivals.isEmpty()) {
+      listener.onPackets(arrivals);
+    }
+  }
+
+  Map<NodeId, Long> getQueuedBytes() {
+    return links.entrySet().stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().getQueuedBytes()));
   }
 
   @Override
   public void close() {
-    listener.cancel();
-    links.values().forEach(NeighborLink::close);
-    links.clear();
+    listening.cancel();
+    scheduler.close();
+    closeLinksIf((_, _) -> true);
   }
 
   /**
@@ -105,49 +110,58 @@ final class PacketRouter implements Receiver<RelayMessage>, AutoCloseable {
   public void onMessage(Connection<RelayMessage> connection, RelayMessage message) {
     var bundle = (RelayMessage.Bundle) message;
     NeighborLink link = getLink(bundle.sender(), _ -> connection);
+    routePackets(bundle.packets());
     if (link != null) {
-      link.recordBundle();
       if (bundle.sender().compareTo(self) < 0) {
         link.adoptConnection(connection);
       }
+      scheduler.onBundle(link, bundle);
     }
-    bundle.packets().forEach(this::routePacket);
   }
 
   @Override
   public void onClose(Connection<RelayMessage> connection) {
-    for (var entry : List.copyOf(links.entrySet())) {
-      if (entry.getValue().usesConnection(connection)) {
-        links.remove(entry.getKey());
-        entry.getValue().close();
-        onLinkFailed.accept(entry.getKey());
+    closeLinksIf((_, link) -> link.usesConnection(connection));
+  }
+
+  private void queuePacket(Packet packet, int pathIndex) {
+    NeighborLink link =
+        getLink(
+            packet.path().get(pathIndex + 1),
+            address -> network.connect(address, RelayMessage.PROTOCOL, loop, this));
+    if (link != null && link.getQueuedBytes() < MAX_QUEUED_BYTES) {
+      link.addPacket(packet);
+      // A sender's own packets wait for the next exchange, or they would fan out to all workers.
+      if (pathIndex > 0 && !packet.isOnReversePath()) {
+        scheduler.catchUpIfLate(link);
       }
     }
   }
 
-  /** Returns the link's next turn, unless waiting for it would cost {@code packet} a whole tick. */
-  private long findFlushNanos(NodeId neighbor, RelayMessage.Packet packet) {
-    TickSchedule ticks = control.getTickSchedule();
-    long nowNanos = loop.getNanoTime();
-    long turnNanos = ticks.findPhaseNanos(relayMap.get().getPhase(self, neighbor), nowNanos);
-    boolean isLate = !packet.isOnReversePath() && turnNanos - ticks.findPhaseNanos(0, nowNanos) > 0;
-    return isLate
-        ? ticks.divideInterval(CATCH_UP_SLOT_COUNT).findPhaseNanos(0, nowNanos)
-        : turnNanos;
+  private void endExchange() {
+    closeLinksIf((_, link) -> link.isIdle());
+    listener.onExchangeEnded();
   }
 
   private @Nullable NeighborLink getLink(
-      NodeId neighbor, Function<NodeId, Connection<RelayMessage>> connector) {
+      NodeId neighbor, Function<Address, Connection<RelayMessage>> connector) {
     NeighborLink link = links.get(neighbor);
-    if (link == null && isAlive(neighbor)) {
-      link = new NeighborLink(loop, self, connector.apply(neighbor));
+    if (link == null && relayMap.isAlive(neighbor)) {
+      Connection<RelayMessage> connection = connector.apply(relayMap.getAddress(neighbor));
+      link = new NeighborLink(loop, self, relayMap.getTurn(self, neighbor), connection);
       links.put(neighbor, link);
+      scheduler.startExchanges();
     }
     return link;
   }
 
-  private Connection<RelayMessage> connectTo(NodeId neighbor) {
-    Address address = Objects.requireNonNull(control.getMember(neighbor)).descriptor().address();
-    return network.connect(address, RelayMessage.PROTOCOL, loop, this);
+  private void closeLinksIf(BiPredicate<NodeId, NeighborLink> condition) {
+    for (var entry : List.copyOf(links.entrySet())) {
+      if (condition.test(entry.getKey(), entry.getValue())) {
+        links.remove(entry.getKey());
+        entry.getValue().close();
+        listener.onLinkClosed(entry.getKey());
+      }
+    }
   }
 }

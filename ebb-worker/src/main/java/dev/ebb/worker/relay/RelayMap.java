@@ -1,5 +1,6 @@
 package dev.ebb.worker.relay;
 
+import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.metadata.Member;
 import java.util.ArrayList;
@@ -8,6 +9,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -15,7 +17,8 @@ import java.util.stream.Collectors;
 
 /**
  * The relayed paths between all workers. Each zone has a {@link Grid} of its own, so a path crosses
- * between zones at most once, and never depends on a third zone.
+ * between zones at most once, and never depends on a third zone. A map never changes, so threads
+ * can share it.
  */
 public final class RelayMap {
   /** A worker has a neighbor in each other zone, so more zones than this share one grid. */
@@ -24,9 +27,7 @@ public final class RelayMap {
   /** The most workers for one to three dimensions. Each is added only above 20 neighbors. */
   private static final List<Integer> MAX_GRID_SIZES = List.of(19, 11 * 11, 8 * 8 * 7);
 
-  /** A commit takes longer than a hop, since it ends a block and waits for three disks. */
-  private static final double COMMIT_TURNS = 1.3;
-
+  private final Map<NodeId, Address> liveAddresses = new HashMap<>();
   private final Map<NodeId, Grid> grids = new HashMap<>();
   private final int workerCount;
   private final int zoneHopCount;
@@ -60,11 +61,17 @@ public final class RelayMap {
             .filter(worker -> worker.status() == Member.Status.ACTIVE)
             .map(Member::getNodeId)
             .collect(Collectors.toSet());
-    return new RelayMap(
-        zones.size() <= MAX_ZONE_COUNT
-            ? zones.values()
-            : List.of(workers.stream().map(Member::getNodeId).toList()),
-        active::contains);
+    var map =
+        new RelayMap(
+            zones.size() <= MAX_ZONE_COUNT
+                ? zones.values()
+                : List.of(workers.stream().map(Member::getNodeId).toList()),
+            active::contains);
+    workers.stream()
+        .filter(worker -> worker.status() != Member.Status.FENCED)
+        .forEach(
+            worker -> map.liveAddresses.put(worker.getNodeId(), worker.descriptor().address()));
+    return map;
   }
 
   public int getWorkerCount() {
@@ -96,16 +103,24 @@ public final class RelayMap {
     return List.copyOf(path);
   }
 
-  /**
-   * Returns the fraction of a flush interval after each tick at which {@code source} sends to
-   * {@code neighbor}. The commit and the hops take turns, so a whole path fits between two ticks.
-   */
-  public double getPhase(NodeId source, NodeId neighbor) {
+  /** Returns whether {@code node} is a worker that has not been fenced. */
+  boolean isAlive(NodeId node) {
+    return liveAddresses.containsKey(node);
+  }
+
+  Address getAddress(NodeId liveWorker) {
+    return Objects.requireNonNull(liveAddresses.get(liveWorker));
+  }
+
+  int getTurnCount() {
+    return zoneHopCount + dimensionCount;
+  }
+
+  /** Returns the turn of each exchange in which {@code source} sends to {@code neighbor}. */
+  int getTurn(NodeId source, NodeId neighbor) {
     Grid grid = grids.get(source);
-    int hop =
-        grid != null && grid.equals(grids.get(neighbor))
-            ? zoneHopCount + grid.findDimension(source, neighbor)
-            : 0;
-    return (COMMIT_TURNS + hop) / (zoneHopCount + dimensionCount + 1);
+    return grid != null && grid.equals(grids.get(neighbor))
+        ? zoneHopCount + grid.findDimension(source, neighbor)
+        : 0;
   }
 }

@@ -9,10 +9,18 @@ import org.jspecify.annotations.Nullable;
 
 /** What a worker sends to a neighbor on the grid. */
 sealed interface RelayMessage {
-  Protocol<RelayMessage> PROTOCOL = new Protocol<>("relay", 2, Codecs.ofSealed(RelayMessage.class));
+  Protocol<RelayMessage> PROTOCOL = new Protocol<>("relay", 3, Codecs.ofSealed(RelayMessage.class));
 
-  /** The packets of all tunnels that cross one link, for one flush interval. */
-  record Bundle(NodeId sender, List<Packet> packets) implements RelayMessage {}
+  /**
+   * The packets of all tunnels that cross one link. A bundle that has packets and a turn announces
+   * another in the next exchange, which is sent even if it is empty.
+   *
+   * @param turn the link's turn in the exchange, or {@link #NO_TURN}
+   */
+  record Bundle(NodeId sender, int turn, List<Packet> packets) implements RelayMessage {
+    /** Marks an additional bundle, whose packets are late or too many to wait. */
+    static final int NO_TURN = -1;
+  }
 
   /**
    * One message of a tunnel.
@@ -26,7 +34,13 @@ sealed interface RelayMessage {
     /** The number of a reply's copy, which takes its sender's own path and may be lost. */
     static final long UNORDERED = -1;
 
-    /** Returns whether the path is reversed, and so takes a whole tick per hop. */
+    private static final int HEADER_BYTES = 32;
+
+    int getSizeBytes() {
+      return HEADER_BYTES + (content == null ? 0 : content.length());
+    }
+
+    /** Returns whether the path is reversed, and so takes a whole exchange per hop. */
     boolean isOnReversePath() {
       return isReply && number != UNORDERED;
     }

@@ -6,6 +6,7 @@ import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.control.ControlPlane;
+import dev.ebb.cluster.control.TickSchedule;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.EventLoop;
@@ -17,7 +18,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,40 +35,53 @@ public final class Tunnels<M> implements AutoCloseable {
   private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(10);
 
   private final EventLoop loop;
+  private final ControlPlane control;
   private final Codec<M> codec;
-
   private final Predicate<M> isUrgentReply;
-  private final Supplier<RelayMap> relayMap;
-  private final PacketRouter router;
+  private final RouterHandle router;
   private final Map<Long, Tunnel> opened = new LinkedHashMap<>();
   private final Map<Long, Tunnel> accepted = new LinkedHashMap<>();
   private final Receiver<M> acceptor;
   private final Cancellable sweep;
+  private final Runnable onExchangeEnded;
+  private RelayMap relayMap;
+  private TickSchedule ticks;
 
-  /** Starts to relay for others, and passes the tunnels that end here to {@code acceptor}. */
+  /**
+   * Starts to relay for others, and passes the tunnels that end here to {@code acceptor}.
+   *
+   * @param routerLoop forwards the packets, and so should run no user code
+   * @param onExchangeEnded runs once per tick, when all messages that are on time have arrived
+   */
   public Tunnels(
       EventLoop loop,
+      EventLoop routerLoop,
       Network network,
       ControlPlane control,
       Codec<M> codec,
       Predicate<M> isUrgentReply,
-      Supplier<RelayMap> relayMap,
-      Receiver<M> acceptor) {
+      Receiver<M> acceptor,
+      Runnable onExchangeEnded) {
     this.loop = loop;
+    this.control = control;
     this.codec = codec;
     this.isUrgentReply = isUrgentReply;
-    this.relayMap = relayMap;
-
     this.acceptor = acceptor;
+    this.onExchangeEnded = onExchangeEnded;
+    relayMap = RelayMap.of(control.getMembers());
+    ticks = control.getTickSchedule();
+    NodeId self = control.getSelf().getNodeId();
     router =
-        new PacketRouter(
+        new RouterHandle(
             loop,
-            network,
-            control,
-            relayMap,
-            this::receivePacket,
-            neighbor -> abortIf(tunnel -> tunnel.path.get(1).equals(neighbor)));
+            routerLoop,
+            listener -> new PacketRouter(routerLoop, network, self, relayMap, ticks, listener),
+            new RouterListener());
     sweep = loop.schedulePeriodically(SWEEP_INTERVAL, this::closeIdleTunnels);
+  }
+
+  public RelayMap getRelayMap() {
+    return relayMap;
   }
 
   /** Opens a tunnel along {@code path}, which starts at this worker. */
@@ -76,9 +89,18 @@ public final class Tunnels<M> implements AutoCloseable {
     return new Tunnel(loop.getRandom().nextLong(), false, path, receiver);
   }
 
+  /** Rearranges the grid, and closes the tunnels through fenced workers. */
   public void onMembersChanged() {
-    router.closeUnusedLinks();
-    abortIf(tunnel -> !tunnel.path.stream().allMatch(router::isAlive));
+    relayMap = RelayMap.of(control.getMembers());
+    router.setRelayMap(relayMap);
+    abortIf(tunnel -> !tunnel.path.stream().allMatch(relayMap::isAlive));
+  }
+
+  public void updateTickSchedule() {
+    if (!ticks.equals(control.getTickSchedule())) {
+      ticks = control.getTickSchedule();
+      router.setTickSchedule(ticks);
+    }
   }
 
   @Override
@@ -107,7 +129,6 @@ public final class Tunnels<M> implements AutoCloseable {
   private void closeIdleTunnels() {
     long nowNanos = loop.getNanoTime();
     abortIf(tunnel -> nowNanos - tunnel.lastReceiveNanos > IDLE_TIMEOUT_NANOS);
-    router.closeUnusedLinks();
   }
 
   private void abortIf(Predicate<Tunnel> condition) {
@@ -118,6 +139,23 @@ public final class Tunnels<M> implements AutoCloseable {
     var tunnels = new ArrayList<>(opened.values());
     tunnels.addAll(accepted.values());
     return tunnels;
+  }
+
+  private final class RouterListener implements PacketRouter.Listener {
+    @Override
+    public void onPackets(List<RelayMessage.Packet> packets) {
+      packets.forEach(Tunnels.this::receivePacket);
+    }
+
+    @Override
+    public void onExchangeEnded() {
+      onExchangeEnded.run();
+    }
+
+    @Override
+    public void onLinkClosed(NodeId neighbor) {
+      abortIf(tunnel -> tunnel.path.get(1).equals(neighbor));
+    }
   }
 
   private final class Tunnel implements Connection<M> {
@@ -147,8 +185,8 @@ public final class Tunnels<M> implements AutoCloseable {
       sendPacket(content);
       if (isAccepted && isUrgentReply.test(message)) {
         List<NodeId> ownPath =
-            relayMap.get().findPath(path.getFirst(), path.getLast(), /* isAlternate= */ false);
-        router.routePacket(
+            relayMap.findPath(path.getFirst(), path.getLast(), /* isAlternate= */ false);
+        router.sendPacket(
             new RelayMessage.Packet(id, true, ownPath, RelayMessage.Packet.UNORDERED, content));
       }
     }
@@ -205,7 +243,7 @@ public final class Tunnels<M> implements AutoCloseable {
     }
 
     private void sendPacket(@Nullable Bytes content) {
-      router.routePacket(new RelayMessage.Packet(id, isAccepted, path, sentCount++, content));
+      router.sendPacket(new RelayMessage.Packet(id, isAccepted, path, sentCount++, content));
     }
   }
 }
