@@ -3,6 +3,7 @@ package dev.ebb.gateway.handler;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.gateway.Limits;
 import dev.ebb.gateway.MemoryBudget;
+import dev.ebb.worker.topic.OutputReader;
 import dev.ebb.worker.topic.TopicService;
 import dev.ebb.worker.topic.TopicService.TopicDescriptor;
 import java.time.Duration;
@@ -27,15 +28,19 @@ public final class FetchHandler {
   private static final short FIRST_VERSION_WITH_TOPIC_IDS = 13;
 
   private final EventLoop loop;
-  private final TopicService service;
+  private final OutputReader outputs;
   private final TopicDirectory directory;
   private final MemoryBudget budget;
   private final LeadershipMonitor leadership;
 
   public FetchHandler(
-      EventLoop loop, TopicService service, TopicDirectory directory, MemoryBudget budget) {
+      EventLoop loop,
+      TopicService service,
+      OutputReader outputs,
+      TopicDirectory directory,
+      MemoryBudget budget) {
     this.loop = loop;
-    this.service = service;
+    this.outputs = outputs;
     this.directory = directory;
     this.budget = budget;
     this.leadership = new LeadershipMonitor(loop, service);
@@ -76,7 +81,7 @@ public final class FetchHandler {
                 .setRecords(MemoryRecords.EMPTY);
         topicResponse.partitions().add(partition);
         if (topic != null && error == Errors.NONE) {
-          readers.add(new PartitionReader(service, directory, topic, requested, partition));
+          readers.add(new PartitionReader(outputs, directory, topic, requested, partition));
         } else {
           hasError = true;
         }

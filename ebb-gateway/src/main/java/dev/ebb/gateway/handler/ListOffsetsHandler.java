@@ -1,7 +1,7 @@
 package dev.ebb.gateway.handler;
 
 import dev.ebb.worker.topic.FetchResult;
-import dev.ebb.worker.topic.TopicService;
+import dev.ebb.worker.topic.OutputReader;
 import dev.ebb.worker.topic.TopicService.TopicDescriptor;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
@@ -15,11 +15,11 @@ import org.apache.kafka.common.requests.ListOffsetsRequest;
 
 /** Finds the earliest offset of output partitions, the latest, or the first at a timestamp. */
 public final class ListOffsetsHandler {
-  private final TopicService service;
+  private final OutputReader outputs;
   private final TopicDirectory directory;
 
-  public ListOffsetsHandler(TopicService service, TopicDirectory directory) {
-    this.service = service;
+  public ListOffsetsHandler(OutputReader outputs, TopicDirectory directory) {
+    this.outputs = outputs;
     this.directory = directory;
   }
 
@@ -69,7 +69,7 @@ public final class ListOffsetsHandler {
 
     void findOffset(
         TopicDescriptor topic, long timestampMs, ListOffsetsPartitionResponse partition) {
-      service.findOffset(
+      outputs.findOffset(
           topic,
           partition.partitionIndex(),
           timestampMs < 0 ? Long.MAX_VALUE : timestampMs,
@@ -94,7 +94,7 @@ public final class ListOffsetsHandler {
 
     private void readTimestamp(
         TopicDescriptor topic, long offset, ListOffsetsPartitionResponse partition) {
-      service.fetch(
+      outputs.fetch(
           topic,
           partition.partitionIndex(),
           offset,

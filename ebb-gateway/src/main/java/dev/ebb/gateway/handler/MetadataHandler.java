@@ -108,7 +108,7 @@ public final class MetadataHandler {
         new MetadataResponseTopic().setName(topic.name()).setTopicId(directory.getTopicId(topic));
     for (int index = 0; index < topic.partitionCount(); index++) {
       var partition = new MetadataResponsePartition().setPartitionIndex(index);
-      Leader leader = service.getLeader(topic, index);
+      Leader leader = directory.findLeader(topic, index);
       if (leader == null) {
         partition
             .setErrorCode(Errors.LEADER_NOT_AVAILABLE.code())

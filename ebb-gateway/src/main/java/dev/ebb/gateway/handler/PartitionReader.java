@@ -5,7 +5,7 @@ import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.gateway.batch.BatchEncoder;
 import dev.ebb.gateway.batch.BatchHeader;
 import dev.ebb.worker.topic.FetchResult;
-import dev.ebb.worker.topic.TopicService;
+import dev.ebb.worker.topic.OutputReader;
 import dev.ebb.worker.topic.TopicService.Leader;
 import dev.ebb.worker.topic.TopicService.TopicDescriptor;
 import java.util.ArrayList;
@@ -31,7 +31,7 @@ final class PartitionReader {
     FINISHED
   }
 
-  private final TopicService service;
+  private final OutputReader outputs;
   private final TopicDirectory directory;
   private final TopicDescriptor topic;
   private final FetchPartition request;
@@ -46,12 +46,12 @@ final class PartitionReader {
   private int size;
 
   PartitionReader(
-      TopicService service,
+      OutputReader outputs,
       TopicDirectory directory,
       TopicDescriptor topic,
       FetchPartition request,
       PartitionData response) {
-    this.service = service;
+    this.outputs = outputs;
     this.directory = directory;
     this.topic = topic;
     this.request = request;
@@ -76,7 +76,7 @@ final class PartitionReader {
     // Watch first, or a record that arrives during an asynchronous read would go unnoticed.
     cancelWatch();
     watch =
-        service.watchPartition(
+        outputs.watchPartition(
             topic,
             request.partition(),
             () -> {
@@ -86,7 +86,7 @@ final class PartitionReader {
               }
             });
     int readLimit = Math.clamp((long) request.partitionMaxBytes() - size, 1, maxBytes);
-    service.fetch(
+    outputs.fetch(
         topic,
         request.partition(),
         Math.max(0, getNextOffset()),

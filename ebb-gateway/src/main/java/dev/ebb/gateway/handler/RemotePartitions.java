@@ -1,13 +1,13 @@
 package dev.ebb.gateway.handler;
 
 import dev.ebb.cluster.NodeId;
+import dev.ebb.worker.topic.OutputReader;
 import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;
 import dev.ebb.worker.topic.TopicService.TopicDescriptor;
 import java.util.function.Consumer;
 
-/** The input partitions of other workers. */
-@FunctionalInterface
+/** The partitions of other workers. */
 public interface RemotePartitions {
   /**
    * Like {@link dev.ebb.worker.topic.TopicService#produce} on {@code worker}. If that does not
@@ -19,4 +19,6 @@ public interface RemotePartitions {
       int partition,
       ProducerBatch batch,
       Consumer<ProduceResult> callback);
+
+  OutputReader getOutputReader(NodeId worker);
 }

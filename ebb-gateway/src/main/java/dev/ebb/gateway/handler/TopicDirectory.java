@@ -2,6 +2,7 @@ package dev.ebb.gateway.handler;
 
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.catalog.TopicSettings;
+import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.worker.topic.TopicService;
 import dev.ebb.worker.topic.TopicService.Leader;
 import dev.ebb.worker.topic.TopicService.TopicDescriptor;
@@ -17,11 +18,13 @@ import org.jspecify.annotations.Nullable;
 public final class TopicDirectory {
   private final TopicService service;
   private final NodeId localNode;
+  private final OutputProxies proxies;
   private final Map<String, Uuid> topicIds = new HashMap<>();
 
-  public TopicDirectory(TopicService service, NodeId localNode) {
+  public TopicDirectory(EventLoop loop, TopicService service, NodeId localNode) {
     this.service = service;
     this.localNode = localNode;
+    proxies = new OutputProxies(loop, service);
   }
 
   @Nullable TopicDescriptor findTopic(String name) {
@@ -51,9 +54,23 @@ public final class TopicDirectory {
         });
   }
 
+  /** Returns the worker that clients should use for a partition, or null while it has no owner. */
+  @Nullable Leader findLeader(TopicDescriptor topic, int partition) {
+    Leader owner = service.getLeader(topic, partition);
+    return owner == null ? null : proxies.chooseLeader(topic, owner);
+  }
+
+  /**
+   * Returns the owner of an output partition if this worker reads there for its clients, else null.
+   */
+  @Nullable NodeId findProxiedOwner(TopicDescriptor topic, int partition) {
+    Leader owner = proxies.forwardsReads(topic) ? service.getLeader(topic, partition) : null;
+    return owner == null || owner.broker().node().equals(localNode) ? null : owner.broker().node();
+  }
+
   /** Returns the leader of a partition if it is another worker, else null. */
   @Nullable Leader findRemoteLeader(TopicDescriptor topic, int partition) {
-    Leader leader = service.getLeader(topic, partition);
+    Leader leader = findLeader(topic, partition);
     return leader == null || leader.broker().node().equals(localNode) ? null : leader;
   }
 

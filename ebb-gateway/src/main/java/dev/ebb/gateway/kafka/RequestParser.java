@@ -12,6 +12,7 @@ import dev.ebb.gateway.handler.ApiVersionsHandler;
 import dev.ebb.gateway.handler.Exchange;
 import dev.ebb.gateway.handler.FetchHandler;
 import dev.ebb.gateway.handler.FindCoordinatorHandler;
+import dev.ebb.gateway.handler.ForwardingOutputReader;
 import dev.ebb.gateway.handler.InitProducerIdHandler;
 import dev.ebb.gateway.handler.ListOffsetsHandler;
 import dev.ebb.gateway.handler.MembershipHandler;
@@ -64,7 +65,8 @@ final class RequestParser {
       MemoryBudget budget,
       PendingBatches pendingBatches,
       RemotePartitions remotePartitions) {
-    var directory = new TopicDirectory(service, localNode);
+    var directory = new TopicDirectory(loop, service, localNode);
+    var outputs = new ForwardingOutputReader(service, remotePartitions, directory);
     var metadata = new MetadataHandler(service, directory);
     var initProducerId = new InitProducerIdHandler(service);
     var produce =
@@ -74,8 +76,8 @@ final class RequestParser {
             directory,
             new BatchValidator(pendingBatches.getDecoder()),
             new PartitionWriter(loop, service, directory, pendingBatches, remotePartitions));
-    var fetch = new FetchHandler(loop, service, directory, budget);
-    var listOffsets = new ListOffsetsHandler(service, directory);
+    var fetch = new FetchHandler(loop, service, outputs, directory, budget);
+    var listOffsets = new ListOffsetsHandler(outputs, directory);
     var groups = new GroupCoordinator(loop, service, localNode);
     var findCoordinator = new FindCoordinatorHandler(groups);
 

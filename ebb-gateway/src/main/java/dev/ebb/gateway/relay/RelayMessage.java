@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** The protocol between a {@link TopicClient} and a {@link TopicServer}. */
 public record RelayMessage(long requestId, Body body) {
   static final Protocol<RelayMessage> PROTOCOL =
-      new Protocol<>("topics", 3, Codecs.ofRecord(RelayMessage.class));
+      new Protocol<>("topics", 4, Codecs.ofRecord(RelayMessage.class));
 
   /** A request, or the answer to it. */
   public sealed interface Body {}
@@ -30,10 +30,16 @@ public record RelayMessage(long requestId, Body body) {
   /** Answered by {@link Produced}. */
   public record Produce(String topic, int partition, ProducerBatch batch) implements Body {}
 
-  /** Answered by {@link Fetched}. An offset past the end of any partition reads no records. */
-  public record Fetch(String topic, int partition, long offset, int maxBytes) implements Body {
-    public static final long END_OFFSET = Long.MAX_VALUE;
-  }
+  /** Answered by {@link Fetched}. */
+  public record Fetch(String topic, int partition, long offset, int maxBytes) implements Body {}
+
+  /** Like {@code fetch}, but waits a bounded time for records if there are none. */
+  public record Poll(Fetch fetch) implements Body {}
+
+  /**
+   * Answered by {@link Fetched} without records, at the first offset from that time, or the end.
+   */
+  public record FindOffset(String topic, int partition, long timestampMs) implements Body {}
 
   /** Answered by {@link Layout}, once the change is stored. */
   public record Configure(CatalogChange.ConfigureTopic change) implements Body {}

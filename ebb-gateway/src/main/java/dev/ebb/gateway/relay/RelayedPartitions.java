@@ -6,17 +6,22 @@ import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.gateway.handler.RemotePartitions;
+import dev.ebb.worker.topic.OutputReader;
 import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;
 import dev.ebb.worker.topic.TopicService.TopicDescriptor;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** Writes to other workers through their {@link TopicServer}s. It belongs to the worker's loop. */
+/** Reaches other workers through their {@link TopicServer}s. It belongs to the worker's loop. */
 public final class RelayedPartitions implements RemotePartitions {
   private final EventLoop loop;
   private final ControlPlane control;
   private final WorkerConnections connections;
+  private final Map<NodeId, OutputReader> outputReaders = new HashMap<>();
 
   public RelayedPartitions(EventLoop loop, Network network, ControlPlane control) {
     this.loop = loop;
@@ -31,13 +36,24 @@ public final class RelayedPartitions implements RemotePartitions {
       int partition,
       ProducerBatch batch,
       Consumer<ProduceResult> callback) {
-    Address address = Objects.requireNonNull(control.getMember(worker)).descriptor().address();
     loop.whenSucceeded(
-        connections.send(address, new RelayMessage.Produce(topic.name(), partition, batch)),
+        sendRequest(worker, new RelayMessage.Produce(topic.name(), partition, batch)),
         answer ->
             callback.accept(
                 answer instanceof RelayMessage.Produced(ProduceResult result)
                     ? result
                     : new ProduceResult.NotLeader()));
+  }
+
+  @Override
+  public OutputReader getOutputReader(NodeId worker) {
+    return outputReaders.computeIfAbsent(
+        worker, _ -> new RemoteOutputReader(loop, request -> sendRequest(worker, request)));
+  }
+
+  private CompletableFuture<RelayMessage.Body> sendRequest(
+      NodeId worker, RelayMessage.Body request) {
+    Address address = Objects.requireNonNull(control.getMember(worker)).descriptor().address();
+    return connections.send(address, request);
   }
 }

@@ -58,17 +58,16 @@ public final class TopicReader {
       var answers = new LinkedHashMap<Integer, CompletableFuture<Body>>();
       for (; count < offsets.size() && answers.size() < MAX_PARALLEL_FETCHES; count++) {
         int partition = (start + count) % offsets.size();
-        long offset =
-            offsets.get(partition) == LATEST_OFFSET
-                ? RelayMessage.Fetch.END_OFFSET
-                : Math.max(0, offsets.get(partition));
-        answers.put(
-            partition,
-            client.send(
-                topic,
-                partition,
-                new RelayMessage.Fetch(
-                    topic.getName(), partition, offset, MAX_PAGE_BYTES / MAX_PARALLEL_FETCHES)));
+        long offset = offsets.get(partition);
+        Body request =
+            offset == LATEST_OFFSET
+                ? new RelayMessage.FindOffset(topic.getName(), partition, Long.MAX_VALUE)
+                : new RelayMessage.Fetch(
+                    topic.getName(),
+                    partition,
+                    Math.max(0, offset),
+                    MAX_PAGE_BYTES / MAX_PARALLEL_FETCHES);
+        answers.put(partition, client.send(topic, partition, request));
       }
       answers.forEach((partition, answer) -> reader.addAnswer(partition, answer.join()));
     }

@@ -25,6 +25,7 @@ import dev.ebb.worker.topic.TopicService.TopicDescriptor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -78,7 +79,24 @@ public final class TopicServer implements Receiver<RelayMessage> {
       case RelayMessage.AllocateProducerId() ->
           respond.accept(new RelayMessage.ProducerId(service.allocateProducerId()));
       case RelayMessage.Produce request -> produce(request, respond);
-      case RelayMessage.Fetch request -> fetch(request, respond);
+      case RelayMessage.Fetch(String name, int partition, long offset, int maxBytes) ->
+          readOutput(
+              name,
+              partition,
+              respond,
+              (topic, callback) -> service.fetch(topic, partition, offset, maxBytes, callback));
+      case RelayMessage.Poll(RelayMessage.Fetch fetch) ->
+          readOutput(
+              fetch.topic(),
+              fetch.partition(),
+              respond,
+              (topic, callback) -> new PendingPoll(loop, service, topic, fetch).start(callback));
+      case RelayMessage.FindOffset(String name, int partition, long timestampMs) ->
+          readOutput(
+              name,
+              partition,
+              respond,
+              (topic, callback) -> service.findOffset(topic, partition, timestampMs, callback));
       case RelayMessage.Configure request -> configureTopic(request.change(), respond);
       case RelayMessage.ReadState(String stage, String key) ->
           stateReader.readState(stage, key, result -> respond.accept(toBody(result)));
@@ -133,21 +151,23 @@ public final class TopicServer implements Receiver<RelayMessage> {
     }
   }
 
-  private void fetch(RelayMessage.Fetch request, Consumer<Body> respond) {
-    TopicDescriptor topic = findTopic(request.topic(), request.partition(), false);
-    Consumer<FetchResult> callback =
+  private void readOutput(
+      String topicName,
+      int partition,
+      Consumer<Body> respond,
+      BiConsumer<TopicDescriptor, Consumer<FetchResult>> read) {
+    TopicDescriptor topic = findTopic(topicName, partition, false);
+    if (topic == null) {
+      respond.accept(new RelayMessage.Invalid("the pipeline has no such output partition"));
+      return;
+    }
+    read.accept(
+        topic,
         result ->
             respond.accept(
                 result instanceof FetchResult.Records records
                     ? new RelayMessage.Fetched(records)
-                    : UNAVAILABLE);
-    if (topic == null) {
-      respond.accept(new RelayMessage.Invalid("the pipeline has no such output partition"));
-    } else if (request.offset() == RelayMessage.Fetch.END_OFFSET) {
-      service.findOffset(topic, request.partition(), Long.MAX_VALUE, callback);
-    } else {
-      service.fetch(topic, request.partition(), request.offset(), request.maxBytes(), callback);
-    }
+                    : UNAVAILABLE));
   }
 
   private void configureTopic(CatalogChange.ConfigureTopic change, Consumer<Body> respond) {

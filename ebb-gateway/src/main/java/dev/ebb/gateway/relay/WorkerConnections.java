@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One connection to each worker in use, and the requests that await an answer on it. */
 final class WorkerConnections {
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
+  static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
 
   private final EventLoop loop;
   private final Network network;

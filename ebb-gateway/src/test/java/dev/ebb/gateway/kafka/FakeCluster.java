@@ -11,8 +11,10 @@ import dev.ebb.cluster.catalog.TopicSettings;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.security.NodeCredentials;
 import dev.ebb.cluster.system.NettyEventLoop;
+import dev.ebb.gateway.handler.RemotePartitions;
 import dev.ebb.worker.topic.FetchResult;
 import dev.ebb.worker.topic.InputSchedule;
+import dev.ebb.worker.topic.OutputReader;
 import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;
 import dev.ebb.worker.topic.TopicService;
@@ -37,8 +39,8 @@ import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 
 /**
- * Two gateways on loopback, over in-memory partitions. Each partition of the output topic serves
- * what was written to the same partition of the input topic. Node 0 leads all at first.
+ * Gateways on loopback, over in-memory partitions. Each partition of the output topic serves what
+ * was written to the same partition of the input topic. Node 0 leads all at first.
  */
 public final class FakeCluster implements AfterEachCallback {
   static final int PARTITION_COUNT = 4;
@@ -56,15 +58,20 @@ public final class FakeCluster implements AfterEachCallback {
   private boolean isIsolated;
 
   FakeCluster() {
-    for (int node = 0; node < 2; node++) {
+    this(2, PARTITION_COUNT);
+  }
+
+  FakeCluster(int nodeCount, int partitionCount) {
+    for (int node = 0; node < nodeCount; node++) {
       gateways.add(KafkaGateway.bind(loop, "127.0.0.1", 0, NodeCredentials.NONE));
       brokers.add(new Broker(new NodeId(node), new Address("127.0.0.1", getPort(node)), false));
     }
-    for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+    for (int partition = 0; partition < partitionCount; partition++) {
       partitions.add(new FakePartition(loop, node -> gateways.get(node).getBatchDecoder()));
     }
-    restartWorker(0);
-    restartWorker(1);
+    for (int node = 0; node < nodeCount; node++) {
+      restartWorker(node);
+    }
   }
 
   int getPort(int node) {
@@ -88,15 +95,7 @@ public final class FakeCluster implements AfterEachCallback {
 
   void restartWorker(int node) {
     runOnLoop(
-        () ->
-            gateways
-                .get(node)
-                .serve(
-                    new Worker(node),
-                    new NodeId(node),
-                    (worker, _, index, batch, callback) ->
-                        loop.execute(
-                            () -> partitions.get(index).produce(worker.value(), batch, callback))));
+        () -> gateways.get(node).serve(new Worker(node), new NodeId(node), new OtherWorkers()));
   }
 
   long getDiscardedCount() {
@@ -186,6 +185,23 @@ public final class FakeCluster implements AfterEachCallback {
     CompletableFuture.runAsync(action, loop).join();
   }
 
+  private final class OtherWorkers implements RemotePartitions {
+    @Override
+    public void produce(
+        NodeId worker,
+        TopicDescriptor topic,
+        int index,
+        ProducerBatch batch,
+        Consumer<ProduceResult> callback) {
+      loop.execute(() -> partitions.get(index).produce(worker.value(), batch, callback));
+    }
+
+    @Override
+    public OutputReader getOutputReader(NodeId worker) {
+      return new Worker(worker.value());
+    }
+  }
+
   private final class Worker implements TopicService {
     private final int node;
 
@@ -217,8 +233,8 @@ public final class FakeCluster implements AfterEachCallback {
     @Override
     public List<TopicDescriptor> getTopics() {
       return List.of(
-          new TopicDescriptor(INPUT, true, PARTITION_COUNT),
-          new TopicDescriptor(OUTPUT, false, PARTITION_COUNT));
+          new TopicDescriptor(INPUT, true, partitions.size()),
+          new TopicDescriptor(OUTPUT, false, partitions.size()));
     }
 
     @Override

@@ -4,7 +4,6 @@ import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.catalog.CatalogClient;
 import dev.ebb.cluster.catalog.TopicSettings;
-import dev.ebb.cluster.io.Cancellable;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Comparator;
 import java.util.List;
@@ -13,7 +12,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What a gateway needs from its worker. Calls and callbacks are on the worker's loop. */
-public interface TopicService {
+public interface TopicService extends OutputReader {
   String getClusterId();
 
   /** Returns whether the worker has lost contact with the cluster, so clients should leave it. */
@@ -58,28 +57,6 @@ public interface TopicService {
 
   /** Counts records that were sent with {@code acks=0}, and could not be stored. */
   void countDiscardedRecords(int recordCount);
-
-  /**
-   * Reads a partition of an output topic from {@code offset}: about {@code maxBytes}, but at least
-   * one record if there is any. If {@code offset} is in a gap, the records are those after it. It
-   * calls {@code callback} once, possibly before returning, and does not wait for new records.
-   */
-  void fetch(
-      TopicDescriptor topic,
-      int partition,
-      long offset,
-      int maxBytes,
-      Consumer<FetchResult> callback);
-
-  /**
-   * Like {@link #fetch}, but returns no records, and the offset of the first record whose timestamp
-   * is at least {@code timestampMs}, or else the end offset.
-   */
-  void findOffset(
-      TopicDescriptor topic, int partition, long timestampMs, Consumer<FetchResult> callback);
-
-  /** Calls {@code callback} once, when the partition gains records or leaves this worker. */
-  Cancellable watchPartition(TopicDescriptor topic, int partition, Runnable callback);
 
   /** A topic of the pipeline. Clients write input topics and read output topics. */
   record TopicDescriptor(String name, boolean isInput, int partitionCount) {}

@@ -1,0 +1,30 @@
+package dev.ebb.worker.topic;
+
+import dev.ebb.cluster.io.Cancellable;
+import dev.ebb.worker.topic.TopicService.TopicDescriptor;
+import java.util.function.Consumer;
+
+/** Reads the partitions of output topics. Calls and callbacks are on the worker's loop. */
+public interface OutputReader {
+  /**
+   * Reads a partition of an output topic from {@code offset}: about {@code maxBytes}, but at least
+   * one record if there is any. If {@code offset} is in a gap, the records are those after it. It
+   * calls {@code callback} once, possibly before returning, and does not wait for new records.
+   */
+  void fetch(
+      TopicDescriptor topic,
+      int partition,
+      long offset,
+      int maxBytes,
+      Consumer<FetchResult> callback);
+
+  /**
+   * Like {@link #fetch}, but returns no records, and the offset of the first record whose timestamp
+   * is at least {@code timestampMs}, or else the end offset.
+   */
+  void findOffset(
+      TopicDescriptor topic, int partition, long timestampMs, Consumer<FetchResult> callback);
+
+  /** Calls {@code callback} once, when the partition gains records or leaves this worker. */
+  Cancellable watchPartition(TopicDescriptor topic, int partition, Runnable callback);
+}
