@@ -22,6 +22,14 @@ public final class Compression {
   private static final byte MARKER = -1;
   private static final int MIN_CONTENT_BYTES = 1024;
 
+  /** From this entropy per byte, as in packed records, zstd costs more time than it saves. */
+  private static final int DENSE_ENTROPY_BITS = 7;
+
+  private static final int SAMPLE_COUNT = 256;
+
+  /** Spreads the samples evenly, without a stride that records of one length could match. */
+  private static final int GOLDEN_RATIO_FRACTION = 0x9E3779B9;
+
   /** Padding enforces this ratio, so that limits on logged bytes also bound a replay's heap. */
   private static final int MAX_RATIO = 3;
 
@@ -45,7 +53,7 @@ public final class Compression {
     ZstdCompressCtx context = COMPRESSORS.get();
     var scratch = new Encoder();
     return content ->
-        content.length() < MIN_CONTENT_BYTES
+        content.length() < MIN_CONTENT_BYTES || isDense(content)
             ? copyBytes(content)
             : compress(
                 content, context, content.length() > MAX_RETAINED_BYTES ? new Encoder() : scratch);
@@ -68,6 +76,18 @@ public final class Compression {
     } catch (ZstdException e) {
       throw new DecodingException("a payload has malformed zstd data: " + e);
     }
+  }
+
+  /** Estimates the entropy of {@code content} from how often two sampled bytes are equal. */
+  private static boolean isDense(Bytes content) {
+    short[] counts = new short[1 << Byte.SIZE];
+    int equalPairCount = 0;
+    for (int index = 0; index < SAMPLE_COUNT; index++) {
+      long fraction = Integer.toUnsignedLong(index * GOLDEN_RATIO_FRACTION);
+      int offset = content.offset() + (int) ((fraction * content.length()) >>> Integer.SIZE);
+      equalPairCount += counts[Byte.toUnsignedInt(content.array()[offset])]++;
+    }
+    return equalPairCount << DENSE_ENTROPY_BITS < SAMPLE_COUNT * (SAMPLE_COUNT - 1) / 2;
   }
 
   private static Bytes compress(Bytes content, ZstdCompressCtx context, Encoder scratch) {

@@ -21,7 +21,7 @@ import java.util.function.UnaryOperator;
  * <p>A part is the format version, and then each record after its task's tag and its length.
  */
 public final class LogParts {
-  private static final int FORMAT_VERSION = 5;
+  private static final int FORMAT_VERSION = 6;
 
   /** A larger part compresses no better. */
   private static final int FULL_PART_BYTES = 32 << 10;
@@ -35,7 +35,7 @@ public final class LogParts {
   private final UnaryOperator<Bytes> compressor;
   private final List<LogPart> parts = new ArrayList<>();
   private Encoder openPart = new Encoder();
-  private final Encoder separatePart = new Encoder();
+  private Encoder separatePart = new Encoder();
   private Encoder scratch = new Encoder();
   private long openTag;
 
@@ -91,11 +91,14 @@ public final class LogParts {
     finishPart();
     List<LogPart> taken = List.copyOf(parts);
     parts.clear();
-    if (openPart.getArray().length > Compression.MAX_RETAINED_BYTES) {
-      openPart = new Encoder();
-      scratch = new Encoder();
-    }
+    openPart = replaceIfLarge(openPart);
+    separatePart = replaceIfLarge(separatePart);
+    scratch = replaceIfLarge(scratch);
     return taken;
+  }
+
+  private static Encoder replaceIfLarge(Encoder buffer) {
+    return buffer.getArray().length > Compression.MAX_RETAINED_BYTES ? new Encoder() : buffer;
   }
 
   private Bytes encodeRecord(LogRecord record) {

@@ -1,5 +1,7 @@
 package dev.ebb.worker.operator;
 
+import dev.ebb.worker.packing.UnpackedRecords;
+import dev.ebb.worker.packing.RecordPacker;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
@@ -12,10 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A stage's main output or one of its side outputs. It gathers a batch, and then routes it. */
 final class OutputPort {
-  /** Set in the record count of an encoded batch whose records are packed. */
-  private static final long PACKED_FLAG = 1L << Integer.SIZE;
-
-  private final ColumnPacker packer = new ColumnPacker();
   private final List<Router> routers = new ArrayList<>();
   private @Nullable RecordBatch batch;
   private int capacity;
@@ -62,36 +60,25 @@ final class OutputPort {
         .noneMatch(part -> part instanceof Schema.MapOf || part instanceof Schema.Document);
   }
 
-  /** Appends the batch so far, unless no stage reads it. {@code scratch} must be empty. */
-  void encodeBatch(Encoder encoder, Encoder scratch) {
-    if (batch == null || routers.isEmpty()) {
-      encoder.writeVarLong(0);
-      return;
+  /** Appends the batch so far, unless no stage reads it. */
+  void encodeBatch(Encoder encoder) {
+    RecordPacker packer = RecordPacker.getEmptyPacker();
+    Codec<Object> codec = findCodec();
+    if (batch != null && codec != null) {
+      for (int index = 0; index < batch.size(); index++) {
+        packer.addRecord(codec, batch.getRecord(index));
+      }
     }
-    Codec<Object> codec = routers.getFirst().getCodec();
-    var offsets = new int[batch.size() + 1];
-    for (int index = 0; index < batch.size(); index++) {
-      codec.encode(batch.getRecord(index), scratch);
-      offsets[index + 1] = scratch.getSize();
-    }
-    int startSize = encoder.getSize();
-    encoder.writeVarLong(batch.size() | PACKED_FLAG);
-    if (!packer.tryPack(scratch.getArray(), offsets, encoder)) {
-      encoder.truncate(startSize);
-      encoder.writeVarLong(batch.size());
-      encoder.writeRaw(scratch.getArray(), 0, scratch.getSize());
-    }
+    packer.writeRecords(encoder);
   }
 
   /** Adds what {@link #encodeBatch} wrote, without keys, and returns the number of records. */
   int decodeBatch(Decoder decoder) {
-    long header = decoder.readVarLong();
-    int recordCount = Math.toIntExact(header & ~PACKED_FLAG);
-    Decoder records =
-        header == recordCount
-            ? decoder
-            : new Decoder(ColumnPacker.unpackRecords(decoder, recordCount));
+    UnpackedRecords unpacked = UnpackedRecords.readRecords(decoder);
+    int recordCount = unpacked.getRecordCount();
+    var records = new Decoder(unpacked.getRecords(0, recordCount));
     for (int index = 0; index < recordCount; index++) {
+      records.readLength();
       add(routers.getFirst().getCodec().decode(records), BatchKeys.NO_KEY, 0);
     }
     return recordCount;

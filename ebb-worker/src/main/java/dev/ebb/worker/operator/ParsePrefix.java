@@ -84,7 +84,7 @@ public final class ParsePrefix {
     }
     var encoder = new Encoder(previousBatchBytes + 64);
     try {
-      last.listOutputs().forEach(port -> port.encodeBatch(encoder, last.chain.beginRecord()));
+      last.listOutputs().forEach(port -> port.encodeBatch(encoder));
     } catch (Exception | AssertionError _) {
       recordedBatches = null; // Only a handoff may fail for a codec.
       return;
