@@ -7,7 +7,9 @@ import dev.ebb.state.cache.CacheEntry;
 import dev.ebb.state.storage.Bundle;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One task's state: a map from byte strings to byte strings, used only from the engine's loop.
@@ -60,6 +62,12 @@ public interface TaskStore extends AutoCloseable {
 
   /** Ends the transaction and keeps its writes. */
   void commit();
+
+  /**
+   * Passes each write to {@code observer} when it is committed, until it is set to null. A write is
+   * an entry as {@link dev.ebb.state.format.EntryCursor} reads it, and is valid during the call.
+   */
+  void observeWrites(@Nullable Consumer<Bytes> observer);
 
   /** Ends the transaction and undoes its writes. */
   void rollback();

@@ -15,6 +15,7 @@ import dev.ebb.simulated.workload.BackpressureWorkload;
 import dev.ebb.simulated.workload.DiamondWorkload;
 import dev.ebb.simulated.workload.Event;
 import dev.ebb.simulated.workload.HashChainWorkload;
+import dev.ebb.simulated.workload.ReducingWorkload;
 import dev.ebb.simulated.workload.TableWorkload;
 import dev.ebb.simulated.workload.TimerWorkload;
 import dev.ebb.simulated.workload.UpgradeWorkload;
@@ -99,13 +100,14 @@ final class Scenario {
   }
 
   private static Workload drawWorkload(RandomGenerator random, ClusterConfig config) {
-    return switch (random.nextInt(13)) {
+    return switch (random.nextInt(16)) {
       case 0, 1, 2 -> new HashChainWorkload();
       case 3, 4 -> new DiamondWorkload();
       case 5 -> new TableWorkload(config.isChainingEnabled());
       case 6, 7 -> new TimerWorkload();
       case 8 -> new WindowWorkload();
       case 9, 10, 11 -> new WriteHeavyWorkload();
+      case 12, 13, 14 -> new ReducingWorkload();
       default -> new BackpressureWorkload();
     };
   }

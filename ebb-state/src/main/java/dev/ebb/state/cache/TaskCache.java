@@ -5,6 +5,7 @@ import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.state.AccessHistory;
 import dev.ebb.state.format.EntryCursor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,7 @@ public final class TaskCache {
   private final UndoLog undoLog;
   private final Prefetcher prefetcher = new Prefetcher();
   private @Nullable CacheExport export;
+  private @Nullable Consumer<Bytes> writeObserver;
   private int startedFlushCount;
   private int finishedFlushCount;
   private int flushCountAtScan;
@@ -111,7 +113,15 @@ public final class TaskCache {
     CacheEntry.setValue(entry, value, offset, length);
   }
 
+  /** See {@link dev.ebb.state.TaskStore#observeWrites}. */
+  public void observeWrites(@Nullable Consumer<Bytes> observer) {
+    writeObserver = observer;
+  }
+
   public void commit() {
+    if (writeObserver != null && isInTransaction()) {
+      undoLog.encodeWrittenEntries(writeObserver);
+    }
     undoLog.clear();
   }
 

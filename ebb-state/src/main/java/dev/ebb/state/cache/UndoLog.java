@@ -1,7 +1,9 @@
 package dev.ebb.state.cache;
 
+import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
 import java.util.Arrays;
+import java.util.function.Consumer;
 
 /** The writes of a transaction. It holds addresses, so no entry may move while it is not empty. */
 final class UndoLog {
@@ -40,6 +42,16 @@ final class UndoLog {
 
   boolean isEmpty() {
     return end == 0;
+  }
+
+  /** Passes each written entry to {@code consumer}. The last one of a key has its final value. */
+  void encodeWrittenEntries(Consumer<Bytes> consumer) {
+    var encoded = new Encoder();
+    for (int position = 0; position < end; position += RECORD_LONGS) {
+      encoded.clear();
+      CacheEntry.encode(records[position], encoded);
+      consumer.accept(encoded.asBytes());
+    }
   }
 
   void clear() {

@@ -143,6 +143,11 @@ final class CachedTaskStore implements TaskStore {
   }
 
   @Override
+  public void observeWrites(@Nullable Consumer<Bytes> observer) {
+    cache.observeWrites(observer);
+  }
+
+  @Override
   public void rollback() {
     cache.rollback();
     memory.enforceBudgetIfGrown();

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +74,11 @@ public abstract class SynchronousTaskStore implements TaskStore {
   public void commit() {
     uncommittedWrites.forEach((key, value) -> writeCommitted(key, value.orElse(null)));
     uncommittedWrites.clear();
+  }
+
+  @Override
+  public void observeWrites(@Nullable Consumer<Bytes> observer) {
+    throw new UnsupportedOperationException("a synchronous store has no log");
   }
 
   @Override

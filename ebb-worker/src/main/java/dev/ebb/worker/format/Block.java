@@ -1,5 +1,6 @@
 package dev.ebb.worker.format;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -14,6 +15,28 @@ public record Block(long number, long timeMs, List<Input> inputs) {
 
   public boolean hasSlice() {
     return inputs.stream().anyMatch(Input.Slice.class::isInstance);
+  }
+
+  public int countSliceBytes() {
+    int byteCount = 0;
+    for (Input input : inputs) {
+      byteCount += input instanceof Input.Slice slice ? slice.payload().length() : 0;
+    }
+    return byteCount;
+  }
+
+  /** Returns the form that is logged with {@link BlockEffects}, whose slices have no records. */
+  public Block removeSliceRecords() {
+    var emptied = new ArrayList<Input>(inputs.size());
+    for (Input input : inputs) {
+      emptied.add(input instanceof Input.Slice slice ? slice.removeRecords(timeMs) : input);
+    }
+    return new Block(number, timeMs, emptied);
+  }
+
+  public boolean lacksSliceRecords() {
+    return inputs.stream()
+        .anyMatch(input -> input instanceof Input.Slice && input.recordCount() == 0);
   }
 
   public boolean isParsed() {

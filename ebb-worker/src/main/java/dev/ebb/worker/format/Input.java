@@ -45,9 +45,8 @@ public sealed interface Input {
       long originTimeMs,
       Bytes payload)
       implements Input {
-    public Slice shiftOriginTime(long offsetMs) {
-      return new Slice(
-          source, target, sequence, version, recordCount, originTimeMs + offsetMs, payload);
+    Slice removeRecords(long blockTimeMs) {
+      return new Slice(source, target, sequence, version, 0, blockTimeMs, Bytes.EMPTY);
     }
   }
 

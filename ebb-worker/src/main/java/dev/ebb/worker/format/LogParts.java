@@ -30,7 +30,9 @@ public final class LogParts {
   private static final int LARGE_RECORD_BYTES = 8 << 10;
 
   private static final Codec<LogRecord> CODEC =
-      Codecs.ofRecord(LogRecord.class, Map.of(Block.class, new BlockCodec()));
+      Codecs.ofRecord(
+          LogRecord.class,
+          Map.of(Block.class, new BlockCodec(), BlockEffects.class, BlockEffects.CODEC));
 
   private final UnaryOperator<Bytes> compressor;
   private final List<LogPart> parts = new ArrayList<>();

@@ -5,6 +5,7 @@ import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.worker.operator.SkippedCall;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one task adds to one log entry. A block and its checksums normally share a record, but a
@@ -18,21 +19,20 @@ public record LogRecord(List<Block> blocks, List<Checksums> checksums) {
    * A checksum of each stage's outputs from one block, and the version of the pipeline that ran it.
    *
    * @param isLegacy whether release 0.1.0 ran the block, so that a replay must follow its semantics
+   * @param effects if present, the logged block's slices may lack their records
    */
   public record Checksums(
       long blockNumber,
       int version,
       int[] values,
       List<SkippedCall> skippedCalls,
-      boolean isLegacy) {
-    public Checksums(long blockNumber, int version, int[] values, List<SkippedCall> skippedCalls) {
-      this(blockNumber, version, values, skippedCalls, /* isLegacy= */ false);
-    }
-  }
+      boolean isLegacy,
+      @Nullable BlockEffects effects) {}
 
   private record LegacyChecksums(long blockNumber, int version, int[] values) {
     Checksums upgrade() {
-      return new Checksums(blockNumber, version, values, List.of(), /* isLegacy= */ true);
+      return new Checksums(
+          blockNumber, version, values, List.of(), /* isLegacy= */ true, /* effects= */ null);
     }
   }
 

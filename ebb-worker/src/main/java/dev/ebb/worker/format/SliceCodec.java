@@ -1,11 +1,11 @@
 package dev.ebb.worker.format;
 
 import dev.ebb.api.codec.Decoder;
-import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.worker.packing.NumberColumn;
+import dev.ebb.worker.packing.Padding;
 import dev.ebb.worker.packing.RecordPacker;
 import dev.ebb.worker.packing.UnpackedRecords;
 import java.util.ArrayList;
@@ -36,6 +36,7 @@ public final class SliceCodec {
     if (count == 0) {
       return;
     }
+    int minEndOffset = Padding.computeMinEndOffset(encoder, count);
     long[][] fields = new long[FIELD_COUNT][count];
     RecordPacker packer = RecordPacker.getEmptyPacker();
     for (int index = 0; index < count; index++) {
@@ -54,19 +55,22 @@ public final class SliceCodec {
       writeDifferences(column, encoder);
     }
     packer.writeRecords(encoder);
+    Padding.writePadding(encoder, minEndOffset);
   }
 
   /** Reads what {@link #encodeSlices} wrote. The payloads share one new array. */
   public static List<Input.Slice> decodeSlices(Decoder decoder, long baseTimeMs) {
-    int count = readSliceCount(decoder);
+    int count = NumberColumn.checkRange(decoder.readSignedVarLong(), Network.MAX_MESSAGE_ELEMENTS);
     if (count == 0) {
       return List.of();
     }
+    int maxRemaining = Padding.computeMaxRemaining(decoder, count);
     long[][] fields = new long[FIELD_COUNT][count];
     for (long[] column : fields) {
       readDifferences(decoder, column);
     }
     UnpackedRecords records = UnpackedRecords.readRecords(decoder);
+    Padding.skipPadding(decoder, maxRemaining);
     var slices = new ArrayList<Input.Slice>(count);
     for (int index = 0, start = 0; index < count; index++) {
       int recordCount =
@@ -84,15 +88,6 @@ public final class SliceCodec {
       start += recordCount;
     }
     return slices;
-  }
-
-  private static int readSliceCount(Decoder decoder) {
-    long count = decoder.readSignedVarLong();
-    long maxRecordCount = (long) RecordPacker.MAX_RATIO * decoder.getRemaining();
-    if (count < 0 || count > Math.min(maxRecordCount, Network.MAX_MESSAGE_ELEMENTS)) {
-      throw new DecodingException(count + " slices exceed their input or the limit");
-    }
-    return (int) count;
   }
 
   private static void writeDifferences(long[] column, Encoder encoder) {

@@ -38,6 +38,10 @@ public record TaskSnapshot(
           Map.of(),
           List.of());
 
+  public long getFirstUnprocessedBlockNumber() {
+    return nextBlockNumber - blocks.size();
+  }
+
   /** Returns a task that has had no input, and can read this one's store. */
   public TaskSnapshot retainOnlyTables() {
     return new TaskSnapshot(

@@ -21,22 +21,17 @@ final class SliceValidator {
     if (!layout.hasTask(slice.source()) || !layout.hasTask(slice.target())) {
       throw new DecodingException("the pipeline lacks " + slice.source() + " or " + slice.target());
     }
-    var records = new Decoder(slice.payload());
-    for (int recordCount = 0; records.getRemaining() > 0; recordCount++) {
-      int length = records.readLength();
-      int remainingAfterRecord = records.getRemaining() - length;
-      long linkIndex = HandoffHeader.getLinkIndex(records.readVarLong());
-      if (records.getRemaining() < remainingAfterRecord
-          || !connectsTasks(linkIndex, slice, layout)) {
+    if (slice.recordCount() == 0) {
+      throw new DecodingException("a slice from " + slice.source() + " has no record");
+    }
+    long validLinkIndex = -1;
+    for (var records = new Decoder(slice.payload()); records.getRemaining() > 0; ) {
+      long linkIndex = HandoffHeader.getLinkIndex(new Decoder(records.readBytes()).readVarLong());
+      if (linkIndex != validLinkIndex && !connectsTasks(linkIndex, slice, layout)) {
         throw new DecodingException(
-            "record "
-                + recordCount
-                + " names no edge from "
-                + slice.source()
-                + " to "
-                + slice.target());
+            "link " + linkIndex + " is no edge from " + slice.source() + " to " + slice.target());
       }
-      records.readRaw(records.getRemaining() - remainingAfterRecord);
+      validLinkIndex = linkIndex;
     }
   }
 

@@ -127,8 +127,8 @@ public final class Inbox {
     return block.number() >= nextBlockNumber - unloggedBlocks.size() - countOpenBlocks();
   }
 
-  /** Has {@code equivalent} logged in place of the unlogged block with its number. */
-  void replaceUnlogged(Block equivalent) {
+  /** Has {@code equivalent} logged in place of the block with its number, if that is unlogged. */
+  public void replaceUnlogged(Block equivalent) {
     unloggedBlocks.replaceAll(block -> block.number() == equivalent.number() ? equivalent : block);
   }
 

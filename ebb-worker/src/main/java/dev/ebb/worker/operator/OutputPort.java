@@ -1,12 +1,12 @@
 package dev.ebb.worker.operator;
 
-import dev.ebb.worker.packing.UnpackedRecords;
-import dev.ebb.worker.packing.RecordPacker;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.worker.keyed.BatchKeys;
+import dev.ebb.worker.packing.RecordPacker;
+import dev.ebb.worker.packing.UnpackedRecords;
 import dev.ebb.worker.schema.Schemas;
 import java.util.ArrayList;
 import java.util.List;

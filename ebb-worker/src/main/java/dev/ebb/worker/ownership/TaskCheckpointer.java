@@ -116,6 +116,7 @@ final class TaskCheckpointer {
   void recordManifest(String name, Manifest manifest) {
     committedBlockNumber = manifest.snapshot().nextBlockNumber();
     committedUnprocessedCount = manifest.snapshot().blocks().size();
+    task.getEffectRecorder().onCheckpointCommitted(manifest.snapshot());
     collectGarbage(name, manifest);
     if (task.isAwaitingCheckpoint()) {
       task.resume();

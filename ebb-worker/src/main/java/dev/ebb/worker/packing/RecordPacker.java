@@ -24,9 +24,6 @@ public final class RecordPacker {
   static final int VARINT_COLUMN = 0;
   static final int WORD_COLUMN = 1;
 
-  /** Padding enforces this ratio, so that limits on packed bytes also bound a reader's heap. */
-  public static final int MAX_RATIO = 4;
-
   /** Longer records are usually text, which stays whole for a general-purpose compressor. */
   private static final int MAX_SPLIT_RECORD_BYTES = 96;
 
@@ -87,20 +84,14 @@ public final class RecordPacker {
     records.extend(Long.BYTES); // The last cell is read as a whole word.
     output.writeVarLong(recordCount);
     output.writeVarLong(recordBytes);
-    int minEndOffset = output.getSize() + countMinPackedBytes(recordCount, recordBytes);
+    int minEndOffset = Padding.computeMinEndOffset(output, recordCount + recordBytes);
     for (int first = 0; first < recordCount; first += CHUNK_RECORD_COUNT) {
       writeChunk(first, Math.min(recordCount - first, CHUNK_RECORD_COUNT), output);
     }
-    while (output.getSize() < minEndOffset) {
-      output.writeByte(0);
-    }
+    Padding.writePadding(output, minEndOffset);
     if (records.getArray().length + (long) Long.BYTES * ends.length > MAX_RETAINED_BYTES) {
       PACKERS.remove();
     }
-  }
-
-  static int countMinPackedBytes(int recordCount, int recordBytes) {
-    return (int) (((long) recordCount + recordBytes) / MAX_RATIO);
   }
 
   private void addRange(int start, int end) {
@@ -169,7 +160,8 @@ public final class RecordPacker {
       if (before >= Long.BYTES) {
         int length = Words.getVarintLength(Words.getWord(records.getArray(), cursor));
         overlongCount += length > Long.BYTES ? 1 : 0;
-        lostMatchCount += Boolean.compare(before == previousBefore, before - length == previousAfter);
+        lostMatchCount +=
+            Boolean.compare(before == previousBefore, before - length == previousAfter);
         previousBefore = before;
         previousAfter = before - length;
       }

@@ -31,13 +31,12 @@ public final class UnpackedRecords {
   public static UnpackedRecords readRecords(Decoder input) {
     int recordCount = checkRange(input.readVarLong(), Integer.MAX_VALUE / 4);
     int recordBytes = checkRange(input.readVarLong(), Integer.MAX_VALUE / 4);
-    int minPackedBytes = RecordPacker.countMinPackedBytes(recordCount, recordBytes);
-    int maxRemaining = input.getRemaining() - checkRange(minPackedBytes, input.getRemaining());
+    int maxRemaining = Padding.computeMaxRemaining(input, recordCount + recordBytes);
     var records = new UnpackedRecords(recordCount, recordBytes);
     for (int first = 0; first < recordCount; first += CHUNK_RECORD_COUNT) {
       records.readChunk(input, first, Math.min(recordCount - first, CHUNK_RECORD_COUNT));
     }
-    input.readRaw(Math.max(input.getRemaining() - maxRemaining, 0));
+    Padding.skipPadding(input, maxRemaining);
     return records;
   }
 
@@ -84,7 +83,8 @@ public final class UnpackedRecords {
       if (tailLengths[row] == 0 && end - start - 1 <= Byte.MAX_VALUE) {
         array[start] = (byte) (end - start - 1);
       } else {
-        end = appendTail(start, end, input.readRaw(checkRange(tailLengths[row], maxEndOffset - end)));
+        end =
+            appendTail(start, end, input.readRaw(checkRange(tailLengths[row], maxEndOffset - end)));
       }
       offsets[first + row + 1] = checkRange(end, maxEndOffset);
     }

@@ -108,14 +108,24 @@ final class BlockRunner {
   }
 
   void runStep(BooleanSupplier shouldYield) {
-    if (!store.isWritable()) {
-      waitForStore(store::whenWritable);
-    } else if (lookahead.hasWork()) {
+    if (!checkStoreWritable()) {
+      return;
+    }
+    if (lookahead.hasWork()) {
       lookahead.runBatchOnCredit(shouldYield);
       waitForReadsAfterLookahead();
     } else {
       handleOutcome(processBatch(shouldYield));
     }
+  }
+
+  /** Returns whether the store takes writes, and otherwise waits until it does. */
+  boolean checkStoreWritable() {
+    boolean isWritable = store.isWritable();
+    if (!isWritable) {
+      waitForStore(store::whenWritable);
+    }
+    return isWritable;
   }
 
   /** Finishes the block, or waits for state, if {@code outcome} requires it. */
@@ -172,6 +182,10 @@ final class BlockRunner {
 
   /** Finishes the batch in progress, or offers the next. It may stop early, to yield. */
   private Outcome processBatch(BooleanSupplier shouldYield) {
+    return task.getEffectRecorder().recordStep(() -> advanceBlock(shouldYield));
+  }
+
+  private Outcome advanceBlock(BooleanSupplier shouldYield) {
     BlockReader current = reader != null ? reader : beginBlock();
     if (!isDrained) {
       try {

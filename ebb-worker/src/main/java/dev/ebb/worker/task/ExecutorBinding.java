@@ -5,6 +5,8 @@ import dev.ebb.cluster.control.Counters;
 import dev.ebb.cluster.control.TaskProgress;
 import dev.ebb.worker.deploy.PipelineVersions;
 import dev.ebb.worker.deploy.Topology;
+import dev.ebb.worker.effects.EffectReplayer;
+import dev.ebb.worker.format.BlockEffects;
 import dev.ebb.worker.keyed.TaskState;
 import dev.ebb.worker.operator.CallGuard;
 import dev.ebb.worker.operator.ChainExecutor;
@@ -71,6 +73,12 @@ final class ExecutorBinding {
     executor.setCallGuard(callGuard);
     combineBuffers = List.of();
     return executor;
+  }
+
+  /** Repeats a block without an executor. */
+  void applyEffects(BlockEffects effects) {
+    combineBuffers = EffectReplayer.applyEffects(effects, state.getStore(), output, takeSnapshot());
+    executor = null;
   }
 
   void moveToCore(int index) {

@@ -4,6 +4,7 @@ import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.Waiver;
 import dev.ebb.worker.deploy.Chain;
 import dev.ebb.worker.format.Block;
+import dev.ebb.worker.format.BlockEffects;
 import dev.ebb.worker.format.LogRecord;
 import dev.ebb.worker.input.Inbox;
 import dev.ebb.worker.input.InputPositions;
@@ -13,6 +14,7 @@ import dev.ebb.worker.task.TaskLifecycle.Phase;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,11 @@ public final class Replay {
   private final CallGuard callGuard;
   private final Runnable scheduleTask;
   private final NavigableMap<Long, LogRecord.Checksums> checksumsByBlock = new TreeMap<>();
+  private final long firstBlockNumber;
+
+  /** The block after those that were repeated from their effects, which must be the first ones. */
+  private long effectsEndNumber;
+
   private Waiver waiver = Waiver.NONE;
   private @Nullable Runnable onStarved;
 
@@ -48,6 +55,8 @@ public final class Replay {
     this.outputs = outputs;
     this.callGuard = callGuard;
     this.scheduleTask = scheduleTask;
+    firstBlockNumber = inbox.getReleasedEndNumber();
+    effectsEndNumber = firstBlockNumber;
   }
 
   /** Adds records from an earlier owner's log, and runs {@code readMore} when it needs more. */
@@ -115,6 +124,20 @@ public final class Replay {
     return checksums == null ? null : checksums.skippedCalls();
   }
 
+  /** Returns whether the log has effects of {@code block} that fit the task's store. */
+  boolean hasEffects(Block block) {
+    LogRecord.Checksums checksums = findChecksums(block);
+    return checksums != null
+        && checksums.effects() != null
+        && checksums.effects().baseBlockNumber() <= firstBlockNumber
+        && block.number() == effectsEndNumber;
+  }
+
+  BlockEffects takeEffects(Block block) {
+    effectsEndNumber++;
+    return Objects.requireNonNull(checksumsByBlock.remove(block.number()).effects());
+  }
+
   /** Returns the block's checksums from an earlier owner's log, or null if it has none. */
   int @Nullable [] takeChecksums(Block block) {
     if (checksumsByBlock.isEmpty()) {
@@ -128,6 +151,11 @@ public final class Replay {
   /** Runs {@code onAccepted} if the checksums match, and otherwise only under a waiver. */
   void verifyChecksums(
       Block block, Chain chain, int[] expected, int[] actual, Runnable onAccepted) {
+    if (block.lacksSliceRecords() && waiver != Waiver.LOSS) {
+      lifecycle.stop(
+          "block " + block.number() + " needs a later checkpoint", Waiver.LOSS, onAccepted);
+      return;
+    }
     int divergentStage = Arrays.mismatch(expected, actual);
     if (divergentStage < 0 || waiver != Waiver.NONE) {
       onAccepted.run();

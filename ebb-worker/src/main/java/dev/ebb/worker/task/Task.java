@@ -5,6 +5,7 @@ import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.trace.Trace;
 import dev.ebb.state.TaskStore;
 import dev.ebb.state.UploadBacklog;
+import dev.ebb.worker.effects.EffectRecorder;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.format.LogRecord;
@@ -42,6 +43,7 @@ public final class Task {
   private final BacklogLimit backlogLimit = new BacklogLimit();
   private final Outbox outbox;
   private final TaskOutputs outputs;
+  private final EffectRecorder effects;
   private final Ingress ingress;
   private final CallGuard callGuard;
   private final Replay replay;
@@ -70,10 +72,11 @@ public final class Task {
             services.onChannelReady(),
             this::advance);
     outputs = new TaskOutputs(id, services, tracer, state, outbox, snapshot);
+    effects = new EffectRecorder(state, outputs);
     ingress = new Ingress(this, services, positions, inbox, outbox);
     callGuard = new CallGuard(services.loop()::runOnLargeStack);
     binding =
-        new ExecutorBinding(id, services, state, callGuard, outputs, snapshot.combineBuffers());
+        new ExecutorBinding(id, services, state, callGuard, effects, snapshot.combineBuffers());
 
     replay =
         new Replay(id, lifecycle, inbox, positions, outputs, callGuard, this::scheduleExecution);
@@ -90,6 +93,10 @@ public final class Task {
 
   public CallGuard getCallGuard() {
     return callGuard;
+  }
+
+  public EffectRecorder getEffectRecorder() {
+    return effects;
   }
 
   public Replay getReplay() {
@@ -212,18 +219,21 @@ public final class Task {
   /** Captures the task with all inputs admitted so far, logged or not. Call it between blocks. */
   public TaskSnapshot takeSnapshot() {
     inbox.sealIfOpen();
-    return new TaskSnapshot(
-        inbox.getNextBlockNumber(),
-        inbox.getBlockTimeMs(),
-        inbox.listUnprocessedBlocks(),
-        positions.getNextIngressOffset(),
-        positions.getProducers().takeSnapshot(),
-        positions.listSources(),
-        outbox.takeSnapshot(),
-        outputs.takeSnapshot(),
-        state.getTableNames(),
-        state.getSchemas().takeSnapshot(),
-        binding.takeSnapshot());
+    var snapshot =
+        new TaskSnapshot(
+            inbox.getNextBlockNumber(),
+            inbox.getBlockTimeMs(),
+            inbox.listUnprocessedBlocks(),
+            positions.getNextIngressOffset(),
+            positions.getProducers().takeSnapshot(),
+            positions.listSources(),
+            outbox.takeSnapshot(),
+            outputs.takeSnapshot(),
+            state.getTableNames(),
+            state.getSchemas().takeSnapshot(),
+            binding.takeSnapshot());
+    effects.onSnapshotTaken(snapshot);
+    return snapshot;
   }
 
   public TransientState getTransientState() {
@@ -391,23 +401,32 @@ public final class Task {
     if (expected == null) {
       unloggedChecksums.add(
           new LogRecord.Checksums(
-              block.number(), binding.getVersion(), actual, callGuard.listSkippedCalls()));
+              block.number(),
+              binding.getVersion(),
+              actual,
+              callGuard.listSkippedCalls(),
+              /* isLegacy= */ false,
+              effects.finishBlock(block, binding::takeSnapshot)));
+      if (effects.canOmitSlices() && block.hasSlice()) {
+        inbox.replaceUnlogged(block.removeSliceRecords());
+      }
       services.groupCommit().onProcessed(this);
       binding.collectCounts();
-      finishBlock(block, /* isDurable= */ false);
+      finishBlock(block, binding.getVersion(), /* isDurable= */ false);
     } else {
       replay.verifyChecksums(
           block,
           executor.getTopology().getChain(id),
           expected,
           actual,
-          () -> finishBlock(block, /* isDurable= */ true));
+          () -> finishBlock(block, binding.getVersion(), /* isDurable= */ true));
     }
   }
 
-  private void finishBlock(Block block, boolean isDurable) {
+  /** Numbers and holds the outputs that {@code version} of the pipeline made of {@code block}. */
+  void finishBlock(Block block, int version, boolean isDurable) {
     tracer.onBlockProcessed(block.number());
-    outputs.finishBlock(block, binding.getVersion(), /* isReplayed= */ isDurable);
+    outputs.finishBlock(block, version, /* isReplayed= */ isDurable);
     callGuard.finishBlock();
     inbox.removeProcessed();
     if (isDurable) {

@@ -86,7 +86,7 @@ final class TaskExecution {
 
   void finishBlock(Block block) {
     // Only the version that parsed them can read the parsed records of a replay.
-    if (!block.inputs().isEmpty()
+    if (block.countRecords() > 0
         && !block.isParsed()
         && getCallGuard().listSkippedCalls().isEmpty()
         && runner.getBlockAgeNanos() < MAX_SAMPLE_NANOS) {
@@ -131,8 +131,7 @@ final class TaskExecution {
   void run(BooleanSupplier shouldYield) {
     boolean hadSealedBlock = hasSealedBlock();
     while (canProcess()) {
-      bindExecutor();
-      runner.runStep(shouldYield);
+      runStep(shouldYield);
       if (shouldYield.getAsBoolean() || hadSealedBlock != hasSealedBlock()) {
         scheduleIfRunnable();
         break;
@@ -175,6 +174,18 @@ final class TaskExecution {
   void scheduleIfRunnable() {
     if (canProcess()) {
       scheduler.schedule(this);
+    }
+  }
+
+  private void runStep(BooleanSupplier shouldYield) {
+    Block block = Objects.requireNonNull(inbox.peekUnprocessed());
+    if (!replay.hasEffects(block)) {
+      bindExecutor();
+      runner.runStep(shouldYield);
+    } else if (runner.checkStoreWritable()) {
+      int blockVersion = findRequiredVersion();
+      binding.applyEffects(replay.takeEffects(block));
+      task.finishBlock(block, blockVersion, /* isDurable= */ true);
     }
   }
 

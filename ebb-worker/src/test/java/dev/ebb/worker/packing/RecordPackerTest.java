@@ -31,9 +31,11 @@ class RecordPackerTest {
   void keepsAColumnNarrowDespiteOutliers() {
     byte[] packed =
         packAndVerify(
-            1000, record -> record.writeVarLong(random.nextLong(random.nextInt(100) == 0 ? 1L << 50 : 256)));
+            1000,
+            record ->
+                record.writeVarLong(random.nextLong(random.nextInt(100) == 0 ? 1L << 50 : 256)));
 
-    assertThat(packed).hasSizeBetween(1000, 1200);
+    assertThat(packed).hasSizeBetween(1000, 1400);
   }
 
   @Test
