@@ -38,25 +38,24 @@ public final class Compression {
 
   private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSORS =
       ThreadLocal.withInitial(ZstdDecompressCtx::new);
+  private static final ThreadLocal<Encoder> BUFFERS = ThreadLocal.withInitial(Encoder::new);
 
   private Compression() {}
 
   /**
-   * Returns the calling thread's compressor for the worker at {@code address}. Its result never
-   * shares the input's array. Within one machine, copying a byte costs less than compressing it:
-   * see {@code journal/what-is-logged.md}.
+   * Returns the compressor for the worker at {@code address}. Its result never shares the input's
+   * array. Within one machine, copying a byte costs less than compressing it: see {@code
+   * journal/what-is-logged.md}.
    */
   public static UnaryOperator<Bytes> createCompressor(Address address) {
-    if (address.isLoopback()) {
-      return Compression::copyBytes;
-    }
-    ZstdCompressCtx context = COMPRESSORS.get();
-    var scratch = new Encoder();
-    return content ->
-        content.length() < MIN_CONTENT_BYTES || isDense(content)
-            ? copyBytes(content)
-            : compress(
-                content, context, content.length() > MAX_RETAINED_BYTES ? new Encoder() : scratch);
+    return address.isLoopback() ? Compression::copyBytes : Compression::compress;
+  }
+
+  /** Returns the compressed form of {@code content}, or a copy if that would gain too little. */
+  public static Bytes compress(Bytes content) {
+    return content.length() < MIN_CONTENT_BYTES || isDense(content)
+        ? copyBytes(content)
+        : compressWithZstd(content);
   }
 
   /** Returns the bytes that a compressor turned into {@code payload}. */
@@ -90,13 +89,16 @@ public final class Compression {
     return equalPairCount << DENSE_ENTROPY_BITS < SAMPLE_COUNT * (SAMPLE_COUNT - 1) / 2;
   }
 
-  private static Bytes compress(Bytes content, ZstdCompressCtx context, Encoder scratch) {
+  private static Bytes compressWithZstd(Bytes content) {
+    Encoder scratch = content.length() > MAX_RETAINED_BYTES ? new Encoder() : BUFFERS.get();
     scratch.clear();
     scratch.extend((int) Zstd.compressBound(content.length()));
     byte[] frame = scratch.getArray();
     int frameBytes =
-        context.compressByteArray(
-            frame, 0, frame.length, content.array(), content.offset(), content.length());
+        COMPRESSORS
+            .get()
+            .compressByteArray(
+                frame, 0, frame.length, content.array(), content.offset(), content.length());
     int minBytes = Math.ceilDiv(content.length(), MAX_RATIO);
     var encoder = new Encoder(Math.max(frameBytes + 16, minBytes));
     encoder.writeByte(MARKER);

@@ -1,6 +1,5 @@
 package dev.ebb.worker.handoff;
 
-import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.io.Protocol;
@@ -20,7 +19,6 @@ sealed interface HandoffMessage {
    * All that one worker sends another for one flush.
    *
    * @param linkId random, so that no receipt can reach another link
-   * @param slices as {@code SliceCodec} and {@code Compression} wrote them
    * @param oldestIndexes the retransmitted slices whose channels have no earlier slice left
    * @param receipts for the links in the opposite direction
    */
@@ -28,7 +26,7 @@ sealed interface HandoffMessage {
       NodeId sender,
       long linkId,
       long sendTimeMs,
-      Bytes slices,
+      FrameContent content,
       List<Integer> oldestIndexes,
       Map<Integer, Trace> tracesByIndex,
       boolean needsPromptReceipt,

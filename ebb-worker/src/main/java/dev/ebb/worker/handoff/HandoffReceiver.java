@@ -1,6 +1,5 @@
 package dev.ebb.worker.handoff;
 
-import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
@@ -9,9 +8,7 @@ import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.Receiver;
 import dev.ebb.cluster.trace.Trace;
 import dev.ebb.cluster.trace.WaitKind;
-import dev.ebb.worker.format.Compression;
 import dev.ebb.worker.format.Input;
-import dev.ebb.worker.format.SliceCodec;
 import dev.ebb.worker.task.Task;
 import dev.ebb.worker.task.TaskServices;
 import java.time.Duration;
@@ -130,9 +127,7 @@ final class HandoffReceiver implements Receiver<HandoffMessage> {
 
     /** Returns the slices with their origin times on this worker's clock. */
     private List<Input.Slice> decodeSlices(HandoffMessage.Frame frame, long offsetMs) {
-      List<Input.Slice> slices =
-          SliceCodec.decodeSlices(
-              new Decoder(Compression.decompress(frame.slices())), frame.sendTimeMs() + offsetMs);
+      List<Input.Slice> slices = frame.content().readSlices(frame.sendTimeMs() + offsetMs);
       slices.forEach(slice -> SliceValidator.validateSlice(slice, services.versions().getLayout()));
       return slices;
     }

@@ -8,7 +8,6 @@ import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
-import dev.ebb.worker.format.Compression;
 import dev.ebb.worker.output.Channel;
 import dev.ebb.worker.relay.Tunnels;
 import dev.ebb.worker.task.Task;
@@ -76,7 +75,7 @@ public final class Handoffs implements AutoCloseable {
             self,
             policy,
             services.metrics(),
-            Compression.createCompressor(network.getAddress()),
+            network.getAddress().isLoopback(),
             this::scheduleRetry);
     links = new PeerLinks(context, network, control, tunnels);
     pathUpdates = loop.schedulePeriodically(PATH_UPDATE_INTERVAL, this::updatePaths);

@@ -1,14 +1,11 @@
 package dev.ebb.worker.handoff;
 
-import dev.ebb.api.codec.Bytes;
-import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Receiver;
 import dev.ebb.cluster.trace.Trace;
 import dev.ebb.worker.format.Input;
-import dev.ebb.worker.format.SliceCodec;
 import dev.ebb.worker.output.Channel;
 import dev.ebb.worker.task.WorkerMetrics;
 import java.time.Duration;
@@ -17,19 +14,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The connection on which this worker sends slices to one peer, and the frames in flight on it. */
 final class PeerLink implements Receiver<HandoffMessage>, Channel.Transmitter {
   private static final int MAX_FRAME_BYTES = 1 << 20;
-  private static final int SLICE_HEADER_BYTES = 16;
   private static final int MAX_QUEUED_BYTES = 4 << 20;
   private static final long IDLE_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
 
   /**
    * What the links of one worker share.
    *
+   * @param isSingleMachine whether all workers have loopback addresses
    * @param onFailure runs when slices must be sent again
    */
   record Context(
@@ -37,7 +33,7 @@ final class PeerLink implements Receiver<HandoffMessage>, Channel.Transmitter {
       NodeId self,
       RelayPolicy policy,
       WorkerMetrics metrics,
-      UnaryOperator<Bytes> compressor,
+      boolean isSingleMachine,
       Runnable onFailure) {}
 
   private record SentSlice(Channel channel, long sequence, int attempt) {}
@@ -137,9 +133,10 @@ final class PeerLink implements Receiver<HandoffMessage>, Channel.Transmitter {
       return;
     }
     long sendTimeMs = loop.getWallTimeMs();
-    var encoder = new Encoder(openBytes + SLICE_HEADER_BYTES * openSlices.size());
-    SliceCodec.encodeSlices(openSlices, sendTimeMs, encoder);
-    Bytes slices = isRemote ? context.compressor.apply(encoder.asBytes()) : encoder.asBytes();
+    FrameContent content =
+        isRemote && !context.isSingleMachine
+            ? FrameContent.Packed.packSlices(openSlices, sendTimeMs, openBytes)
+            : new FrameContent.Plain(openSlices);
     countFrame();
     lastSendNanos = loop.getNanoTime();
     connection.send(
@@ -147,7 +144,7 @@ final class PeerLink implements Receiver<HandoffMessage>, Channel.Transmitter {
             context.self,
             id,
             sendTimeMs,
-            slices,
+            content,
             oldestIndexes,
             tracesByIndex,
             needsPromptReceipt,

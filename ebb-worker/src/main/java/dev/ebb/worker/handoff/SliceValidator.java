@@ -21,17 +21,19 @@ final class SliceValidator {
     if (!layout.hasTask(slice.source()) || !layout.hasTask(slice.target())) {
       throw new DecodingException("the pipeline lacks " + slice.source() + " or " + slice.target());
     }
-    if (slice.recordCount() == 0) {
-      throw new DecodingException("a slice from " + slice.source() + " has no record");
-    }
+    int recordCount = 0;
     long validLinkIndex = -1;
-    for (var records = new Decoder(slice.payload()); records.getRemaining() > 0; ) {
+    for (var records = new Decoder(slice.payload()); records.getRemaining() > 0; recordCount++) {
       long linkIndex = HandoffHeader.getLinkIndex(new Decoder(records.readBytes()).readVarLong());
       if (linkIndex != validLinkIndex && !connectsTasks(linkIndex, slice, layout)) {
         throw new DecodingException(
             "link " + linkIndex + " is no edge from " + slice.source() + " to " + slice.target());
       }
       validLinkIndex = linkIndex;
+    }
+    if (recordCount == 0 || recordCount != slice.recordCount()) {
+      throw new DecodingException(
+          "a slice declares " + slice.recordCount() + " records, and has " + recordCount);
     }
   }
 

@@ -9,7 +9,6 @@ import dev.ebb.simulation.Machine;
 import dev.ebb.simulation.Simulation;
 import dev.ebb.worker.task.WorkerMetrics;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -35,7 +34,7 @@ class PeerLinkTest {
                 new NodeId(1),
                 new RelayPolicy(1),
                 new WorkerMetrics(machine.getLoop(), network, () -> CpuTime.ofLoop(0), 1),
-                UnaryOperator.identity(),
+                /* isSingleMachine= */ true,
                 () -> {}),
             new NodeId(1),
             1,
