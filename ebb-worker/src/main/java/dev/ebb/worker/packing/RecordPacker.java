@@ -108,7 +108,7 @@ public final class RecordPacker {
     output.writeByte(packColumns(first, count));
     NumberColumn.writeColumn(cellCounts, count, output);
     for (int index = 0; index < count; index++) {
-      values[index] = ends[first + index] - cursors[first + index];
+      values[index] = (long) ends[first + index] - cursors[first + index];
     }
     NumberColumn.writeColumn(values, count, output);
     output.writeRaw(columns.getArray(), 0, columns.getSize());

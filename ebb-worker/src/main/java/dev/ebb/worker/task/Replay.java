@@ -135,7 +135,8 @@ public final class Replay {
 
   BlockEffects takeEffects(Block block) {
     effectsEndNumber++;
-    return Objects.requireNonNull(checksumsByBlock.remove(block.number()).effects());
+    LogRecord.Checksums checksums = Objects.requireNonNull(checksumsByBlock.remove(block.number()));
+    return Objects.requireNonNull(checksums.effects());
   }
 
   /** Returns the block's checksums from an earlier owner's log, or null if it has none. */
