@@ -25,7 +25,6 @@ public final class TaskCache {
   private @Nullable Consumer<Bytes> writeObserver;
   private int startedFlushCount;
   private int finishedFlushCount;
-  private int flushCountAtScan;
   private long freedPageCount;
 
   public TaskCache(SharedCache shared) {
@@ -160,11 +159,8 @@ public final class TaskCache {
     return export;
   }
 
-  /** Starts a scan, which skips the entries that were written since the previous one started. */
-  public HotEntryScan startHotEntryScan() {
-    var scan = new HotEntryScan(shared, pages.listPages(), flushCountAtScan);
-    flushCountAtScan = finishedFlushCount;
-    return scan;
+  public HotEntries createHotEntries() {
+    return new HotEntries(shared, pages, index, () -> finishedFlushCount);
   }
 
   /** Applies a non-empty chunk from {@link CacheExport#readChunk}. */

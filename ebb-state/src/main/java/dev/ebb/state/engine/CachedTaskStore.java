@@ -19,7 +19,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +50,7 @@ final class CachedTaskStore implements TaskStore {
   private final Uploader uploader;
   private final UploadLimiter.Account uploads;
   private final WorkingSetWriter workingSet;
+  private final WorkingSetLoader workingSetLoader;
   private final List<Runnable> blockedWriters = new ArrayList<>();
   private Phase phase = Phase.INACTIVE;
   private @Nullable List<RunFile> checkpointFiles;
@@ -72,11 +72,15 @@ final class CachedTaskStore implements TaskStore {
     fetcher = new BlockFetcher(services, runSet, this::onRemoteRead);
     loader = new CacheLoader(services, memory, cache, runSet, fetcher);
     merger = new Merger(services, runSet, memory::getMergeBacklog);
-    flusher = new Flusher(services, cache, runSet, memory::isOverLimit, this::onFlushed);
+    flusher =
+        new Flusher(
+            services, cache, runSet, memory::isOverLimit, this::onRunsAdded, this::onFlushed);
     uploader = new Uploader(services, this::getUploadBacklog);
     uploads =
         services.uploadLimiter().openAccount(() -> flusher.getTotalBytes() + cache.getDirtyBytes());
-    workingSet = new WorkingSetWriter(services, cache, runSet);
+    var copies = new WorkingSet();
+    workingSet = new WorkingSetWriter(services, cache.createHotEntries(), runSet, copies);
+    workingSetLoader = new WorkingSetLoader(services, memory, cache, copies);
   }
 
   @Override
@@ -205,13 +209,13 @@ final class CachedTaskStore implements TaskStore {
         run.demand.requireDownload();
       }
     }
-    workingSet.saveIfDue(isSparse);
+    workingSet.prepareCheckpoint(isSparse);
   }
 
   @Override
   public void adoptWorkingSet(List<ObjectRange> parts) {
     requirePhase(Phase.INACTIVE);
-    workingSet.adoptParts(parts);
+    workingSet.adoptRanges(parts);
   }
 
   @Override
@@ -254,10 +258,8 @@ final class CachedTaskStore implements TaskStore {
         .background()
         .schedule(
             runSet.peer == null ? Duration.ZERO : DOWNLOAD_DELAY, () -> runLater(startDownloads));
-    if (runSet.peer == null
-        && workingSet.isNeeded()
-        && !getRuns().stream().allMatch(Run::isLocal)) {
-      loadWorkingSet();
+    if (!workingSet.listRanges().isEmpty()) {
+      loadWorkingSet(workingSet.listRanges().getFirst());
     }
   }
 
@@ -295,6 +297,7 @@ final class CachedTaskStore implements TaskStore {
     uploader.close();
     uploads.close();
     workingSet.close();
+    workingSetLoader.stopCaching();
     downloader.removeTask(runSet);
     runSet.close();
     cache.free();
@@ -364,6 +367,7 @@ final class CachedTaskStore implements TaskStore {
     if (entry == CacheEntry.NONE) {
       return loader.loadEntry(key);
     }
+    workingSet.recordFirstRead(key);
     loader.preloadSuccessor(key);
     return entry;
   }
@@ -383,25 +387,19 @@ final class CachedTaskStore implements TaskStore {
     }
   }
 
-  private void loadWorkingSet() {
+  /** A migration has filled the cache already, and local runs are quick to read. */
+  private void loadWorkingSet(ObjectRange directory) {
+    if (runSet.peer != null || getRuns().stream().allMatch(Run::isLocal)) {
+      workingSetLoader.loadDirectory(directory, workingSet::startInheritance);
+      return;
+    }
     isLoadingWorkingSet = true;
-    var key = new Encoder();
-    Consumer<EntryCursor> onEntry =
-        entry -> {
-          key.clear();
-          key.writeRaw(entry.getArray(), entry.getKeyOffset(), entry.getKeyLength());
-          if (phase != Phase.CLOSED && cache.find(key) == CacheEntry.NONE) {
-            cache.insertClean(
-                key, entry.getArray(), entry.getValueOffset(), entry.getValueLength());
-            memory.enforceBudgetIfGrown();
-          }
-        };
-    Runnable onDone =
+    workingSetLoader.loadEntries(
+        directory,
         () -> {
           isLoadingWorkingSet = false;
           wakeWriters();
-        };
-    new WorkingSetLoader(services, runSet, onEntry, onDone).loadParts(workingSet.listParts());
+        });
   }
 
   private void prepareExport(CompletableFuture<StateExport> result, int round) {
@@ -429,7 +427,7 @@ final class CachedTaskStore implements TaskStore {
     export =
         new StoreExport(
             baseRuns,
-            workingSet.listParts(),
+            workingSet.pinRanges(),
             services,
             runSet,
             flusher,
@@ -443,6 +441,7 @@ final class CachedTaskStore implements TaskStore {
 
   private void endExport() {
     export = null;
+    workingSet.unpinRanges();
     if (phase != Phase.CLOSED) {
       flusher.setExporting(false);
       resumeBackgroundWork();
@@ -452,6 +451,11 @@ final class CachedTaskStore implements TaskStore {
   private void resumeBackgroundWork() {
     merger.enable();
     runLater(memory::enforceBudget);
+  }
+
+  private void onRunsAdded(List<Run> flushedRuns) {
+    workingSetLoader.stopCaching();
+    workingSet.recordFlush(flushedRuns);
   }
 
   private void onFlushed() {

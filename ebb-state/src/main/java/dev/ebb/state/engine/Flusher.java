@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,6 +24,7 @@ final class Flusher implements RunBuilder.Listener {
   private final TaskCache cache;
   private final RunSet runSet;
   private final BooleanSupplier isUrgent;
+  private final Consumer<List<Run>> onRunsAdded;
   private final Runnable onFlushed;
   private final Deque<Flush> flushes = new ArrayDeque<>();
   private long pendingBytes;
@@ -36,11 +38,13 @@ final class Flusher implements RunBuilder.Listener {
       TaskCache cache,
       RunSet runSet,
       BooleanSupplier isUrgent,
+      Consumer<List<Run>> onRunsAdded,
       Runnable onFlushed) {
     this.services = services;
     this.cache = cache;
     this.runSet = runSet;
     this.isUrgent = isUrgent;
+    this.onRunsAdded = onRunsAdded;
     this.onFlushed = onFlushed;
   }
 
@@ -119,6 +123,7 @@ final class Flusher implements RunBuilder.Listener {
     flush.snapshot().free();
     runSet.append(runs);
     cache.finishFlush();
+    onRunsAdded.accept(runs);
     if (!isIdle()) {
       writeFirstSnapshot();
     }

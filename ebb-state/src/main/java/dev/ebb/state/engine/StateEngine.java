@@ -45,9 +45,8 @@ public final class StateEngine implements AutoCloseable {
   private static final int MAX_WORKING_SET_READ_COUNT = 6;
 
   /** A save waits after each upload, so concurrent ones would upload in bursts. */
-  private static final int MAX_WORKING_SET_SAVE_COUNT = 1;
-
   private final StateServices services;
+
   private final SharedCache cache;
   private final MemoryManager memory;
   private final Downloader downloader;
@@ -97,7 +96,6 @@ public final class StateEngine implements AutoCloseable {
             new AsyncSemaphore(MAX_MERGE_COUNT),
             new AsyncSemaphore(MAX_UPLOAD_COUNT),
             new AsyncSemaphore(MAX_WORKING_SET_READ_COUNT),
-            new AsyncSemaphore(MAX_WORKING_SET_SAVE_COUNT),
             new AtomicLong(),
             new ParallelAccess(cache),
             maxRunBytes);

@@ -27,7 +27,6 @@ record StateServices(
     AsyncSemaphore mergePermits,
     AsyncSemaphore uploadPermits,
     AsyncSemaphore workingSetReadPermits,
-    AsyncSemaphore workingSetSavePermits,
     AtomicLong unbundledWorkingSetBytes,
     ParallelAccess parallelAccess,
     int maxRunBytes) {

@@ -1,67 +1,100 @@
 package dev.ebb.state.engine;
 
-import dev.ebb.api.codec.DecodingException;
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Encoder;
+import dev.ebb.cluster.io.ObjectFormat;
 import dev.ebb.cluster.io.ObjectRange;
+import dev.ebb.state.cache.TaskCache;
 import dev.ebb.state.format.EntryCursor;
-import java.util.List;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Reads the working set that a task's earlier owners have saved. It skips what it cannot read. */
+/** Reads the {@link WorkingSet} of a task's previous owner. It skips what it cannot read. */
 final class WorkingSetLoader {
   private static final Logger LOG = LoggerFactory.getLogger(WorkingSetLoader.class);
 
   private final StateServices services;
-  private final RunSet runSet;
-  private final Consumer<EntryCursor> onEntry;
-  private final Runnable onDone;
-  private int pendingPartCount;
+  private final MemoryManager memory;
+  private final TaskCache cache;
+  private final WorkingSet workingSet;
+  private Runnable onIdle = () -> {};
+  private int pendingReadCount;
+  private boolean areRunsUnchanged = true;
 
-  /** {@code onEntry} receives only entries that have the same value in {@code runSet}. */
   WorkingSetLoader(
-      StateServices services, RunSet runSet, Consumer<EntryCursor> onEntry, Runnable onDone) {
+      StateServices services, MemoryManager memory, TaskCache cache, WorkingSet workingSet) {
     this.services = services;
-    this.runSet = runSet;
-    this.onEntry = onEntry;
-    this.onDone = onDone;
+    this.memory = memory;
+    this.cache = cache;
+    this.workingSet = workingSet;
   }
 
-  void loadParts(List<ObjectRange> parts) {
-    pendingPartCount = parts.size();
-    if (parts.isEmpty()) {
-      onDone.run();
+  /** Inherits the parts that {@code directory} lists, without reading them. */
+  void loadDirectory(ObjectRange directory, Runnable onDone) {
+    onIdle = onDone;
+    readObject(directory, WorkingSetFormat.DIRECTORY, workingSet::inheritParts);
+  }
+
+  /**
+   * Also caches their entries. {@code directory} must be from the checkpoint of the task's runs.
+   */
+  void loadEntries(ObjectRange directory, Runnable onDone) {
+    onIdle = onDone;
+    readObject(
+        directory,
+        WorkingSetFormat.DIRECTORY,
+        parts -> {
+          workingSet.inheritParts(parts);
+          parts.forEach(
+              part -> readObject(part.range(), WorkingSetFormat.PART, this::cacheEntries));
+        });
+  }
+
+  /** Call it when the store has flushed or closed, after which a stored copy may be stale. */
+  void stopCaching() {
+    areRunsUnchanged = false;
+  }
+
+  private void cacheEntries(Bytes entries) {
+    var key = new Encoder();
+    var entry = new EntryCursor();
+    entry.reset(entries.array(), entries.offset(), entries.length());
+    while (areRunsUnchanged && entry.advance()) {
+      key.clear();
+      key.writeRaw(entry.getArray(), entry.getKeyOffset(), entry.getKeyLength());
+      if (workingSet.tryInheritEntry(entry) && !cache.contains(key)) {
+        cache.insertClean(key, entry.getArray(), entry.getValueOffset(), entry.getValueLength());
+        cache.find(key); // Its first read is past, so it starts no read-ahead.
+        memory.enforceBudgetIfGrown();
+      }
     }
-    parts.forEach(part -> services.workingSetReadPermits().acquire(() -> loadPart(part)));
   }
 
-  private void loadPart(ObjectRange part) {
+  private <T> void readObject(ObjectRange range, ObjectFormat<T> format, Consumer<T> consumer) {
+    pendingReadCount++;
+    services.workingSetReadPermits().acquire(() -> startRead(range, format, consumer));
+  }
+
+  private <T> void startRead(ObjectRange range, ObjectFormat<T> format, Consumer<T> consumer) {
     services
         .background()
         .run(
-            () -> part.readContent(services.objectStore()),
+            () -> format.decode(range.readContent(services.objectStore())),
             content -> {
-              try {
-                WorkingSetPart.readCurrentEntries(content, runSet.getRuns(), onEntry);
-              } catch (DecodingException failure) {
-                logFailure(part, failure);
-              }
-              finishPart();
+              consumer.accept(content);
+              finishRead();
             },
             failure -> {
-              logFailure(part, failure);
-              finishPart();
+              LOG.warn("Continuing without the working set in {}: {}", range, failure.toString());
+              finishRead();
             });
   }
 
-  private void finishPart() {
+  private void finishRead() {
     services.workingSetReadPermits().release();
-    if (--pendingPartCount == 0) {
-      onDone.run();
+    if (--pendingReadCount == 0) {
+      onIdle.run();
     }
-  }
-
-  private static void logFailure(ObjectRange part, Exception failure) {
-    LOG.warn("Recovering without the working set in {}: {}", part, failure.toString());
   }
 }

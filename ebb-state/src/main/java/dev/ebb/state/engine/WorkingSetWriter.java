@@ -1,62 +1,60 @@
 package dev.ebb.state.engine;
 
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.background.BackgroundJob;
 import dev.ebb.cluster.background.BackgroundScheduler.Priority;
 import dev.ebb.cluster.io.ObjectRange;
-import dev.ebb.state.cache.HotEntryScan;
-import dev.ebb.state.cache.TaskCache;
+import dev.ebb.state.cache.HotEntries;
 import dev.ebb.state.format.EntryCursor;
 import dev.ebb.state.storage.Bundle;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Copies the entries that a task keeps reading into its checkpoints. They are scattered over its
- * runs, so after a failover each would cost a request. A save adds only the entries that earlier
- * parts lack. See {@code journal/failover-time.md}.
+ * Keeps a task's {@link WorkingSet} current. Each checkpoint adds the entries that the task has
+ * begun to read since the previous one. A periodic scan of the cache adds any others, removes those
+ * that have become cold, and compacts the parts.
  */
 final class WorkingSetWriter {
-  private static final long SAVE_INTERVAL_NANOS = Duration.ofSeconds(30).toNanos();
-  private static final int ENTRIES_PER_STEP = 2048;
-  private static final long SCAN_NANOS_PER_ENTRY = 200;
-  private static final int MAX_ENTRY_COUNT = 100_000;
-  private static final long MAX_BYTES = 64 << 20;
+  private static final Duration SCAN_INTERVAL = Duration.ofSeconds(30);
+  private static final Duration SCAN_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration BUNDLE_POLL_INTERVAL = Duration.ofSeconds(1);
 
-  /** Once a worker's parts of this size await a bundle, saves continue in the next round. */
+  /** A new owner can reuse parts only until its first checkpoint. */
+  private static final Duration INHERITANCE_TIMEOUT = Duration.ofMillis(500);
+
+  private static final int PAGES_PER_STEP = 32;
+  private static final long STEP_COST_NANOS = 300_000;
+  private static final int MAX_CANDIDATE_BYTES = 64 << 10;
+  private static final int MAX_CANDIDATE_COPY_BYTES = 4 << 20;
+
+  /** What the scans of all of a worker's tasks may add to one bundle. */
   private static final long MAX_UNBUNDLED_BYTES = 8 << 20;
 
-  /** A part is dropped when it has more than this many entries for each that is still hot. */
-  private static final int MAX_ENTRIES_PER_HOT_ENTRY = 3;
-
-  private record UnbundledPart(byte[] content, long[] signatures) {}
-
   private final StateServices services;
-  private final TaskCache cache;
+  private final HotEntries hotEntries;
   private final RunSet runSet;
-  private final Map<ObjectRange, long[]> signaturesByPart = new LinkedHashMap<>();
-  private final List<UnbundledPart> unbundledParts = new ArrayList<>();
-
-  /** Parts of earlier owners or in sparse bundles, which the next complete save replaces. */
-  private final List<ObjectRange> obsoleteParts = new ArrayList<>();
-
-  private long dueNanos;
-  private boolean hasChanges;
-  private boolean isSaving;
+  private final WorkingSet workingSet;
+  private final Encoder candidateKeys = new Encoder();
+  private List<ObjectRange> ranges = List.of();
+  private List<ObjectRange> pinnedRanges = List.of();
+  private long unbundledBytes;
+  private long scanDueNanos;
+  private @Nullable Scan scan;
   private boolean isClosed;
 
-  WorkingSetWriter(StateServices services, TaskCache cache, RunSet runSet) {
+  WorkingSetWriter(
+      StateServices services, HotEntries hotEntries, RunSet runSet, WorkingSet workingSet) {
     this.services = services;
-    this.cache = cache;
+    this.hotEntries = hotEntries;
     this.runSet = runSet;
-    dueNanos = services.loop().getNanoTime() + SAVE_INTERVAL_NANOS;
+    this.workingSet = workingSet;
+    scanDueNanos = services.loop().getNanoTime() + SCAN_INTERVAL.toNanos();
   }
 
   /** Returns false for a state so small that a recovery downloads it at once. */
@@ -65,119 +63,151 @@ final class WorkingSetWriter {
   }
 
   boolean hasChanges() {
-    return hasChanges;
+    return workingSet.hasChanges();
   }
 
-  void adoptParts(List<ObjectRange> parts) {
-    obsoleteParts.addAll(parts);
-  }
-
-  List<ObjectRange> listParts() {
-    return Stream.concat(signaturesByPart.keySet().stream(), obsoleteParts.stream()).toList();
-  }
-
-  /** Appends the new parts to {@code bundle}, and returns all parts. */
-  List<ObjectRange> bundleParts(Bundle bundle) {
-    unbundledParts.forEach(
-        part -> signaturesByPart.put(bundle.appendBytes(part.content), part.signatures));
-    releaseUnbundledParts();
-    hasChanges = false;
-    return listParts();
-  }
-
-  void saveIfDue(Predicate<String> isSparse) {
-    if (isSaving
-        || services.loop().getNanoTime() - dueNanos < 0
-        || (!isNeeded() && listParts().isEmpty())) {
-      return;
+  void recordFirstRead(Encoder key) {
+    if (candidateKeys.getSize() < MAX_CANDIDATE_BYTES) {
+      candidateKeys.writeBytes(key.asBytes());
     }
-    isSaving = true;
-    signaturesByPart.keySet().stream()
-        .filter(part -> isSparse.test(part.name()))
-        .forEach(obsoleteParts::add);
-    obsoleteParts.forEach(signaturesByPart::remove);
-    services.workingSetSavePermits().acquire(() -> new Save().submitScan());
+  }
+
+  void recordFlush(List<Run> flushedRuns) {
+    workingSet.removeSuperseded(flushedRuns, hotEntries::findUnchangedEntry);
+  }
+
+  /** Finds the cached entries of which the inherited parts have copies. */
+  void startInheritance() {
+    if (scan == null && !isClosed) {
+      startScan(/* addsEntries= */ false, INHERITANCE_TIMEOUT);
+    }
+  }
+
+  /** Call it before each checkpoint. */
+  void prepareCheckpoint(Predicate<String> isSparseBundle) {
+    while (scan != null && !scan.addsEntries) {
+      scan.scanEntries();
+    }
+    if (isNeeded()) {
+      addCandidates();
+    }
+    candidateKeys.clear();
+    if (scan == null && services.loop().getNanoTime() - scanDueNanos >= 0) {
+      workingSet.startMarking(isSparseBundle);
+      startScan(/* addsEntries= */ true, SCAN_TIMEOUT);
+    }
+  }
+
+  /** Returns the directory and the parts of the latest checkpoint. */
+  List<ObjectRange> listRanges() {
+    return ranges;
+  }
+
+  void adoptRanges(List<ObjectRange> adopted) {
+    ranges = adopted;
+  }
+
+  /**
+   * Returns the latest ranges, and keeps them in all checkpoints, since a target may inherit them.
+   */
+  List<ObjectRange> pinRanges() {
+    pinnedRanges = ranges;
+    return ranges;
+  }
+
+  void unpinRanges() {
+    pinnedRanges = List.of();
+  }
+
+  List<ObjectRange> bundleParts(Bundle bundle) {
+    releaseUnbundledBytes();
+    ranges = workingSet.bundleParts(bundle, /* needsDirectory= */ !pinnedRanges.isEmpty());
+    return Stream.concat(ranges.stream(), pinnedRanges.stream()).distinct().toList();
   }
 
   void close() {
     isClosed = true;
-    releaseUnbundledParts();
+    releaseUnbundledBytes();
   }
 
-  private void releaseUnbundledParts() {
-    unbundledParts.forEach(
-        part -> services.unbundledWorkingSetBytes().addAndGet(-part.content.length));
-    unbundledParts.clear();
+  private void addCandidates() {
+    int addedBytes = 0;
+    var keys = new Decoder(candidateKeys.asBytes());
+    while (keys.getRemaining() > 0 && addedBytes < MAX_CANDIDATE_COPY_BYTES) {
+      addedBytes += addIfHot(keys.readBytes());
+    }
   }
 
-  private final class Save {
-    private final BackgroundJob job = services.scheduler().createJob(Priority.CACHING);
-    private final HotEntryScan scan = cache.startHotEntryScan();
-    private final LongSet savedSignatures =
-        LongOpenHashSet.toSet(
-            Stream.concat(
-                    signaturesByPart.values().stream(),
-                    unbundledParts.stream().map(UnbundledPart::signatures))
-                .flatMapToLong(Arrays::stream));
-    private final LongSet hotSignatures = new LongOpenHashSet();
-    private WorkingSetPart part = new WorkingSetPart();
-    private long hotBytes;
+  private int addIfHot(Bytes key) {
+    if (workingSet.markHot(key) || !hotEntries.isReadRepeatedly(key)) {
+      return 0;
+    }
+    EntryCursor entry = hotEntries.findUnchangedEntry(key);
+    return entry == null ? 0 : workingSet.addEntry(entry);
+  }
 
-    void submitScan() {
-      job.submitStep(ENTRIES_PER_STEP * SCAN_NANOS_PER_ENTRY, this::runStep);
+  private void startScan(boolean addsEntries, Duration timeout) {
+    int stepCount = 1 + hotEntries.startScan() / PAGES_PER_STEP;
+    scan = new Scan(addsEntries, timeout.dividedBy(stepCount));
+    scan.submitStep();
+  }
+
+  private void releaseUnbundledBytes() {
+    services.unbundledWorkingSetBytes().addAndGet(-unbundledBytes);
+    unbundledBytes = 0;
+  }
+
+  private final class Scan {
+    private final BackgroundJob job = services.scheduler().createJob(Priority.CHECKPOINT);
+    private final boolean addsEntries;
+    private final Duration stepTimeout;
+
+    Scan(boolean addsEntries, Duration stepTimeout) {
+      this.addsEntries = addsEntries;
+      this.stepTimeout = stepTimeout;
+    }
+
+    void submitStep() {
+      job.setDeadline(stepTimeout, STEP_COST_NANOS);
+      job.submitStep(STEP_COST_NANOS, this::runStep);
+    }
+
+    void scanEntries() {
+      if (isNeeded()
+          && hotEntries.scanKeys(
+              PAGES_PER_STEP, addsEntries ? this::addEntry : this::inheritEntry)) {
+        return;
+      }
+      scan = null;
+      if (addsEntries) {
+        workingSet.removeUnmarked();
+      }
+      scanDueNanos = services.loop().getNanoTime() + (addsEntries ? SCAN_INTERVAL.toNanos() : 0);
     }
 
     private void runStep() {
-      if (isClosed || services.unbundledWorkingSetBytes().get() >= MAX_UNBUNDLED_BYTES) {
-        endSave();
-      } else if (!isScanned() && !part.isFull()) {
-        scan.scanEntries(ENTRIES_PER_STEP, this::addEntry);
-        submitScan();
-      } else if (!part.isEmpty()) {
-        finishPart();
+      if (isClosed || !equals(scan)) {
+        return;
+      }
+      if (addsEntries && services.unbundledWorkingSetBytes().get() >= MAX_UNBUNDLED_BYTES) {
+        services.background().schedule(BUNDLE_POLL_INTERVAL, this::submitStep);
       } else {
-        hasChanges |=
-            signaturesByPart.values().removeIf(this::isMostlyCold) || !obsoleteParts.isEmpty();
-        obsoleteParts.clear();
-        dueNanos = services.loop().getNanoTime() + SAVE_INTERVAL_NANOS;
-        endSave();
+        scanEntries();
+        submitStep();
       }
     }
 
-    private boolean isScanned() {
-      return !isNeeded()
-          || scan.isFinished()
-          || hotBytes >= MAX_BYTES
-          || hotSignatures.size() >= MAX_ENTRY_COUNT;
+    private void addEntry(Bytes key) {
+      int addedBytes = addIfHot(key);
+      unbundledBytes += addedBytes;
+      services.unbundledWorkingSetBytes().addAndGet(addedBytes);
     }
 
-    private void addEntry(EntryCursor entry) {
-      long signature = WorkingSetPart.computeSignature(entry, runSet.getRuns());
-      hotSignatures.add(signature);
-      hotBytes += entry.getEntryBytes();
-      if (!savedSignatures.contains(signature)) {
-        part.addEntry(signature, entry);
+    private void inheritEntry(Bytes key) {
+      EntryCursor entry = hotEntries.findUnchangedEntry(key);
+      if (entry != null) {
+        workingSet.tryInheritEntry(entry);
       }
-    }
-
-    /** The upload will have a checkpoint's deadline, so the save waits for its cost in advance. */
-    private void finishPart() {
-      byte[] content = part.encode();
-      unbundledParts.add(new UnbundledPart(content, part.getSignatures()));
-      services.unbundledWorkingSetBytes().addAndGet(content.length);
-      hasChanges = true;
-      part = new WorkingSetPart();
-      job.submitStep(content.length * BackgroundJob.TRANSFER_NANOS_PER_BYTE, this::runStep);
-    }
-
-    private void endSave() {
-      isSaving = false;
-      services.workingSetSavePermits().release();
-    }
-
-    private boolean isMostlyCold(long[] signatures) {
-      long hotCount = Arrays.stream(signatures).filter(hotSignatures::contains).count();
-      return hotCount * MAX_ENTRIES_PER_HOT_ENTRY < signatures.length;
     }
   }
 }

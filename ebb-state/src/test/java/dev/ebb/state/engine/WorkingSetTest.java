@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.cluster.io.ObjectStore;
-import dev.ebb.state.RunFile;
+import dev.ebb.state.StoredState;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class WorkingSetTest {
   private static final int KEY_COUNT = 4000;
@@ -56,7 +58,7 @@ final class WorkingSetTest {
 
   @Test
   void removedEntriesStayAbsentAfterAMergeHasDroppedTheirTombstones() throws IOException {
-    owner.removeRange(0, KEY_COUNT * 3 / 4);
+    owner.removeRange(1, KEY_COUNT * 3 / 4);
     owner.checkpoint();
     cluster.simulation.runFor(Duration.ofSeconds(5));
     assertThat(TestCluster.sumSizes(owner.checkpoint())).isLessThan(KEY_COUNT * VALUE_BYTES / 3);
@@ -64,14 +66,15 @@ final class WorkingSetTest {
     StoreClient recovered = recoverOnNewNode();
 
     assertThat(parts).isNotEmpty();
-    for (int id = 0; id < HOT_KEY_COUNT; id++) {
+    for (int id = 1; id < HOT_KEY_COUNT; id++) {
       assertThat(recovered.get(encodeKey(id))).isNull();
     }
   }
 
-  @Test
-  void damagedPartIsIgnored() throws IOException {
-    ObjectRange part = parts.getFirst();
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void damagedDirectoryOrPartIsIgnored(int rangeIndex) throws IOException {
+    ObjectRange part = parts.get(rangeIndex);
     byte[] content = objectStore.get(part.name());
     content[(int) part.position() + part.length() - 1] ^= 1;
     objectStore.put(part.name(), content);
@@ -80,26 +83,37 @@ final class WorkingSetTest {
   }
 
   @Test
-  void partsAreReplacedOnlyWhenTheHotKeysOrTheOwnerChange() throws IOException {
-    List<ObjectRange> firstParts = parts;
+  void partsAreReplacedOnlyWhenTheHotKeysChange() {
+    ObjectRange firstPart = parts.getLast();
     keepReading(owner, 0);
-    assertThat(parts).hasSize(1).isEqualTo(firstParts);
+    assertThat(parts).hasSize(2).endsWith(firstPart);
 
     keepReading(owner, HOT_KEY_COUNT);
-    List<ObjectRange> secondParts = parts;
-    assertThat(secondParts).hasSize(1).isNotEqualTo(firstParts);
+    ObjectRange secondPart = parts.getLast();
+    assertThat(parts).hasSize(2).doesNotContain(firstPart);
 
     keepReading(recoverOnNewNode(), HOT_KEY_COUNT);
-    assertThat(parts).hasSize(1).isNotEqualTo(secondParts);
+    assertThat(parts).hasSize(2).endsWith(secondPart);
   }
 
   @Test
   void partInASparseBundleIsWrittenAgain() {
-    sparseBundles.add(parts.getFirst().name());
-
+    sparseBundles.add(parts.getLast().name());
     keepReading(owner, 0);
 
-    assertThat(parts).singleElement().extracting(ObjectRange::name).isNotIn(sparseBundles);
+    assertThat(parts).hasSize(2).noneMatch(part -> sparseBundles.contains(part.name()));
+  }
+
+  @Test
+  void nextCheckpointIncludesNewlyReadEntries() {
+    for (int pass = 0; pass < 3; pass++) {
+      owner.assertRange(HOT_KEY_COUNT, 2 * HOT_KEY_COUNT, VALUE_BYTES);
+    }
+    owner.store.prepareCheckpoints(sparseBundles::contains);
+    StoreClient recovered = recoverOnNewNode();
+
+    recovered.assertRange(0, 2 * HOT_KEY_COUNT, VALUE_BYTES);
+    assertThat(recovered.retryCount).isZero();
   }
 
   /** Ends with a save, so that the next one is not due for a while. */
@@ -116,9 +130,12 @@ final class WorkingSetTest {
   }
 
   private StoreClient recoverOnNewNode() {
-    List<RunFile> runs = owner.checkpoint();
+    StoredState state = cluster.simulation.await(owner.startCheckpoint());
+    parts = state.workingSet();
     owner.store.close();
-    StoreClient recovered = cluster.addNode(8 << 20).openInactive(TASK, 2, runs, null);
+    var node = cluster.addNode(8 << 20);
+    node.getDisk().setCapacityBytes(DiskReserves.DOWNLOAD_BYTES - 1); // No run becomes local.
+    StoreClient recovered = node.openInactive(TASK, 2, state.runs(), null);
     recovered.store.adoptWorkingSet(parts);
     recovered.store.activate();
     recovered.awaitWritable();

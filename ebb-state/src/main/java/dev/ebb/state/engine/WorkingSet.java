@@ -1,0 +1,222 @@
+package dev.ebb.state.engine;
+
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.Encoder;
+import dev.ebb.cluster.io.ObjectRange;
+import dev.ebb.state.engine.WorkingSetFormat.PartListing;
+import dev.ebb.state.format.EntryCursor;
+import dev.ebb.state.storage.Bundle;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The copies of a task's hot entries that its checkpoints include. Those entries are scattered over
+ * the runs, so after a failover each would cost a request. Every listed copy has the value that the
+ * task's runs hold. See {@code journal/failover-time.md}.
+ */
+final class WorkingSet {
+  /** A recovery restores a part in one step on the loop. */
+  private static final int MAX_PART_BYTES = 2 << 20;
+
+  private static final int MAX_ENTRY_COUNT = 100_000;
+  private static final long MAX_BYTES = 64 << 20;
+
+  /** By then, most parts have become garbage and need no relocation. */
+  private static final int MAX_PASSES_IN_SPARSE_BUNDLE = 3;
+
+  private final class Part {
+    final int creationPass = passCount;
+
+    /** Null until the part is in a bundle. */
+    @Nullable ObjectRange range;
+
+    Encoder content = new Encoder();
+    int entryCount;
+    int currentCount;
+
+    /** Whether its current entries are to be copied again, so that the part can be deleted. */
+    boolean isObsolete;
+  }
+
+  private static final class Copy {
+    final long keyHash;
+    final long signature;
+    final int sizeBytes;
+    final Part part;
+    boolean isHot = true;
+
+    Copy(EntryCursor entry, long signature, Part part) {
+      keyHash = entry.computeHash();
+      sizeBytes = entry.getEntryBytes();
+      this.signature = signature;
+      this.part = part;
+    }
+  }
+
+  private final Map<Bytes, Copy> copiesByKey = new LinkedHashMap<>();
+
+  /** The parts of the previous owner, by signature. They are reused for equal entries. */
+  private final Long2ObjectOpenHashMap<Part> inheritedParts = new Long2ObjectOpenHashMap<>();
+
+  private Part openPart = new Part();
+  private long sizeBytes;
+  private int passCount;
+  private boolean hasChanges;
+  private boolean hasCheckpointed;
+
+  boolean hasChanges() {
+    return hasChanges;
+  }
+
+  void inheritParts(List<PartListing> directory) {
+    if (hasCheckpointed) {
+      return;
+    }
+    for (PartListing listing : directory) {
+      var part = new Part();
+      part.range = listing.range();
+      part.entryCount = listing.entryCount();
+      for (var signatures = new Decoder(listing.signatures()); signatures.getRemaining() > 0; ) {
+        inheritedParts.put(signatures.readLong(), part);
+      }
+    }
+  }
+
+  /**
+   * Lists an inherited copy of {@code entry}, which the runs hold. Returns false if there is none.
+   */
+  boolean tryInheritEntry(EntryCursor entry) {
+    if (inheritedParts.isEmpty()) {
+      return false;
+    }
+    long signature = WorkingSetFormat.computeSignature(entry);
+    Part part = inheritedParts.remove(signature);
+    if (part != null) {
+      putCopy(entry, signature, part);
+    }
+    return part != null;
+  }
+
+  /** Records that {@code key} is hot, and returns whether it needs no further copy. */
+  boolean markHot(Bytes key) {
+    Copy copy = copiesByKey.get(key);
+    if (copy != null) {
+      copy.isHot = true;
+    }
+    return copy != null && !copy.part.isObsolete;
+  }
+
+  /** Copies {@code entry}, which the runs hold, unless the set is full. Returns the added bytes. */
+  int addEntry(EntryCursor entry) {
+    removeCopy(copiesByKey.remove(getKey(entry)));
+    if (copiesByKey.size() >= MAX_ENTRY_COUNT || sizeBytes >= MAX_BYTES) {
+      return 0;
+    }
+    if (openPart.content.getSize() >= MAX_PART_BYTES) {
+      openPart = new Part();
+    }
+    entry.copyEntry(openPart.content);
+    openPart.entryCount++;
+    putCopy(entry, WorkingSetFormat.computeSignature(entry), openPart);
+    return entry.getEntryBytes();
+  }
+
+  /**
+   * Removes the copies that {@code flushedRuns} supersede.
+   *
+   * @param currentEntries resolves the false positives of the runs' filters; it may return null
+   */
+  void removeSuperseded(
+      List<Run> flushedRuns, Function<Bytes, @Nullable EntryCursor> currentEntries) {
+    copiesByKey
+        .entrySet()
+        .removeIf(
+            each -> {
+              Copy copy = each.getValue();
+              if (!Run.mayContain(flushedRuns, copy.keyHash)) {
+                return false;
+              }
+              EntryCursor current = currentEntries.apply(each.getKey());
+              return (current == null
+                      || WorkingSetFormat.computeSignature(current) != copy.signature)
+                  && removeCopy(copy);
+            });
+  }
+
+  /** Starts a pass of {@link #markHot} calls, and selects the parts that are mostly garbage. */
+  void startMarking(Predicate<String> isSparseBundle) {
+    passCount++;
+    for (Copy copy : copiesByKey.values()) {
+      Part part = copy.part;
+      copy.isHot = false;
+      part.isObsolete =
+          part.range != null
+              && (2 * part.currentCount < part.entryCount
+                  || (passCount - part.creationPass > MAX_PASSES_IN_SPARSE_BUNDLE
+                      && isSparseBundle.test(part.range.name())));
+    }
+  }
+
+  void removeUnmarked() {
+    copiesByKey.values().removeIf(copy -> !copy.isHot && removeCopy(copy));
+  }
+
+  /**
+   * Appends the new parts and a directory to {@code bundle}. Returns the directory, then all parts.
+   */
+  List<ObjectRange> bundleParts(Bundle bundle, boolean needsDirectory) {
+    var signaturesByPart = new LinkedHashMap<Part, Encoder>();
+    for (Copy copy : copiesByKey.values()) {
+      signaturesByPart.computeIfAbsent(copy.part, _ -> new Encoder()).writeLong(copy.signature);
+    }
+    var directory = new ArrayList<PartListing>();
+    signaturesByPart.forEach(
+        (part, signatures) -> {
+          if (part.range == null) {
+            part.range = bundle.appendBytes(WorkingSetFormat.PART.encode(part.content.asBytes()));
+            part.content = new Encoder();
+          }
+          directory.add(new PartListing(part.range, part.entryCount, signatures.asBytes()));
+        });
+    openPart = new Part();
+    hasChanges = false;
+    // A part that a checkpoint omits may be deleted.
+    hasCheckpointed = true;
+    inheritedParts.clear();
+    inheritedParts.trim();
+    var ranges = new ArrayList<>(directory.stream().map(PartListing::range).toList());
+    if (needsDirectory || !ranges.isEmpty()) {
+      ranges.addFirst(bundle.appendBytes(WorkingSetFormat.DIRECTORY.encode(directory)));
+    }
+    return ranges;
+  }
+
+  private void putCopy(EntryCursor entry, long signature, Part part) {
+    var copy = new Copy(entry, signature, part);
+    removeCopy(copiesByKey.put(Bytes.wrap(getKey(entry).toByteArray()), copy));
+    part.currentCount++;
+    sizeBytes += copy.sizeBytes;
+    hasChanges = true;
+  }
+
+  /** Updates the counts for a copy that leaves the map, and returns whether there is one. */
+  private boolean removeCopy(@Nullable Copy copy) {
+    if (copy != null) {
+      copy.part.currentCount--;
+      sizeBytes -= copy.sizeBytes;
+      hasChanges = true;
+    }
+    return copy != null;
+  }
+
+  private static Bytes getKey(EntryCursor entry) {
+    return new Bytes(entry.getArray(), entry.getKeyOffset(), entry.getKeyLength());
+  }
+}
