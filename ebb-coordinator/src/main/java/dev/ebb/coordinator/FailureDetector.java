@@ -61,11 +61,16 @@ final class FailureDetector implements AutoCloseable {
     boolean hasSentMessage;
     String blockingCall = "";
     long blockedUntilMs;
-    Cancellable probe = () -> {};
+    final List<Cancellable> probes = new ArrayList<>();
 
     Liveness(long warmUpEndMs, long deadlineMs) {
       this.warmUpEndMs = warmUpEndMs;
       this.deadlineMs = deadlineMs;
+    }
+
+    void cancelProbes() {
+      probes.forEach(Cancellable::cancel);
+      probes.clear();
     }
   }
 
@@ -109,7 +114,7 @@ final class FailureDetector implements AutoCloseable {
     node.probeDeadlineMs = Long.MAX_VALUE;
     node.hasSentMessage = true;
     node.lastMessageMs = clockMs;
-    node.probe.cancel();
+    node.cancelProbes();
     node.deadlineMs =
         clockMs + (clockMs < node.warmUpEndMs ? WARM_UP_TIMEOUT_MS : SILENCE_TIMEOUT_MS);
   }
@@ -181,7 +186,7 @@ final class FailureDetector implements AutoCloseable {
   @Override
   public void close() {
     timer.cancel();
-    nodes.values().forEach(node -> node.probe.cancel());
+    nodes.values().forEach(Liveness::cancelProbes);
   }
 
   /** A process that has ended needs no timeout, since its machine refuses the connection. */
@@ -191,9 +196,8 @@ final class FailureDetector implements AutoCloseable {
       return;
     }
     Liveness node = getLiveness(incarnation);
-    node.probe.cancel();
     long startNanos = loop.getNanoTime();
-    node.probe =
+    node.probes.add(
         ReplicaProbe.start(
             loop,
             network,
@@ -207,9 +211,10 @@ final class FailureDetector implements AutoCloseable {
                 }
               } else if (!node.isDisconnected) {
                 node.probeDeadlineMs = Long.MAX_VALUE;
+                node.cancelProbes();
                 node.deadlineMs = Math.max(node.deadlineMs, clockMs + SILENCE_TIMEOUT_MS);
               }
-            });
+            }));
   }
 
   private Liveness getLiveness(Incarnation incarnation) {
@@ -235,8 +240,14 @@ final class FailureDetector implements AutoCloseable {
         fenceNode(
             entry.getKey(),
             node.isDisconnected ? "its connection closed" : "its heartbeats timed out");
-      } else if (clockMs == node.probeDeadlineMs) {
+        continue;
+      }
+      if (clockMs == node.probeDeadlineMs) {
         likelyFailures.add(entry.getKey());
+      }
+      if (!node.probes.isEmpty()) {
+        // A machine that restarts drops the first probes, and TCP repeats those only after 1 s.
+        probeNode(entry.getKey());
       }
     }
     if (!likelyFailures.isEmpty()) {
@@ -245,7 +256,7 @@ final class FailureDetector implements AutoCloseable {
   }
 
   private void fenceNode(Incarnation incarnation, String reason) {
-    getLiveness(incarnation).probe.cancel();
+    getLiveness(incarnation).cancelProbes();
     nodes.remove(incarnation);
     if (!membership.isFenced(incarnation)) {
       fencer.fenceNode(incarnation, reason);
