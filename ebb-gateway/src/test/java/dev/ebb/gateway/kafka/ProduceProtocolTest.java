@@ -82,6 +82,18 @@ class ProduceProtocolTest {
   }
 
   @Test
+  void forwardsRedirectedBatchAheadOfItsRetry() throws IOException {
+    cluster.updatePartition(0, partition -> partition.resumeOn(1));
+    byte[] batch = encodeValue(0, "value");
+    assertThat(getError(batch)).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    assertThat(cluster.getValues(0)).containsExactly("value");
+
+    cluster.updatePartition(0, partition -> partition.resumeOn(0));
+    assertThat(getError(batch)).isEqualTo(Errors.NONE);
+    assertThat(cluster.getValues(0)).containsExactly("value");
+  }
+
+  @Test
   void respondsWithoutHintIfNoNewLeaderAppears() throws IOException {
     cluster.updatePartition(0, FakePartition::pause);
     var partition = getOnlyPartition(produceBatch(0, encodeValue(0, "value")));

@@ -50,6 +50,7 @@ final class Ingress {
   private final ArrayDeque<Request> waiting = new ArrayDeque<>();
   private final ArrayDeque<Unprocessed> unprocessed = new ArrayDeque<>();
   private final ArrayDeque<InTransit> inTransit = new ArrayDeque<>();
+  private final DuplicateBatches duplicates = new DuplicateBatches();
   private final long creationNanos;
   private long admittedRecords;
   private long latestTimestampMs;
@@ -99,6 +100,7 @@ final class Ingress {
     while (!inTransit.isEmpty() && areAcknowledged(inTransit.getFirst().marks)) {
       InTransit batch = inTransit.removeFirst();
       answer(batch.request, batch.result);
+      duplicates.onAnswerSent(batch.result);
     }
   }
 
@@ -112,6 +114,7 @@ final class Ingress {
     unprocessed.clear();
     waiting.clear();
     requests.forEach(request -> request.callback.accept(new ProduceResult.NotLeader()));
+    duplicates.redirectAll();
   }
 
   /** Returns the records admitted since the last call. */
@@ -143,6 +146,11 @@ final class Ingress {
       request.callback.accept(result);
       return;
     }
+    if (verdict == ProducerTable.Verdict.DUPLICATE
+        && duplicates.tryAddDuplicate(result, request.callback)) {
+      return;
+    }
+    duplicates.onAnswerQueued(result);
     if (verdict == ProducerTable.Verdict.NEXT) {
       task.admit(request.input);
       measureBatch(request.input);
