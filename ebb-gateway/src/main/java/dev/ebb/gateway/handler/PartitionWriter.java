@@ -50,7 +50,8 @@ public final class PartitionWriter {
         batch.decoded().getLargeBytes(),
         result -> {
           cacheEntry.cancel();
-          if (result instanceof ProduceResult.NotLeader) {
+          if (result instanceof ProduceResult.NotLeader
+              && !directory.isRecovering(topic, partition)) {
             forwardRedirectedBatch(topic, partition, batch.logged());
           }
           callback.accept(result);
