@@ -40,7 +40,7 @@ record PrivateControlPlane(
     EventLoop loop, ClusterState state, NodeId node, List<Listener> listeners)
     implements ControlPlane {
   /** Short, so that the code for ticks and messages gets many calls too. */
-  private static final Duration FLUSH_INTERVAL = Duration.ofMillis(8);
+  private static final Duration FLUSH_INTERVAL = Duration.ofMillis(4);
 
   @Override
   public Member getSelf() {

@@ -9,13 +9,9 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.locks.LockSupport;
 
 /** Produces one sample again and again, and consumes all outputs. */
 final class SampleLoad implements Closeable {
-  /** Leaves most of the core to the compiler. */
-  private static final long MIN_NANOS_PER_RECORD = 25_000;
-
   private final List<Bytes> batches;
   private final List<LoopbackClient> clients;
   private final String inputTopic;
@@ -42,12 +38,10 @@ final class SampleLoad implements Closeable {
 
   /** Returns the number of records. */
   int sendSample() throws IOException {
-    long startNanos = System.nanoTime();
     int recordCount = clients.getFirst().produceBatches(inputTopic, partition, batches);
     for (LoopbackClient client : clients) {
       client.fetchRecords();
     }
-    LockSupport.parkNanos(startNanos + recordCount * MIN_NANOS_PER_RECORD - System.nanoTime());
     return recordCount;
   }
 

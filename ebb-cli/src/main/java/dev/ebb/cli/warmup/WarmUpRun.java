@@ -1,5 +1,6 @@
 package dev.ebb.cli.warmup;
 
+import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.ObjectStore;
@@ -8,6 +9,7 @@ import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.security.NodeCredentials;
 import dev.ebb.cluster.system.FileOperations;
 import dev.ebb.cluster.system.NettyEventLoop;
+import dev.ebb.gateway.batch.KafkaBatchDecoder;
 import dev.ebb.state.objects.DirectoryObjectStore;
 import dev.ebb.worker.deploy.LoadedPipeline;
 import dev.ebb.worker.deploy.PipelineVersions;
@@ -25,6 +27,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,6 +47,7 @@ public final class WarmUpRun implements Cancellable {
   private static final long MIN_RECORD_COUNT = 100_000;
 
   private static final Duration STEP_DURATION = Duration.ofMillis(500);
+  private static final Duration COMPILER_POLL_INTERVAL = Duration.ofMillis(15);
   private static final double MAX_COMPILER_SHARE = 0.2;
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
@@ -132,8 +136,9 @@ public final class WarmUpRun implements Cancellable {
         new LoadedPipeline(
             topologies.stream().map(each -> new Topology(each.graph(), layout)).toList(), () -> {});
     var versions = new PipelineVersions(loop, store, _ -> pipeline, deployment);
+    List<Bytes> batches = SampleSelector.selectBatches(sample.batches(), new KafkaBatchDecoder());
     return new SampleLoad(
-        deployment, task, sample.batches(), cluster.start(versions, store, directory, credentials));
+        deployment, task, batches, cluster.start(versions, store, directory, credentials));
   }
 
   private void sendUntilCompiled(SampleLoad load, BooleanSupplier isAwaited) throws IOException {
@@ -143,13 +148,23 @@ public final class WarmUpRun implements Cancellable {
         long previousMs = getCompilerTimeMs();
         for (long endNanos = System.nanoTime() + STEP_DURATION.toNanos();
             endNanos - System.nanoTime() > 0; ) {
+          long startCompilerMs = getCompilerTimeMs();
           recordCount += load.sendSample();
+          awaitCompiler(startCompilerMs);
         }
         load.chooseTaskToMove().ifPresent(cluster::migrateTask);
         compilerMs = getCompilerTimeMs() - previousMs;
       } while (!isAwaited.getAsBoolean()
           || recordCount < MIN_RECORD_COUNT
           || compilerMs > MAX_COMPILER_SHARE * STEP_DURATION.toMillis());
+    }
+  }
+
+  /** Further records would only take the core from the compiler, and run in slow code. */
+  private static void awaitCompiler(long startCompilerMs) {
+    for (long previousMs = startCompilerMs; getCompilerTimeMs() - previousMs > 1; ) {
+      previousMs = getCompilerTimeMs();
+      LockSupport.parkNanos(COMPILER_POLL_INTERVAL.toNanos());
     }
   }
 

@@ -46,9 +46,7 @@ final class SampleCollector implements Receiver<SampleMessage>, Cancellable {
       batches.addAll(response.batches());
     }
     boolean isLight = recordCount < MIN_BLOCK_RECORDS;
-    if (isLight
-        || recordCount >= SampleServer.MAX_RECORD_COUNT
-        || requestCount == MAX_REQUEST_COUNT) {
+    if (isLight || requestCount == MAX_REQUEST_COUNT) {
       cancel();
       callback.accept(isLight ? List.of() : batches);
     } else {

@@ -12,8 +12,7 @@ import java.util.ArrayList;
 
 /** Answers a new worker's requests for recent inputs. */
 record SampleServer(TaskTable table) implements Receiver<SampleMessage> {
-  /** Each further record may cost the new worker requests to the object store. */
-  static final int MAX_RECORD_COUNT = 1000;
+  private static final int MAX_RECORD_COUNT = 1000;
 
   @Override
   public void onMessage(Connection<SampleMessage> connection, SampleMessage message) {
