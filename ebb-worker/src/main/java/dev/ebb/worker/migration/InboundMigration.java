@@ -1,8 +1,6 @@
 package dev.ebb.worker.migration;
 
 import dev.ebb.cluster.TaskId;
-import dev.ebb.cluster.background.BackgroundJob;
-import dev.ebb.cluster.background.BackgroundScheduler;
 import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.state.TaskStore;
@@ -10,19 +8,17 @@ import dev.ebb.worker.ownership.OwnedTask;
 import dev.ebb.worker.ownership.TaskTable;
 import dev.ebb.worker.ownership.WorkerServices;
 import dev.ebb.worker.task.Task;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** The target's side of a migration. It builds the task's store, then commits the next epoch. */
 final class InboundMigration {
-  /** Lets a busy target slow a copy down, but not beyond what the source's deadline needs. */
-  private static final Duration MAX_ANSWER_DELAY = Duration.ofMillis(50);
-
   private final WorkerServices worker;
   private final TaskTable table;
   private final Connection<MigrationMessage> connection;
   private final MigrationMessage.Offer offer;
+  private final Executor chunkExecutor;
   private @Nullable CompletableFuture<TaskStore> opening;
   private @Nullable TaskStore store;
   private boolean isEnded;
@@ -31,11 +27,13 @@ final class InboundMigration {
       WorkerServices worker,
       TaskTable table,
       Connection<MigrationMessage> connection,
-      MigrationMessage.Offer offer) {
+      MigrationMessage.Offer offer,
+      Executor chunkExecutor) {
     this.worker = worker;
     this.table = table;
     this.connection = connection;
     this.offer = offer;
+    this.chunkExecutor = chunkExecutor;
   }
 
   TaskId getTask() {
@@ -81,10 +79,7 @@ final class InboundMigration {
     store.importChunk(chunk.entries());
     Runnable answer = () -> connection.send(new MigrationMessage.Ready());
     if (chunk.pace() == MigrationMessage.Pace.PACED) {
-      long costNanos = chunk.entries().length() * BackgroundJob.TRANSFER_NANOS_PER_BYTE;
-      BackgroundJob job = worker.background().createJob(BackgroundScheduler.Priority.MIGRATION);
-      job.setDeadline(MAX_ANSWER_DELAY, costNanos);
-      store.whenWritable(() -> job.submitStep(costNanos, answer));
+      store.whenWritable(() -> chunkExecutor.execute(answer));
     } else if (chunk.pace() == MigrationMessage.Pace.UNPACED) {
       store.whenWritable(answer);
     }

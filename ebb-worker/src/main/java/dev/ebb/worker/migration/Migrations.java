@@ -36,6 +36,7 @@ public final class Migrations implements AutoCloseable {
   private final Map<Connection<MigrationMessage>, InboundMigration> inbound = new LinkedHashMap<>();
   private final WarmUpController warmUp;
 
+  private final CopyPacer pacer;
   private final Cancellable listener;
   private int saturatedReportCount;
 
@@ -44,6 +45,7 @@ public final class Migrations implements AutoCloseable {
     this.table = table;
     this.warmUp = warmUp;
 
+    pacer = new CopyPacer(worker.background());
     listener =
         worker.network().listen(MigrationMessage.PROTOCOL, worker.loop(), new InboundReceiver());
   }
@@ -74,6 +76,7 @@ public final class Migrations implements AutoCloseable {
               owned,
               target,
               () -> saturatedReportCount >= MIN_SATURATED_REPORTS,
+              pacer.createChunkExecutor(),
               attempt);
       attempt.migration.start(Duration.ofMillis(request.timeoutMs()));
     }
@@ -205,7 +208,8 @@ public final class Migrations implements AutoCloseable {
         warmUp.endWarmUp();
       }
       cancelInbound(earlier -> earlier.getTask().equals(offer.task()));
-      var migration = new InboundMigration(worker, table, connection, offer);
+      var migration =
+          new InboundMigration(worker, table, connection, offer, pacer.createChunkExecutor());
       inbound.put(connection, migration);
       warmUp.whenEnded(migration::start);
     }

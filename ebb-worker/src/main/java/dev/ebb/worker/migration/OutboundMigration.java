@@ -1,10 +1,6 @@
 package dev.ebb.worker.migration;
 
-import static dev.ebb.cluster.background.BackgroundJob.TRANSFER_NANOS_PER_BYTE;
-
 import dev.ebb.api.codec.Bytes;
-import dev.ebb.cluster.background.BackgroundJob;
-import dev.ebb.cluster.background.BackgroundScheduler;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.Network;
@@ -24,6 +20,7 @@ import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,9 +35,6 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
   private static final Logger LOG = LoggerFactory.getLogger(OutboundMigration.class);
   private static final Duration SPILL_POLL_INTERVAL = Duration.ofMillis(1);
   private static final Duration MAX_PAUSE = Duration.ofMillis(800);
-
-  /** A copy exceeds the worker's background budget if it would otherwise take longer. */
-  private static final Duration COPY_DURATION = Duration.ofSeconds(15);
 
   /** How long a silent target may keep the task from taking checkpoints. */
   private static final Duration MAX_LOCKED_WAIT = Duration.ofSeconds(3);
@@ -78,7 +72,7 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
   private final Task task;
   private final Member target;
   private final BooleanSupplier isSaturated;
-  private final BackgroundJob copyJob;
+  private final Executor chunkExecutor;
   private final Listener listener;
 
   private final Map<State, Long> entryNanos = new EnumMap<>(State.class);
@@ -96,15 +90,16 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
       OwnedTask owned,
       Member target,
       BooleanSupplier isSaturated,
+      Executor chunkExecutor,
       Listener listener) {
     this.worker = worker;
     this.table = table;
     this.owned = owned;
     this.target = target;
     this.isSaturated = isSaturated;
+    this.chunkExecutor = chunkExecutor;
     this.listener = listener;
     task = owned.getTask();
-    copyJob = worker.background().createJob(BackgroundScheduler.Priority.MIGRATION);
   }
 
   void start(Duration timeout) {
@@ -212,17 +207,9 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
           || worker.loop().getNanoTime() - backgroundEndNanos > 0) {
         acquireLock(this::startConvergence);
       } else {
-        scheduleChunk();
+        chunkExecutor.execute(this::copyInBackground);
       }
     }
-  }
-
-  private void scheduleChunk() {
-
-    copyJob.setDeadline(
-        COPY_DURATION.minusNanos(worker.loop().getNanoTime() - getEntryNanos(State.COPYING)),
-        getCopy().getRemainingBytes() * TRANSFER_NANOS_PER_BYTE);
-    copyJob.submitStep(StateCopy.CHUNK_BYTES * TRANSFER_NANOS_PER_BYTE, this::copyInBackground);
   }
 
   private void copyInBackground() {

@@ -11,11 +11,11 @@ import java.io.IOException;
 final class StateCopy {
   static final int CHUNK_BYTES = 256 << 10;
 
-  /**
-   * A rest of this size is mostly what the task keeps rewriting, so slow passes would not reduce
-   * it.
-   */
+  /** A larger rest is copied in the background even while the task keeps rewriting it. */
   private static final long MAX_CONVERGENCE_BYTES = 4 << 20;
+
+  /** The bytes after which a copy that has not reduced its rest counts as stalled. */
+  private static final long STALL_BYTES = 2L * CHUNK_BYTES;
 
   /** Each chunk takes a round trip, which is slow between busy workers. */
   private static final int LARGE_CHUNK_BYTES = 1 << 20;
@@ -29,6 +29,8 @@ final class StateCopy {
   private long budgetBytes;
   private long maxRemainingBytes = Long.MAX_VALUE;
   private long copiedBytes;
+  private long minRemainingBytes = Long.MAX_VALUE;
+  private long bytesSinceProgress;
   private boolean isConverging;
 
   StateCopy(StateExport export) {
@@ -39,7 +41,10 @@ final class StateCopy {
 
   /** Returns whether more copying in the background would gain little. */
   boolean shouldConverge() {
-    return export.getRemainingBytes() <= MAX_CONVERGENCE_BYTES || isOutrun();
+    boolean isStalled = bytesSinceProgress >= STALL_BYTES;
+    return hasConverged()
+        || (isStalled && export.getRemainingBytes() <= MAX_CONVERGENCE_BYTES)
+        || isOutrun();
   }
 
   void startConvergence() {
@@ -78,6 +83,7 @@ final class StateCopy {
                 : CHUNK_BYTES);
     copiedBytes += chunk.length();
     budgetBytes -= chunk.length();
+    recordProgress(chunk.length());
     if (throttles) {
       setLimit(
           isThrottling()
@@ -94,6 +100,15 @@ final class StateCopy {
   /** Lets the task write freely, as it must to finish its block. */
   void endThrottling() {
     setLimit(Long.MAX_VALUE);
+  }
+
+  private void recordProgress(int chunkBytes) {
+    if (export.getRemainingBytes() < minRemainingBytes - chunkBytes / 2) {
+      minRemainingBytes = export.getRemainingBytes();
+      bytesSinceProgress = 0;
+    } else {
+      bytesSinceProgress += chunkBytes;
+    }
   }
 
   /** Allows for copying all that remains twice. */

@@ -73,7 +73,8 @@ class InboundMigrationTest {
             new Incarnation(new NodeId(2), 0),
             source,
             new StoredState(List.of(run), List.of()),
-            /* isUrgent= */ false));
+            /* isUrgent= */ false),
+        Runnable::run);
   }
 
   private ObjectStore createEmptyStore() {

@@ -24,6 +24,20 @@ class StateCopyTest {
   }
 
   @Test
+  void pacesASmallRestUntilItStopsShrinking() throws IOException {
+    for (export.remainingBytes = 3 << 20; export.remainingBytes > 1 << 20; ) {
+      export.remainingBytes -= copy.readChunk().length();
+      assertThat(copy.shouldConverge()).isFalse();
+    }
+
+    for (int count = 0; count < 3; count++) {
+      copy.readChunk();
+    }
+
+    assertThat(copy.shouldConverge()).isTrue();
+  }
+
+  @Test
   void throttlesATaskThatOutrunsItsCopy() throws IOException {
     export.remainingBytes += 33 << 20;
     assertThat(copy.shouldConverge()).isTrue();
