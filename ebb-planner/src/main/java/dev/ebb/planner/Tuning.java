@@ -27,13 +27,13 @@ public final class Tuning {
   // Step 2: forecast.
 
   /** Short blocks detect a steep ramp early, and long ones detect a shallow ramp despite noise. */
-  public static final List<Integer> TREND_BLOCK_SIZES = List.of(3, 5, 9);
+  public static final List<Integer> TREND_BLOCK_SIZES = List.of(3, 5, 9, 15);
 
   /** The standard errors by which the rate must rise, twice in a row, to be a ramp. */
   public static final double TREND_SIGNIFICANCE = 4;
 
   /** The factor by which a ramp that has just begun may steepen before new workers could help. */
-  public static final double RAMP_MARGIN = 10;
+  public static final double RAMP_MARGIN = 4;
 
   /** The largest factor between a measured rate and one that is extrapolated from it. */
   public static final double MAX_GROWTH = 3;
@@ -55,23 +55,39 @@ public final class Tuning {
 
   // Step 3: optimize.
 
-  /** The target load is this many mean deviations of a worker's load below saturation. */
-  public static final double HEADROOM_DEVIATIONS = 6;
-
   /** Below this, a worker's fixed cost leaves so little room that further workers hardly help. */
-  public static final double MIN_TARGET_LOAD = 0.6;
+  public static final double MIN_TARGET_LOAD = 0.62;
 
   /** Above this, a garbage collection or a checkpoint makes outputs late on a quiet machine too. */
-  public static final double MAX_TARGET_LOAD = 0.7;
+  public static final double MAX_TARGET_LOAD = 0.8;
+
+  /**
+   * At the target load, waits for the CPU could be this many times as long and still be in time.
+   */
+  public static final double WAIT_MARGIN = 2;
 
   /** The further load that makes a late output e times as likely. */
   public static final double RISK_SCALE = 0.05;
+
+  /**
+   * The further headroom of a worker that all outputs pass, where any stall makes a window late.
+   */
+  public static final double OUTPUT_HEADROOM = 0.1;
+
+  /** The load by which a worker may exceed the others before a packing takes tasks from it. */
+  public static final double BALANCE_TOLERANCE = 0.05;
+
+  /** The price, in workers, of a chain on a worker that a packing would not give it. */
+  public static final double SURPLUS_HOST_PRICE = 0.2;
+
+  /** A worker is replaced if its tasks load it this many times as much as a typical one. */
+  public static final double SWAP_FACTOR = 1.5;
 
   /** A change is made once not making it has cost this fraction of its price. */
   public static final double REGRET_FRACTION = 0.25;
 
   /** Fewer workers must suffice for this multiple of the rate, so that noise does not undo it. */
-  public static final double SCALE_IN_MARGIN = 1.08;
+  public static final double SCALE_IN_MARGIN = 1.15;
 
   /** A move must repay its price within this time, since differences between machines pass. */
   public static final double PAYBACK_SECONDS = 30;

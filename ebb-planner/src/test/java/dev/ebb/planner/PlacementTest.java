@@ -12,12 +12,10 @@ import dev.ebb.planner.synthetic.SyntheticCluster;
 import dev.ebb.planner.synthetic.SyntheticWorker;
 import dev.ebb.planner.synthetic.Workload;
 import java.util.DoubleSummaryStatistics;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
-import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -30,7 +28,10 @@ class PlacementTest {
 
   @Test
   void fitsExecutionCostsAndPredictsLoads() {
-    var cluster = createSteadyCluster(HEAVY, 8, 60_000);
+    var cluster =
+        new SyntheticCluster(
+            HEAVY, Platform.LOW_OVERHEAD.withNoise(0).withoutCacheMisses(), 8, 8, 1);
+    cluster.runAtRate(120, 60_000);
     Explanation explanation = cluster.getPlan().explanation();
 
     assertThat(explanation.costs().executionNanos())
@@ -57,28 +58,23 @@ class PlacementTest {
     assertThat(run.countLateWindows()).isZero();
   }
 
-  /** Without relays, each of 40 workers that have every chain spends half its core on links. */
-  @Test
-  void learnsTheCostOfLinksAndRepacksWhereAModelWithoutThemStaysSaturated() {
-    Function<Set<CostTerm>, Run> runWithout =
-        omittedTerms -> {
-          var cluster =
-              new SyntheticCluster(
-                  Workload.createHeavy(160),
-                  Platform.LOW_OVERHEAD.withNoise(0.5).withDirectLinks(400_000),
-                  40,
-                  40,
-                  1);
-          cluster.replaceLeader(omittedTerms);
-          return cluster.runAtRate(180, 230_000).skipSeconds(120);
-        };
+  /** Each of 36 workers that have every chain spends half its core on links. */
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, 6"})
+  void repacksWhereAnEvenSpreadIsSaturatedByItsLinks(
+      boolean isMigrationEnabled, int expectedLateWindows) {
+    var cluster =
+        new SyntheticCluster(
+            Workload.createHeavy(160),
+            Platform.LOW_OVERHEAD.withNoise(0.5).withLinkNanos(450_000),
+            36,
+            36,
+            1);
+    cluster.isMigrationEnabled = isMigrationEnabled;
 
-    assertThat(runWithout.apply(Set.of()).countLateWindows()).isZero();
-    assertThat(
-            runWithout
-                .apply(EnumSet.complementOf(EnumSet.of(CostTerm.EXECUTION)))
-                .countLateWindows())
-        .isEqualTo(6);
+    Run run = cluster.runAtRate(180, 207_000);
+
+    assertThat(run.skipSeconds(120).countLateWindows()).isEqualTo(expectedLateWindows);
   }
 
   @ParameterizedTest

@@ -5,6 +5,7 @@ import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.metadata.Member;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +40,8 @@ public final class StandbyPoolProvisioner implements Provisioner {
     return members.stream()
         .filter(member -> member.status() == Member.Status.STANDBY)
         .filter(member -> member.descriptor().isWorker())
+        // The planner releases its slowest workers, so those that have run most often come last.
+        .sorted(Comparator.comparingInt(Member::generation))
         .map(Member::getNodeId)
         .filter(node -> !excludedNodes.contains(node))
         .findFirst();

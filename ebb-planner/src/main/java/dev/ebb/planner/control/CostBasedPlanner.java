@@ -79,7 +79,8 @@ public final class CostBasedPlanner implements Planner {
     double elapsedSeconds = startRound(nowNanos);
 
     if (elapsedSeconds > 0) {
-      estimator.addObservations(observations, elapsedSeconds, snapshot, flushInterval);
+      estimator.addObservations(
+          observations, elapsedSeconds, snapshot, flushInterval, policy.latencyLimit());
       observations.clear();
     }
     Estimate estimate = estimator.createEstimate(nowNanos, snapshot, flushInterval);
@@ -101,7 +102,7 @@ public final class CostBasedPlanner implements Planner {
                 snapshot,
                 minCount,
                 Math.max(minCount, policy.maxWorkers()),
-                demand != null && (!demand.isThrottled() || forecast.sizingRate() >= maxRate),
+                demand != null && (!demand.isThrottled() || estimate.placement().hasHotTask()),
                 leadSeconds,
                 isInformed ? elapsedSeconds : 0));
     intendedPlacement = isInformed ? solution.placement() : null;

@@ -75,8 +75,10 @@ final class Explainer {
         forecast.sizingRate(),
         placement.getModel().getTargetLoad(),
         isInformed ? countRequiredWorkers(planned) : 0,
-        hasOneFewer ? Candidates.removeWorkers(planned, 1).predictPeakLoad() : null,
-        describeBottleneck(estimate, forecast, placement),
+        hasOneFewer
+            ? Candidates.packWorkers(planned, planned.countBins() - 1).predictPeakLoad()
+            : null,
+        describeBottleneck(estimate, placement),
         patternPeriodSeconds,
         placement.getModel().getCosts(),
         placement.getModel().getChains().stream().map(ChainProfile::getName).toList(),
@@ -85,11 +87,9 @@ final class Explainer {
 
   static CapacityEstimate estimateCapacity(Placement placement, double rate) {
     double sustainableRate = Math.min(rate, placement.computeMaxRate());
-    Placement best =
-        Candidates.searchCount(
-            placement.copyAtRate(sustainableRate),
-            Math.max(placement.countBins(), placement.getTasks().size()));
-    best = Candidates.searchCount(best, countMinBins(best));
+    Placement present = placement.copyAtRate(sustainableRate);
+    Placement best = Candidates.searchCount(present, present, placement.getTasks().size());
+    best = Candidates.searchCount(present, best, countMinBins(best));
     var loads = new EnumMap<CostTerm, Double>(CostTerm.class);
     for (Bin bin : best.getBins()) {
       predictTerms(best, bin).forEach((term, load) -> loads.merge(term, load, Double::sum));
@@ -128,14 +128,13 @@ final class Explainer {
   }
 
   /** Returns what is closest to its limit. */
-  private static String describeBottleneck(
-      Estimate estimate, Forecast forecast, Placement placement) {
+  private static String describeBottleneck(Estimate estimate, Placement placement) {
     Demand demand = estimate.demand();
     if (placement.countBins() == 0) {
       return "there is no worker";
-    } else if (forecast.sizingRate() >= placement.computeMaxRate()) {
+    } else if (placement.hasHotTask()) {
       return describeHottestTask(placement);
-    } else if (demand != null && demand.isThrottled() && demand.backlogRecords() == 0) {
+    } else if (demand != null && demand.isThrottled() && !demand.isSaturated()) {
       return "producers wait although no worker is saturated; more workers cannot help";
     }
     Bin busiest =

@@ -19,7 +19,7 @@ final class FlushInterval {
     int tickCount = isRelayed ? Math.max(depth, 2 * depth - 2) : depth;
     double budgetMs =
         Math.max(latencyLimit.toMillis() - Tuning.FIXED_LATENCY_MS, latencyLimit.toMillis() / 2.0);
-    double intervalMs = budgetMs / (tickCount + extraTickCount + Tuning.MAX_TARGET_LOAD);
+    double intervalMs = budgetMs / (tickCount + extraTickCount + 0.7);
     return Duration.ofMillis(Math.round(Math.clamp(intervalMs, 1, Tuning.MAX_FLUSH_MS)));
   }
 }

@@ -4,7 +4,14 @@ package dev.ebb.planner.estimate;
  * What the producers offer.
  *
  * @param rate in records per second
- * @param backlogRecords the records that wait in the producers for lack of CPU
+ * @param backlogRecords the records that wait in the producers for lack of workers
+ * @param backlogGrowth the records that are added to those per second
+ * @param isSaturated whether work waits for the CPU of some worker
  * @param isThrottled whether producers wait, for any reason. They may then offer more than is seen.
  */
-public record Demand(double rate, double backlogRecords, boolean isThrottled) {}
+public record Demand(
+    double rate,
+    double backlogRecords,
+    double backlogGrowth,
+    boolean isSaturated,
+    boolean isThrottled) {}

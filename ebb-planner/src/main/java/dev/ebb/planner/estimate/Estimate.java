@@ -28,7 +28,7 @@ public record Estimate(
   public double computeSlowdown(Bin bin) {
     Machine machine = bin.getMachine();
     Measurement measurement = measurements.get(Objects.requireNonNull(machine.node()));
-    if (measurement == null) {
+    if (measurement == null || measurement.usage().taskCount() == 0) {
       return 1;
     }
     double load =

@@ -1,10 +1,8 @@
 package dev.ebb.planner.estimate;
 
 import dev.ebb.cluster.NodeId;
-import dev.ebb.cluster.Relays;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.TaskReport;
-import dev.ebb.cluster.control.WorkerReport;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.planner.ClusterSnapshot;
 import dev.ebb.planner.CostModel;
@@ -41,11 +39,9 @@ public final class Estimator {
   private final Map<NodeId, MachineStatistics> machines = new HashMap<>();
   private final Map<NodeId, Estimate.Measurement> measurements = new HashMap<>();
 
-  /** How far a worker's load in one second is from the prediction, relative to that load. */
-  private final DecayingMean loadDeviation = new DecayingMean();
+  private final TargetLoadEstimator targetLoad = new TargetLoadEstimator();
 
   private CostModel costs;
-  private int maxDirectWorkers = Relays.MAX_DIRECT_WORKERS;
 
   /** Creates an estimator that continues from an earlier leader's {@code recordedCosts}. */
   public Estimator(
@@ -65,19 +61,21 @@ public final class Estimator {
       List<Observation> observations,
       double elapsedSeconds,
       ClusterSnapshot snapshot,
-      Duration flushInterval) {
+      Duration flushInterval,
+      Duration latencyLimit) {
     observations.forEach(observation -> getMachine(observation.node()).addObservation(observation));
     updateTasks(observations, elapsedSeconds);
     updateSpeeds(observations);
-    updateRelayThreshold(observations, snapshot.workers().size());
+
     traffic.decayWeights(Numerics.computeDecay(elapsedSeconds, Tuning.TRAFFIC_HALF_LIFE_SECONDS));
     addTraffic(traffic, observations);
-    loadDeviation.decayWeights(Numerics.computeDecay(elapsedSeconds, Tuning.HALF_LIFE_SECONDS));
     costEstimator.advanceTime(elapsedSeconds);
     costs = costEstimator.fitCosts(traffic.listExecutionNanos());
     Placement placement = createPlacement(snapshot, flushInterval);
     observations.forEach(observation -> explainLoad(observation, placement));
 
+    addTraces(observations, placement, latencyLimit);
+    targetLoad.advanceTime(elapsedSeconds);
     Set<NodeId> nodes =
         snapshot.workers().stream().map(WorkerSlot::node).collect(Collectors.toSet());
     machines.keySet().retainAll(nodes);
@@ -90,7 +88,7 @@ public final class Estimator {
     return new Estimate(
         placement,
         Map.copyOf(measurements),
-        hasOrphans ? null : estimateDemand(nowNanos, snapshot));
+        hasOrphans ? null : estimateDemand(nowNanos, snapshot, placement));
   }
 
   private void updateTasks(List<Observation> observations, double elapsedSeconds) {
@@ -109,7 +107,7 @@ public final class Estimator {
     for (List<TaskStatistics> shards : tasks) {
       double meanRate =
           shards.stream().mapToDouble(TaskStatistics::getArrivalRate).average().orElse(0);
-      shards.forEach(task -> task.updateRelativeRate(meanRate, elapsedSeconds));
+      shards.forEach(task -> task.updateRelativeRate(meanRate, elapsedSeconds, isSaturated));
     }
   }
 
@@ -131,19 +129,6 @@ public final class Estimator {
   private void addTraffic(TrafficStatistics statistics, List<Observation> observations) {
     observations.forEach(
         observation -> statistics.addObservation(observation, getMachine(observation.node())));
-  }
-
-  /** Workers choose relays by their count and their frames' size, and then report no peers. */
-  private void updateRelayThreshold(List<Observation> observations, int workerCount) {
-    List<WorkerReport> reports = observations.stream().map(Observation::report).toList();
-    // Without relays, every worker that has remote handoffs is at one end of a link.
-    long linkEndCount = 2 * reports.stream().mapToLong(WorkerReport::peerCount).sum();
-    if (linkEndCount < reports.stream().filter(report -> report.remoteRecords() > 0).count()) {
-      maxDirectWorkers = Math.min(Relays.MAX_DIRECT_WORKERS, workerCount - 1);
-    } else if (linkEndCount > 0) {
-      maxDirectWorkers =
-          workerCount > Relays.MAX_DIRECT_WORKERS ? Integer.MAX_VALUE : Relays.MAX_DIRECT_WORKERS;
-    }
   }
 
   /**
@@ -170,35 +155,52 @@ public final class Estimator {
     Usage usage = placement.predictUsage(bin, shares);
     double speed = bin.getMachine().speed();
     MachineStatistics machine = getMachine(observation.node());
-    costEstimator.addSample(usage, speed, observation.getLoad(), machine.getWeight(observation));
-    double residualLoad = observation.getLoad() - costs.computeLoad(usage) / speed;
-    machine.addResidualLoad(observation, residualLoad);
-    // Overloads and moves must not lower the target, which would add workers, which would add
-    // moves.
-    if (!machine.isSaturated()
-        && observation.hasOnlyRunningTasks()
-        && observation.report().tasks().size() == bin.countTasks()) {
-      double error = Math.abs(residualLoad - bin.getMachine().residualLoad());
-      loadDeviation.addSample(
-          Numerics.divideOrZero(error, observation.getLoad()),
-          observation.getLoad() * observation.getWeight());
-    }
+    costEstimator.addSample(usage, speed, observation.getLoad(), machine.getFitWeight(observation));
+    machine.addLoad(observation, usage);
     measurements.put(observation.node(), new Estimate.Measurement(observation.getLoad(), usage));
   }
 
-  private @Nullable Demand estimateDemand(long nowNanos, ClusterSnapshot snapshot) {
+  /** Overloads and moves must not lower the target, which would add workers, and so moves. */
+  private void addTraces(
+      List<Observation> observations, Placement placement, Duration latencyLimit) {
+    var steadyLoads = new HashMap<NodeId, Double>();
+    machines.forEach(
+        (node, machine) -> {
+          Bin bin = placement.findBin(node);
+          if (bin != null
+              && bin.countTasks() > 1
+              && machine.isSteady()
+              && placement.predictPlanningLoad(bin) < 1) {
+            steadyLoads.put(node, placement.predictPlanningLoad(bin));
+          }
+        });
+    observations.stream()
+        .flatMap(observation -> observation.report().traces().traces().stream())
+        .forEach(trace -> targetLoad.addTrace(trace, steadyLoads, latencyLimit));
+  }
+
+  private @Nullable Demand estimateDemand(
+      long nowNanos, ClusterSnapshot snapshot, Placement placement) {
     boolean isThrottled = false;
     for (NodeId owner : new HashSet<>(snapshot.placement().values())) {
       Observation observation = getMachine(owner).findCurrent(nowNanos);
       if (observation == null) {
         return null;
       }
-      isThrottled |= observation.report().throttledBatches() > 0 || !observation.isRepresentative();
+      isThrottled |= getMachine(owner).isThrottling() || !observation.isRepresentative();
     }
     double rate = sumOverTasks(TaskStatistics::getOfferedRate);
-    double backlogRecords =
-        isAnyWorkerSaturated() ? sumOverTasks(TaskStatistics::countWaitingRecords) : 0;
-    return new Demand(rate, backlogRecords, isThrottled);
+    boolean isSaturated = isAnyWorkerSaturated();
+    // While the others have room, the backlog of a slow worker calls for moves only.
+    if (!isSaturated || placement.predictMeanLoad() < Tuning.MAX_TARGET_LOAD) {
+      return new Demand(rate, 0, 0, isSaturated, isThrottled);
+    }
+    return new Demand(
+        rate,
+        sumOverTasks(TaskStatistics::countWaitingRecords),
+        Math.max(0, rate - sumOverTasks(TaskStatistics::getAdmittedRate)),
+        isSaturated,
+        isThrottled);
   }
 
   private Placement createPlacement(ClusterSnapshot snapshot, Duration flushInterval) {
@@ -207,22 +209,13 @@ public final class Estimator {
             costs,
             traffic.listProfiles(),
             flushInterval,
-            maxDirectWorkers,
-            computeTargetLoad(),
+            targetLoad.getTargetLoad(),
             sumOverTasks(TaskStatistics::getOfferedRate)),
         listTaskProfiles(snapshot),
-        snapshot.workers().stream().map(slot -> getMachine(slot.node()).toMachine(slot)).toList(),
+        snapshot.workers().stream()
+            .map(slot -> getMachine(slot.node()).toMachine(slot, costs))
+            .toList(),
         TaskProfile::location);
-  }
-
-  /**
-   * Noisier machines need more headroom. Latency has no part in it, as it has many other causes.
-   */
-  private double computeTargetLoad() {
-    return Math.clamp(
-        1 / (1 + Tuning.HEADROOM_DEVIATIONS * loadDeviation.computeMean(0)),
-        Tuning.MIN_TARGET_LOAD,
-        Tuning.MAX_TARGET_LOAD);
   }
 
   private List<TaskProfile> listTaskProfiles(ClusterSnapshot snapshot) {

@@ -1,9 +1,15 @@
 package dev.ebb.planner.estimate;
 
+import dev.ebb.planner.CostModel;
+import dev.ebb.planner.CostTerm;
 import dev.ebb.planner.Numerics;
 import dev.ebb.planner.Tuning;
+import dev.ebb.planner.Usage;
 import dev.ebb.planner.WorkerSlot;
 import dev.ebb.planner.model.Machine;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** How one worker differs from the cost model. */
@@ -11,17 +17,25 @@ final class MachineStatistics {
   /** The execution time, relative to that of an average core. */
   private final DecayingMean slowdown = new DecayingMean();
 
-  private final DecayingMean residualLoad = new DecayingMean();
+  private final DecayingMean load = new DecayingMean();
+  private final Map<CostTerm, DecayingMean> amounts = new EnumMap<>(CostTerm.class);
   private @Nullable Observation latest;
   private double saturatedSeconds;
+  private double throttledSeconds;
+  private double secondsSinceArrival;
 
   void addObservation(Observation observation) {
+    double seconds = observation.getSeconds();
+    boolean hasNewTask =
+        latest == null || observation.report().tasks().size() > latest.report().tasks().size();
     latest = observation;
-    saturatedSeconds = observation.isSaturated() ? saturatedSeconds + observation.getSeconds() : 0;
-    double decay =
-        Numerics.computeDecay(getUrgency() * observation.getSeconds(), Tuning.HALF_LIFE_SECONDS);
-    slowdown.decayWeights(decay);
-    residualLoad.decayWeights(decay);
+    secondsSinceArrival = hasNewTask ? 0 : secondsSinceArrival + seconds;
+    saturatedSeconds = observation.isSaturated() ? saturatedSeconds + seconds : 0;
+    throttledSeconds = observation.report().throttledBatches() > 0 ? throttledSeconds + seconds : 0;
+    double decay = Numerics.computeDecay(seconds, Tuning.HALF_LIFE_SECONDS);
+    // A saturated worker's reports replace the earlier ones at once, and are replaced as quickly.
+    Stream.concat(Stream.of(slowdown, load), amounts.values().stream())
+        .forEach(isSaturated() ? DecayingMean::restart : mean -> mean.decayWeights(decay));
   }
 
   /** Compares the execution in {@code observation} with the time that an average core takes. */
@@ -32,15 +46,31 @@ final class MachineStatistics {
     double relevance =
         Math.min(1, Numerics.divideOrZero(averageNanos, (double) observation.report().busyNanos()));
     slowdown.addSample(
-        Numerics.divideOrZero(cpuNanos, averageNanos), relevance * getWeight(observation));
+        Numerics.divideOrZero(cpuNanos, averageNanos), relevance * observation.getWeight());
   }
 
-  void addResidualLoad(Observation observation, double load) {
-    residualLoad.addSample(load, getWeight(observation));
+  void addLoad(Observation observation, Usage usage) {
+    load.addSample(observation.getLoad(), observation.getWeight());
+    for (CostTerm term : CostTerm.values()) {
+      amounts
+          .computeIfAbsent(term, _ -> new DecayingMean())
+          .addSample(usage.getAmount(term), observation.getWeight());
+    }
   }
 
-  double getWeight(Observation observation) {
-    return getUrgency() * observation.getWeight();
+  /** A saturated worker weighs most in the fit, since its load is exactly 1. */
+  double getFitWeight(Observation observation) {
+    return observation.getWeight()
+        * (isSaturated() ? Tuning.HALF_LIFE_SECONDS / Tuning.SATURATION_SECONDS : 1);
+  }
+
+  /** Returns whether the tasks are warm, and the worker keeps up with them. */
+  boolean isSteady() {
+    return !isSaturated() && secondsSinceArrival > Tuning.WARM_UP_SECONDS;
+  }
+
+  boolean isThrottling() {
+    return throttledSeconds > Tuning.SATURATION_SECONDS;
   }
 
   boolean isSaturated() {
@@ -59,19 +89,14 @@ final class MachineStatistics {
     return 1 / slowdown.computeMean(1);
   }
 
-  Machine toMachine(WorkerSlot slot) {
-    return new Machine(
-        slot.node(),
-        getCoreSpeed() * (latest == null ? 1 : latest.getCoreCount()),
-        residualLoad.computeMean(0),
-        slot.diskBytes(),
-        slot.isReleasable());
-  }
-
-  /**
-   * A saturated worker's load is exactly 1, and its reports replace the earlier ones in seconds.
-   */
-  private double getUrgency() {
-    return isSaturated() ? Tuning.HALF_LIFE_SECONDS / Tuning.SATURATION_SECONDS : 1;
+  /** The residual is that of the present costs and speed, so their changes cancel out. */
+  Machine toMachine(WorkerSlot slot, CostModel costs) {
+    double speed = getCoreSpeed() * (latest == null ? 1 : latest.getCoreCount());
+    double explainedNanos =
+        amounts.entrySet().stream()
+            .mapToDouble(entry -> entry.getValue().computeMean(0) * costs.getNanos(entry.getKey()))
+            .sum();
+    double residualLoad = load.computeMean(0) - explainedNanos / Numerics.NANOS_PER_SECOND / speed;
+    return new Machine(slot.node(), speed, residualLoad, slot.diskBytes(), slot.isReleasable());
   }
 }

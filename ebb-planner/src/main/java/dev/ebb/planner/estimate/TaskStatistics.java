@@ -19,6 +19,7 @@ final class TaskStatistics {
   private long backlogRecords;
   private long stateBytes;
   private double offeredRate;
+  private double admittedRate;
   private double arrivalRate;
 
   /** How far the producers' timestamps have fallen behind the clock. */
@@ -48,6 +49,7 @@ final class TaskStatistics {
               - backlogRecords
               - report.ingressRecords();
       offeredRate = report.ingressRecords() / creationSeconds;
+      admittedRate = report.ingressRecords() / seconds;
       arrivalRate = Math.max(0, offeredRate + handoffCount / seconds);
     }
     reporter = observation.node();
@@ -58,9 +60,13 @@ final class TaskStatistics {
   }
 
   /** Compares the latest arrival rate with {@code meanRate}, that of the chain's tasks. */
-  void updateRelativeRate(double meanRate, double elapsedSeconds) {
+  void updateRelativeRate(double meanRate, double elapsedSeconds, boolean isSaturated) {
     relativeRate.decayWeights(Numerics.computeDecay(elapsedSeconds, Tuning.HALF_LIFE_SECONDS));
     if (meanRate > 0 && reporter != null) {
+      // A key that has become hot must not take minutes to show.
+      if (isSaturated && arrivalRate > Tuning.MAX_GROWTH * meanRate * getRelativeRate()) {
+        relativeRate.restart();
+      }
       relativeRate.addSample(arrivalRate / meanRate, elapsedSeconds);
     }
   }
@@ -77,6 +83,10 @@ final class TaskStatistics {
   /** Returns the records per second that producers create for this task. */
   double getOfferedRate() {
     return offeredRate;
+  }
+
+  double getAdmittedRate() {
+    return admittedRate;
   }
 
   /** Returns the records that wait in the producers. */

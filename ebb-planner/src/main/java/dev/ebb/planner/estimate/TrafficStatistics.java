@@ -1,5 +1,6 @@
 package dev.ebb.planner.estimate;
 
+import dev.ebb.cluster.control.TaskProgress;
 import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.planner.Numerics;
@@ -15,6 +16,7 @@ final class TrafficStatistics {
     final double[] sentRecords;
     double ingressRecords;
     double processedRecords;
+    double outputRecords;
     double inputBytes;
     double timedRecords;
     double executionNanos;
@@ -41,6 +43,8 @@ final class TrafficStatistics {
       }
       sums.ingressRecords += task.ingressRecords();
       sums.processedRecords += task.processedRecords();
+      sums.outputRecords +=
+          task.progress().outputs().stream().mapToLong(TaskProgress.Output::newRecords).sum();
       sums.inputBytes += task.inputBytes();
       sums.timedRecords += weight * task.processedRecords();
       sums.executionNanos += weight * machine.getCoreSpeed() * observation.getCpuNanos(task);
@@ -52,6 +56,7 @@ final class TrafficStatistics {
       Arrays.setAll(sums.sentRecords, target -> sums.sentRecords[target] * factor);
       sums.ingressRecords *= factor;
       sums.processedRecords *= factor;
+      sums.outputRecords *= factor;
       sums.inputBytes *= factor;
       sums.timedRecords *= factor;
       sums.executionNanos *= factor;
@@ -67,6 +72,7 @@ final class TrafficStatistics {
 
   List<ChainProfile> listProfiles() {
     double[] rates = computeRelativeRates();
+    double[] outputShares = computeOutputShares();
     return IntStream.range(0, rates.length)
         .mapToObj(
             chain ->
@@ -77,7 +83,8 @@ final class TrafficStatistics {
                         chains.get(chain).inputBytes, chains.get(chain).processedRecords),
                     IntStream.range(0, rates.length)
                         .mapToDouble(target -> getSelectivity(chain, target))
-                        .toArray()))
+                        .toArray(),
+                    outputShares[chain]))
         .toList();
   }
 
@@ -97,6 +104,24 @@ final class TrafficStatistics {
       }
     }
     return rates;
+  }
+
+  /** Follows the outputs back to the sources, in proportion to each chain's inputs. */
+  private double[] computeOutputShares() {
+    double outputRecords = chains.stream().mapToDouble(sums -> sums.outputRecords).sum();
+    double[] shares = new double[chains.size()];
+    for (int chain = shares.length - 1; chain >= 0; chain--) {
+      Sums sums = chains.get(chain);
+      double share = Numerics.divideOrZero(sums.outputRecords, outputRecords);
+      for (int target = chain + 1; target < shares.length; target++) {
+        share +=
+            shares[target]
+                * Numerics.divideOrZero(
+                    sums.sentRecords[target], chains.get(target).processedRecords);
+      }
+      shares[chain] = Math.min(1, share);
+    }
+    return shares;
   }
 
   private double getSelectivity(int source, int target) {

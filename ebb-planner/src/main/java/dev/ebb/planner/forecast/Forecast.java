@@ -4,16 +4,11 @@ package dev.ebb.planner.forecast;
  * The ingress rates to plan for, in records per second.
  *
  * @param placementRate the rate by the time that a move would have ended
- * @param expectedRate the highest rate before a worker that is requested later could help
- * @param sizingRate that rate, with a margin for a ramp that steepens
+ * @param sizingRate the highest rate before a worker that is requested later could help
  * @param cause why {@code sizingRate} is what it is, for operators
  */
-public record Forecast(
-    double currentRate,
-    double placementRate,
-    double expectedRate,
-    double sizingRate,
-    String cause) {
+public record Forecast(double currentRate, double placementRate, double sizingRate, String cause) {
+
   /** Returns this forecast for a pipeline that cannot exceed {@code maxRate}. */
   public Forecast limitRate(double maxRate) {
     return sizingRate <= maxRate
@@ -21,7 +16,6 @@ public record Forecast(
         : new Forecast(
             currentRate,
             Math.min(placementRate, maxRate),
-            Math.min(expectedRate, maxRate),
             maxRate,
             "the limit of the busiest task");
   }

@@ -1,6 +1,5 @@
 package dev.ebb.planner.forecast;
 
-import dev.ebb.planner.Numerics;
 import dev.ebb.planner.RateHistory;
 import dev.ebb.planner.Tuning;
 import dev.ebb.planner.estimate.Demand;
@@ -15,14 +14,23 @@ public final class Forecaster {
   private RateHistory searchedHistory = RateHistory.EMPTY;
   private @Nullable RatePattern pattern;
   private double backlogRecords;
+  private double backlogGrowth;
+
   private double rampStartRate;
+  private double lastRiseSeconds = Double.NEGATIVE_INFINITY;
 
   public void addSample(double nowSeconds, Demand demand, RateHistory history) {
-    trend.addSample(nowSeconds, demand.rate());
-    if (trend.computeSlope() == 0) {
+    // While producers wait, they may offer more than is seen, so the rate does not fall.
+    trend.addSample(
+        nowSeconds,
+        Math.max(demand.rate(), demand.isThrottled() ? trend.computeRecentMinimum() : 0));
+    if (trend.computeSlope() > 0) {
+      lastRiseSeconds = nowSeconds;
+    } else if (nowSeconds - lastRiseSeconds > Tuning.WARM_UP_SECONDS) {
       rampStartRate = trend.computeRate();
     }
     backlogRecords = demand.backlogRecords();
+    backlogGrowth = demand.backlogGrowth();
     if (history.rates().size() != searchedHistory.rates().size()
         || history.startTimeMs() != searchedHistory.startTimeMs()) {
       searchedHistory = history;
@@ -49,15 +57,14 @@ public final class Forecaster {
     boolean isRampPredicted = patternRate - rate > rise / 2;
     // Producers whose buffers were full create more as those drain, which is no ramp.
     boolean isCatchingUp = backlogRecords > rate;
-    // The further a ramp has come, the more likely it is to end instead of steepening.
-    double margin =
+    // A ramp that has come far is more likely to end than to steepen.
+    double steeperRate =
         isRampPredicted || isCatchingUp
             ? 0
-            : Tuning.RAMP_MARGIN * Numerics.divideOrZero(rampStartRate, rate);
-    double rampRate = Math.min(maxRate, rate + (1 + margin) * rise);
-    double catchUpRate = Math.min(maxRate, rate + backlogRecords / Tuning.WARM_UP_SECONDS);
-    double expectedRate =
-        Math.max(Math.min(maxRate, rate + rise), Math.max(patternRate, catchUpRate));
+            : Math.min(rate + Tuning.RAMP_MARGIN * rise, 2 * Tuning.MAX_GROWTH * rampStartRate);
+    double rampRate = Math.min(maxRate, Math.max(rate + rise, steeperRate));
+    // The backlog grows until the workers help, and they clear it in as long again.
+    double catchUpRate = Math.min(maxRate, rate + backlogGrowth + backlogRecords / leadSeconds);
     Map.Entry<String, Double> highest =
         Collections.max(
             List.of(
@@ -66,6 +73,6 @@ public final class Forecaster {
                 Map.entry("a ramp", rampRate),
                 Map.entry("a backlog", catchUpRate)),
             Map.Entry.comparingByValue());
-    return new Forecast(rate, placementRate, expectedRate, highest.getValue(), highest.getKey());
+    return new Forecast(rate, placementRate, highest.getValue(), highest.getKey());
   }
 }

@@ -28,6 +28,14 @@ final class TrendEstimator {
     return samples.size() >= Tuning.TREND_BLOCK_SIZES.getFirst();
   }
 
+  double computeRecentMinimum() {
+    return samples.stream()
+        .limit(Tuning.TREND_BLOCK_SIZES.getFirst())
+        .mapToDouble(Sample::rate)
+        .min()
+        .orElse(0);
+  }
+
   /** Returns the present rate, without the gap and the burst that a stall makes. */
   double computeRate() {
     double slope = computeSlope();
@@ -39,24 +47,41 @@ final class TrendEstimator {
                     sample.rate() + slope * (samples.getFirst().seconds() - sample.seconds())));
   }
 
-  /** Returns the growth of the rate per second, which is never negative. */
+  /**
+   * Returns the growth of the rate per second, which is never negative. Longer blocks are more
+   * precise, so shorter ones count only if they differ significantly.
+   */
   double computeSlope() {
-    return Tuning.TREND_BLOCK_SIZES.stream()
-        .filter(size -> samples.size() >= 3 * size)
-        .mapToDouble(this::computeBlockSlope)
-        .filter(slope -> slope > 0)
-        .findFirst()
-        .orElse(0);
+    double noise = estimateNoise();
+    double slope = 0;
+    for (int blockSize : Tuning.TREND_BLOCK_SIZES.reversed()) {
+      if (samples.size() >= 3 * blockSize) {
+        slope = correctSlope(slope, blockSize, noise);
+      }
+    }
+    return slope;
   }
 
-  private double computeBlockSlope(int blockSize) {
-    Sample last = summarizeBlock(0, blockSize);
-    Sample middle = summarizeBlock(1, blockSize);
-    Sample first = summarizeBlock(2, blockSize);
-    double rise = Math.min(last.rate() - middle.rate(), middle.rate() - first.rate());
-    return rise > Tuning.TREND_SIGNIFICANCE * estimateNoise() * middle.rate() / Math.sqrt(blockSize)
-        ? 2 * rise / (last.seconds() - first.seconds())
-        : 0;
+  private double correctSlope(double slope, int blockSize, double noise) {
+    List<Sample> blocks =
+        IntStream.range(0, samples.size() / blockSize)
+            .mapToObj(index -> summarizeBlock(index, blockSize))
+            .toList();
+    Sample last = blocks.get(0);
+    Sample middle = blocks.get(1);
+    Sample first = blocks.get(2);
+    double seconds = (last.seconds() - first.seconds()) / 2;
+    double firstRise = middle.rate() - first.rate();
+    // A return to an earlier rate, as after an overload, is no ramp.
+    double earlierRate = blocks.stream().skip(1).mapToDouble(Sample::rate).max().orElseThrow();
+    double minSlope = Math.min(firstRise, last.rate() - earlierRate) / seconds;
+    double maxSlope = Math.max(firstRise, last.rate() - middle.rate()) / seconds;
+    double error =
+        Tuning.TREND_SIGNIFICANCE * noise * middle.rate() / Math.sqrt(blockSize) / seconds;
+    if (minSlope > slope + error) {
+      return minSlope;
+    }
+    return maxSlope < slope - error ? Math.max(0, maxSlope) : slope;
   }
 
   private Sample summarizeBlock(int blockIndex, int blockSize) {

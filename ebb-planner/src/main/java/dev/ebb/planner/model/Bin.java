@@ -2,7 +2,9 @@ package dev.ebb.planner.model;
 
 import dev.ebb.planner.Numerics;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The tasks of one worker in a {@link Placement}, with their totals. */
 public final class Bin {
@@ -17,13 +19,16 @@ public final class Bin {
   private final Machine machine;
   private final List<TaskProfile> tasks = new ArrayList<>();
   private final int[] taskCounts;
+  private final double[] chainWork;
   private long stateBytes;
-  private double work;
+
+  private double headroom;
 
   Bin(Machine machine, int chainCount) {
     this.machine = machine;
     shares = new double[chainCount];
     taskCounts = new int[chainCount];
+    chainWork = new double[chainCount];
   }
 
   public Machine getMachine() {
@@ -33,6 +38,10 @@ public final class Bin {
   /** Returns a copy, so that the caller may move tasks while it iterates. */
   public List<TaskProfile> listTasks() {
     return List.copyOf(tasks);
+  }
+
+  public boolean isEmpty() {
+    return tasks.isEmpty();
   }
 
   public int countTasks() {
@@ -49,7 +58,18 @@ public final class Bin {
 
   /** Returns the sum of the tasks' {@link LoadModel#computeWork}. */
   public double getWork() {
-    return work;
+    return Arrays.stream(chainWork).sum();
+  }
+
+  /** Returns the chain that causes most of the work. */
+  public int findMainChain() {
+    return IntStream.range(0, chainWork.length)
+        .reduce(0, (best, chain) -> chainWork[chain] > chainWork[best] ? chain : best);
+  }
+
+  /** Returns the sum of the tasks' {@link LoadModel#computeHeadroom}. */
+  double getHeadroom() {
+    return headroom;
   }
 
   /** Returns the part of the disk that the tasks' state fills. */
@@ -61,21 +81,22 @@ public final class Bin {
     return stateBytes + task.stateBytes() <= machine.diskBytes();
   }
 
-  void addTask(TaskProfile task, double taskWork) {
+  void addTask(TaskProfile task, LoadModel model) {
     tasks.add(task);
-    adjustTotals(task, taskWork, 1);
+    adjustTotals(task, model, 1);
   }
 
-  void removeTask(TaskProfile task, double taskWork) {
+  void removeTask(TaskProfile task, LoadModel model) {
     tasks.remove(task);
-    adjustTotals(task, taskWork, -1);
+    adjustTotals(task, model, -1);
   }
 
-  private void adjustTotals(TaskProfile task, double taskWork, int sign) {
+  private void adjustTotals(TaskProfile task, LoadModel model, int sign) {
     shares[task.getChain()] += sign * task.share();
     taskCounts[task.getChain()] += sign;
     stateBytes += sign * task.stateBytes();
-    work += sign * taskWork;
+    chainWork[task.getChain()] += sign * model.computeWork(task);
+    headroom += sign * model.computeHeadroom(task);
     cachedLoad = Double.NaN;
   }
 }

@@ -1,10 +1,14 @@
 package dev.ebb.planner.model;
 
+import dev.ebb.cluster.Relays;
 import dev.ebb.planner.CostModel;
 import dev.ebb.planner.Numerics;
+import dev.ebb.planner.Tuning;
 import dev.ebb.planner.Usage;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /** Predicts the work of a worker from its tasks, at one ingress rate. */
 public final class LoadModel {
@@ -14,24 +18,22 @@ public final class LoadModel {
   private final CostModel costs;
   private final List<ChainProfile> chains;
   private final Duration flushInterval;
-  private final int maxDirectWorkers;
+
   private final double targetLoad;
   private final double rate;
   private final double flushRate;
   private final double[] chainWork;
 
-  /** Creates the model for workers that relay in clusters of over {@code maxDirectWorkers}. */
   public LoadModel(
       CostModel costs,
       List<ChainProfile> chains,
       Duration flushInterval,
-      int maxDirectWorkers,
       double targetLoad,
       double rate) {
     this.costs = costs;
     this.chains = chains;
     this.flushInterval = flushInterval;
-    this.maxDirectWorkers = maxDirectWorkers;
+
     this.targetLoad = targetLoad;
     this.rate = rate;
     flushRate = 1 / Numerics.toSeconds(flushInterval);
@@ -44,11 +46,11 @@ public final class LoadModel {
   }
 
   public LoadModel withRate(double newRate) {
-    return new LoadModel(costs, chains, flushInterval, maxDirectWorkers, targetLoad, newRate);
+    return new LoadModel(costs, chains, flushInterval, targetLoad, newRate);
   }
 
   public LoadModel withTargetLoad(double newTargetLoad) {
-    return new LoadModel(costs, chains, flushInterval, maxDirectWorkers, newTargetLoad, rate);
+    return new LoadModel(costs, chains, flushInterval, newTargetLoad, rate);
   }
 
   public CostModel getCosts() {
@@ -68,8 +70,51 @@ public final class LoadModel {
     return targetLoad;
   }
 
-  int getMaxDirectWorkers() {
-    return maxDirectWorkers;
+  /** Returns the load that the worker of {@code task} keeps free for the outputs that pass it. */
+  public double computeHeadroom(TaskProfile task) {
+    return Tuning.OUTPUT_HEADROOM * chains.get(task.getChain()).outputShare() * task.share();
+  }
+
+  /** Divides {@code workerCount} among the chains by their work, and rounds up. */
+  public int[] estimateHostCounts(int workerCount) {
+    double totalWork = Arrays.stream(chainWork).sum();
+    return Arrays.stream(chainWork)
+        .mapToInt(work -> 1 + (int) (workerCount * Numerics.divideOrZero(work, totalWork)))
+        .toArray();
+  }
+
+  /** Returns the cores of speed 1 that a worker with {@code hostedChains} takes for no task. */
+  public double computeFixedWork(IntPredicate hostedChains, int[] hostCounts, int workerCount) {
+    double messageCount = flushRate * countLinks(hostedChains, hostCounts, workerCount);
+    return costs.computeLoad(new Usage(0, 0, 0, 0, messageCount, hasSource(hostedChains), 0));
+  }
+
+  /**
+   * Counts, for each edge of the pipeline, the workers that one with {@code hostedChains} sends to
+   * or receives from. Relays bound that to about what it is where they start.
+   */
+  int countLinks(IntPredicate hostedChains, int[] hostCounts, int workerCount) {
+    int linkCount = 0;
+    for (int source = 0; source < hostCounts.length; source++) {
+      for (int target : chains.get(source).descriptor().downstreamChains()) {
+        int sourceCount = hostedChains.test(source) ? 1 : 0;
+        int targetCount = hostedChains.test(target) ? 1 : 0;
+        linkCount += sourceCount * (hostCounts[target] - targetCount);
+        linkCount += targetCount * (hostCounts[source] - sourceCount);
+      }
+    }
+    return Relays.isRelayed(workerCount)
+        ? Math.min(linkCount, Relays.MAX_DIRECT_WORKERS)
+        : linkCount;
+  }
+
+  boolean hasSource(IntPredicate hostedChains) {
+    for (int chain = 0; chain < chains.size(); chain++) {
+      if (hostedChains.test(chain) && chains.get(chain).descriptor().isSource()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the cores of speed 1 that {@code task} takes, if all its handoffs are remote. */

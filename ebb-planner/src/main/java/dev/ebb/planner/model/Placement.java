@@ -2,9 +2,10 @@ package dev.ebb.planner.model;
 
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.Relays;
-import dev.ebb.cluster.metadata.Deployment;
+import dev.ebb.planner.Numerics;
 import dev.ebb.planner.Usage;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -54,6 +55,23 @@ public final class Placement {
     return copyWithModel(model.withRate(rate));
   }
 
+  /**
+   * Returns a copy in which to compare moves. No move lowers a load that all workers share, so the
+   * mean load is at most the target: by a lower rate, or else by a higher target.
+   */
+  public Placement copyWithinTarget() {
+    double excess = predictMeanLoad() - model.getTargetLoad();
+    if (excess <= 0) {
+      return copy();
+    }
+    double recordLoad = tasks.stream().mapToDouble(model::computeRecordWork).sum() / sumSpeeds();
+    double remainingLoad =
+        Math.max(recordLoad - excess, Math.min(recordLoad, model.getTargetLoad() / 2));
+    Placement slower =
+        copyAtRate(model.getRate() * Numerics.divideOrZero(remainingLoad, recordLoad));
+    return copyWithModel(slower.model.withTargetLoad(slower.predictMeanLoad()));
+  }
+
   public Placement copyWithModel(LoadModel newModel) {
     var copy = new Placement(newModel, tasks);
     for (Bin bin : bins) {
@@ -70,6 +88,10 @@ public final class Placement {
   /** Returns all tasks, assigned or not. */
   public List<TaskProfile> getTasks() {
     return tasks;
+  }
+
+  public List<TaskProfile> listUnassignedTasks() {
+    return tasks.stream().filter(task -> findBin(task) == null).toList();
   }
 
   public List<Bin> getBins() {
@@ -109,7 +131,7 @@ public final class Placement {
   /** Moves {@code task} to {@code bin}. */
   public void assignTask(TaskProfile task, Bin bin) {
     unassignTask(task);
-    bin.addTask(task, model.computeWork(task));
+    bin.addTask(task, model);
     binsByTask[task.index()] = bin;
     if (bin.countTasks(task.getChain()) == 1) {
       changeHostCount(bin, task.getChain(), 1);
@@ -119,7 +141,7 @@ public final class Placement {
   public void unassignTask(TaskProfile task) {
     Bin bin = findBin(task);
     if (bin != null) {
-      bin.removeTask(task, model.computeWork(task));
+      bin.removeTask(task, model);
       binsByTask[task.index()] = null;
       if (!bin.hostsChain(task.getChain())) {
         changeHostCount(bin, task.getChain(), -1);
@@ -129,7 +151,7 @@ public final class Placement {
 
   /** Returns whether handoffs are relayed, so that a move hardly changes a third worker's load. */
   public boolean isRelayed() {
-    return bins.size() > model.getMaxDirectWorkers();
+    return Relays.isRelayed(bins.size());
   }
 
   /** Returns the load of {@code bin}, where 1 is saturation. */
@@ -141,6 +163,11 @@ public final class Placement {
               + machine.residualLoad();
     }
     return bin.cachedLoad;
+  }
+
+  /** Returns the load of {@code bin} plus its headroom, which is what the target load limits. */
+  public double predictPlanningLoad(Bin bin) {
+    return predictLoad(bin) + bin.getHeadroom();
   }
 
   /** Returns the mean load, weighted by the workers' speeds. */
@@ -159,14 +186,11 @@ public final class Placement {
 
   /** Returns the usage of {@code bin} if it processes {@code shares} of the chains' records. */
   public Usage predictUsage(Bin bin, double[] shares) {
-    boolean hasProducers = false;
-    for (int chain = 0; chain < shares.length; chain++) {
-      hasProducers |= bin.hostsChain(chain) && getDescriptor(chain).isSource();
-    }
     if (bin.cachedLinkCount < 0) {
-      bin.cachedLinkCount = countLinks(bin);
+      bin.cachedLinkCount = model.countLinks(bin::hostsChain, hostCounts, bins.size());
     }
-    return model.predictUsage(shares, bin.countTasks(), bin.cachedLinkCount, hasProducers);
+    return model.predictUsage(
+        shares, bin.countTasks(), bin.cachedLinkCount, model.hasSource(bin::hostsChain));
   }
 
   /** Returns the work per unit of speed, if all tasks were spread in proportion to it. */
@@ -177,35 +201,35 @@ public final class Placement {
   /** Returns the ingress rate at which the records of one task saturate the fastest worker. */
   public double computeMaxRate() {
     double topSpeed = bins.stream().mapToDouble(bin -> bin.getMachine().speed()).max().orElse(1);
-    return topSpeed
-        / tasks.stream().mapToDouble(model.withRate(1)::computeRecordWork).reduce(0, Math::max);
+    return topSpeed / findLargestWork(tasks, model.withRate(1));
   }
 
-  /**
-   * Counts, for each edge of the pipeline, the workers that {@code bin} sends to or receives from.
-   * Relays bound that to about what it is where they start.
-   */
-  private int countLinks(Bin bin) {
-    int linkCount = 0;
-    for (int source = 0; source < hostCounts.length; source++) {
-      for (int target : getDescriptor(source).downstreamChains()) {
-        linkCount += bin.hostsChain(source) ? countOtherHosts(bin, target) : 0;
-        linkCount += bin.hostsChain(target) ? countOtherHosts(bin, source) : 0;
-      }
-    }
-    return isRelayed() ? Math.min(linkCount, Relays.MAX_DIRECT_WORKERS) : linkCount;
+  /** Returns whether the records of one task load its worker beyond the target. */
+  public boolean hasHotTask() {
+    return bins.stream()
+        .anyMatch(
+            bin ->
+                findLargestWork(bin.listTasks(), model)
+                    > model.getTargetLoad() * bin.getMachine().speed());
   }
 
-  private int countOtherHosts(Bin bin, int chain) {
-    return hostCounts[chain] - (bin.hostsChain(chain) ? 1 : 0);
+  /** Until records cause most of the tasks' work, it does not show how to divide the workers. */
+  public boolean isWorkKnown() {
+    return 2 * tasks.stream().mapToDouble(model::computeRecordWork).sum()
+        > tasks.stream().mapToDouble(model::computeWork).sum();
+  }
+
+  /** Counts the pairs of a chain and a bin beyond those of chains that share only boundaries. */
+  public int countSurplusHosts() {
+    return Math.max(0, Arrays.stream(hostCounts).sum() - (bins.size() + hostCounts.length - 1));
+  }
+
+  private static double findLargestWork(List<TaskProfile> tasks, LoadModel model) {
+    return tasks.stream().mapToDouble(model::computeRecordWork).reduce(0, Math::max);
   }
 
   private double sumSpeeds() {
     return bins.stream().mapToDouble(bin -> bin.getMachine().speed()).sum();
-  }
-
-  private Deployment.ChainDescriptor getDescriptor(int chain) {
-    return model.getChains().get(chain).descriptor();
   }
 
   private void changeHostCount(Bin bin, int chain, int change) {

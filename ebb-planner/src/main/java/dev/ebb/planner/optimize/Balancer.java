@@ -10,11 +10,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Local search: places and moves single tasks wherever that improves the {@link Objective} most.
+ * Local search: moves single tasks between the hosts of their chain, where that improves the {@link
+ * Objective} most.
  */
 final class Balancer {
   private static final double COLD_CHAIN_PRICE = Tuning.COLD_CHAIN_LOAD * Tuning.WARM_UP_SECONDS;
@@ -30,12 +30,11 @@ final class Balancer {
     this.placement = placement;
   }
 
-  /** Assigns the tasks that have no bin, the largest first. */
+  /** Assigns the tasks that have no bin, the largest first, to any bins. */
   void placeUnassignedTasks() {
-    placement.getTasks().stream()
-        .filter(task -> placement.findBin(task) == null)
+    placement.listUnassignedTasks().stream()
         .sorted(Comparator.comparingDouble(placement.getModel()::computeWork).reversed())
-        .forEachOrdered(task -> applyMove(findBestMove(task, _ -> true).orElseThrow()));
+        .forEachOrdered(task -> applyMove(findBestAssignment(task)));
   }
 
   /** Makes the moves that repay their price, from the busiest bins, until several have had none. */
@@ -79,7 +78,10 @@ final class Balancer {
   }
 
   private Optional<Move> findGainfulMove(TaskProfile task) {
-    return findBestMove(task, target -> isPromising(task, target)).filter(move -> move.gain() > 0);
+    return findLeastLoadedHost(task)
+        .filter(target -> isPromising(task, target))
+        .map(target -> evaluateMove(task, target))
+        .filter(move -> move.gain() > 0);
   }
 
   /** Estimates the gain as if no link changed, which saves evaluating most moves exactly. */
@@ -87,30 +89,36 @@ final class Balancer {
     Bin source = Objects.requireNonNull(placement.findBin(task));
     double work = placement.getModel().computeWork(task);
     double gain = -Tuning.PAYBACK_SECONDS * (priceWork(source, -work) + priceWork(target, work));
-    double price =
-        (task.isLocatedOn(source) ? Tuning.MOVE_PRICE : 0)
-            + (target.hostsChain(task.getChain()) ? 0 : COLD_CHAIN_PRICE);
+    double price = task.isLocatedOn(source) ? Tuning.MOVE_PRICE : 0;
+    double gap =
+        placement.predictPlanningLoad(source)
+            - placement.predictPlanningLoad(target)
+            - work / target.getMachine().speed();
     boolean mayRemoveLinks = source.countTasks(task.getChain()) == 1;
     return source.countTasks() > 1
         && target.hasSpaceFor(task)
-        && (gain > price || mayRemoveLinks || source.getDiskUse() > Tuning.TARGET_DISK_USE);
+        && ((gain > price && gap > Tuning.BALANCE_TOLERANCE)
+            || mayRemoveLinks
+            || source.getDiskUse() > Tuning.TARGET_DISK_USE);
   }
 
   private double priceWork(Bin bin, double work) {
-    double load = placement.predictLoad(bin);
+    double load = placement.predictPlanningLoad(bin);
     return Objective.priceLoad(placement, load + work / bin.getMachine().speed())
         - Objective.priceLoad(placement, load);
   }
 
   /** Tries the least loaded bin that has the task's chain, and the least loaded of all. */
-  private Optional<Move> findBestMove(TaskProfile task, Predicate<Bin> isAllowed) {
-    List<Bin> hosts = hostsByChain.computeIfAbsent(task.getChain(), this::listHosts);
-    return Stream.of(findLeastLoaded(task, hosts), findLeastLoaded(task, placement.getBins()))
+  private Move findBestAssignment(TaskProfile task) {
+    return Stream.of(findLeastLoadedHost(task), findLeastLoaded(task, placement.getBins()))
         .flatMap(Optional::stream)
-        .distinct()
-        .filter(isAllowed)
         .map(target -> evaluateMove(task, target))
-        .max(Comparator.comparingDouble(Move::gain));
+        .max(Comparator.comparingDouble(Move::gain))
+        .orElseThrow();
+  }
+
+  private Optional<Bin> findLeastLoadedHost(TaskProfile task) {
+    return findLeastLoaded(task, hostsByChain.computeIfAbsent(task.getChain(), this::listHosts));
   }
 
   /** Returns the least loaded of the next few {@code bins}, which is nearly the least of all. */
@@ -122,10 +130,7 @@ final class Balancer {
     for (int count = Math.min(bins.size(), Tuning.SEARCH_SAMPLE_SIZE); count > 0; count--) {
       Bin bin = bins.get(Math.floorMod(sampleIndex++, bins.size()));
       if (!bin.equals(source)) {
-        double use =
-            Math.max(
-                placement.predictLoad(bin) + work / bin.getMachine().speed(),
-                Objective.computeDiskLoad(placement, bin));
+        double use = Objective.computeUse(placement, bin) + work / bin.getMachine().speed();
         if (use < lowestUse) {
           best = bin;
           lowestUse = use;

@@ -9,11 +9,12 @@ public record Candidate(Action action, Placement before, Placement after) {
   double computeSaving() {
     double saving = Objective.computeCost(before) - Objective.computeCost(after);
     return switch (action) {
-      case REBALANCE, SCALE_OUT -> saving;
-      // Under overload, the gain of removing a worker is an error of the model.
-      case SCALE_IN -> Objective.isOverloaded(after) ? 0 : saving;
-      case SWAP -> Objective.isOverloaded(after) ? 0 : Math.min(saving, computeFreedWorkers());
-      case REPACK -> isWorkKnown() ? computeFreedWorkers() + Math.min(0, saving) : 0;
+      case REBALANCE, SCALE_OUT, SCALE_IN -> saving;
+      case SWAP -> (sumLoads(before) - sumLoads(after)) / after.getModel().getTargetLoad();
+      case REPACK ->
+          saving
+              + Tuning.SURPLUS_HOST_PRICE
+                  * (before.countSurplusHosts() - after.countSurplusHosts());
     };
   }
 
@@ -26,17 +27,7 @@ public record Candidate(Action action, Placement before, Placement after) {
     return workerCount * leadSeconds + Objective.priceMoves(after) - Objective.priceMoves(before);
   }
 
-  /**
-   * Returns the capacity that a lower mean load frees, beyond the model's error. Unlike a better
-   * balance, that lasts.
-   */
-  private double computeFreedWorkers() {
-    double gain = before.predictMeanLoad() - after.predictMeanLoad() - Tuning.FIT_TOLERANCE;
-    return gain * after.countBins() / after.getModel().getTargetLoad();
-  }
-
-  /** Until records cause most of the tasks' work, it does not show how to divide the workers. */
-  private boolean isWorkKnown() {
-    return before.computeMeanWork() > 2 * before.copyAtRate(0).computeMeanWork();
+  private static double sumLoads(Placement placement) {
+    return placement.getBins().stream().mapToDouble(placement::predictLoad).sum();
   }
 }

@@ -4,97 +4,135 @@ import dev.ebb.planner.Tuning;
 import dev.ebb.planner.model.Bin;
 import dev.ebb.planner.model.Machine;
 import dev.ebb.planner.model.Placement;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
-/** Derives other placements from one in which every task is assigned. */
+/** Derives other placements from a given one. */
 public final class Candidates {
-  /** The workers that are cheapest to drain. */
-  static final Comparator<Bin> EMPTIEST_FIRST = Comparator.comparingDouble(Bin::getWork);
-
   private static final Comparator<Bin> SLOWEST_FIRST =
-      Comparator.comparingDouble(
-          bin ->
-              bin.getMachine().speed()
-                  * (Tuning.MIN_TARGET_LOAD - bin.getMachine().residualLoad()));
+      Comparator.<Bin, Boolean>comparing(bin -> !bin.getMachine().isReleasable())
+          .thenComparingDouble(Candidates::computeValue);
 
   private Candidates() {}
 
   static Placement rebalanceWorkers(Placement placement) {
-    return balanceTasks(placement.copy());
-  }
-
-  static Placement repackWorkers(Placement placement) {
     Placement result = placement.copy();
-    new Packer(result).packSinksFirst();
-    return balanceTasks(result);
+    new Balancer(result).rebalanceBins();
+    return result;
   }
 
-  static Placement addWorkers(Placement placement, int workerCount) {
+  /** Packs the tasks onto {@code workerCount} workers. */
+  public static Placement packWorkers(Placement placement, int workerCount) {
+    Placement resized = placement.copy();
+    setBinCount(resized, workerCount);
+    if (resized.isWorkKnown()) {
+      new Packer(resized).packTasks();
+    } else if (resized.getBins().stream().anyMatch(Bin::isEmpty)) {
+      EvenSpread.spreadAllTasks(resized);
+    } else {
+      EvenSpread.spreadUnassignedTasks(resized);
+    }
+    Placement result = resized.copyWithinTarget();
+    new Balancer(result).rebalanceBins();
+    return result.copyWithModel(placement.getModel());
+  }
+
+  /** Replaces the slowest worker, if a typical one would have clearly less load. */
+  static Optional<Placement> swapSlowWorker(Placement placement) {
     Placement result = placement.copy();
-    Machine machine =
-        Machine.createTypical(result.getBins().stream().map(Bin::getMachine).toList());
-    List<Bin> newBins = Stream.generate(() -> result.addBin(machine)).limit(workerCount).toList();
-    newBins.forEach(new Packer(result)::fillBin);
-    return balanceTasks(result);
-  }
-
-  /** Removes the emptiest or the slowest releasable workers, whichever costs less afterwards. */
-  public static Placement removeWorkers(Placement placement, int workerCount) {
-    return Stream.of(EMPTIEST_FIRST, SLOWEST_FIRST)
-        .map(order -> balanceTasks(dropBins(placement.copy(), workerCount, order)))
-        .min(Comparator.comparingDouble(Objective::computeCost))
-        .orElseThrow();
-  }
-
-  static Placement swapSlowestWorker(Placement placement) {
-    return balanceTasks(dropBins(addWorkers(placement, 1), 1, SLOWEST_FIRST));
+    Bin slowest = Collections.min(result.getBins(), SLOWEST_FIRST);
+    double load = result.predictLoad(slowest);
+    Bin replacement = result.addBin(createTypicalMachine(placement));
+    slowest.listTasks().forEach(task -> result.assignTask(task, replacement));
+    result.removeBin(slowest);
+    return slowest.getMachine().isReleasable()
+            && load > Tuning.SWAP_FACTOR * result.predictLoad(replacement)
+        ? Optional.of(result)
+        : Optional.empty();
   }
 
   /**
-   * Returns the placement that costs least, with a count between the present one and {@code
-   * limitCount}. It takes steps while the cost falls. Under overload it tries one more, since
-   * indivisible tasks make the cost uneven.
+   * Returns the packing of {@code placement} that costs least, with a count between that of {@code
+   * initial} and {@code limitCount}. The step doubles while the cost falls, and then halves. It
+   * starts at 2, since indivisible tasks make the cost uneven.
    */
-  public static Placement searchCount(Placement placement, int limitCount) {
-    Placement best = placement;
-    Placement current = placement;
-    while (current.countBins() != limitCount) {
-      // The cost hardly differs between counts that change the loads by less than the risk's scale.
-      int step =
-          Math.min(
-              (int) Math.ceil(Tuning.RISK_SCALE / 2 * current.countBins()),
-              Math.abs(limitCount - current.countBins()));
-      Placement next =
-          limitCount > current.countBins()
-              ? addWorkers(current, step)
-              : removeWorkers(current, step);
-      if (Objective.computeCost(next) < Objective.computeCost(best)) {
-        best = next;
-      } else if (current.countBins() != best.countBins() || !Objective.isOverloaded(best)) {
-        break;
+  public static Placement searchCount(Placement placement, Placement initial, int limitCount) {
+    Placement best = initial;
+    boolean isAccelerating = true;
+    // The loads hardly differ between counts that are closer than this.
+    int minStep = (int) Math.ceil(Tuning.BALANCE_TOLERANCE / 2 * initial.countBins());
+    int step = 2 * minStep;
+    int minCount = Math.min(initial.countBins(), limitCount);
+    int maxCount = Math.max(initial.countBins(), limitCount);
+    var triedCounts = new HashSet<>(Set.of(initial.countBins()));
+    while (step >= minStep) {
+      Placement next = best;
+      for (int change : List.of(step, -step)) {
+        int count = Math.clamp((long) best.countBins() + change, minCount, maxCount);
+        if (count < Objective.computeCost(next) && triedCounts.add(count)) {
+          Placement packed = packWorkers(placement, count);
+          // Under overload, the gain of removing a worker is an error of the model.
+          boolean isAllowed = count > initial.countBins() || !Objective.isOverloaded(packed);
+          if (isAllowed && Objective.computeCost(packed) < Objective.computeCost(next)) {
+            next = packed;
+          }
+        }
       }
-      current = next;
+      isAccelerating &= !next.equals(best);
+      step = isAccelerating ? 2 * step : step / 2;
+      best = next;
     }
     return best;
   }
 
-  /** Removes the first {@code binCount} releasable bins, and leaves their tasks unassigned. */
-  static Placement dropBins(Placement placement, int binCount, Comparator<Bin> order) {
-    placement.getBins().stream()
-        .filter(bin -> bin.getMachine().isReleasable())
-        .sorted(order)
-        .limit(binCount)
-        .toList()
+  /** Adds typical bins, or removes releasable ones and leaves their tasks unassigned. */
+  static void setBinCount(Placement placement, int binCount) {
+    Machine typical = createTypicalMachine(placement);
+    while (placement.countBins() < binCount) {
+      placement.addBin(typical);
+    }
+    listReleaseOrder(placement).stream()
+        .limit(placement.countBins() - binCount)
         .forEach(placement::removeBin);
-    return placement;
   }
 
-  private static Placement balanceTasks(Placement placement) {
-    var balancer = new Balancer(placement);
-    balancer.placeUnassignedTasks();
-    balancer.rebalanceBins();
-    return placement;
+  /**
+   * Returns the empty bins, and then the slowest of each chain in proportion to its bins, so that
+   * no other bin has to change its chain.
+   */
+  private static List<Bin> listReleaseOrder(Placement placement) {
+    var quantiles = new HashMap<Bin, Double>();
+    for (List<Bin> bins :
+        placement.getBins().stream()
+            .filter(bin -> !bin.isEmpty())
+            .sorted(SLOWEST_FIRST)
+            .collect(Collectors.groupingBy(Bin::findMainChain))
+            .values()) {
+      for (int index = 0; index < bins.size(); index++) {
+        quantiles.put(bins.get(index), (index + 1.0) / bins.size());
+      }
+    }
+    return placement.getBins().stream()
+        .filter(bin -> bin.getMachine().isReleasable())
+        .sorted(
+            Comparator.<Bin>comparingDouble(bin -> quantiles.getOrDefault(bin, 0.0))
+                .thenComparing(SLOWEST_FIRST))
+        .toList();
+  }
+
+  private static Machine createTypicalMachine(Placement placement) {
+    return Machine.createTypical(placement.getBins().stream().map(Bin::getMachine).toList());
+  }
+
+  /** Returns the capacity that releasing {@code bin} loses, plus the work that it moves. */
+  private static double computeValue(Bin bin) {
+    Machine machine = bin.getMachine();
+    return machine.speed() * (1 - machine.residualLoad()) + bin.getWork();
   }
 }

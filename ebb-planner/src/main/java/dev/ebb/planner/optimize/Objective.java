@@ -13,27 +13,36 @@ public final class Objective {
 
   /** Returns what {@code placement} costs per second, in workers. */
   static double computeCost(Placement placement) {
-    return placement.countBins() + sumRisks(placement, placement.getBins());
+    return placement.countBins() + sumRisks(placement);
+  }
+
+  static boolean hasOverloadedBin(Placement placement) {
+    return placement.getBins().stream()
+        .anyMatch(bin -> computeUse(placement, bin) > placement.getModel().getTargetLoad());
   }
 
   static boolean isOverloaded(Placement placement) {
-    return placement.predictMeanLoad() > placement.getModel().getTargetLoad() + Tuning.RISK_SCALE;
+    return placement.getBins().stream().mapToDouble(placement::predictPlanningLoad).sum()
+        > placement.countBins() * placement.getModel().getTargetLoad();
+  }
+
+  static double sumRisks(Placement placement) {
+    return sumRisks(placement, placement.getBins());
   }
 
   /** Returns the price per second of the risk that {@code bins} are late or run out of disk. */
   static double sumRisks(Placement placement, List<Bin> bins) {
     double risk = 0;
     for (Bin bin : bins) {
-      risk +=
-          priceLoad(placement, placement.predictLoad(bin))
-              + priceLoad(placement, computeDiskLoad(placement, bin));
+      risk += priceLoad(placement, computeUse(placement, bin));
     }
     return risk;
   }
 
-  /** Returns the load that is as near to its target as the disk of {@code bin} is to its own. */
-  static double computeDiskLoad(Placement placement, Bin bin) {
-    return bin.getDiskUse() * placement.getModel().getTargetLoad() / Tuning.TARGET_DISK_USE;
+  /** A disk that is fuller than its target is priced like a CPU that is as busy. */
+  static double computeUse(Placement placement, Bin bin) {
+    double diskUse = bin.getDiskUse() > Tuning.TARGET_DISK_USE ? bin.getDiskUse() : 0;
+    return Math.max(placement.predictPlanningLoad(bin), diskUse);
   }
 
   /** Returns the price of all moves that {@code placement} needs, in worker-seconds. */
@@ -47,7 +56,7 @@ public final class Objective {
     if (bin == null || task.isLocatedOn(bin)) {
       return 0;
     }
-    double load = placement.predictLoad(bin);
+    double load = placement.predictPlanningLoad(bin);
     double warmUpLoad = predictWarmUpLoad(placement.getModel(), task, bin);
     return Tuning.MOVE_PRICE
         + Tuning.MOVE_SECONDS

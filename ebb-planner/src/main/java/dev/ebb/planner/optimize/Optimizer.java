@@ -3,21 +3,18 @@ package dev.ebb.planner.optimize;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.planner.ClusterSnapshot;
+import dev.ebb.planner.Numerics;
 import dev.ebb.planner.Tuning;
+import dev.ebb.planner.WorkerSlot;
 import dev.ebb.planner.forecast.Forecast;
 import dev.ebb.planner.model.Bin;
-import dev.ebb.planner.model.LoadModel;
-import dev.ebb.planner.model.Machine;
 import dev.ebb.planner.model.Placement;
 import dev.ebb.planner.model.TaskProfile;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the intended worker count and placement, and changes them when a candidate pays. */
@@ -60,6 +57,9 @@ public final class Optimizer {
   private boolean hasMeasurements;
   private int workerCount;
 
+  /** The rate for which the count was last changed. */
+  private double scalingRate;
+
   public Solution solveProblem(Problem problem) {
     ClusterSnapshot snapshot = problem.snapshot();
     if (!hasMeasurements) {
@@ -68,116 +68,113 @@ public final class Optimizer {
               workerCount, snapshot.listActiveWorkers().size() + snapshot.startingWorkerCount());
     }
     workerCount = Math.clamp(workerCount, problem.minCount(), problem.maxCount());
-    Placement placement = restorePlacement(problem);
+    Placement located = locateTasks(problem);
+    if (located.countBins() == 0) {
+      return new Solution(workerCount, located, null);
+    }
+    Placement placement = restorePlacement(located);
     Candidate scaling = null;
-    if (problem.elapsedSeconds() > 0 && placement.countBins() > 0) {
+    if (problem.elapsedSeconds() > 0) {
       hasMeasurements = true;
-      double rate = PlanningRates.chooseRateForMoves(placement, problem.forecast());
-      placement = improvePlacement(placement.copyAtRate(rate), problem);
-      scaling = selectScaling(placement, problem).orElse(null);
+      placement = improvePlacement(placement, problem);
+      scaling = selectScaling(located, placement, problem).orElse(null);
     }
     if (scaling != null) {
-      if (scaling.action() == Action.SCALE_IN && placement.countBins() == workerCount) {
-        placement = repackIfCheap(scaling.after());
-      }
+      scalingRate = problem.forecast().sizingRate();
       workerCount = scaling.after().countBins() + (scaling.action() == Action.SWAP ? 1 : 0);
+      if (workerCount < placement.countBins()) {
+        placement = scaling.after().copyWithModel(placement.getModel());
+      }
     }
     recordPendingMoves(placement);
-    return new Solution(
-        workerCount, placement.copyAtRate(problem.forecast().placementRate()), scaling);
+    return new Solution(workerCount, placement, scaling);
+  }
+
+  /** Returns the active workers up to the intended count, with the tasks that are located there. */
+  private Placement locateTasks(Problem problem) {
+    Placement located = problem.present().copyAtRate(problem.forecast().placementRate());
+    problem.snapshot().workers().stream()
+        .filter(WorkerSlot::isDraining)
+        .forEach(slot -> located.removeBin(Objects.requireNonNull(located.findBin(slot.node()))));
+    Candidates.setBinCount(located, Math.min(located.countBins(), workerCount));
+    return located;
   }
 
   /**
-   * Returns the intended placement, after what must change: surplus workers leave, every task gets
-   * an active worker, and every worker gets tasks.
+   * Returns the intended placement, in which every task has a worker and every worker has tasks.
    */
-  private Placement restorePlacement(Problem problem) {
-    Placement present = problem.present();
-    List<Machine> machines =
-        problem.snapshot().listActiveWorkers().stream()
-            .map(slot -> Objects.requireNonNull(present.findBin(slot.node())).getMachine())
-            .toList();
-    Set<@Nullable NodeId> activeNodes = new HashSet<>();
-    machines.forEach(machine -> activeNodes.add(machine.node()));
-    LoadModel model = present.getModel().withRate(problem.forecast().placementRate());
-    var placement =
-        new Placement(
-            model, present.getTasks(), machines, task -> findIntendedNode(task, activeNodes));
-    if (machines.isEmpty()) {
-      return placement;
+  private Placement restorePlacement(Placement located) {
+    Placement placement = located.copy();
+    for (TaskProfile task : placement.getTasks()) {
+      Move move = pendingMoves.get(task.id());
+      Bin target =
+          move != null && move.source().equals(task.location())
+              ? placement.findBin(move.target())
+              : null;
+      if (target != null) {
+        placement.assignTask(task, target);
+      }
     }
-    Candidates.dropBins(
-        placement, Math.max(0, machines.size() - workerCount), Candidates.EMPTIEST_FIRST);
-    List<Bin> emptyBins =
-        placement.getBins().stream().filter(bin -> bin.countTasks() == 0).toList();
-    var packer = new Packer(placement);
-    if (model.getRate() > 0) {
+    boolean hasWorkerSetChanged =
+        placement.getBins().stream().anyMatch(Bin::isEmpty)
+            || placement.listUnassignedTasks().stream().anyMatch(task -> task.location() != null);
+    if (hasMeasurements && hasWorkerSetChanged) {
+      return Candidates.packWorkers(located, located.countBins());
+    }
+    // After a failure, all workers share the recovery, and no other task moves.
+    if (placement.isWorkKnown()) {
       new Balancer(placement).placeUnassignedTasks();
-      emptyBins.forEach(packer::fillBin);
-    } else if (emptyBins.isEmpty() || !hasMeasurements) {
-      // A new leader does not know yet whether the cluster is idle.
-      packer.spreadUnassignedTasks();
     } else {
-      packer.spreadEvenly();
+      EvenSpread.spreadUnassignedTasks(placement);
     }
     return placement;
   }
 
-  /** A large scale-in moves most tasks anyway, so repacking then adds little to its price. */
-  private static Placement repackIfCheap(Placement placement) {
-    var repack = new Candidate(Action.REPACK, placement, Candidates.repackWorkers(placement));
-    boolean isCheap = repack.computePrice(0) < Objective.priceMoves(placement);
-    return isCheap && repack.computeSaving() > 0 ? repack.after() : placement;
-  }
-
-  private Placement improvePlacement(Placement original, Problem problem) {
-    // No move lowers a load that all workers share, so only the excess over it may pay for one.
-    LoadModel model = original.getModel();
-    double sharedLoad = Math.clamp(original.predictMeanLoad(), model.getTargetLoad(), 1);
-    Placement placement = original.copyWithModel(model.withTargetLoad(sharedLoad));
+  private Placement improvePlacement(Placement intended, Problem problem) {
+    Placement placement = intended.copyWithinTarget();
     Placement rebalanced = Candidates.rebalanceWorkers(placement);
-    List<Candidate> candidates =
-        List.of(
-            new Candidate(Action.REBALANCE, placement, rebalanced),
-            new Candidate(Action.REPACK, rebalanced, Candidates.repackWorkers(placement)));
+    var candidates = new ArrayList<Candidate>();
+    candidates.add(new Candidate(Action.REBALANCE, placement, rebalanced));
+    // The arrival of a worker repacks the tasks anyway.
+    if (problem.snapshot().startingWorkerCount() == 0
+        && (rebalanced.countSurplusHosts() > 0 || Objective.hasOverloadedBin(rebalanced))) {
+      Placement packed = Candidates.packWorkers(placement, placement.countBins());
+      candidates.add(new Candidate(Action.REPACK, rebalanced, packed));
+    }
     return placementLedger
         .selectCandidate(candidates, problem.elapsedSeconds(), problem.leadSeconds())
-        .map(candidate -> candidate.after().copyWithModel(model))
-        .orElse(original);
+        .map(candidate -> candidate.after().copyWithModel(intended.getModel()))
+        .orElse(intended);
   }
 
-  private Optional<Candidate> selectScaling(Placement placement, Problem problem) {
-    if (problem.minCount() == problem.maxCount()) {
-      return Optional.empty();
-    }
-    Placement extended = Candidates.addWorkers(placement, workerCount - placement.countBins());
-    double rate = PlanningRates.chooseRateForCount(extended, problem.forecast());
-    Placement planned = Candidates.rebalanceWorkers(extended.copyAtRate(rate));
+  private Optional<Candidate> selectScaling(
+      Placement located, Placement intended, Problem problem) {
+    double rate = problem.forecast().sizingRate();
+    boolean isSettled = workerCount == located.countBins();
     var candidates = new ArrayList<Candidate>();
-    candidates.add(
-        new Candidate(
-            Action.SCALE_OUT, planned, Candidates.searchCount(planned, problem.maxCount())));
-    // A request for a worker cannot be withdrawn.
-    if (problem.mayScaleIn() && problem.snapshot().startingWorkerCount() == 0) {
-      Placement busier =
-          Candidates.rebalanceWorkers(planned.copyAtRate(Tuning.SCALE_IN_MARGIN * rate));
-      candidates.add(
-          new Candidate(
-              Action.SCALE_IN, busier, Candidates.searchCount(busier, problem.minCount())));
-      if (workerCount < problem.maxCount() && workerCount == placement.countBins()) {
-        candidates.add(new Candidate(Action.SWAP, planned, Candidates.swapSlowestWorker(planned)));
-      }
+    if (workerCount < problem.maxCount() && Objective.sumRisks(intended.copyAtRate(rate)) > 1) {
+      candidates.add(createScaling(Action.SCALE_OUT, located.copyAtRate(rate), problem.maxCount()));
+    }
+    if (workerCount > problem.minCount() && problem.mayScaleIn()) {
+      Placement busier = located.copyAtRate(computeScaleInMargin(problem.forecast()) * rate);
+      candidates.add(createScaling(Action.SCALE_IN, busier, problem.minCount()));
+    }
+    if (workerCount < problem.maxCount() && problem.mayScaleIn() && isSettled) {
+      Candidates.swapSlowWorker(intended)
+          .ifPresent(swapped -> candidates.add(new Candidate(Action.SWAP, intended, swapped)));
     }
     return countLedger.selectCandidate(candidates, problem.elapsedSeconds(), problem.leadSeconds());
   }
 
-  private @Nullable NodeId findIntendedNode(TaskProfile task, Set<@Nullable NodeId> activeNodes) {
-    Move move = pendingMoves.get(task.id());
-    return move != null
-            && move.source().equals(task.location())
-            && activeNodes.contains(move.target())
-        ? move.target()
-        : task.location();
+  private Candidate createScaling(Action action, Placement located, int limitCount) {
+    Placement packed = Candidates.packWorkers(located, workerCount);
+    return new Candidate(action, packed, Candidates.searchCount(located, packed, limitCount));
+  }
+
+  /** The margin keeps noise from undoing a scaling. A rate that has fallen since is no noise. */
+  private double computeScaleInMargin(Forecast forecast) {
+    double rateRatio = Numerics.divideOrZero(forecast.sizingRate(), scalingRate);
+    return Math.clamp(Tuning.SCALE_IN_MARGIN * rateRatio, 1, Tuning.SCALE_IN_MARGIN);
   }
 
   private void recordPendingMoves(Placement placement) {

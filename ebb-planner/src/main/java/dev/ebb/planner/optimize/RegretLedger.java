@@ -18,6 +18,7 @@ final class RegretLedger {
   /** Books the last {@code elapsedSeconds}, and returns the candidate that is most overdue. */
   Optional<Candidate> selectCandidate(
       List<Candidate> candidates, double elapsedSeconds, double leadSeconds) {
+    regrets.keySet().retainAll(candidates.stream().map(Candidate::action).toList());
     Candidate best = null;
     double bestMargin = 0;
     for (Candidate candidate : candidates) {

@@ -64,8 +64,10 @@ public final class MoveScheduler {
       // Some target always has no more work than intended, so every sequence of moves ends.
       boolean isSettled =
           extraLoad < Tuning.RISK_SCALE / 2 && target.getWork() <= intendedBin.getWork();
+      // Waiting gives a target that will be saturated no room.
       if (source == null
           || isSettled
+          || intended.predictLoad(intendedBin) >= 1
           || peakLoad <= Math.max(loadLimit, next.predictLoad(source))) {
         next.assignTask(task, target);
         extraLoads.put(node, extraLoad + warmUpLoad);

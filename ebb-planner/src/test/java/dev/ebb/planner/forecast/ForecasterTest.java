@@ -54,7 +54,7 @@ class ForecasterTest {
     var forecasts = new ArrayList<Forecast>();
     for (int second = 0; second < seconds; second++) {
       double sample = rate.applyAsDouble(second) * (1 + noise * random.nextGaussian());
-      forecaster.addSample(second, new Demand(sample, 0, false), RateHistory.EMPTY);
+      forecaster.addSample(second, new Demand(sample, 0, 0, false, false), RateHistory.EMPTY);
       forecasts.add(forecaster.createForecast(LEAD_SECONDS));
     }
     return forecasts;

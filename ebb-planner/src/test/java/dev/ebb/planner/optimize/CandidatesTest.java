@@ -27,7 +27,7 @@ class CandidatesTest {
   @ParameterizedTest
   @ValueSource(doubles = {3, 10, 30})
   void findsTheCountThatTheWorkLoadsToTheTarget(double cores) {
-    Placement best = Candidates.searchCount(createPlacement(cores, 0, 1, Integer.MAX_VALUE), 400);
+    Placement best = searchCount(createPlacement(cores, 0, 1));
 
     assertThat((double) best.countBins())
         .isBetween(cores / TARGET_LOAD - 1, 1.05 * cores / TARGET_LOAD + 1);
@@ -36,25 +36,26 @@ class CandidatesTest {
 
   @Test
   void stopsGrowingWhenLinksWouldConsumeTheAddedCapacity() {
-    Placement best = Candidates.searchCount(createPlacement(60, 1e6, 1, Integer.MAX_VALUE), 400);
+    Placement best = searchCount(createPlacement(30, 3e6, 1));
 
-    assertThat(best.countBins()).isBetween(20, 70);
+    assertThat(best.countBins()).isBetween(20, Relays.MAX_DIRECT_WORKERS);
     assertThat(best.predictPeakLoad()).isGreaterThan(1);
   }
 
   @Test
   void growsPastTheCountAtWhichRelaysStart() {
-    Placement best =
-        Candidates.searchCount(createPlacement(12, 400_000, 1, Relays.MAX_DIRECT_WORKERS), 400);
+    Placement best = searchCount(createPlacement(24, 400_000, 1));
+
+    assertThat(best.countBins()).isGreaterThan(Relays.MAX_DIRECT_WORKERS);
 
     assertThat(best.predictPeakLoad()).isLessThan(TARGET_LOAD + 0.1);
   }
 
   @Test
   void repacksAnEvenSpreadSoThatMostWorkersHaveOneChain() {
-    Placement even = createPlacement(8, 500_000, 20, Integer.MAX_VALUE);
+    Placement even = createPlacement(8, 500_000, 20);
 
-    Placement packed = Candidates.repackWorkers(even);
+    Placement packed = Candidates.packWorkers(even, even.countBins());
 
     assertThat(packed.getBins())
         .filteredOn(bin -> bin.hostsChain(0) && bin.hostsChain(1))
@@ -62,8 +63,11 @@ class CandidatesTest {
     assertThat(packed.predictPeakLoad()).isLessThan(even.predictPeakLoad() - 0.15);
   }
 
-  private static Placement createPlacement(
-      double cores, double messageNanos, int workerCount, int maxDirectWorkers) {
+  private static Placement searchCount(Placement placement) {
+    return Candidates.searchCount(placement, placement, 2 * SHARD_COUNT);
+  }
+
+  private static Placement createPlacement(double cores, double messageNanos, int workerCount) {
     var costs = new CostModel(List.of(500.0, 500.0), 1, 0, 0, 0, messageNanos, 0, 0, 0);
     List<ChainProfile> chains =
         List.of(
@@ -71,15 +75,15 @@ class CandidatesTest {
                 new Deployment.ChainDescriptor(List.of("first"), SHARD_COUNT, true, List.of(1)),
                 1,
                 0,
-                new double[] {0, 1}),
+                new double[] {0, 1},
+                0),
             new ChainProfile(
                 new Deployment.ChainDescriptor(List.of("second"), SHARD_COUNT, false, List.of()),
                 1,
                 0,
-                new double[2]));
-    var model =
-        new LoadModel(
-            costs, chains, Duration.ofMillis(50), maxDirectWorkers, TARGET_LOAD, cores * 1e6);
+                new double[2],
+                0));
+    var model = new LoadModel(costs, chains, Duration.ofMillis(50), TARGET_LOAD, cores * 1e6);
     List<TaskProfile> tasks =
         IntStream.range(0, 2 * SHARD_COUNT)
             .mapToObj(

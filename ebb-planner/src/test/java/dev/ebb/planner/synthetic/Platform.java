@@ -1,7 +1,5 @@
 package dev.ebb.planner.synthetic;
 
-import dev.ebb.cluster.Relays;
-
 /**
  * The true costs of the engine on some machines.
  *
@@ -11,8 +9,8 @@ import dev.ebb.cluster.Relays;
  * @param taskNanos per task and flush
  * @param sliceNanos per slice, of which each channel carries at most one per flush
  * @param recordNanos per record that a task receives and logs, outside its execution
+ * @param cacheMissLoad per chain and worker, for the first records of each flush
  * @param noise how much machines differ and vary, relative to shared one-core VMs
- * @param maxDirectWorkers the worker count above which handoffs are relayed
  */
 public record Platform(
     double baseLoad,
@@ -21,15 +19,15 @@ public record Platform(
     double taskNanos,
     double sliceNanos,
     double recordNanos,
-    double noise,
-    int maxDirectWorkers) {
+    double cacheMissLoad,
+    double noise) {
   /** Version 0.1.0 on one-core VMs. {@code CalibrationTest} compares it with measurements. */
   public static final Platform HIGH_OVERHEAD =
-      new Platform(0.15, 220_000, 6_000_000, 45_000, 14_000, 800, 1, Relays.MAX_DIRECT_WORKERS);
+      new Platform(0.15, 220_000, 6_000_000, 45_000, 14_000, 800, 0, 1);
 
   /** The same VMs, with a fixed cost of 0.15 per worker and no cost per slice. */
   public static final Platform LOW_OVERHEAD =
-      new Platform(0.06, 110_000, 2_200_000, 10_000, 0, 800, 1, Relays.MAX_DIRECT_WORKERS);
+      new Platform(0.06, 110_000, 2_200_000, 10_000, 0, 800, 0.06, 1);
 
   public Platform withNoise(double newNoise) {
     return new Platform(
@@ -39,18 +37,22 @@ public record Platform(
         taskNanos,
         sliceNanos,
         recordNanos,
-        newNoise,
-        maxDirectWorkers);
+        cacheMissLoad,
+        newNoise);
+  }
+
+  public Platform withoutCacheMisses() {
+    return new Platform(
+        baseLoad, linkNanos, clientNanos, taskNanos, sliceNanos, recordNanos, 0, noise);
   }
 
   public Platform withClientNanos(double nanos) {
     return new Platform(
-        baseLoad, linkNanos, nanos, taskNanos, sliceNanos, recordNanos, noise, maxDirectWorkers);
+        baseLoad, linkNanos, nanos, taskNanos, sliceNanos, recordNanos, cacheMissLoad, noise);
   }
 
-  /** Returns this platform without relays, and with links that cost {@code nanos}. */
-  public Platform withDirectLinks(double nanos) {
+  public Platform withLinkNanos(double nanos) {
     return new Platform(
-        baseLoad, nanos, clientNanos, taskNanos, sliceNanos, recordNanos, noise, Integer.MAX_VALUE);
+        baseLoad, nanos, clientNanos, taskNanos, sliceNanos, recordNanos, cacheMissLoad, noise);
   }
 }

@@ -3,6 +3,7 @@ package dev.ebb.planner.synthetic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.Relays;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.planner.CapacityEstimate;
 import dev.ebb.planner.ClusterSnapshot;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -41,12 +43,12 @@ public final class SyntheticCluster {
   public static final long DISK_BYTES = 25L << 30;
 
   private static final int COORDINATOR_COUNT = 3;
-  private static final int JVM_START_SECONDS = 3;
+  private static final int WARM_UP_SECONDS = 8;
   private static final int RELEASE_SECONDS = 4;
   private static final int MAX_MIGRATIONS_PER_WORKER = 3;
 
   /** The state per second of a migration's copy, which takes only the cached part. */
-  private static final double COPY_BYTES_PER_SECOND = 400e6;
+  private static final double COPY_BYTES_PER_SECOND = 800e6;
 
   public final SortedMap<NodeId, SyntheticWorker> workers = new TreeMap<>();
   public Workload workload;
@@ -208,6 +210,7 @@ public final class SyntheticCluster {
             workload,
             platform,
             workload.computeRelativeRates(),
+            workload.computeOutputShares(),
             Numerics.toSeconds(plan.flushInterval()));
     double demand = offeredRate + producer.getBacklog();
     double rate = Math.min(demand, externalRateLimit);
@@ -230,6 +233,7 @@ public final class SyntheticCluster {
     while (!startSeconds.isEmpty() && startSeconds.getFirst() <= seconds) {
       startSeconds.removeFirst();
       addWorker(false);
+      workers.lastEntry().getValue().warmUpSeconds = WARM_UP_SECONDS;
     }
     executePlan();
     if (seconds % RateHistory.SAMPLE_INTERVAL.toSeconds() == 0) {
@@ -249,7 +253,10 @@ public final class SyntheticCluster {
   private int advanceMigrations() {
     int moveCount = 0;
     for (SyntheticTask task : tasks) {
-      if (task.migrationTarget != null) {
+      if (task.migrationTarget != null && task.owner.getLoad() == 1) {
+        task.migrationTarget.warmUpSeconds = 0;
+      }
+      if (task.migrationTarget != null && !task.migrationTarget.isWarmingUp()) {
         // The copies of one worker share its budget.
         task.remainingCopySeconds -=
             1.0 / Math.max(task.owner.migrationCount, task.migrationTarget.migrationCount);
@@ -279,7 +286,7 @@ public final class SyntheticCluster {
           .findFirst()
           .ifPresentOrElse(
               worker -> worker.isDraining = false,
-              () -> startSeconds.addLast(seconds + PROVISIONING_SECONDS + JVM_START_SECONDS));
+              () -> startSeconds.addLast(seconds + PROVISIONING_SECONDS + 1));
     }
     startMigrations();
     distributeTasks();
@@ -291,7 +298,9 @@ public final class SyntheticCluster {
     tasks.stream()
         .filter(task -> task.migrationTarget != null)
         .forEach(SyntheticCluster::countMigration);
-    for (SyntheticTask task : tasks) {
+    Comparator<SyntheticTask> drainingLast =
+        Comparator.comparing(task -> task.owner != null && task.owner.isDraining);
+    for (SyntheticTask task : tasks.stream().sorted(drainingLast).toList()) {
       SyntheticWorker target = Objects.requireNonNull(workers.get(plan.placement().get(task.id)));
       if (task.owner == null) {
         task.owner = target;
@@ -339,7 +348,7 @@ public final class SyntheticCluster {
   }
 
   private void countLinks() {
-    boolean isRelayed = workers.size() > platform.maxDirectWorkers();
+    boolean isRelayed = Relays.isRelayed(workers.size());
     for (SyntheticWorker worker : workers.values()) {
       if (isRelayed) {
         int dimensions = workers.size() <= 121 ? 2 : 4;

@@ -3,13 +3,17 @@ package dev.ebb.planner.synthetic;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.CpuTime;
+import dev.ebb.cluster.control.TaskProgress;
 import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.control.WorkerReport;
+import dev.ebb.cluster.trace.Trace;
 import dev.ebb.cluster.trace.TraceReport;
+import dev.ebb.cluster.trace.WaitKind;
 import dev.ebb.planner.Numerics;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 
@@ -17,6 +21,7 @@ import java.util.stream.IntStream;
 public final class SyntheticWorker {
   private static final double IDLE_LOAD = 0.03;
   private static final double COORDINATOR_LOAD = 0.04;
+
   private static final double COPY_LOAD = 0.025;
   private static final double REMOTE_RECORD_NANOS = 200;
   private static final double RECORD_BYTES = 30;
@@ -29,7 +34,11 @@ public final class SyntheticWorker {
 
   /** What all workers have in common during one second. */
   record Conditions(
-      Workload workload, Platform platform, double[] relativeRates, double flushSeconds) {}
+      Workload workload,
+      Platform platform,
+      double[] relativeRates,
+      double[] outputShares,
+      double flushSeconds) {}
 
   /** The lasting speed of a core. */
   public double speed;
@@ -44,6 +53,7 @@ public final class SyntheticWorker {
   final List<SyntheticTask> tasks = new ArrayList<>();
   final double[] chainShares;
   boolean isDraining;
+  int warmUpSeconds;
   int emptySeconds;
   int migrationCount;
   int peerCount;
@@ -54,7 +64,8 @@ public final class SyntheticWorker {
   /** The part of each chain's code that is not compiled yet. */
   private final double[] coldFractions;
 
-  private double drift;
+  private double fastDrift;
+  private double slowDrift;
   private double currentSpeed;
   private double backlogSeconds;
   private double load;
@@ -81,14 +92,21 @@ public final class SyntheticWorker {
     return tasks.stream().map(task -> task.id).toList();
   }
 
+  boolean isWarmingUp() {
+    return warmUpSeconds > 0;
+  }
+
   public double getChainShare(int chain) {
     return chainShares[chain];
   }
 
-  /** Draws this second's speed. On VMs, it varies by 7% each second and by 13% over about 7 s. */
+  /**
+   * Draws this second's speed. On VMs, it varies by 7% each second, 10% over 5 s and 5% over 60 s.
+   */
   void drawSpeed(double noise) {
-    drift += -drift / 7 + 0.13 * Math.sqrt(2.0 / 7) * random.nextGaussian();
-    currentSpeed = speed * Math.exp(noise * (drift + 0.07 * random.nextGaussian()));
+    fastDrift += -fastDrift / 5 + 0.1 * Math.sqrt(2.0 / 5) * random.nextGaussian();
+    slowDrift += -slowDrift / 60 + 0.05 * Math.sqrt(2.0 / 60) * random.nextGaussian();
+    currentSpeed = speed * Math.exp(noise * (fastDrift + slowDrift + 0.07 * random.nextGaussian()));
   }
 
   /** Returns the highest ingress rate up to {@code rate} that this worker's queue has room for. */
@@ -141,12 +159,15 @@ public final class SyntheticWorker {
               task.getStateBytes(conditions.workload()),
               Math.min(task.getStateBytes(conditions.workload()), (1L << 30) / tasks.size()),
               false,
-              0));
+              0,
+              createProgress(
+                  chain == conditions.workload().outputChain() ? processedRate * fraction : 0)));
       task.remoteReadFactor *= 0.9;
     }
     for (int chain = 0; chain < chainShares.length; chain++) {
-      coldFractions[chain] *= rate > 0 && chainShares[chain] > 0 ? 0.88 : 1;
+      coldFractions[chain] *= isWarmingUp() || (rate > 0 && chainShares[chain] > 0) ? 0.88 : 1;
     }
+    warmUpSeconds--;
 
     double coreNanos = 1e9 * coreCount;
     double servingLoad = load - compilerLoad / 4;
@@ -169,30 +190,52 @@ public final class SyntheticWorker {
         peerCount,
         isThrottled && chainShares[0] > 0 ? 10 : 0,
         0,
-        listLatencies(conditions),
+        List.of(),
         List.of(),
         taskReports,
-        TraceReport.EMPTY);
+        new TraceReport(listTraces(conditions), Map.of(), "", 0, Map.of()));
   }
 
-  /** Returns the fraction of all records that this worker delays beyond {@code limitSeconds}. */
+  /** Returns the fraction of all outputs that this worker delays beyond {@code limitSeconds}. */
   double computeLateFraction(Conditions conditions, double limitSeconds) {
-    double slackSeconds = Math.max(0, limitSeconds - getMinLatencySeconds(conditions));
-    return getRecordFraction(conditions) * Math.exp(-slackSeconds / getMeanWaitSeconds());
+    double slackSeconds =
+        Math.max(0, limitSeconds - getFlushWaitSeconds(conditions) - backlogSeconds);
+    return getOutputFraction(conditions) * Math.exp(-slackSeconds / getMeanWaitSeconds());
   }
 
-  private List<WorkerReport.LatencyCount> listLatencies(Conditions conditions) {
+  private static TaskProgress createProgress(double outputRecords) {
+    var output = new TaskProgress.Output("output", 0, Math.round(outputRecords));
+    return new TaskProgress(List.of(), List.of(), List.of(output), List.of());
+  }
+
+  /** Returns traces whose waits for this worker are exponentially distributed. */
+  private List<Trace> listTraces(Conditions conditions) {
     return IntStream.range(0, tasks.isEmpty() ? 0 : 6)
         .mapToObj(
             waits ->
-                new WorkerReport.LatencyCount(
-                    (int) (1e3 * (getMinLatencySeconds(conditions) + waits * getMeanWaitSeconds())),
-                    Math.round(1e5 * getRecordFraction(conditions) * Math.exp(-waits))))
+                new Trace(
+                    Math.round(1e5 * getOutputFraction(conditions) * Math.exp(-waits)),
+                    0,
+                    List.of(
+                        createSpan(WaitKind.FLUSH, getFlushWaitSeconds(conditions)),
+                        createSpan(
+                            WaitKind.QUEUE,
+                            backlogSeconds + (waits + 0.5) * getMeanWaitSeconds()))))
         .toList();
   }
 
-  private double getMinLatencySeconds(Conditions conditions) {
-    return chainShares.length * (0.006 + 0.75 * conditions.flushSeconds()) + backlogSeconds;
+  private Trace.Span createSpan(WaitKind kind, double seconds) {
+    return new Trace.Span(kind, node, node, Math.round(1e3 * seconds));
+  }
+
+  private double getFlushWaitSeconds(Conditions conditions) {
+    return chainShares.length * (0.006 + 0.6 * conditions.flushSeconds());
+  }
+
+  private double getOutputFraction(Conditions conditions) {
+    return IntStream.range(0, chainShares.length)
+        .mapToDouble(chain -> chainShares[chain] * conditions.outputShares()[chain])
+        .sum();
   }
 
   /** Within one second, a queue does not reach the length that a load near 1 would give it. */
@@ -238,7 +281,12 @@ public final class SyntheticWorker {
     double maxSlices =
         chain == 0 ? 0 : chains.get(chain - 1).shardCount() / conditions.flushSeconds();
     double slices = maxSlices * -Math.expm1(-Numerics.divideOrZero(records, maxSlices));
-    return (records * chains.get(chain).executionNanos()
+    // The first records of each flush find the CPU's caches cold.
+    double chainLoad =
+        records / task.share * chainShares[chain] * chains.get(chain).executionNanos() / 1e9;
+    double cacheMissLoad = conditions.platform().cacheMissLoad();
+    double cacheMissFactor = 1 + Numerics.divideOrZero(cacheMissLoad, cacheMissLoad + chainLoad);
+    return (records * chains.get(chain).executionNanos() * cacheMissFactor
             + slices * conditions.platform().sliceNanos())
         * (1 + 1.5 * coldFractions[chain] + task.remoteReadFactor);
   }

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /** A pipeline, with the true costs that the planner has to discover. */
-public record Workload(List<Chain> chains) {
+public record Workload(List<Chain> chains, int outputChain) {
   /**
    * One chain. The first is the source.
    *
@@ -32,10 +32,11 @@ public record Workload(List<Chain> chains) {
     int laterCount = shardCount / 2;
     return new Workload(
         List.of(
-            new Chain(shardCount, 0.72 * positionNanos, stateBytes, Map.of(1, 1.0, 2, 0.01)),
-            new Chain(laterCount, 0.24 * positionNanos, 1 << 25, Map.of(2, 0.001, 3, 0.05)),
-            new Chain(laterCount, 1.8 * positionNanos, 1 << 25, Map.of(3, 0.5)),
-            new Chain(laterCount, 0.36 * positionNanos, 1 << 20, Map.of())));
+            new Chain(shardCount, 0.83 * positionNanos, stateBytes, Map.of(1, 1.0, 2, 0.05)),
+            new Chain(laterCount, 0.12 * positionNanos, 1 << 25, Map.of(2, 0.003, 3, 0.005)),
+            new Chain(laterCount, 0.75 * positionNanos, 1 << 25, Map.of(3, 0.08)),
+            new Chain(laterCount, positionNanos, 1 << 20, Map.of())),
+        2);
   }
 
   /** Returns seven equal chains in a row, as in a pipeline without chaining. */
@@ -49,7 +50,8 @@ public record Workload(List<Chain> chains) {
                         stageNanos,
                         1 << 27,
                         index < 6 ? Map.of(index + 1, 1.0) : Map.of()))
-            .toList());
+            .toList(),
+        6);
   }
 
   public Deployment createDeployment() {
@@ -73,6 +75,20 @@ public record Workload(List<Chain> chains) {
 
   double getSelectivity(int source, int target) {
     return chains.get(source).selectivities().getOrDefault(target, 0.0);
+  }
+
+  /** Returns the fraction of the outputs whose path includes each chain. */
+  double[] computeOutputShares() {
+    double[] rates = computeRelativeRates();
+    double[] shares = new double[chains.size()];
+    shares[outputChain] = 1;
+    for (int target = outputChain; target > 0; target--) {
+      for (int source = 0; source < target; source++) {
+        shares[source] +=
+            shares[target] * rates[source] * getSelectivity(source, target) / rates[target];
+      }
+    }
+    return shares;
   }
 
   /** Returns the records that each chain processes per ingress record. */
