@@ -68,7 +68,6 @@ public final class Worker implements AutoCloseable {
   private final Cancellable reporting;
   private final Cancellable isolationCheck;
   private final Ticker ticker;
-  private final NarrowChains narrowChains;
   private @Nullable IllegalStateException crash;
   private boolean isClosed;
 
@@ -84,14 +83,13 @@ public final class Worker implements AutoCloseable {
       @Nullable WarmUpRunner warmUpRunner) {
     this.control = control;
     loop = environment.loop();
-    narrowChains = new NarrowChains(control);
-    ticker = new Ticker(loop, control::getTickSchedule, this::tick);
     Network network = environment.network();
     objectStore = new CountingObjectStore(environment.objectStore());
     crossZoneMeter = new CrossZoneMeter(network, control);
     services = createServices(environment, versions);
     TaskServices taskServices = services.taskServices();
     groupCommit = taskServices.groupCommit();
+    ticker = new Ticker(loop, control::getTickSchedule, groupCommit, this::tick);
     table = new TaskTable(services);
     handoffs =
         new Handoffs(
@@ -111,13 +109,7 @@ public final class Worker implements AutoCloseable {
         loop.schedulePeriodically(IsolationDetector.CHECK_INTERVAL, isolation::checkConnectivity);
     topicService =
         new WorkerTopicService(
-            loop,
-            control,
-            table,
-            isolation,
-            taskServices.metrics(),
-            ticker.getInputSchedule(),
-            taskServices.tracer());
+            loop, control, table, isolation, taskServices.metrics(), ticker, taskServices.tracer());
     reporting = new AlignedTimer(loop, REPORT_INTERVAL, this::publishReport);
     rollout = new Rollout(services, table, topicService::updateTopics);
     rollout.followDeployment();
@@ -191,7 +183,7 @@ public final class Worker implements AutoCloseable {
             metrics,
             cores,
             control::getFlushInterval,
-            groupCommit::finishRound,
+            groupCommit::commitFinishedRounds,
             this::reportCrash);
     var taskServices =
         new TaskServices(
@@ -238,20 +230,8 @@ public final class Worker implements AutoCloseable {
   private void tick() {
     watchdog.recordTick();
     table.tick();
-    services.taskServices().startRound();
+    groupCommit.onTick();
     handoffs.tick();
-    // Relayed frames arrive only just before the next tick.
-    if (!handoffs.isRelaying() && !narrowChains.getChains().isEmpty()) {
-      long nowNanos = loop.getNanoTime();
-      long delayNanos = control.getTickSchedule().findPhaseNanos(0.5, nowNanos) - nowNanos;
-      loop.schedule(Duration.ofNanos(delayNanos), this::commitNarrowChains);
-    }
-  }
-
-  private void commitNarrowChains() {
-    if (!isClosed) {
-      services.taskServices().startPartialRound(narrowChains.getChains());
-    }
   }
 
   private void flushHandoffs() {

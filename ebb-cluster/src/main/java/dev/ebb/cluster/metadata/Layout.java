@@ -9,6 +9,7 @@ import java.util.IntSummaryStatistics;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -184,6 +185,20 @@ public record Layout(
    * shortest path.
    */
   public int getPromptDepth() {
+    return Arrays.stream(computeDepths()).max().orElse(1);
+  }
+
+  /** Returns the chains before the end of that path, whose handoffs must not wait for a tick. */
+  public Set<Integer> findPromptSenders() {
+    int[] depths = computeDepths();
+    int maxDepth = getPromptDepth();
+    return IntStream.range(0, depths.length)
+        .filter(chain -> depths[chain] < maxDepth || chains.get(chain).isSource())
+        .boxed()
+        .collect(Collectors.toSet());
+  }
+
+  private int[] computeDepths() {
     int[] depths = new int[chains.size()];
     for (int chain = 0; chain < depths.length; chain++) {
       var prompt = new IntSummaryStatistics();
@@ -196,7 +211,7 @@ public record Layout(
       depths[chain] =
           1 + Math.max(prompt.getMax(), combined.getCount() == 0 ? 0 : combined.getMin());
     }
-    return Arrays.stream(depths).max().orElse(1);
+    return depths;
   }
 
   /**

@@ -5,6 +5,7 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.gateway.Limits;
 import dev.ebb.worker.topic.BatchDecoder;
+import dev.ebb.worker.topic.TimestampRange;
 import java.util.IdentityHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -37,8 +38,9 @@ public final class PendingBatches implements BatchDecoder {
   }
 
   @Override
-  public long peekTimestampMs(Bytes payload) {
-    return payload.length() == 0 ? 0 : BatchHeader.parse(payload).maxTimestampMs();
+  public TimestampRange peekTimestamps(Bytes payload) {
+    BatchHeader header = BatchHeader.parse(payload);
+    return new TimestampRange(header.baseTimestampMs(), header.maxTimestampMs());
   }
 
   /** Reserves {@link DecodedBatch#getLargeBytes}, unless processing them could exhaust the heap. */

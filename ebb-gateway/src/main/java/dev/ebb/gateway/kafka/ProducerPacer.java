@@ -6,11 +6,11 @@ import java.time.Duration;
 
 /**
  * Times the requests of one producer by holding its responses. A client whose window of requests in
- * flight is full sends the next one when a response arrives. So if all responses leave just before
- * a tick, all requests arrive in one burst, and each has the records of a whole interval.
+ * flight is full sends the next one when a response arrives. So if all responses leave at a tick,
+ * all requests arrive in one burst, and each has the records of a whole interval.
  *
  * <p>Acknowledgements come later, but outputs do not wait for them. A client that pauses after a
- * response would miss the tick, so it is not paced. journal/producer-pacing.md has the
+ * response would miss the wave, so it is not paced. journal/producer-pacing.md has the
  * alternatives.
  */
 final class ProducerPacer {
@@ -19,9 +19,6 @@ final class ProducerPacer {
 
   /** A full batch of the default {@code batch.size} is rarely compressed to less. */
   private static final int MIN_FULL_BATCH_BYTES = 4 << 10;
-
-  /** A late request with fewer records may have waited for the application. */
-  private static final int MIN_QUEUED_RECORD_COUNT = 8;
 
   private static final Duration SUSPENSION_TIME = Duration.ofMillis(300);
 
@@ -49,6 +46,9 @@ final class ProducerPacer {
   private boolean isProgressCheckScheduled;
   private int score;
   private boolean isAwaitingRequest;
+  private boolean wasWindowFull;
+  private long requestNanos;
+  private long burstStartNanos;
   private long responseNanos;
   private long resumeNanos;
 
@@ -63,6 +63,8 @@ final class ProducerPacer {
     this.schedule = schedule;
     this.onReleased = onReleased;
     resumeNanos = loop.getNanoTime();
+    requestNanos = resumeNanos;
+    burstStartNanos = resumeNanos;
   }
 
   /** The Java client sends all of a worker's partitions in one request, and librdkafka does not. */
@@ -82,11 +84,16 @@ final class ProducerPacer {
       releaseAll(); // The rest of this interval's records need another request.
     }
     if (isAwaitingRequest && isPaceable) {
-      recordReaction(content);
+      recordReaction();
     }
+    if (content.recordCount() > 0 && (hasWaitedForWindow() || isFull)) {
+      schedule.onUrgentRequest(this);
+    }
+    requestNanos = loop.getNanoTime();
     isAwaitingRequest = false;
     long requestCount = ++receivedCount;
     windowSize = Math.max(windowSize, receivedCount - answeredCount);
+    wasWindowFull = receivedCount - answeredCount == windowSize;
     if (isPaceable && score >= PACING_SCORE && loop.getNanoTime() - resumeNanos >= 0) {
       schedule.whenInputIsDue(
           () -> {
@@ -119,13 +126,22 @@ final class ProducerPacer {
     releaseResponses(receivedCount);
   }
 
-  private void recordReaction(RequestContent content) {
-    long reactionNanos = loop.getNanoTime() - responseNanos;
-    boolean isPrompt = receivedCount > answeredCount || reactionNanos <= schedule.getLeadNanos();
-    score = Math.clamp(score + (isPrompt ? PROMPT_REQUEST_SCORE : -1L), 0, MAX_SCORE);
-    if (score >= STREAMING_SCORE && content.recordCount() >= MIN_QUEUED_RECORD_COUNT) {
-      schedule.recordReactionTime(reactionNanos);
+  /** Returns whether the request that arrives now is part of a burst after a blocked period. */
+  private boolean hasWaitedForWindow() {
+    long nowNanos = loop.getNanoTime();
+    long timeoutNanos = schedule.getStragglerTimeoutNanos();
+    if (wasWindowFull && nowNanos - requestNanos >= timeoutNanos) {
+      burstStartNanos = nowNanos;
+      return true;
     }
+    return !combinesPartitions && nowNanos - burstStartNanos < timeoutNanos;
+  }
+
+  private void recordReaction() {
+    long reactionNanos = loop.getNanoTime() - responseNanos;
+    boolean isPrompt =
+        receivedCount > answeredCount || reactionNanos <= schedule.getStragglerTimeoutNanos();
+    score = Math.clamp(score + (isPrompt ? PROMPT_REQUEST_SCORE : -1L), 0, MAX_SCORE);
   }
 
   /**

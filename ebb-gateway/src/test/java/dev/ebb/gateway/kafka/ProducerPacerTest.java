@@ -13,11 +13,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ProducerPacerTest {
-  private static final Duration LEAD_TIME = Duration.ofMillis(8);
+  private static final Duration STRAGGLER_TIMEOUT = Duration.ofMillis(8);
 
   private final Simulation simulation = new Simulation(0);
   private final EventLoop loop = simulation.addMachine("worker").getLoop();
   private final List<Runnable> inputActions = new ArrayList<>();
+  private int urgentRequestCount;
   private ProducerPacer pacer = createPacer(/* hasSlowAcknowledgements= */ false);
 
   @ParameterizedTest
@@ -93,8 +94,23 @@ class ProducerPacerTest {
     for (int index = 0; index < 20; index++) {
       sendRequests(2);
       assertThat(takeResponses()).isEqualTo(2);
-      simulation.runFor(LEAD_TIME.multipliedBy(2));
+      simulation.runFor(STRAGGLER_TIMEOUT.multipliedBy(2));
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"apache-kafka-java, 1", "librdkafka, 5"})
+  void reportsOnlyTheRequestsThatHaveWaitedForTheWindowAsUrgent(
+      String software, int expectedCount) {
+    pacer.setSoftwareName(software);
+    streamRequests(5);
+    simulation.runFor(STRAGGLER_TIMEOUT.multipliedBy(2));
+    urgentRequestCount = 0;
+
+    runInputActions();
+    sendRequests(takeResponses());
+
+    assertThat(urgentRequestCount).isEqualTo(expectedCount);
   }
 
   private ProducerPacer createPacer(boolean hasSlowAcknowledgements) {
@@ -132,12 +148,14 @@ class ProducerPacerTest {
 
   private final class ManualSchedule implements InputSchedule {
     @Override
-    public long getLeadNanos() {
-      return LEAD_TIME.toNanos();
+    public long getStragglerTimeoutNanos() {
+      return STRAGGLER_TIMEOUT.toNanos();
     }
 
     @Override
-    public void recordReactionTime(long reactionNanos) {}
+    public void onUrgentRequest(Object connection) {
+      urgentRequestCount++;
+    }
 
     @Override
     public void whenInputIsDue(Runnable action) {

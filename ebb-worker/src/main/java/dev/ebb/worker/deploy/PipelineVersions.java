@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.NavigableMap;
 import java.util.ServiceConfigurationError;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -35,6 +36,7 @@ public final class PipelineVersions {
       new TreeMap<>();
   private final int coreCount;
   private Deployment current;
+  private Set<Integer> promptSenders;
 
   /** Kept apart, since its version number may go to another deployment. */
   private @Nullable CandidateLoad candidate;
@@ -51,6 +53,7 @@ public final class PipelineVersions {
     this.store = new ContentStore(store);
     this.loader = loader;
     current = deployment;
+    promptSenders = deployment.layout().findPromptSenders();
     LoadedPipeline loaded = loadPipeline(deployment);
     coreCount = loaded.topologies().size();
     loadsByVersion.put(deployment.getVersion(), CompletableFuture.completedFuture(loaded));
@@ -67,6 +70,11 @@ public final class PipelineVersions {
   /** Returns the current layout, which also describes the chains and links of all earlier ones. */
   public Layout getLayout() {
     return current.layout();
+  }
+
+  /** See {@link Layout#findPromptSenders}. */
+  public boolean isPromptSender(int chain) {
+    return promptSenders.contains(chain);
   }
 
   /**
@@ -106,6 +114,7 @@ public final class PipelineVersions {
       return false;
     }
     current = deployment;
+    promptSenders = deployment.layout().findPromptSenders();
     if (candidate != null && candidate.deployment.equals(deployment)) {
       addLoad(deployment.getVersion(), candidate.result);
       candidate = null;

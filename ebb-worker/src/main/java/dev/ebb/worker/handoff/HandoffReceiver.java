@@ -141,13 +141,22 @@ final class HandoffReceiver implements Receiver<HandoffMessage> {
         Trace trace = receiveTrace(frame.tracesByIndex().get(index), offsetMs);
         if (task == null || !task.offerSlice(slice, oldestIndexes.contains(index), trace)) {
           refusedIndexes.add(index);
-        } else if (!sender.equals(self)) {
-          services.metrics().addRemoteRecords(slice.recordCount());
+        } else {
+          countSlice(slice);
         }
       }
       if (!refusedIndexes.isEmpty()) {
         refusalCount++;
         connection.send(new HandoffMessage.Refusal(frameCount, refusedIndexes));
+      }
+    }
+
+    private void countSlice(Input.Slice slice) {
+      if (services.versions().isPromptSender(slice.source().chain())) {
+        services.groupCommit().onUrgentSlices(slice.source().chain(), sender);
+      }
+      if (!sender.equals(self)) {
+        services.metrics().addRemoteRecords(slice.recordCount());
       }
     }
 

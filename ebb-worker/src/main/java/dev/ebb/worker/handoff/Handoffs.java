@@ -87,10 +87,6 @@ public final class Handoffs implements AutoCloseable {
     readyChannels.add(channel);
   }
 
-  public boolean isRelaying() {
-    return policy.shouldRelay();
-  }
-
   public void tick() {
     tunnels.updateTickSchedule();
     links.closeFailedLinks();

@@ -4,11 +4,12 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.control.MetadataClient;
-import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.log.LogPart;
 import dev.ebb.log.writer.LogWriter;
+import dev.ebb.worker.format.Block;
+import dev.ebb.worker.format.Input;
 import dev.ebb.worker.format.LogParts;
 import dev.ebb.worker.format.LogRecord;
 import java.time.Duration;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -25,6 +27,9 @@ import java.util.function.UnaryOperator;
  * Appends the new inputs of all of a worker's tasks to its log, as one entry per round. A round
  * seals the tasks' open blocks, lets them run, and then logs the blocks together with the checksums
  * of their outputs. One commit thus makes the inputs durable and the outputs verifiable.
+ *
+ * <p>Producers' batches and other tasks' slices arrive in separate waves, and have separate rounds,
+ * so that neither waits for the other. journal/waves.md has the measurements.
  */
 public final class GroupCommit implements AutoCloseable {
   /** Admission stops at this backlog, so an entry stays well within a network message. */
@@ -36,25 +41,21 @@ public final class GroupCommit implements AutoCloseable {
   /** Retries queue behind a log that has stopped, and no limit in bytes counts them. */
   private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
 
+  /** The upstream of producers' batches. That of a slice is its source chain. */
+  private static final int PRODUCERS = -1;
+
   private record Entry(long index, long appendNanos, List<Runnable> callbacks) {}
 
   private final EventLoop loop;
   private final LogWriter log;
-  private final Supplier<Duration> flushInterval;
   private final LogParts logParts;
   private final Runnable onEntriesDurable;
-  private final Set<Task> tasksToSeal = new LinkedHashSet<>();
+  private final RoundQueue batchRounds;
+  private final RoundQueue sliceRounds;
+  private final RoundTrigger lateBlockTrigger;
   private final Set<Task> tasksToLog = new LinkedHashSet<>();
   private final ArrayDeque<Entry> outstandingEntries = new ArrayDeque<>();
-  private final List<Runnable> nextRoundCallbacks = new ArrayList<>();
-  private List<Runnable> roundCallbacks = new ArrayList<>();
-  private long nextRoundBytes;
-  private long roundBytes;
-  private boolean isRoundOpen;
-  private boolean mustLogAllInNextRound;
-  private boolean mustLogAll;
-  private long storeDeadlineNanos;
-  private Cancellable storeTimer = () -> {};
+  private long unloggedBytes;
 
   /** {@code onEntriesDurable} runs after the tasks have released what those entries cover. */
   public GroupCommit(
@@ -66,7 +67,9 @@ public final class GroupCommit implements AutoCloseable {
       Supplier<Duration> flushInterval,
       Runnable onEntriesDurable) {
     this.loop = loop;
-    this.flushInterval = flushInterval;
+    batchRounds = new RoundQueue(loop, flushInterval, Task::sealBlock, this::commit);
+    sliceRounds = new RoundQueue(loop, flushInterval, Task::sealBlockWithPriority, this::commit);
+    lateBlockTrigger = new RoundTrigger(loop, flushInterval, () -> commit(new Round()));
     logParts = new LogParts(compressor);
     this.onEntriesDurable = onEntriesDurable;
     log = new LogWriter(loop, network, metadata, self, this::onDurable);
@@ -82,65 +85,60 @@ public final class GroupCommit implements AutoCloseable {
     return log.getSlowestReplica();
   }
 
-  /** Runs {@code callback} after the next round, once all inputs admitted so far are durable. */
+  /** Runs {@code callback} after the next rounds, once all inputs admitted so far are durable. */
   public void whenDurable(Runnable callback) {
-    mustLogAllInNextRound = true;
-    whenSlicesDurable(callback);
+    var remainingCount = new AtomicInteger(2);
+    Runnable countDown =
+        () -> {
+          if (remainingCount.decrementAndGet() == 0) {
+            callback.run();
+          }
+        };
+    batchRounds.getNextRound().requireAllBlocks();
+    batchRounds.getNextRound().addCallback(countDown);
+    whenSlicesDurable(countDown);
   }
 
   /** Like {@link #whenDurable}, but producers' batches may still wait to be processed first. */
   public void whenSlicesDurable(Runnable callback) {
-    nextRoundCallbacks.add(callback);
+    sliceRounds.getNextRound().addCallback(callback);
   }
 
-  /** Seals what the tasks have admitted, which makes them runnable. */
-  public void startRound() {
-    if (isRoundOpen) {
-      commit(); // A saturated worker never runs out of work.
-    }
-    sealBlocks();
-    openRound(flushInterval.get());
+  /** Reports batches that belong to a wave of requests, and must not wait for a tick. */
+  public void onUrgentRequest(Object connection) {
+    batchRounds.getTrigger(PRODUCERS).onInput(connection);
   }
 
-  /** Starts a round of only the tasks of {@code chains}, unless the last one is still open. */
-  public void startPartialRound(Set<Integer> chains) {
-    if (isRoundOpen) {
-      return;
-    }
-    for (Task task : List.copyOf(tasksToSeal)) {
-      if (chains.contains(task.getId().chain())) {
-        tasksToLog.add(task);
-        task.sealBlock();
-      }
-    }
-    openRound(flushInterval.get().dividedBy(2));
+  /** Reports slices that belong to a wave from {@code sourceChain}. */
+  public void onUrgentSlices(int sourceChain, NodeId sender) {
+    sliceRounds.getTrigger(sourceChain).onInput(sender);
   }
 
-  /**
-   * Logs the round's blocks, unless that has happened already. A block that waits for state gets a
-   * third of the interval, since its outputs would otherwise lose a whole one.
-   */
-  public void finishRound() {
-    if (!isRoundOpen) {
-      return;
-    }
-    storeTimer.cancel();
-    long remainingNanos = storeDeadlineNanos - loop.getNanoTime();
-    if (remainingNanos > 0 && tasksToLog.stream().anyMatch(Task::isWaitingForStore)) {
-      storeTimer = loop.schedule(Duration.ofNanos(remainingNanos), this::finishRound);
-    } else {
-      commit();
-    }
+  /** Commits the slices admitted so far as soon as they have been processed. */
+  public void startHandoffRound() {
+    sliceRounds.startRound();
+  }
+
+  public void onTick() {
+    batchRounds.onTick();
+    sliceRounds.onTick();
+  }
+
+  /** Logs the rounds whose blocks have been processed, and returns whether there were any. */
+  public boolean commitFinishedRounds() {
+    boolean hasCommittedSlices = sliceRounds.commitFinishedRounds();
+    return batchRounds.commitFinishedRounds() || hasCommittedSlices;
   }
 
   /** Commits at once, and passes the log's end to {@code callback} when all of it is durable. */
   public void commitNow(LongConsumer callback) {
-    mustLogAll = true;
-    sealBlocks();
-    commit();
+    var round = new Round();
+    round.requireAllBlocks();
+    batchRounds.drainInto(round);
+    sliceRounds.drainInto(round);
+    commit(round);
     long endIndex = getNextIndex();
-    roundCallbacks.add(() -> callback.accept(endIndex));
-    commit(); // Attaches the callback to the last entry.
+    whenEntriesDurable(List.of(() -> callback.accept(endIndex)));
   }
 
   /** Appends an empty entry, and runs {@code callback} once it is durable. */
@@ -161,49 +159,50 @@ public final class GroupCommit implements AutoCloseable {
 
   @Override
   public void close() {
-    storeTimer.cancel();
+    batchRounds.close();
+    sliceRounds.close();
+    lateBlockTrigger.close();
     log.close();
   }
 
   boolean hasCapacity() {
-    return nextRoundBytes + roundBytes + log.getUnacknowledgedBytes() < MAX_UNCOMMITTED_BYTES
-        && !isStalled();
+    return unloggedBytes + log.getUnacknowledgedBytes() < MAX_UNCOMMITTED_BYTES && !isStalled();
+  }
+
+  /** Commits the producers' batches admitted so far as soon as they have been processed. */
+  void startBatchRound() {
+    batchRounds.startRound();
   }
 
   /** Includes {@code task} in the next round, even if it closes first: callbacks rely on that. */
-  void onAdmitted(Task task, int sizeBytes) {
-    tasksToSeal.add(task);
-    nextRoundBytes += sizeBytes;
+  void onAdmitted(Task task, Input input) {
+    RoundQueue rounds = input instanceof Input.Slice ? sliceRounds : batchRounds;
+    rounds.getNextRound().addTask(task, Block.getSizeBytes(input));
+    unloggedBytes += Block.getSizeBytes(input);
   }
 
-  /** Includes {@code task} in the next commit, as it has checksums to log. */
+  /** Includes an empty block in the next round that the inputs of its task would cause anyway. */
+  void onEmptyBlockOpened(Task task, boolean isSource) {
+    (isSource ? batchRounds : sliceRounds).getNextRound().addTask(task, 0);
+  }
+
+  /**
+   * Reports that {@code task} has checksums to log. If it has missed its round, it gets another.
+   */
   void onProcessed(Task task) {
     tasksToLog.add(task);
+    if (!batchRounds.hasRoundWith(task) && !sliceRounds.hasRoundWith(task)) {
+      lateBlockTrigger.onInput(this);
+    }
   }
 
-  private void openRound(Duration interval) {
-    isRoundOpen = true;
-    storeDeadlineNanos = loop.getNanoTime() + interval.toNanos() / 3;
-  }
-
-  private void sealBlocks() {
-    List<Task> tasks = List.copyOf(tasksToSeal);
-    tasksToSeal.clear();
-    tasksToLog.addAll(tasks);
-    roundCallbacks.addAll(nextRoundCallbacks);
-    nextRoundCallbacks.clear();
-    mustLogAll |= mustLogAllInNextRound;
-    mustLogAllInNextRound = false;
-    roundBytes += nextRoundBytes;
-    nextRoundBytes = 0;
-    tasks.forEach(Task::sealBlock);
-  }
-
-  private void commit() {
-
+  private void commit(Round round) {
+    tasksToLog.addAll(round.getTasks());
+    unloggedBytes -= round.getSizeBytes();
     var callbacks = new ArrayList<Runnable>();
-    long deferrableBytes = mustLogAll ? 0 : MAX_DEFERRED_BYTES;
-    for (Task task : tasksToLog) {
+    long deferrableBytes = round.mustLogAll() ? 0 : MAX_DEFERRED_BYTES;
+    List<Task> tasks = tasksToLog.stream().filter(task -> isLoggedWith(task, round)).toList();
+    for (Task task : tasks) {
       LogRecord record = task.takeLogRecord(deferrableBytes);
       deferrableBytes -= task.getUnloggedBytes();
       if (!record.isEmpty()) {
@@ -213,18 +212,28 @@ public final class GroupCommit implements AutoCloseable {
         long endBlockNumber = record.checksums().getLast().blockNumber() + 1;
         callbacks.add(() -> task.releaseOutputs(endBlockNumber));
       }
+      if (!task.hasUnloggedBlocks()) {
+        tasksToLog.remove(task);
+      }
     }
-    callbacks.addAll(roundCallbacks);
-    roundCallbacks = new ArrayList<>();
-    tasksToLog.removeIf(task -> !task.hasUnloggedBlocks());
-    mustLogAll = false;
-    roundBytes = 0;
-    isRoundOpen = false;
-    storeTimer.cancel();
+    callbacks.addAll(round.getCallbacks());
     List<LogPart> parts = logParts.takeParts();
-    if (!parts.isEmpty()) {
+    if (parts.isEmpty()) {
+      whenEntriesDurable(callbacks);
+    } else {
       outstandingEntries.add(new Entry(log.append(parts), loop.getNanoTime(), callbacks));
-    } else if (!outstandingEntries.isEmpty()) {
+    }
+  }
+
+  /** Part of another round would be released early, and make its targets commit twice. */
+  private boolean isLoggedWith(Task task, Round round) {
+    return round.mustLogAll()
+        || round.getTasks().contains(task)
+        || !(batchRounds.hasStartedRoundWith(task) || sliceRounds.hasStartedRoundWith(task));
+  }
+
+  private void whenEntriesDurable(List<Runnable> callbacks) {
+    if (!outstandingEntries.isEmpty()) {
       outstandingEntries.getLast().callbacks.addAll(callbacks);
     } else {
       callbacks.forEach(Runnable::run);

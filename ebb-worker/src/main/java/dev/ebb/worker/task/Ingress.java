@@ -11,6 +11,7 @@ import dev.ebb.worker.output.Outbox;
 import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;
 import dev.ebb.worker.topic.SourcePayload;
+import dev.ebb.worker.topic.TimestampRange;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -169,15 +170,15 @@ final class Ingress {
     Bytes records = source == null ? batch.payload() : source.records();
     if (records.length() > 0) {
       admittedRecords += batch.recordCount();
-      long timestampMs = services.batchDecoder().peekTimestampMs(records);
-      latestTimestampMs = Math.max(latestTimestampMs, timestampMs);
-      task.getTracer().onBatchAdmitted(inbox.getNextBlockNumber() - 1, input, timestampMs);
+      TimestampRange timestamps = services.batchDecoder().peekTimestamps(records);
+      latestTimestampMs = Math.max(latestTimestampMs, timestamps.latestMs());
+      task.getTracer().onBatchAdmitted(inbox.getNextBlockNumber() - 1, input, timestamps);
     }
   }
 
   private void startRoundIfRunning() {
     if (task.isRunning()) {
-      services.startRound();
+      services.groupCommit().startBatchRound();
     }
   }
 

@@ -207,7 +207,8 @@ public final class Task {
       execution.scheduleIfRunnable(); // Its version may have loaded, or a congestion has ended.
     } else if (hasCapacity() && execution.needsEmptyBlock(taskTimeMs)) {
       inbox.open(nowMs);
-      services.groupCommit().onAdmitted(this, 0);
+      boolean isSource = services.versions().getLayout().chains().get(id.chain()).isSource();
+      services.groupCommit().onEmptyBlockOpened(this, isSource);
     }
   }
 
@@ -332,7 +333,7 @@ public final class Task {
     positions.advance(input);
     admittedBytes += input.payload().length();
     inbox.add(input, services.loop().getWallTimeMs());
-    services.groupCommit().onAdmitted(this, Block.getSizeBytes(input));
+    services.groupCommit().onAdmitted(this, input);
     execution.scheduleIfRunnable();
   }
 
@@ -340,6 +341,28 @@ public final class Task {
     tracer.onBlocksSealed();
     inbox.sealIfOpen();
     execution.scheduleIfRunnable();
+  }
+
+  /** Seals the block, and runs it before those of the tasks that were runnable already. */
+  void sealBlockWithPriority() {
+    tracer.onBlocksSealed();
+    inbox.sealIfOpen();
+    if (execution.canProcess()) {
+      services.scheduler().scheduleFirst(execution);
+    }
+  }
+
+  long getNextBlockNumber() {
+    return inbox.getNextBlockNumber();
+  }
+
+  boolean hasUnprocessedBlockBefore(long endBlockNumber) {
+    Block next = inbox.peekUnprocessed();
+    return next != null && next.number() < endBlockNumber;
+  }
+
+  boolean canProcess() {
+    return execution.canProcess();
   }
 
   boolean isWaitingForStore() {

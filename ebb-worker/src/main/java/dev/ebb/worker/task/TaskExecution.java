@@ -57,10 +57,6 @@ final class TaskExecution {
     return task.getCallGuard();
   }
 
-  boolean isServing() {
-    return task.isServing();
-  }
-
   int getVersion() {
     return version;
   }
@@ -207,7 +203,7 @@ final class TaskExecution {
     }
   }
 
-  private boolean canProcess() {
+  boolean canProcess() {
     Block block = inbox.peekUnprocessed();
     if (block == null
         || !runner.hasWork()

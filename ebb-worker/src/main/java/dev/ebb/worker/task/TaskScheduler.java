@@ -21,7 +21,7 @@ public final class TaskScheduler {
   private final WorkerMetrics metrics;
   private final ParallelExecutor cores;
   private final Supplier<Duration> flushInterval;
-  private final Runnable onBlocksFinished;
+  private final BooleanSupplier committer;
   private final BiConsumer<TaskId, Error> onError;
   private final LinkedHashSet<TaskExecution> urgentTasks = new LinkedHashSet<>();
   private final LinkedHashSet<TaskExecution> otherTasks = new LinkedHashSet<>();
@@ -33,7 +33,7 @@ public final class TaskScheduler {
   /**
    * Creates an idle scheduler.
    *
-   * @param onBlocksFinished runs whenever {@link #hasSealedBlocks} has become false
+   * @param committer runs after each turn, and returns whether it has committed a round
    * @param onError receives a JVM error that a task threw; no task runs after that
    */
   public TaskScheduler(
@@ -41,23 +41,26 @@ public final class TaskScheduler {
       WorkerMetrics metrics,
       ParallelExecutor cores,
       Supplier<Duration> flushInterval,
-      Runnable onBlocksFinished,
+      BooleanSupplier committer,
       BiConsumer<TaskId, Error> onError) {
     this.loop = loop;
     this.metrics = metrics;
     this.cores = cores;
     this.flushInterval = flushInterval;
-    this.onBlocksFinished = onBlocksFinished;
+    this.committer = committer;
     this.onError = onError;
-  }
-
-  /** Ignores replays, whose blocks are in a log already and must not delay the round's commit. */
-  public boolean hasSealedBlocks() {
-    return urgentTasks.stream().anyMatch(TaskExecution::isServing);
   }
 
   public ParallelExecutor getCores() {
     return cores;
+  }
+
+  /** Gives {@code task} the next turn, unless it has a backlog, which could then starve others. */
+  void scheduleFirst(TaskExecution task) {
+    if (!urgentTasks.contains(task)) {
+      urgentTasks.addFirst(task);
+    }
+    schedule(task);
   }
 
   void schedule(TaskExecution task) {
@@ -80,7 +83,6 @@ public final class TaskScheduler {
     long deadlineNanos = nowNanos + TIME_SLICE_NANOS;
     BooleanSupplier shouldYield = () -> loop.getNanoTime() - deadlineNanos >= 0;
     while (hasRunnableTasks() && nowNanos - deadlineNanos < 0) {
-      boolean hadSealedBlocks = hasSealedBlocks();
       TaskExecution task = (urgentTasks.isEmpty() ? otherTasks : urgentTasks).getFirst();
       if (cores.getCoreCount() > 1 && task.canRunOffLoop()) {
         runOnAllCores(shouldYield);
@@ -91,8 +93,7 @@ public final class TaskScheduler {
         return;
       }
       nowNanos = loop.getNanoTime();
-      if (hadSealedBlocks && !hasSealedBlocks()) {
-        onBlocksFinished.run();
+      if (committer.getAsBoolean()) {
         break; // The commit's messages leave only when the loop gets its turn.
       }
     }

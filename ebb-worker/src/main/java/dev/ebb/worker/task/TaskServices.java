@@ -5,7 +5,6 @@ import dev.ebb.worker.deploy.PipelineVersions;
 import dev.ebb.worker.output.Channel;
 import dev.ebb.worker.topic.BatchDecoder;
 import dev.ebb.worker.trace.Tracer;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -22,22 +21,4 @@ public record TaskServices(
     BufferLimits limits,
     WorkerMetrics metrics,
     Tracer tracer,
-    Consumer<Channel> onChannelReady) {
-  /** Seals the admitted inputs, which are committed as soon as they have been processed. */
-  public void startRound() {
-    groupCommit.startRound();
-    finishRoundIfProcessed();
-  }
-
-  /** Like {@link #startRound}, for the tasks of {@code chains}. */
-  public void startPartialRound(Set<Integer> chains) {
-    groupCommit.startPartialRound(chains);
-    finishRoundIfProcessed();
-  }
-
-  private void finishRoundIfProcessed() {
-    if (!scheduler.hasSealedBlocks()) {
-      groupCommit.finishRound();
-    }
-  }
-}
+    Consumer<Channel> onChannelReady) {}

@@ -5,24 +5,27 @@ import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.worker.topic.InputSchedule;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a worker's ticks, at the times of the cluster's {@link TickSchedule}. */
-public final class Ticker implements AutoCloseable {
-
+/** Runs a worker's ticks at the times of the cluster's {@link TickSchedule}. Each starts a wave. */
+public final class Ticker implements InputSchedule, AutoCloseable {
   private final EventLoop loop;
   private final Supplier<TickSchedule> schedule;
+  private final GroupCommit groupCommit;
   private final Runnable action;
-  private final InputTimer inputTimer;
+  private final List<Runnable> inputActions = new ArrayList<>();
   private @Nullable Cancellable timer;
   private long tickNanos;
 
-  public Ticker(EventLoop loop, Supplier<TickSchedule> schedule, Runnable action) {
+  public Ticker(
+      EventLoop loop, Supplier<TickSchedule> schedule, GroupCommit groupCommit, Runnable action) {
     this.loop = loop;
     this.schedule = schedule;
     this.action = action;
-    inputTimer = new InputTimer(loop);
+    this.groupCommit = groupCommit;
   }
 
   public boolean isStarted() {
@@ -34,8 +37,19 @@ public final class Ticker implements AutoCloseable {
     scheduleTick();
   }
 
-  public InputSchedule getInputSchedule() {
-    return inputTimer;
+  @Override
+  public long getStragglerTimeoutNanos() {
+    return RoundTrigger.computeTimeoutNanos(Duration.ofNanos(schedule.get().intervalNanos()));
+  }
+
+  @Override
+  public void onUrgentRequest(Object connection) {
+    groupCommit.onUrgentRequest(connection);
+  }
+
+  @Override
+  public void whenInputIsDue(Runnable inputAction) {
+    inputActions.add(inputAction);
   }
 
   @Override
@@ -46,9 +60,10 @@ public final class Ticker implements AutoCloseable {
   }
 
   private void runTick() {
-
     scheduleTick();
-    inputTimer.startInterval(schedule.get().intervalNanos(), tickNanos);
+    List<Runnable> dueActions = List.copyOf(inputActions);
+    inputActions.clear();
+    dueActions.forEach(Runnable::run);
     action.run();
   }
 

@@ -17,8 +17,8 @@ public interface BatchDecoder {
    */
   List<Message> decodeBatch(Bytes payload);
 
-  /** Returns the latest timestamp in {@code payload}, or 0 if only decoding would show it. */
-  default long peekTimestampMs(Bytes payload) {
-    return 0;
+  /** Returns the timestamps in {@code payload}, unless only decoding would show them. */
+  default TimestampRange peekTimestamps(Bytes payload) {
+    return TimestampRange.UNKNOWN;
   }
 }

@@ -1,17 +1,17 @@
 package dev.ebb.worker.topic;
 
-/** Tells a gateway when producers should send, so that their records just make a tick. */
+/** Lets a gateway make its producers send in one wave per tick, which the worker then commits. */
 public interface InputSchedule {
   /** For a node without ticks, where input is always due. */
   InputSchedule UNTIMED =
       new InputSchedule() {
         @Override
-        public long getLeadNanos() {
+        public long getStragglerTimeoutNanos() {
           return 0;
         }
 
         @Override
-        public void recordReactionTime(long reactionNanos) {}
+        public void onUrgentRequest(Object connection) {}
 
         @Override
         public void whenInputIsDue(Runnable action) {
@@ -19,12 +19,15 @@ public interface InputSchedule {
         }
       };
 
-  /** Returns how long before a tick producers are prompted to send. */
-  long getLeadNanos();
+  /** Returns the longest time for which the first request of a wave waits for the others. */
+  long getStragglerTimeoutNanos();
 
-  /** Reports how long a producer with queued records took to send them when it was prompted. */
-  void recordReactionTime(long reactionNanos);
+  /**
+   * Reports a request whose records have already waited in their producer. It is committed with the
+   * requests of the other connections that are due, and does not wait for a tick.
+   */
+  void onUrgentRequest(Object connection);
 
-  /** Runs {@code action} after the next tick, {@link #getLeadNanos} before the one after it. */
+  /** Runs {@code action} at the next tick. */
   void whenInputIsDue(Runnable action);
 }

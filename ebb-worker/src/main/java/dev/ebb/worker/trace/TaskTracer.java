@@ -6,6 +6,7 @@ import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.trace.Trace;
 import dev.ebb.cluster.trace.WaitKind;
 import dev.ebb.worker.format.Input;
+import dev.ebb.worker.topic.TimestampRange;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -59,9 +60,12 @@ public final class TaskTracer {
     return random;
   }
 
-  /** Reports that a block has got a batch whose latest timestamp is {@code timestampMs}. */
-  public void onBatchAdmitted(long blockNumber, Input.Produced input, long timestampMs) {
-    offerTrace(blockNumber, input.recordCount(), () -> tracer.startTrace(input, timestampMs));
+  /** Reports that a block has got a producer's batch. */
+  public void onBatchAdmitted(long blockNumber, Input.Produced input, TimestampRange timestamps) {
+    offerTrace(
+        blockNumber,
+        input.recordCount(),
+        () -> tracer.startTrace(input, timestamps, random.nextDouble()));
   }
 
   /** Reports that a block has got a slice that carries {@code trace}. */

@@ -8,6 +8,7 @@ import dev.ebb.cluster.trace.Trace;
 import dev.ebb.cluster.trace.TraceReport;
 import dev.ebb.cluster.trace.WaitKind;
 import dev.ebb.worker.format.Input;
+import dev.ebb.worker.topic.TimestampRange;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -101,11 +102,12 @@ public final class Tracer {
     return report;
   }
 
-  /** Starts the trace of a producer's batch that is admitted now. */
-  Trace startTrace(Input.Produced input, long timestampMs) {
+  /** Starts the trace of the record at {@code position} in a batch that is admitted now. */
+  Trace startTrace(Input.Produced input, TimestampRange timestamps, double position) {
     long arrivalTimeMs = input.originTimeMs();
     long waitMs =
-        producerDelays.estimateWaitMs(input.batch().producerId(), arrivalTimeMs - timestampMs);
+        producerDelays.estimateWaitMs(
+            input.batch().producerId(), arrivalTimeMs, timestamps, position);
     return new Trace(input.recordCount(), arrivalTimeMs - waitMs, List.of())
         .extendUntil(arrivalTimeMs, WaitKind.PRODUCER, self, self)
         .extendUntil(loop.getWallTimeMs(), WaitKind.QUEUE, self, self);

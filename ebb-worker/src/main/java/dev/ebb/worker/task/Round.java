@@ -1,0 +1,66 @@
+package dev.ebb.worker.task;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Blocks that are sealed together, and logged in one entry once they have been processed. */
+final class Round {
+  private final Map<Task, Long> endBlockNumbers = new LinkedHashMap<>();
+  private final List<Runnable> callbacks = new ArrayList<>();
+  private long sizeBytes;
+  private boolean mustLogAll;
+
+  /** Includes the blocks that {@code task} has so far, which have grown by {@code addedBytes}. */
+  void addTask(Task task, int addedBytes) {
+    endBlockNumbers.put(task, task.getNextBlockNumber());
+    sizeBytes += addedBytes;
+  }
+
+  /** Adds what runs once the entry is durable. */
+  void addCallback(Runnable callback) {
+    callbacks.add(callback);
+  }
+
+  /** Has the entry include every sealed block of the worker, processed or not. */
+  void requireAllBlocks() {
+    mustLogAll = true;
+  }
+
+  void mergeRound(Round later) {
+    endBlockNumbers.putAll(later.endBlockNumbers);
+    callbacks.addAll(later.callbacks);
+    sizeBytes += later.sizeBytes;
+    mustLogAll |= later.mustLogAll;
+  }
+
+  Set<Task> getTasks() {
+    return endBlockNumbers.keySet();
+  }
+
+  List<Runnable> getCallbacks() {
+    return callbacks;
+  }
+
+  long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  boolean mustLogAll() {
+    return mustLogAll;
+  }
+
+  /** Returns whether a task that meets {@code condition} has an unprocessed block of this round. */
+  boolean hasUnfinishedTask(Predicate<Task> condition) {
+    for (var entry : endBlockNumbers.entrySet()) {
+      Task task = entry.getKey();
+      if (task.hasUnprocessedBlockBefore(entry.getValue()) && condition.test(task)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,149 @@
+package dev.ebb.worker.task;
+
+import dev.ebb.cluster.io.EventLoop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Decides when the rounds of one kind of input start, and when they are committed, which is in the
+ * same order. A round starts at the end of a wave, or at a tick if no wave is expected.
+ */
+final class RoundQueue implements AutoCloseable {
+  private static final class StartedRound {
+    final Round round = new Round();
+    final long startNanos;
+    long storeDeadlineNanos = Long.MAX_VALUE;
+
+    StartedRound(long startNanos) {
+      this.startNanos = startNanos;
+    }
+  }
+
+  private final EventLoop loop;
+  private final Supplier<Duration> flushInterval;
+  private final Consumer<Task> sealer;
+  private final Consumer<Round> committer;
+  private final DeadlineTimer startTimer;
+  private final DeadlineTimer commitTimer;
+  private final Map<Integer, RoundTrigger> triggersByUpstream = new HashMap<>();
+  private final ArrayDeque<StartedRound> startedRounds = new ArrayDeque<>();
+  private Round nextRound = new Round();
+  private boolean hasNextRoundPassedTick;
+
+  RoundQueue(
+      EventLoop loop,
+      Supplier<Duration> flushInterval,
+      Consumer<Task> sealer,
+      Consumer<Round> committer) {
+    this.loop = loop;
+    this.flushInterval = flushInterval;
+    this.sealer = sealer;
+    this.committer = committer;
+    startTimer = new DeadlineTimer(loop, this::startRound);
+    commitTimer = new DeadlineTimer(loop, this::commitFinishedRounds);
+  }
+
+  Round getNextRound() {
+    return nextRound;
+  }
+
+  /** Returns the trigger for the waves from {@code upstream}, each of which starts a round. */
+  RoundTrigger getTrigger(int upstream) {
+    return triggersByUpstream.computeIfAbsent(
+        upstream, _ -> new RoundTrigger(loop, flushInterval, this::startRound));
+  }
+
+  /** Starts a round for the inputs that belong to no wave, unless one is about to do that. */
+  void onTick() {
+    long delayNanos =
+        triggersByUpstream.values().stream()
+            .mapToLong(RoundTrigger::getNanosUntilOverdue)
+            .max()
+            .orElse(0);
+    if (delayNanos == 0 || hasNextRoundPassedTick) {
+      startRound();
+    } else {
+      hasNextRoundPassedTick = true;
+      startTimer.setDeadline(loop.getNanoTime() + delayNanos);
+    }
+  }
+
+  void startRound() {
+    sealNextRound();
+    commitFinishedRounds();
+  }
+
+  /** Commits the rounds that have nothing to wait for, and returns whether there were any. */
+  boolean commitFinishedRounds() {
+    boolean hasCommitted = false;
+    while (!startedRounds.isEmpty()) {
+      long commitNanos = findCommitNanos(startedRounds.getFirst());
+      if (commitNanos > loop.getNanoTime()) {
+        commitTimer.setDeadline(commitNanos);
+        break;
+      }
+      commitTimer.cancel();
+      committer.accept(startedRounds.removeFirst().round);
+      hasCommitted = true;
+    }
+    return hasCommitted;
+  }
+
+  /** Seals all inputs, and moves all rounds into {@code target}, which the caller must commit. */
+  void drainInto(Round target) {
+    sealNextRound();
+    startedRounds.forEach(started -> target.mergeRound(started.round));
+    startedRounds.clear();
+  }
+
+  boolean hasStartedRoundWith(Task task) {
+    return startedRounds.stream().anyMatch(started -> started.round.getTasks().contains(task));
+  }
+
+  boolean hasRoundWith(Task task) {
+    return hasStartedRoundWith(task) || nextRound.getTasks().contains(task);
+  }
+
+  @Override
+  public void close() {
+    startTimer.close();
+    commitTimer.close();
+    triggersByUpstream.values().forEach(RoundTrigger::close);
+    startedRounds.clear();
+  }
+
+  /** A straggler joins its wave's round, if that is still being processed. */
+  private void sealNextRound() {
+    long nowNanos = loop.getNanoTime();
+    if (startedRounds.isEmpty()
+        || nowNanos - startedRounds.getLast().startNanos > flushInterval.get().toNanos() / 2) {
+      startedRounds.add(new StartedRound(nowNanos));
+    }
+    Round round = nextRound;
+    nextRound = new Round();
+    hasNextRoundPassedTick = false;
+    startTimer.cancel();
+    triggersByUpstream.values().forEach(RoundTrigger::cancelRun);
+    startedRounds.getLast().round.mergeRound(round);
+    round.getTasks().forEach(sealer);
+  }
+
+  /** A round waits up to an interval for the CPU, and after that only briefly for state reads. */
+  private long findCommitNanos(StartedRound started) {
+    long nowNanos = loop.getNanoTime();
+    long deadlineNanos = started.startNanos + flushInterval.get().toNanos();
+    if (started.round.hasUnfinishedTask(Task::canProcess)) {
+      return deadlineNanos;
+    }
+    if (!started.round.hasUnfinishedTask(Task::isWaitingForStore)) {
+      return nowNanos;
+    }
+    long timeoutNanos = RoundTrigger.computeTimeoutNanos(flushInterval.get());
+    started.storeDeadlineNanos = Math.min(started.storeDeadlineNanos, nowNanos + timeoutNanos / 2);
+    return Math.min(deadlineNanos, started.storeDeadlineNanos);
+  }
+}
