@@ -43,7 +43,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One incarnation of a worker, on one event loop. Once per flush interval its tasks process what
+ * One incarnation of a worker, on one event loop. Once per wave of inputs its tasks process what
  * they have admitted, and it logs that as one entry. Their outputs leave when the entry is durable.
  */
 public final class Worker implements AutoCloseable {

@@ -20,6 +20,9 @@ final class ProducerPacer {
   /** A full batch of the default {@code batch.size} is rarely compressed to less. */
   private static final int MIN_FULL_BATCH_BYTES = 4 << 10;
 
+  /** After a batch that only seemed full, none counts as full for this long. */
+  private static final Duration FULL_BATCH_BACKOFF = Duration.ofSeconds(1);
+
   private static final Duration SUSPENSION_TIME = Duration.ofMillis(300);
 
   // Each response is evidence for or against pacing, and one late request must not end it.
@@ -42,7 +45,8 @@ final class ProducerPacer {
   private long windowSize;
   private boolean combinesPartitions;
   private int largestBatchBytes;
-  private boolean wasFull;
+  private long fullRequestCount;
+  private long backoffEndNanos;
   private boolean isProgressCheckScheduled;
   private int score;
   private boolean isAwaitingRequest;
@@ -64,6 +68,7 @@ final class ProducerPacer {
     this.onReleased = onReleased;
     resumeNanos = loop.getNanoTime();
     requestNanos = resumeNanos;
+    backoffEndNanos = resumeNanos;
     burstStartNanos = resumeNanos;
   }
 
@@ -74,12 +79,9 @@ final class ProducerPacer {
 
   /** Counts a request of any API. */
   void addRequest(RequestContent content) {
-    // The client's batch.size is unknown, but no less than its largest batch so far.
-    largestBatchBytes = Math.max(largestBatchBytes, content.maxBatchBytes());
-    boolean isFull =
-        content.maxBatchBytes() >= Math.max(MIN_FULL_BATCH_BYTES, largestBatchBytes / 2);
-    boolean isPaceable = content.recordCount() > 0 && !(isFull && wasFull);
-    wasFull = isFull;
+    boolean isFull = mayBeFull(content.maxBatchBytes());
+    boolean isPaceable = content.recordCount() > 0 && !(isFull && fullRequestCount > 0);
+    fullRequestCount = isFull ? fullRequestCount + 1 : 0;
     if (isFull) {
       releaseAll(); // The rest of this interval's records need another request.
     }
@@ -124,6 +126,23 @@ final class ProducerPacer {
 
   void releaseAll() {
     releaseResponses(receivedCount);
+  }
+
+  /**
+   * The client's {@code batch.size} is unknown, but no less than its largest batch so far. At a
+   * steady load every paced batch is about that large, but little follows it when the window opens.
+   */
+  private boolean mayBeFull(int batchBytes) {
+    long nowNanos = loop.getNanoTime();
+    largestBatchBytes = Math.max(largestBatchBytes, batchBytes);
+    if (combinesPartitions
+        && fullRequestCount == 1
+        && batchBytes > 0
+        && batchBytes < largestBatchBytes / 4) {
+      backoffEndNanos = nowNanos + FULL_BATCH_BACKOFF.toNanos();
+    }
+    return batchBytes >= Math.max(MIN_FULL_BATCH_BYTES, largestBatchBytes / 2)
+        && nowNanos - backoffEndNanos >= 0;
   }
 
   /** Returns whether the request that arrives now is part of a burst after a blocked period. */

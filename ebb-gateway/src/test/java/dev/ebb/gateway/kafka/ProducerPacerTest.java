@@ -81,6 +81,22 @@ class ProducerPacerTest {
   }
 
   @Test
+  void keepsPacingLargeBatchesThatLittleFollows() {
+    pacer.setSoftwareName("apache-kafka-java");
+    streamRequests(2);
+    runInputActions();
+    assertThat(takeResponses()).isEqualTo(1);
+    pacer.addRequest(new RequestContent(true, 100, 8000));
+    sendRequests(takeResponses());
+    runInputActions();
+    assertThat(takeResponses()).isEqualTo(1);
+
+    pacer.addRequest(new RequestContent(true, 100, 8000));
+
+    assertThat(takeResponses()).isZero();
+  }
+
+  @Test
   void releasesTheLastResponseOfAProducerThatHasStopped() {
     pacer.setSoftwareName("apache-kafka-java");
     streamRequests(2);

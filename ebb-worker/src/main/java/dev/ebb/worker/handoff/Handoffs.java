@@ -68,7 +68,7 @@ public final class Handoffs implements AutoCloseable {
             codec,
             message -> message instanceof HandoffMessage.Receipt receipt && receipt.isPrompt(),
             receiver,
-            services::startRound);
+            services.groupCommit()::startHandoffRound);
     var context =
         new PeerLink.Context(
             loop,
