@@ -2,6 +2,7 @@ package dev.ebb.coordinator;
 
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.control.ControlMessage;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
@@ -142,9 +143,10 @@ final class FailureDetector implements AutoCloseable {
     node.isSuspected = true;
     if (clockMs >= node.warmUpEndMs) {
       node.probeDeadlineMs = clockMs + PROBE_TIMEOUT_MS;
+      long missedHeartbeatMs = node.lastMessageMs + ControlMessage.HEARTBEAT_INTERVAL.toMillis();
       long startMs =
           node.hasSentMessage
-              ? Math.max(node.lastMessageMs, clockMs - silenceMs)
+              ? Math.clamp(clockMs - silenceMs, node.lastMessageMs, missedHeartbeatMs)
               : clockMs - silenceMs;
       node.deadlineMs =
           Math.min(
