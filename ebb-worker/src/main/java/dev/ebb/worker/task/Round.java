@@ -37,6 +37,14 @@ final class Round {
     mustLogAll |= later.mustLogAll;
   }
 
+  /** Returns a round of the blocks that have not been processed yet. */
+  Round copyUnfinishedPart() {
+    var part = new Round();
+    part.endBlockNumbers.putAll(endBlockNumbers);
+    part.endBlockNumbers.entrySet().removeIf(entry -> !entry.getKey().hasUnprocessedBlockBefore(entry.getValue()));
+    return part;
+  }
+
   Set<Task> getTasks() {
     return endBlockNumbers.keySet();
   }

@@ -34,6 +34,9 @@ final class RoundQueue implements AutoCloseable {
   private Round nextRound = new Round();
   private boolean hasNextRoundPassedTick;
 
+  /** The blocks that have missed the latest commit. They must not wait for another wave. */
+  private Round lateRound = new Round();
+
   RoundQueue(
       EventLoop loop,
       Supplier<Duration> flushInterval,
@@ -87,8 +90,12 @@ final class RoundQueue implements AutoCloseable {
         break;
       }
       commitTimer.cancel();
-      committer.accept(startedRounds.removeFirst().round);
+      commitRound(startedRounds.removeFirst().round);
       hasCommitted = true;
+    }
+    if (!lateRound.getTasks().isEmpty() && !lateRound.hasUnfinishedTask(_ -> true)) {
+      commitRound(lateRound);
+      return true;
     }
     return hasCommitted;
   }
@@ -114,6 +121,12 @@ final class RoundQueue implements AutoCloseable {
     commitTimer.close();
     triggersByUpstream.values().forEach(RoundTrigger::close);
     startedRounds.clear();
+    lateRound = new Round();
+  }
+
+  private void commitRound(Round round) {
+    lateRound = round.copyUnfinishedPart();
+    committer.accept(round);
   }
 
   /** A straggler joins its wave's round, if that is still being processed. */
