@@ -58,6 +58,7 @@ final class FailureDetector implements AutoCloseable {
     long lastMessageMs;
     boolean isDisconnected;
     boolean isSuspected;
+    long silenceStartMs;
     long probeDeadlineMs = Long.MAX_VALUE;
     boolean hasSentMessage;
     String blockingCall = "";
@@ -144,14 +145,15 @@ final class FailureDetector implements AutoCloseable {
     if (clockMs >= node.warmUpEndMs) {
       node.probeDeadlineMs = clockMs + PROBE_TIMEOUT_MS;
       long missedHeartbeatMs = node.lastMessageMs + ControlMessage.HEARTBEAT_INTERVAL.toMillis();
-      long startMs =
+      node.silenceStartMs =
           node.hasSentMessage
               ? Math.clamp(clockMs - silenceMs, node.lastMessageMs, missedHeartbeatMs)
               : clockMs - silenceMs;
       node.deadlineMs =
           Math.min(
               node.deadlineMs,
-              Math.max(startMs + CONFIRMED_SILENCE_TIMEOUT_MS, clockMs + PROBE_TIMEOUT_MS));
+              Math.max(
+                  node.silenceStartMs + CONFIRMED_SILENCE_TIMEOUT_MS, clockMs + PROBE_TIMEOUT_MS));
     }
     probeNode(replica);
   }
@@ -253,8 +255,28 @@ final class FailureDetector implements AutoCloseable {
       }
     }
     if (!likelyFailures.isEmpty()) {
+      likelyFailures.forEach(this::suspectZoneOf);
       onLikelyFailure.accept(likelyFailures);
     }
+  }
+
+  /** A zone can fail as a whole, and some of its nodes may replicate no log from outside it. */
+  private void suspectZoneOf(Incarnation failed) {
+    String zone = getZoneName(failed);
+    long startMs = getLiveness(failed).silenceStartMs;
+    nodes.forEach(
+        (incarnation, node) -> {
+          if (!zone.isEmpty()
+              && node.lastMessageMs <= startMs
+              && zone.equals(getZoneName(incarnation))) {
+            recordSuspicion(incarnation, clockMs - startMs);
+          }
+        });
+  }
+
+  private String getZoneName(Incarnation incarnation) {
+    Member member = membership.getMember(incarnation.node());
+    return member == null ? "" : member.descriptor().getZoneName();
   }
 
   private void fenceNode(Incarnation incarnation, String reason) {

@@ -41,7 +41,9 @@ final class Round {
   Round copyUnfinishedPart() {
     var part = new Round();
     part.endBlockNumbers.putAll(endBlockNumbers);
-    part.endBlockNumbers.entrySet().removeIf(entry -> !entry.getKey().hasUnprocessedBlockBefore(entry.getValue()));
+    part.endBlockNumbers
+        .entrySet()
+        .removeIf(entry -> !entry.getKey().hasUnprocessedBlockBefore(entry.getValue()));
     return part;
   }
 
