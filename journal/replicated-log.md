@@ -84,4 +84,7 @@ zone. The two nodes that were not coordinators shared the lost zone, and so did 
 know that an unreachable spare is empty. With two zones, the spare without the only remote replica has the same fault. The
 simulation's zone test has three equal zones, where neither occurs.
 
-Such spares are no longer registered. In those layouts, the failure that they covered now needs Raft, which costs only time.
+The test then failed once more. The lost zone's nodes had joined 20 ms before the others, and their first entries went to the spares of
+that moment.
+
+Such spares are no longer registered or used. In those layouts, the failure that they covered now needs Raft, which costs only time.

@@ -94,11 +94,9 @@ public final class Placement {
 
   /** Returns whether one zone or machine has all {@code replicas}, unlike {@code preferred}. */
   public boolean isLessSpread(List<Incarnation> replicas, List<Incarnation> preferred) {
-    return !replicas.equals(preferred)
-        && FAILURE_DOMAINS.stream()
-            .anyMatch(
-                domain ->
-                    countDomains(replicas, domain) == 1 && countDomains(preferred, domain) > 1);
+    return FAILURE_DOMAINS.stream()
+        .anyMatch(
+            domain -> countDomains(replicas, domain) == 1 && countDomains(preferred, domain) > 1);
   }
 
   private long countDomains(List<Incarnation> replicas, Function<NodeDescriptor, String> domain) {

@@ -68,7 +68,7 @@ public final class LogWriter implements AutoCloseable {
     slowestReplica = self.node();
     newMembers = new NewMembers(self);
     peers = new Peers(loop, network, metadata, new PeerListener());
-    spares = new Spares(loop, metadata, self, peers, this::advance);
+    spares = new Spares(loop, metadata, self, peers, this::getPlacement, this::advance);
     ticker = loop.schedule(LagDetector.TICK, this::onTick);
     recorder = new DurableEndRecorder(loop, metadata, self, this::getDurableEndIndex);
     loop.execute(this::updatePlan);
@@ -225,7 +225,7 @@ public final class LogWriter implements AutoCloseable {
     }
     return current.hasReachedLimit(loop.getNanoTime())
         || preferred.replicas().size() > current.getReplicas().size()
-        || getPlacement().isLessSpread(current.getReplicas(), preferred.replicas())
+        || spares.isLessSpreadThanPreferred(current.getReplicas())
         || current.getReplicas().stream()
             .anyMatch(
                 replica ->

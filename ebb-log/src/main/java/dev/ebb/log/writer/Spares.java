@@ -9,6 +9,7 @@ import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.LogCommand;
 import dev.ebb.cluster.metadata.Segment;
 import dev.ebb.log.Members;
+import dev.ebb.log.Placement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -16,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,7 @@ final class Spares implements AutoCloseable {
   private final MetadataClient metadata;
   private final Incarnation writer;
   private final Peers peers;
+  private final Supplier<Placement> placement;
   private final Runnable onSpareAdded;
   private final List<Segment> spares = new ArrayList<>();
   private List<List<Incarnation>> plan = List.of();
@@ -46,11 +49,13 @@ final class Spares implements AutoCloseable {
       MetadataClient metadata,
       Incarnation writer,
       Peers peers,
+      Supplier<Placement> placement,
       Runnable onSpareAdded) {
     this.loop = loop;
     this.metadata = metadata;
     this.writer = writer;
     this.peers = peers;
+    this.placement = placement;
     this.onSpareAdded = onSpareAdded;
   }
 
@@ -66,15 +71,22 @@ final class Spares implements AutoCloseable {
     return spare != null && isUsable(spare) ? spare : null;
   }
 
-  /** Returns the spares whose replicas are all usable, the best one first. */
+  /** Returns the spares that the writer may move to, the best one first. */
   List<Segment> listUsable() {
     return spares.stream()
-        .filter(this::isUsable)
+        .filter(spare -> isUsable(spare) && !isLessSpreadThanPreferred(spare.replicas()))
         .sorted(
             Comparator.comparingInt(
                 spare ->
                     plan.contains(spare.replicas()) ? plan.indexOf(spare.replicas()) : plan.size()))
         .toList();
+  }
+
+  /** Such a set was planned before a node of another zone or machine became usable. */
+  boolean isLessSpreadThanPreferred(List<Incarnation> replicas) {
+    return !plan.isEmpty()
+        && !plan.contains(replicas)
+        && placement.get().isLessSpread(replicas, plan.getFirst());
   }
 
   /** Removes and returns the best usable spare, or null if there is none. */
