@@ -2,9 +2,7 @@ package dev.ebb.state.engine;
 
 import dev.ebb.cluster.background.BackgroundJob;
 import dev.ebb.state.format.RunIndex;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -14,7 +12,6 @@ import java.util.Optional;
  */
 final class MergePolicy {
   private static final int MIN_RUN_COUNT = 4;
-  private static final int SAMPLE_COUNT = Long.SIZE;
 
   /** What a further run adds to a lookup: cache misses in its filter, and false positives. */
   private static final long PROBE_NANOS = 300;
@@ -27,10 +24,7 @@ final class MergePolicy {
 
   private final int largeRunBytes;
 
-  /** For each large run, the samples that newer large runs contain. Those runs rarely change. */
-  private final Map<RunIndex, Long> supersededSamples = new HashMap<>();
-
-  private List<RunIndex> sampledRuns = List.of();
+  private final GarbageEstimator garbage = new GarbageEstimator();
 
   MergePolicy(int largeRunBytes) {
     this.largeRunBytes = largeRunBytes;
@@ -42,11 +36,7 @@ final class MergePolicy {
   /** Chooses among {@code runs}, oldest first, from index {@code firstCandidate} on. */
   Optional<Range> chooseRuns(List<Run> runs, int firstCandidate, int maxRunBytes) {
     List<RunIndex> indexes = runs.stream().map(run -> run.index).toList();
-    List<RunIndex> largeRuns = indexes.stream().filter(this::isLarge).toList();
-    if (!largeRuns.equals(sampledRuns)) {
-      sampledRuns = largeRuns;
-      supersededSamples.clear();
-    }
+    garbage.updateRuns(indexes);
     return findMostlyGarbage(indexes, firstCandidate, maxRunBytes)
         .or(() -> findSimilarSizes(runs, firstCandidate, maxRunBytes));
   }
@@ -59,7 +49,7 @@ final class MergePolicy {
     long garbageBytes = 0;
     for (int start = runs.size() - 1; start >= firstCandidate; start--) {
       totalBytes += runs.get(start).getDataBytes();
-      garbageBytes += estimateGarbageBytes(runs.get(start), runs.subList(start + 1, runs.size()));
+      garbageBytes += garbage.estimateGarbageBytes(start);
       boolean shouldMerge = runs.size() - start >= MIN_RUN_COUNT || garbageBytes > maxRunBytes / 4;
       if (shouldMerge && 2 * garbageBytes >= totalBytes) {
         range = Optional.of(new Range(start, runs.size()));
@@ -93,45 +83,8 @@ final class MergePolicy {
   }
 
   private boolean isWorthRewriting(Run run) {
-    return !isLarge(run.index)
-        || run.probeCount * PROBE_NANOS >= run.index.getDataBytes() * REWRITE_NANOS_PER_BYTE;
-  }
-
-  private long estimateGarbageBytes(RunIndex run, List<RunIndex> newerRuns) {
-    long samples = 0;
-    List<RunIndex> uncachedRuns = newerRuns;
-    if (isLarge(run)) {
-      samples =
-          supersededSamples.computeIfAbsent(
-              run,
-              _ -> findSupersededSamples(run, newerRuns.stream().filter(this::isLarge).toList()));
-      uncachedRuns = newerRuns.stream().filter(newer -> !isLarge(newer)).toList();
-    }
-    samples |= findSupersededSamples(run, uncachedRuns);
-    return (long) run.getDataBytes() * Long.bitCount(samples) / SAMPLE_COUNT;
-  }
-
-  private boolean isLarge(RunIndex run) {
-    return run.getDataBytes() >= largeRunBytes;
-  }
-
-  /**
-   * Returns a bit per sample. It probes the newer filters with the last keys of evenly spaced
-   * blocks. An entry ends a block with a probability that grows with its size, so the sample is
-   * weighted by bytes.
-   */
-  private static long findSupersededSamples(RunIndex run, List<RunIndex> newerRuns) {
-    long samples = 0;
-    for (int sample = 0; sample < SAMPLE_COUNT; sample++) {
-      int position = (int) ((long) run.getDataBytes() * sample / SAMPLE_COUNT);
-      long hash = run.getLastHash(run.findBlockAt(position));
-      for (RunIndex newerRun : newerRuns) {
-        if (newerRun.mayContain(hash)) {
-          samples |= 1L << sample;
-          break;
-        }
-      }
-    }
-    return samples;
+    long byteCount = run.index.getDataBytes();
+    return byteCount < largeRunBytes
+        || run.probeCount * PROBE_NANOS >= byteCount * REWRITE_NANOS_PER_BYTE;
   }
 }
