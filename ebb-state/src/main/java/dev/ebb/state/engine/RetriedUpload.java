@@ -12,7 +12,10 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** An upload that a checkpoint or a migration waits for. It is paced unless there is a backlog. */
+/**
+ * An upload that a checkpoint or a migration waits for. It is paced, and yields the CPU to the
+ * loop, unless there is a backlog.
+ */
 final class RetriedUpload {
   private static final Logger LOG = LoggerFactory.getLogger(RetriedUpload.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
@@ -52,12 +55,14 @@ final class RetriedUpload {
       return;
     }
     BackgroundJob job = services.scheduler().createJob(Priority.CHECKPOINT);
+    boolean hasBacklog = request.hasBacklog.getAsBoolean();
     job.setDeadline(
-        request.hasBacklog.getAsBoolean() ? Duration.ZERO : TIMEOUT,
+        hasBacklog ? Duration.ZERO : TIMEOUT,
         request.sizeBytes * BackgroundJob.TRANSFER_NANOS_PER_BYTE);
     services
         .background()
-        .run(
+        .runAtPriority(
+            hasBacklog,
             () -> {
               services
                   .objectStore()

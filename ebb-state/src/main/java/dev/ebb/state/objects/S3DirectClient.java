@@ -37,7 +37,9 @@ import software.amazon.awssdk.utils.http.SdkHttpUtils;
  * through the SDK then retries or explains. See journal/cold-files-after-migration.md.
  */
 final class S3DirectClient {
-  private static final long SIGNATURE_LIFETIME_NANOS = Duration.ofMinutes(1).toNanos();
+  /** S3 accepts a signature for 15 minutes. One that fails earlier is replaced at once. */
+  private static final long SIGNATURE_LIFETIME_NANOS = Duration.ofMinutes(10).toNanos();
+
   private static final byte[] NO_CONTENT = {};
 
   record SignedRequest(URL url, Map<String, List<String>> headers, long signingNanos) {
@@ -67,9 +69,17 @@ final class S3DirectClient {
 
   /**
    * Fills {@code target}, which has an array. The range is not signed, so one signature serves an
-   * object's reads for a minute.
+   * object's reads for minutes.
    */
   boolean tryRead(String key, String range, ByteBuffer target) {
+    boolean isRead = requestRange(key, range, target);
+    if (!isRead) {
+      requestsByKey.remove(key);
+    }
+    return isRead;
+  }
+
+  private boolean requestRange(String key, String range, ByteBuffer target) {
     try {
       SignedRequest request = getSignedRequest(key);
       HttpURLConnection connection = S3HttpClient.openConnection(request.url, request.headers);
