@@ -155,7 +155,7 @@ final class BlockFetcher {
   private void fetchRemotely(Fetch fetch) {
     Extent extent = fetch.extent;
     Run run = extent.run();
-    run.demand.recordRemoteRead(extent.getByteCount());
+    run.demand.recordRemoteRead(run.index.getBlockBytes(extent.firstBlock()));
     onRemoteRead.accept(run);
     services
         .remoteReader()

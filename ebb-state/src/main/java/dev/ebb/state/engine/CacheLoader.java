@@ -35,7 +35,7 @@ final class CacheLoader {
     this.cache = cache;
     this.runSet = runSet;
     this.fetcher = fetcher;
-    readAhead = new ReadAhead(cache, runSet);
+    readAhead = new ReadAhead(services.loop(), cache, runSet);
   }
 
   /**

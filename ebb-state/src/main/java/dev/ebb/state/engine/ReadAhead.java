@@ -2,16 +2,17 @@ package dev.ebb.state.engine;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.state.cache.TaskCache;
 import dev.ebb.state.format.EntryCursor;
 import dev.ebb.state.format.KeyOrder;
+import dev.ebb.state.format.RunIndex;
 import java.util.List;
 
 /**
  * Extends a read to the next entries of a {@linkplain KeyOrder sequence} that a task reads in
- * order, because a request costs as much as tens of kilobytes. It keeps no state: the cached
- * predecessors of a key show how far the task has read, and how many entries the cache has room
- * for.
+ * order, because a request costs as much as tens of kilobytes. The cached predecessors of a key
+ * show how far the task has read, and how many entries the cache has room for.
  */
 final class ReadAhead {
   /** The distance between consecutive integers in zigzag form. */
@@ -19,28 +20,34 @@ final class ReadAhead {
 
   private static final int SUCCESSORS_PER_PREDECESSOR = 3;
   private static final int MAX_PREDECESSOR_COUNT = 5;
+  private static final int MAX_SUCCESSOR_COUNT = SUCCESSORS_PER_PREDECESSOR * MAX_PREDECESSOR_COUNT;
   private static final int MAX_BYTES = 56 << 10;
+  private static final int MAX_CREDIT = 16_384;
 
   /** A read, whose entries with hashes in {@code (startHash, endHash]} will be needed next. */
   record Window(Extent extent, long startHash, long endHash) {}
 
+  private final EventLoop loop;
   private final TaskCache cache;
   private final RunSet runSet;
   private final Encoder neighbor = new Encoder();
 
-  ReadAhead(TaskCache cache, RunSet runSet) {
+  /** Each entry that is read in order pays for one that is read ahead at a sequence's start. */
+  private int credit;
+
+  ReadAhead(EventLoop loop, TaskCache cache, RunSet runSet) {
+    this.loop = loop;
     this.cache = cache;
     this.runSet = runSet;
   }
 
   /** Chooses what to read for {@code key}, which may be in {@code block}. */
   Window chooseWindow(Encoder key, long hash, Run run, int block) {
-    int predecessorCount =
-        run.index.isLegacy() || isNeighborCached(key, 1) ? 0 : countPredecessors(key);
-    if (predecessorCount == 0) {
+    int successorCount = run.index.isLegacy() ? 0 : chooseSuccessorCount(key);
+    if (successorCount == 0) {
       return new Window(new Extent(run, block, block + 1), hash, hash);
     }
-    long endHash = hash + (long) STRIDE * SUCCESSORS_PER_PREDECESSOR * predecessorCount;
+    long endHash = hash + (long) STRIDE * successorCount;
     int maxEndBlock = run.index.findEndBlock(block, MAX_BYTES);
     if (block < run.localBlockCount) {
       maxEndBlock = Math.min(maxEndBlock, run.localBlockCount);
@@ -65,7 +72,9 @@ final class ReadAhead {
       entry.resetToBlock(extent.sliceBlock(content, block));
       while (entry.advance()) {
         long hash = entry.computeHash();
-        if (hash > window.startHash && hash <= window.endHash && !Run.mayContain(newerRuns, hash)) {
+        if (hash > window.startHash
+            && hash <= window.endHash
+            && !maySupersede(newerRuns, entry.getKey(), hash)) {
           cache.insertUnused(entry, neighbor);
         }
       }
@@ -80,10 +89,27 @@ final class ReadAhead {
     if (!isNeighborCached(key, -1)) {
       return false;
     }
+    credit = Math.min(credit + 1, MAX_CREDIT);
     if (KeyOrder.selectNeighbor(key, -2 * STRIDE, neighbor)) {
       cache.markUnused(neighbor);
     }
     return KeyOrder.selectNeighbor(key, STRIDE, successor) && !cache.contains(successor);
+  }
+
+  private int chooseSuccessorCount(Encoder key) {
+    boolean isFirst = !KeyOrder.selectNeighbor(key, -STRIDE, neighbor);
+    int limit =
+        isFirst
+            ? Math.min(credit, MAX_SUCCESSOR_COUNT)
+            : SUCCESSORS_PER_PREDECESSOR * countPredecessors(key);
+    int count = 0;
+    while (count < limit
+        && KeyOrder.selectNeighbor(key, (count + 1) * STRIDE, neighbor)
+        && !cache.contains(neighbor)) {
+      count++;
+    }
+    credit -= isFirst ? count : 0;
+    return count;
   }
 
   private int countPredecessors(Encoder key) {
@@ -92,6 +118,27 @@ final class ReadAhead {
       count++;
     }
     return count;
+  }
+
+  /** A false positive would cost a request later, so the page cache is asked too. */
+  private boolean maySupersede(List<Run> runs, Bytes key, long hash) {
+    for (Run run : runs) {
+      int block = run.index.findBlock(key, hash);
+      if (block != RunIndex.NO_BLOCK && mayContain(new Extent(run, block, block + 1), key)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean mayContain(Extent block, Bytes key) {
+    Bytes content = block.isLocal() ? block.tryRead(loop) : null;
+    if (content == null) {
+      return true;
+    }
+    var cursor = new EntryCursor();
+    cursor.resetToBlock(content);
+    return cursor.seekKey(key.array(), key.offset(), key.length());
   }
 
   private boolean isNeighborCached(Encoder key, int entryCount) {

@@ -41,6 +41,18 @@ final class ReadAheadTest {
   }
 
   @Test
+  void firstEntryStartsAWindowAfterOtherSequencesWereScanned() {
+    StoreClient reader = openRemoteReader();
+    for (int number = 0; number < SEQUENCE_LENGTH; number++) {
+      reader.get(createKey(1, number));
+    }
+
+    reader.get(createKey(2, 0));
+
+    assertThat(reader.getNow(createKey(2, 15))).isEqualTo(getInitialValue(2, 15));
+  }
+
+  @Test
   void slowSequentialReaderDoesNotWait() {
     StoreClient reader = openRemoteReader();
     reader.get(createKey(1, 0));
@@ -67,19 +79,21 @@ final class ReadAheadTest {
 
   @Test
   void windowNeverReplacesNewerValues() {
-    writer.put(createKey(1, 10), createValue(-1, 10));
-    writer.runTransaction(() -> writer.store.remove(createKey(1, 11)));
+    writer.put(createKey(1, 20), createValue(-1, 10));
+    writer.runTransaction(() -> writer.store.remove(createKey(1, 21)));
     StoreClient reader = openRemoteReader();
-    reader.put(createKey(1, 12), createValue(-2, 10));
+    reader.get(createKey(1, 18));
+    reader.get(createKey(1, 17));
+    cluster.simulation.runFor(Duration.ofMinutes(1));
 
-    for (int number = 0; number < 10; number++) {
-      reader.get(createKey(1, number));
-    }
+    reader.store.preload(createKey(1, 19));
+    reader.put(createKey(1, 22), createValue(-2, 10));
+    cluster.simulation.runFor(Duration.ofSeconds(1));
 
-    assertThat(reader.getNow(createKey(1, 13))).isEqualTo(getInitialValue(1, 13));
-    assertThat(reader.get(createKey(1, 10))).isEqualTo(createValue(-1, 10));
-    assertThat(reader.get(createKey(1, 11))).isNull();
-    assertThat(reader.get(createKey(1, 12))).isEqualTo(createValue(-2, 10));
+    assertThat(reader.getNow(createKey(1, 23))).isEqualTo(getInitialValue(1, 23));
+    assertThat(reader.get(createKey(1, 20))).isEqualTo(createValue(-1, 10));
+    assertThat(reader.get(createKey(1, 21))).isNull();
+    assertThat(reader.get(createKey(1, 22))).isEqualTo(createValue(-2, 10));
   }
 
   /** An inactive store downloads nothing. */
