@@ -117,15 +117,17 @@ final class MergeTest {
 
   @Test
   void mergeThatSpansAnEpochChangeAddsNoRunOfTheOldEpoch() {
-    for (int start = 0; start < 40; start += 10) {
+    for (int start = 0; start < 30; start += 10) {
       client.putRange(start, start + 10, 10);
       client.checkpoint();
     }
+    client.putRange(30, 40, 10);
+    var checkpoint = client.startCheckpoint();
     cluster.simulation.runUntil(() -> node.getDisk().listFiles().size() == 5, TestCluster.TIMEOUT);
 
     client.store.setEpoch(7);
 
-    assertThat(client.checkpoint()).hasSize(4);
+    assertThat(cluster.simulation.await(checkpoint).runs()).hasSize(4);
     assertThat(checkpointAfterMerges()).singleElement().matches(run -> run.name().contains("/7-"));
   }
 
