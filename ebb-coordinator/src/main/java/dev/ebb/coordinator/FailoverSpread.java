@@ -1,47 +1,60 @@
 package dev.ebb.coordinator;
 
 import dev.ebb.cluster.NodeId;
-import dev.ebb.cluster.TaskId;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 
 /**
- * Spreads the tasks of a failed worker. A worker replays its share on one core, so the failover
- * takes as long as the largest share, even if the plan gives that worker room for all of them.
+ * Spreads the tasks of a failed worker. A worker replays its share with the CPU time that its own
+ * tasks leave, and the failover takes as long as the slowest share.
  */
 final class FailoverSpread {
-  private record Share(int chain, NodeId worker) {}
+  /** Loading a task costs about as much as the replay of one with this load. */
+  private static final double LOADING_COST = 0.01;
 
-  private final List<NodeId> workers;
-  private final Map<Share, Integer> shareSizes = new HashMap<>();
-  private final Map<NodeId, Integer> taskCounts = new HashMap<>();
+  private static final double MIN_SPARE_SHARE = 0.1;
 
-  FailoverSpread(List<NodeId> workers) {
-    this.workers = workers;
+  /** A worker that is nearly idle may have compiled little of the pipeline. */
+  private static final double MAX_SPARE_SHARE = 0.6;
+
+  private final SortedMap<NodeId, Double> workerLoads;
+  private final Map<NodeId, Double> assignedCosts = new HashMap<>();
+
+  /** {@code workerLoads} has the busy fraction of each candidate. */
+  FailoverSpread(SortedMap<NodeId, Double> workerLoads) {
+    this.workerLoads = workerLoads;
   }
 
   /**
-   * Returns the worker that would finish its share of the chain first. A tie goes to the one with
-   * the fewest tasks to recover, then to {@code planned}, and then to the first.
+   * Returns the worker that would finish first with a further task, which used {@code taskLoad} of
+   * a core. A tie goes to {@code planned}, and then to the least busy. Pass the busiest tasks
+   * first.
    */
-  NodeId chooseWorker(TaskId task, NodeId planned) {
+  NodeId chooseWorker(double taskLoad, NodeId planned) {
     NodeId worker =
-        workers.stream()
+        workerLoads.keySet().stream()
             .min(
-                Comparator.<NodeId>comparingInt(
-                        node -> shareSizes.getOrDefault(new Share(task.chain(), node), 0))
-                    .thenComparing(node -> taskCounts.getOrDefault(node, 0))
-                    .thenComparing(node -> !node.equals(planned)))
+                Comparator.<NodeId>comparingDouble(node -> estimateDuration(node, taskLoad))
+                    .thenComparing(node -> !node.equals(planned))
+                    .thenComparingDouble(this::getLoad))
             .orElse(planned);
-    addTask(task, worker);
+    addTask(taskLoad, worker);
     return worker;
   }
 
   /** Counts a task that {@code worker} has to recover. */
-  void addTask(TaskId task, NodeId worker) {
-    shareSizes.merge(new Share(task.chain(), worker), 1, Integer::sum);
-    taskCounts.merge(worker, 1, Integer::sum);
+  void addTask(double taskLoad, NodeId worker) {
+    assignedCosts.merge(worker, LOADING_COST + taskLoad, Double::sum);
+  }
+
+  private double estimateDuration(NodeId worker, double taskLoad) {
+    return (assignedCosts.getOrDefault(worker, 0.0) + LOADING_COST + taskLoad)
+        / Math.clamp(1 - getLoad(worker), MIN_SPARE_SHARE, MAX_SPARE_SHARE);
+  }
+
+  private double getLoad(NodeId worker) {
+    return workerLoads.getOrDefault(worker, 0.0);
   }
 }

@@ -5,7 +5,6 @@ import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.ControlMessage;
 import dev.ebb.cluster.control.Route;
-import dev.ebb.cluster.control.WorkerReport;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Member;
@@ -23,6 +22,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Gives an owner to each task that has none, as soon as its previous owner's log is sealed. */
@@ -97,16 +98,23 @@ final class Recovery {
       return;
     }
     FailoverSpread spread = createSpread();
-    records.forEach(record -> assignTask(record, plan, spread));
+    records.stream()
+        .sorted(compareByFallingLoad(Ownership::task))
+        .forEach(record -> assignTask(record, plan, spread));
   }
 
   /** Has the tasks of {@code suspects} loaded and replayed elsewhere, while their timeouts run. */
   void prepareFailover(Set<Incarnation> suspects) {
     FailoverSpread spread = createSpread();
-    for (Route route : ownerships.listLiveRoutes()) {
-      if (suspects.contains(route.owner()) && !preparedSuccessors.containsKey(route)) {
+    for (Route route :
+        ownerships.listLiveRoutes().stream()
+            .filter(each -> suspects.contains(each.owner()))
+            .sorted(compareByFallingLoad(Route::task))
+            .toList()) {
+      if (!preparedSuccessors.containsKey(route)) {
         Incarnation successor =
-            membership.getActiveWorker(spread.chooseWorker(route.task(), route.owner().node()));
+            membership.getActiveWorker(
+                spread.chooseWorker(reports.getTaskLoad(route.task()), route.owner().node()));
         if (successor != null) {
           preparedSuccessors.put(route, successor);
           sessions.send(successor, new ControlMessage.PrepareRecovery(route.task(), route.epoch()));
@@ -119,16 +127,14 @@ final class Recovery {
     preparedSuccessors
         .entrySet()
         .removeIf(entry -> !isStillPrepared(entry.getKey(), entry.getValue()));
-    List<NodeId> workers =
-        membership.listRunningWorkers().stream()
-            .map(Member::getIncarnation)
-            .filter(this::canRecoverTasks)
-            .sorted(Comparator.comparingLong(this::getServingNanos))
-            .map(Incarnation::node)
-            .toList();
-    var spread = new FailoverSpread(workers);
+    var workerLoads = new TreeMap<NodeId, Double>();
+    membership.listRunningWorkers().stream()
+        .map(Member::getIncarnation)
+        .filter(this::canRecoverTasks)
+        .forEach(worker -> workerLoads.put(worker.node(), reports.getWorkerLoad(worker)));
+    var spread = new FailoverSpread(workerLoads);
     preparedSuccessors.forEach(
-        (route, successor) -> spread.addTask(route.task(), successor.node()));
+        (route, successor) -> spread.addTask(reports.getTaskLoad(route.task()), successor.node()));
     return spread;
   }
 
@@ -144,9 +150,8 @@ final class Recovery {
         && !detector.isAwaitingProbe(worker);
   }
 
-  private long getServingNanos(Incarnation worker) {
-    WorkerReport report = reports.getWorkerReport(worker);
-    return report == null ? 0 : report.cpuTime().servingNanos();
+  private <T> Comparator<T> compareByFallingLoad(Function<T, TaskId> taskOf) {
+    return Comparator.comparingDouble(each -> -reports.getTaskLoad(taskOf.apply(each)));
   }
 
   private void assignTask(Ownership record, Plan plan, FailoverSpread spread) {
@@ -172,7 +177,9 @@ final class Recovery {
     }
     if (owner == null) {
       NodeId preferred = Objects.requireNonNullElse(plannedNode, previous.node());
-      owner = membership.getActiveWorker(spread.chooseWorker(record.task(), preferred));
+      owner =
+          membership.getActiveWorker(
+              spread.chooseWorker(reports.getTaskLoad(record.task()), preferred));
     }
     return owner;
   }

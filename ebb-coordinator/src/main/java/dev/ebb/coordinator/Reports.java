@@ -19,6 +19,7 @@ final class Reports {
   private final Map<Placement, TaskReport> tasks = new HashMap<>();
   private final Map<TaskId, TaskReport> latestByTask = new HashMap<>();
   private final Map<TaskId, Incarnation> migrationTargets = new HashMap<>();
+  private final Map<TaskId, Double> taskLoads = new HashMap<>();
   private long throttledBatches;
   private long discardedRecords;
 
@@ -30,6 +31,8 @@ final class Reports {
     for (TaskReport task : report.tasks()) {
       tasks.put(new Placement(task.task(), worker), task);
       latestByTask.put(task.task(), task);
+      taskLoads.put(
+          task.task(), task.executionNanos() / Math.max(1, (double) report.intervalNanos()));
       migrationTargets.remove(task.task(), worker);
     }
     throttledBatches += report.throttledBatches();
@@ -55,6 +58,20 @@ final class Reports {
   /** Returns what the route's owner said about the task, or null if it has not reported it yet. */
   @Nullable TaskReport getTaskReport(Route route) {
     return tasks.get(new Placement(route.task(), route.owner()));
+  }
+
+  /** Returns the busy fraction of the worker's cores, or 0 before its first report. */
+  double getWorkerLoad(Incarnation worker) {
+    WorkerReport report = workers.get(worker);
+    return report == null
+        ? 0
+        : report.cpuTime().servingNanos()
+            / Math.max(1, (double) report.intervalNanos() * report.coreCount());
+  }
+
+  /** Returns the fraction of a core that the task last used, even if its owner has failed since. */
+  double getTaskLoad(TaskId task) {
+    return taskLoads.getOrDefault(task, 0.0);
   }
 
   long getDiscardedRecords() {

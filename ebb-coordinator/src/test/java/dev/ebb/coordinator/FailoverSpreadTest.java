@@ -3,33 +3,36 @@ package dev.ebb.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.cluster.NodeId;
-import dev.ebb.cluster.TaskId;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.TreeMap;
+import java.util.stream.DoubleStream;
 import org.junit.jupiter.api.Test;
 
 class FailoverSpreadTest {
-  private static final List<NodeId> WORKERS = List.of(new NodeId(1), new NodeId(2), new NodeId(3));
+  private static final List<Double> EQUAL_LOADS = List.of(0.5, 0.5, 0.5);
 
   @Test
   void spreadsEvenlyAndFollowsThePlanInATie() {
-    assertThat(assignTasks(4)).containsExactly(3, 1, 2, 3);
+    assertThat(assignTasks(EQUAL_LOADS, 0, 0, 0, 0)).containsExactly(3, 1, 2, 3);
   }
 
   @Test
-  void spreadsTheTasksOfDifferentChains() {
-    var spread = new FailoverSpread(WORKERS);
-
-    assertThat(
-            IntStream.range(0, 3)
-                .mapToObj(chain -> spread.chooseWorker(new TaskId(chain, 0), WORKERS.getLast())))
-        .containsExactlyInAnyOrderElementsOf(WORKERS);
+  void givesABusyTaskItsOwnWorker() {
+    assertThat(assignTasks(EQUAL_LOADS, 0.3, 0.02, 0.02, 0.02, 0.02))
+        .containsExactly(3, 1, 2, 1, 2);
   }
 
-  private static List<Integer> assignTasks(int taskCount) {
-    var spread = new FailoverSpread(WORKERS);
-    return IntStream.range(0, taskCount)
-        .mapToObj(shard -> spread.chooseWorker(new TaskId(0, shard), WORKERS.getLast()).value())
+  @Test
+  void avoidsASaturatedWorker() {
+    assertThat(assignTasks(List.of(0.5, 0.5, 1.0), 0.1, 0.1, 0.1)).containsExactly(1, 2, 1);
+  }
+
+  private static List<Integer> assignTasks(List<Double> workerLoads, double... taskLoads) {
+    var loadsByWorker = new TreeMap<NodeId, Double>();
+    workerLoads.forEach(load -> loadsByWorker.put(new NodeId(loadsByWorker.size() + 1), load));
+    var spread = new FailoverSpread(loadsByWorker);
+    return DoubleStream.of(taskLoads)
+        .mapToObj(load -> spread.chooseWorker(load, loadsByWorker.lastKey()).value())
         .toList();
   }
 }

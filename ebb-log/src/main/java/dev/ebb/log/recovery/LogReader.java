@@ -4,6 +4,7 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.control.MetadataClient;
+import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.metadata.LogMetadata;
@@ -39,6 +40,7 @@ public final class LogReader implements AutoCloseable {
   private final long tag;
   private CompletableFuture<List<Bytes>> result = CompletableFuture.completedFuture(List.of());
   private @Nullable LogMetadata knownLog;
+  private @Nullable Cancellable retryTimer;
   private long nextIndex;
   private String waitReason = "";
   private boolean isLossAccepted;
@@ -81,6 +83,15 @@ public final class LogReader implements AutoCloseable {
   /** Makes the reader skip the rest of a segment when no replica can serve its next entry. */
   public void acceptLoss() {
     isLossAccepted = true;
+  }
+
+  /** Ends a wait for the next attempt, as after the log has been sealed. */
+  public void retryNow() {
+    if (retryTimer != null) {
+      retryTimer.cancel();
+      retryTimer = null;
+      refreshLog();
+    }
   }
 
   /** Returns why {@link #readNext} is delayed, or an empty string. */
@@ -212,6 +223,6 @@ public final class LogReader implements AutoCloseable {
   private void retryLater(String reason) {
     waitReason =
         "cannot read entry " + nextIndex + " of the log of " + range.writer() + ": " + reason;
-    loop.schedule(RETRY_DELAY, this::refreshLog);
+    retryTimer = loop.schedule(RETRY_DELAY, this::retryNow);
   }
 }

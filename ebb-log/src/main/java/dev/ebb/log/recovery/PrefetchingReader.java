@@ -38,6 +38,11 @@ public final class PrefetchingReader implements AutoCloseable {
     readers.forEach(LogReader::acceptLoss);
   }
 
+  /** See {@link LogReader#retryNow}. */
+  public void retryNow() {
+    readers.forEach(LogReader::retryNow);
+  }
+
   /** See {@link LogReader#describeWait}. */
   public String describeWait() {
     return readers.isEmpty() ? "" : readers.getFirst().describeWait();

@@ -14,8 +14,10 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -23,6 +25,7 @@ import java.util.function.Consumer;
 public final class RecoveryClient implements AutoCloseable {
   private static final Duration INITIAL_SILENCE_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration MAX_READ_SILENCE_TIMEOUT = Duration.ofSeconds(16);
+  private static final Duration IDLE_TIMEOUT = Duration.ofMillis(500);
 
   /** Ends a call to a replica whose disk hangs. A repeated scan or copy resumes where it was. */
   private static final int MAX_HEARTBEATS = 80;
@@ -32,8 +35,14 @@ public final class RecoveryClient implements AutoCloseable {
 
   private final EventLoop loop;
   private final Network network;
-  private final Set<Call<?>> calls = new LinkedHashSet<>();
+  private final Map<Connection<RecoveryMessage>, Call<?>> calls = new LinkedHashMap<>();
+
+  /** A handshake takes longer than a read, so the next call reuses an answered connection. */
+  private final Map<Address, Connection<RecoveryMessage>> idleConnections = new LinkedHashMap<>();
+
+  private final Receiver<RecoveryMessage> dispatcher = new Dispatcher();
   private final Set<Address> timedOutAddresses = new HashSet<>();
+  private Cancellable idleTimer = () -> {};
   private Duration readSilenceTimeout = INITIAL_SILENCE_TIMEOUT;
 
   public RecoveryClient(EventLoop loop, Network network) {
@@ -63,7 +72,8 @@ public final class RecoveryClient implements AutoCloseable {
 
   @Override
   public void close() {
-    List.copyOf(calls).forEach(Call::end);
+    List.copyOf(calls.values()).forEach(Call::cancel);
+    closeIdleConnections();
   }
 
   private void readFromNext(
@@ -99,11 +109,44 @@ public final class RecoveryClient implements AutoCloseable {
         .start(source.request());
   }
 
+  private void releaseConnection(Address address, Connection<RecoveryMessage> connection) {
+    if (idleConnections.putIfAbsent(address, connection) != null) {
+      connection.close();
+    }
+    idleTimer.cancel();
+    idleTimer = loop.schedule(IDLE_TIMEOUT, this::closeIdleConnections);
+  }
+
+  private void closeIdleConnections() {
+    idleTimer.cancel();
+    idleConnections.values().forEach(Connection::close);
+    idleConnections.clear();
+  }
+
   private void recordTimeout(Address address) {
     timedOutAddresses.add(address);
     // A large response on a slow link looks like silence, so a fixed timeout might never suffice.
     readSilenceTimeout =
         Collections.min(List.of(readSilenceTimeout.multipliedBy(2), MAX_READ_SILENCE_TIMEOUT));
+  }
+
+  private final class Dispatcher implements Receiver<RecoveryMessage> {
+    @Override
+    public void onMessage(Connection<RecoveryMessage> source, RecoveryMessage message) {
+      Call<?> call = calls.get(source);
+      if (call != null) {
+        call.onMessage(source, message);
+      }
+    }
+
+    @Override
+    public void onClose(Connection<RecoveryMessage> source) {
+      idleConnections.values().remove(source);
+      Call<?> call = calls.get(source);
+      if (call != null) {
+        call.onClose(source);
+      }
+    }
   }
 
   private final class Call<R extends RecoveryMessage> implements Receiver<RecoveryMessage> {
@@ -127,11 +170,14 @@ public final class RecoveryClient implements AutoCloseable {
       this.silenceTimeout = silenceTimeout;
       this.onResponse = onResponse;
       this.onFailure = onFailure;
-      connection = network.connect(address, RecoveryMessage.PROTOCOL, loop, this);
+      connection =
+          Objects.requireNonNullElseGet(
+              idleConnections.remove(address),
+              () -> network.connect(address, RecoveryMessage.PROTOCOL, loop, dispatcher));
     }
 
     void start(RecoveryMessage request) {
-      calls.add(this);
+      calls.put(connection, this);
       connection.send(request);
       restartTimer();
     }
@@ -144,7 +190,10 @@ public final class RecoveryClient implements AutoCloseable {
         }
       } else if (!responseType.isInstance(message)) {
         fail(message instanceof RecoveryMessage.Failure(String reason) ? reason : "wrong response");
-      } else if (end()) {
+      } else {
+        timer.cancel();
+        calls.remove(connection);
+        releaseConnection(address, connection);
         onResponse.accept(responseType.cast(message));
       }
     }
@@ -166,16 +215,16 @@ public final class RecoveryClient implements AutoCloseable {
     }
 
     private void fail(String reason) {
-      if (end()) {
+      if (cancel()) {
         onFailure.accept(reason);
       }
     }
 
     /** Returns false if the call had already ended. */
-    private boolean end() {
+    private boolean cancel() {
       timer.cancel();
       connection.close();
-      return calls.remove(this);
+      return calls.remove(connection) != null;
     }
   }
 }

@@ -100,6 +100,9 @@ final class TaskRecovery implements AutoCloseable {
   /** Call it once the task has the route. */
   void start() {
     poller = worker.loop().schedulePeriodically(POLL_INTERVAL, this::poll);
+    if (reader != null) {
+      reader.retryNow();
+    }
     readOwnership();
   }
 
