@@ -1,6 +1,7 @@
 package dev.ebb.state.cache;
 
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.state.format.DistinctKeys;
 import java.util.Arrays;
 import java.util.Objects;
 
@@ -9,18 +10,11 @@ import java.util.Objects;
  * has freed no page since, and while its entry has not been replaced.
  */
 public final class EntryHandles {
-  private static final int INITIAL_CAPACITY = 16;
-  private static final int MAX_RETAINED_KEY_BYTES = 64 << 10;
-
   private final TaskCache cache;
   private final HashIndex index;
   private final Prefetcher prefetcher;
-  private final Encoder key = new Encoder();
-  private Encoder keys = new Encoder();
-  private int[] keyOffsets = new int[INITIAL_CAPACITY + 1];
-  private long[] hashes = new long[INITIAL_CAPACITY];
-  private long[] entries = new long[INITIAL_CAPACITY];
-  private int size;
+  private final DistinctKeys keys;
+  private long[] entries = {};
   private int searchedCount;
   private long freedPageCount;
 
@@ -28,22 +22,16 @@ public final class EntryHandles {
     this.cache = cache;
     this.index = index;
     this.prefetcher = prefetcher;
+    keys = new DistinctKeys(index.getSeed());
   }
 
-  public void addKey(Encoder added) {
-    if (size == entries.length) {
-      keyOffsets = Arrays.copyOf(keyOffsets, 2 * size + 1);
-      hashes = Arrays.copyOf(hashes, 2 * size);
-      entries = Arrays.copyOf(entries, 2 * size);
-    }
-    keys.writeRaw(added.getArray(), 0, added.getSize());
-    hashes[size] = index.computeHash(added);
-    entries[size] = CacheEntry.NONE;
-    keyOffsets[++size] = keys.getSize();
+  /** Returns the position of the key, which is valid after {@link #findAddedEntries}. */
+  public int addKey(byte[] key, int offset, int length) {
+    return keys.addKey(key, offset, length);
   }
 
   public int size() {
-    return size;
+    return keys.size();
   }
 
   /**
@@ -51,24 +39,28 @@ public final class EntryHandles {
    */
   public void findAddedEntries() {
     forgetEntriesIfMoved();
-    prefetcher.loadCandidates(index, hashes, entries, searchedCount, size);
-    for (; searchedCount < size; searchedCount++) {
-      long candidate = entries[searchedCount];
-      int offset = keyOffsets[searchedCount];
-      int length = keyOffsets[searchedCount + 1] - offset;
+    int size = keys.size();
+    if (size > entries.length) {
+      entries = Arrays.copyOf(entries, 2 * size);
+    }
+    prefetcher.loadCandidates(index, keys.getHashes(), entries, searchedCount, size);
+    for (int position = searchedCount; position < size; position++) {
+      long candidate = entries[position];
       if (candidate != CacheEntry.NONE
-          && CacheEntry.hasKey(candidate, keys.getArray(), offset, length)) {
+          && CacheEntry.hasKey(
+              candidate, keys.getArray(), keys.getOffset(position), keys.getLength(position))) {
         cache.recordAccess(candidate);
       } else {
-        entries[searchedCount] = CacheEntry.NONE;
+        entries[position] = CacheEntry.NONE;
       }
     }
+    searchedCount = size;
   }
 
   /** Returns the entry of the key at {@code position}, or {@link CacheEntry#NONE} if not cached. */
   public long getEntry(int position) {
     forgetEntriesIfMoved();
-    long entry = entries[Objects.checkIndex(position, size)];
+    long entry = entries[Objects.checkIndex(position, searchedCount)];
     if (entry == CacheEntry.NONE || CacheEntry.isDead(entry)) {
       entry = cache.find(getKey(position));
       entries[position] = entry;
@@ -76,36 +68,26 @@ public final class EntryHandles {
     return entry;
   }
 
-  /**
-   * Writes {@code value} within the transaction, if the key has a cached entry that can hold it.
-   */
-  public boolean tryOverwrite(int position, Encoder value) {
+  /** Writes the value within the transaction, if the key has a cached entry that can hold it. */
+  public boolean tryOverwrite(int position, byte[] value, int offset, int length) {
     long entry = getEntry(position);
-    return entry != CacheEntry.NONE
-        && cache.tryOverwrite(entry, value.getArray(), 0, value.getSize());
+    return entry != CacheEntry.NONE && cache.tryOverwrite(entry, value, offset, length);
   }
 
   /** Returns the key at {@code position}, in an encoder that the next call reuses. */
   public Encoder getKey(int position) {
-    key.clear();
-    key.writeRaw(
-        keys.getArray(), keyOffsets[position], keyOffsets[position + 1] - keyOffsets[position]);
-    return key;
+    return keys.getKey(position);
   }
 
   public void clear() {
-    if (keys.getSize() > MAX_RETAINED_KEY_BYTES) {
-      keys = new Encoder();
-    }
     keys.clear();
-    size = 0;
     searchedCount = 0;
   }
 
   private void forgetEntriesIfMoved() {
     if (freedPageCount != cache.getFreedPageCount()) {
       freedPageCount = cache.getFreedPageCount();
-      Arrays.fill(entries, 0, size, CacheEntry.NONE);
+      Arrays.fill(entries, 0, searchedCount, CacheEntry.NONE);
     }
   }
 }

@@ -104,6 +104,10 @@ final class HashIndex {
     }
   }
 
+  long getSeed() {
+    return seed;
+  }
+
   long getAllocatedBytes() {
     return (long) tableCount * tableBytes;
   }

@@ -5,12 +5,12 @@ import dev.ebb.state.KeyBatch;
 import dev.ebb.state.TaskStore;
 import dev.ebb.state.cache.CacheEntry;
 import dev.ebb.state.cache.EntryHandles;
-import dev.ebb.state.format.EntryCursor;
 
 /** Serves a batch from the entries that it has found, and anything else through the store. */
 final class CachedKeyBatch implements KeyBatch {
   private final TaskStore store;
   private final EntryHandles handles;
+  private final Encoder loadedValue = new Encoder();
 
   CachedKeyBatch(TaskStore store, EntryHandles handles) {
     this.store = store;
@@ -18,8 +18,8 @@ final class CachedKeyBatch implements KeyBatch {
   }
 
   @Override
-  public void add(Encoder key) {
-    handles.addKey(key);
+  public int add(byte[] key, int offset, int length) {
+    return handles.addKey(key, offset, length);
   }
 
   @Override
@@ -33,20 +33,25 @@ final class CachedKeyBatch implements KeyBatch {
   }
 
   @Override
-  public boolean get(int index, Encoder value) {
+  public boolean tryAppendValue(int index, Encoder target) {
     long entry = handles.getEntry(index);
     if (entry == CacheEntry.NONE) {
-      return store.get(handles.getKey(index), value);
+      return false;
     }
-    value.clear();
-    CacheEntry.appendValue(entry, value);
-    return CacheEntry.getValueLength(entry) != EntryCursor.TOMBSTONE;
+    CacheEntry.appendValue(entry, target);
+    return true;
   }
 
   @Override
-  public void put(int index, Encoder value) {
-    if (!handles.tryOverwrite(index, value)) {
-      store.put(handles.getKey(index), value.getArray(), 0, value.getSize());
+  public void appendValue(int index, Encoder target) {
+    store.get(handles.getKey(index), loadedValue);
+    target.writeRaw(loadedValue.getArray(), 0, loadedValue.getSize());
+  }
+
+  @Override
+  public void put(int index, byte[] value, int offset, int length) {
+    if (!handles.tryOverwrite(index, value, offset, length)) {
+      store.put(handles.getKey(index), value, offset, length);
     }
   }
 

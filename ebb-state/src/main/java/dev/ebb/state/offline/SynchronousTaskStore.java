@@ -8,8 +8,9 @@ import dev.ebb.state.StateExport;
 import dev.ebb.state.StoredState;
 import dev.ebb.state.TaskStore;
 import dev.ebb.state.UploadBacklog;
+import dev.ebb.state.format.DistinctKeys;
+import dev.ebb.state.format.KeyHash;
 import dev.ebb.state.storage.Bundle;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -182,11 +183,11 @@ public abstract class SynchronousTaskStore implements TaskStore {
   }
 
   private final class KeyList implements KeyBatch {
-    private final List<Bytes> keys = new ArrayList<>();
+    private final DistinctKeys keys = new DistinctKeys(KeyHash.RUN_SEED);
 
     @Override
-    public void add(Encoder key) {
-      keys.add(copyKey(key));
+    public int add(byte[] key, int offset, int length) {
+      return keys.addKey(key, offset, length);
     }
 
     @Override
@@ -198,18 +199,25 @@ public abstract class SynchronousTaskStore implements TaskStore {
     public void prefetch() {}
 
     @Override
-    public boolean get(int index, Encoder value) {
-      return copyValue(keys.get(index), value);
+    public boolean tryAppendValue(int index, Encoder target) {
+      return false;
     }
 
     @Override
-    public void put(int index, Encoder value) {
-      writeValue(keys.get(index), value.toByteArray());
+    public void appendValue(int index, Encoder target) {
+      var value = new Encoder();
+      get(keys.getKey(index), value);
+      target.writeRaw(value.getArray(), 0, value.getSize());
+    }
+
+    @Override
+    public void put(int index, byte[] value, int offset, int length) {
+      SynchronousTaskStore.this.put(keys.getKey(index), value, offset, length);
     }
 
     @Override
     public void remove(int index) {
-      uncommittedWrites.put(keys.get(index), Optional.empty());
+      SynchronousTaskStore.this.remove(keys.getKey(index));
     }
 
     @Override

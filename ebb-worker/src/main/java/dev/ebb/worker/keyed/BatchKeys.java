@@ -2,38 +2,42 @@ package dev.ebb.worker.keyed;
 
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.state.KeyBatch;
+import dev.ebb.state.TaskStore;
 import java.util.Arrays;
 
 /**
  * The keys of the records that are passing through a chain, of which one is current. Records refer
- * to them by index, so all stages of the chain share one lookup of a key's {@link ValueRow}.
+ * to them by index, so all stages of the chain share one copy of their {@link ValueRows}.
  */
 public final class BatchKeys {
   /** The index of a record that has no key. */
   public static final int NO_KEY = -1;
 
   private static final int INITIAL_CAPACITY = 16;
+  private static final int UNENCODABLE = -1;
+  private static final int MAX_GROUP_BYTES = 1 << 10;
   private static final Object[] EMPTY = {};
 
   private final TaskState state;
   private final Codec<Object> keyCodec;
   private final int rowTable;
-  private final KeyBatch rowKeys;
-  private final ValueRow row;
-  private final Encoder rowKey = new Encoder();
+  private final ValueRows rows;
+  private final Encoder rowKeys = new Encoder();
+
+  /** The index in {@link #rows} of the first {@link #indexedCount} keys. */
+  private int[] rowIndexes = {};
+
+  private int indexedCount;
   private Object[] keys = EMPTY;
   private int size;
   private int previousSize;
   private int currentIndex;
-  private boolean hasUnencodableKey;
 
   public BatchKeys(TaskState state, Codec<Object> keyCodec) {
     this.state = state;
     this.keyCodec = keyCodec;
     rowTable = state.openTable("values");
-    rowKeys = state.getStore().createKeyBatch();
-    row = new ValueRow(rowKeys);
+    rows = new ValueRows(state.getStore());
   }
 
   /** Returns the index of the added key. */
@@ -49,10 +53,9 @@ public final class BatchKeys {
     return keys[index];
   }
 
-  /** Makes a key current. Call it before each transaction. */
+  /** Makes a key current. */
   public void select(int index) {
     currentIndex = index;
-    row.unload();
   }
 
   public Object getCurrent() {
@@ -64,8 +67,23 @@ public final class BatchKeys {
     previousSize = size;
     keys = EMPTY;
     size = 0;
-    hasUnencodableKey = false;
-    rowKeys.clear();
+    indexedCount = 0;
+    rows.clear();
+  }
+
+  /** Like {@link TaskStore#commit}, for a transaction that may have used a key's values. */
+  public void commit() {
+    rows.commit();
+  }
+
+  /** Like {@link TaskStore#rollback}, for a transaction that may have used a key's values. */
+  public void rollback() {
+    rows.rollback();
+  }
+
+  /** Passes the committed values on to the store, as {@link #clear} does. */
+  public void storeRows() {
+    rows.storeRows();
   }
 
   Codec<Object> getCodec() {
@@ -79,35 +97,56 @@ public final class BatchKeys {
     return key;
   }
 
+  ValueRows getRows() {
+    return rows;
+  }
+
   /** Returns the current key's row. The batch's first call looks up the rows of all its keys. */
-  ValueRow loadRow() {
-    if (!row.isLoaded()) {
-      if (rowKeys.size() < size) {
-        prefetchRows();
-      }
-      if (hasUnencodableKey) {
-        encodeRowKey(currentIndex);
-      }
-      row.load(currentIndex);
-    }
-    return row;
+  int getRowIndex() {
+    return currentIndex < indexedCount && rowIndexes[currentIndex] != UNENCODABLE
+        ? rowIndexes[currentIndex]
+        : indexRows();
   }
 
-  private void prefetchRows() {
-    for (int index = rowKeys.size(); index < size; index++) {
-      try {
-        encodeRowKey(index);
-      } catch (Exception | AssertionError _) {
-        hasUnencodableKey = true; // It must fail its own record's call, and not this one.
-      }
-      rowKeys.add(rowKey);
+  private int indexRows() {
+    if (size > rowIndexes.length) {
+      rowIndexes = Arrays.copyOf(rowIndexes, 2 * size);
     }
-    rowKeys.prefetch();
+    while (indexedCount < size) {
+      indexNextGroup();
+    }
+    rows.loadAddedRows();
+    if (rowIndexes[currentIndex] == UNENCODABLE) {
+      beginKey(rowTable);
+      throw new IllegalStateException("the key's codec has failed only at its first call");
+    }
+    return rowIndexes[currentIndex];
   }
 
-  private void encodeRowKey(int index) {
-    rowKey.clear();
-    rowKey.writeVarLong(rowTable);
-    keyCodec.encode(keys[index], rowKey);
+  /** Encodes many keys before it reads any, since loading bytes that were just stored stalls. */
+  private void indexNextGroup() {
+    rowKeys.clear();
+    int[] keyEnds = rowIndexes;
+    int groupEnd = indexedCount;
+    for (; groupEnd < size && rowKeys.getSize() < MAX_GROUP_BYTES; groupEnd++) {
+      appendRowKey(keys[groupEnd]);
+      keyEnds[groupEnd] = rowKeys.getSize();
+    }
+    for (int start = 0; indexedCount < groupEnd; indexedCount++) {
+      int end = keyEnds[indexedCount];
+      rowIndexes[indexedCount] =
+          end == start ? UNENCODABLE : rows.addKey(rowKeys.getArray(), start, end - start);
+      start = end;
+    }
+  }
+
+  private void appendRowKey(Object key) {
+    int start = rowKeys.getSize();
+    try {
+      rowKeys.writeVarLong(rowTable);
+      keyCodec.encode(key, rowKeys);
+    } catch (Exception | AssertionError _) {
+      rowKeys.truncate(start); // It must fail its own record's call, and not this one.
+    }
   }
 }

@@ -75,10 +75,10 @@ public final class EntryResharder {
   public static List<String> mergeTableNames(List<String> tableNames) {
     List<String> columns =
         tableNames.stream().filter(name -> getKind(name).endsWith("column")).distinct().toList();
-    if (columns.size() > ValueRow.MAX_COLUMN) {
+    if (columns.size() > ValueRows.MAX_COLUMN) {
       throw new IllegalArgumentException(
           "a chain has %d small value states, but can change its shard count only with up to %d"
-              .formatted(columns.size(), ValueRow.MAX_COLUMN));
+              .formatted(columns.size(), ValueRows.MAX_COLUMN));
     }
     var merged = new LinkedHashSet<>(columns);
     merged.addAll(tableNames);
@@ -92,7 +92,7 @@ public final class EntryResharder {
     String kind = tableKinds.get(table);
     switch (kind) {
       case "values" ->
-          moveKeyedEntry(table, decoder, ValueRow.renumberColumns(value, newTableNumbers));
+          moveKeyedEntry(table, decoder, ValueRows.renumberColumns(value, newTableNumbers));
       case "value", "map", "list", "blob", "ttl", "timers-value", "timer-overflow" ->
           moveKeyedEntry(table, decoder, value);
       case "timer-buckets" -> {

@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The timers of one key, small enough for its {@link ValueRow}.
+ * The timers of one key, small enough for its {@linkplain ValueRows row}.
  *
  * @param timers a few of the timers, in the order in which they fire
  * @param wakeupTimesMs some of the key's times in the {@link WakeupQueue}, ascending

@@ -125,10 +125,10 @@ public final class StateExpiry {
         expireEntry(ENTRY_CODEC.decode(decoder), timeMs);
       }
     } catch (StateUnavailableException e) {
-      state.getStore().rollback();
+      keys.rollback();
       throw e;
     }
-    state.getStore().commit();
+    keys.commit();
     return true;
   }
 

@@ -1,20 +1,20 @@
 package dev.ebb.worker.keyed;
 
 import dev.ebb.api.codec.Codec;
-import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.LegacyReplay;
 import dev.ebb.api.state.ValueState;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A value, in its key's {@link ValueRow} if it is small, and else in an entry of its own. The
- * column and the table are each created by their first write, so a state whose values are all of
- * one kind never looks for the other, and large values can be written without a read.
+ * A value, in its key's {@linkplain ValueRows row} if it is small, and else in an entry of its own.
+ * The column and the table are each created by their first write, so a state whose values are all
+ * of one kind never looks for the other, and large values can be written without a read.
  */
 final class StoredValue<V> implements ValueState<V> {
   private final TaskState state;
   private final BatchKeys keys;
+  private final ValueRows rows;
   private final Codec<V> codec;
   private final Supplier<V> defaults;
   private final TaskState.Table column;
@@ -30,6 +30,7 @@ final class StoredValue<V> implements ValueState<V> {
       Supplier<V> defaults) {
     this.state = state;
     this.keys = keys;
+    rows = keys.getRows();
     this.codec = codec;
     this.defaults = defaults;
     column = state.getTable(prefix + "column/" + name);
@@ -39,27 +40,27 @@ final class StoredValue<V> implements ValueState<V> {
   @Override
   @SuppressWarnings("NullAway") // The result is null only if the codec is nullable.
   public V get() {
-    V value = find();
-    return value != null || isSetToNull() ? value : defaults.get();
+    int cell = findCell();
+    if (cell == ValueRows.NO_CELL && !table.exists()) {
+      return defaults.get();
+    }
+    V value = findValue(cell);
+    return value != null || isSetToNull(cell) ? value : defaults.get();
   }
 
   /** Returns null if the value is not set. */
   @Nullable V find() {
-    V value = column.exists() ? keys.loadRow().get(column.getNumber(), codec) : null;
-    if (value != null) {
-      return value;
-    }
-    return table.exists() ? selectOwnEntry().get(codec) : null;
+    return findValue(findCell());
   }
 
   @Override
   public void set(V value) {
-    Encoder encoded = state.encodeValue(codec, value);
-    if (encoded.getSize() <= ValueRow.MAX_VALUE_BYTES && column.open() <= ValueRow.MAX_COLUMN) {
-      keys.loadRow().put(column.getNumber(), encoded);
+    int length = rows.encodeNewValue(codec, value);
+    if (length <= ValueRows.MAX_VALUE_BYTES && column.open() <= ValueRows.MAX_COLUMN) {
+      rows.putNewValue(keys.getRowIndex(), column.getNumber(), length);
       removeOwnEntry();
     } else {
-      selectOwnEntry().putRaw(encoded.getArray(), encoded.getSize());
+      selectOwnEntry().putRaw(rows.takeNewValue());
       removeFromRow();
     }
   }
@@ -81,15 +82,27 @@ final class StoredValue<V> implements ValueState<V> {
     }
   }
 
-  private boolean isSetToNull() {
-    return ((column.exists() && keys.loadRow().contains(column.getNumber()))
-            || (table.exists() && selectOwnEntry().getRaw() != null))
+  private int findCell() {
+    return column.exists()
+        ? rows.findCell(keys.getRowIndex(), column.getNumber())
+        : ValueRows.NO_CELL;
+  }
+
+  private @Nullable V findValue(int cell) {
+    if (cell != ValueRows.NO_CELL) {
+      return rows.decodeCell(cell, codec);
+    }
+    return table.exists() ? selectOwnEntry().get(codec) : null;
+  }
+
+  private boolean isSetToNull(int cell) {
+    return (cell != ValueRows.NO_CELL || selectOwnEntry().getRaw() != null)
         && !LegacyReplay.isActive();
   }
 
   private void removeFromRow() {
     if (column.exists()) {
-      keys.loadRow().remove(column.getNumber());
+      rows.removeCell(keys.getRowIndex(), column.getNumber());
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.ebb.worker.keyed;
 
+import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
@@ -143,6 +144,10 @@ public final class TaskState {
     value.clear();
     codec.encode(newValue, value);
     return value;
+  }
+
+  void putRaw(Bytes content) {
+    store.put(key, content.array(), content.offset(), content.length());
   }
 
   public void putRaw(byte[] content, int length) {

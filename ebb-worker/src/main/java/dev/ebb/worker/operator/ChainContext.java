@@ -142,6 +142,20 @@ final class ChainContext {
     }
   }
 
+  void rollback() {
+    if (keys == null) {
+      state.getStore().rollback();
+    } else {
+      keys.rollback();
+    }
+  }
+
+  void storeRows() {
+    if (keys != null) {
+      keys.storeRows();
+    }
+  }
+
   void clearKeys() {
     if (keys != null) {
       keys.clear();

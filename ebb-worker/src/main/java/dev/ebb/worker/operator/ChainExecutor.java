@@ -9,6 +9,7 @@ import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.Counters;
 import dev.ebb.cluster.control.TaskProgress;
 import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.state.StateUnavailableException;
 import dev.ebb.worker.deploy.Edge;
 import dev.ebb.worker.deploy.Topology;
 import dev.ebb.worker.keyed.TaskState;
@@ -224,10 +225,18 @@ public final class ChainExecutor {
    * Processes what was offered, then the timers that are due. Returns false if {@code shouldYield}
    * cut that short. Nothing more may be offered until it has returned true.
    *
-   * @throws dev.ebb.state.StateUnavailableException if it must wait for a remote read
+   * @throws StateUnavailableException if it must wait for a remote read
    */
   public boolean drain(BooleanSupplier shouldYield) {
-    return callInBlock(() -> drainOperators(shouldYield));
+    // Others may read the store before the batch continues.
+    try {
+      boolean isDrained = callInBlock(() -> drainOperators(shouldYield));
+      chain.storeRows();
+      return isDrained;
+    } catch (StateUnavailableException e) {
+      chain.storeRows();
+      throw e;
+    }
   }
 
   private boolean drainOperators(BooleanSupplier shouldYield) {

@@ -55,9 +55,9 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
     keys.select(keyIndex);
     function.process(record, this);
     if (chain.isSpeculative) {
-      store.rollback();
+      keys.rollback();
     } else {
-      store.commit();
+      keys.commit();
     }
   }
 
@@ -181,7 +181,7 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
     if (due.isEmpty()) {
       return false;
     }
-    store.commit();
+    keys.commit();
     wakeups = due;
     nextWakeupIndex = 0;
     keys.clear(); // Timers fire only when no record is left in the chain.
@@ -198,7 +198,7 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
     } else {
       nextWakeupIndex++;
     }
-    store.commit();
+    keys.commit();
     finishCall();
   }
 

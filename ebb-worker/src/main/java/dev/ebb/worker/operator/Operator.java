@@ -178,7 +178,7 @@ abstract class Operator implements Context<Object>, CallSite {
   @Override
   public final void abortCall() {
     chain.guard.recordAbort();
-    chain.state.getStore().rollback();
+    chain.rollback();
     if (counters != null) {
       counters.undoCall(callNumber);
     }

@@ -18,6 +18,8 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares each kind of state with a collection in memory, over several keys. */
 class StageStateTest {
@@ -65,7 +67,7 @@ class StageStateTest {
         expected.remove(mapKey);
         actual.remove(mapKey);
       }
-      taskState.getStore().commit();
+      keys.commit();
       assertThat(actual.size()).isEqualTo(expected.size());
       assertThat(actual.get(mapKey)).isEqualTo(expected.get(mapKey));
       assertThat(actual.getKeys().stream().collect(Collectors.toMap(key -> key, actual::get)))
@@ -89,7 +91,7 @@ class StageStateTest {
       } else {
         assertThat(actual.removeFirst()).isEqualTo(expected.removeFirst());
       }
-      taskState.getStore().commit();
+      keys.commit();
       assertThat(actual.getAll()).isEqualTo(expected);
     }
   }
@@ -109,15 +111,17 @@ class StageStateTest {
     assertThat(actual.size()).isZero();
   }
 
-  @Test
-  void valuesOfAnySizeMatchModelThroughRollbacks() {
+  /** The larger batches overflow the buffer of rows. */
+  @ParameterizedTest
+  @ValueSource(ints = {50, 5000})
+  void valuesOfAnySizeMatchModelThroughRollbacks(int batchSize) {
     var committed = new HashMap<String, String>();
     List<ValueState.Descriptor<String>> descriptors =
-        IntStream.range(0, 2 * ValueRow.MAX_COLUMN)
+        IntStream.range(0, 2 * ValueRows.MAX_COLUMN)
             .mapToObj(index -> new ValueState.Descriptor<>("value-" + index, Codecs.STRING, "none"))
             .toList();
     for (int step = 0; step < 20_000; step++) {
-      if (step % 50 == 0) {
+      if (step % batchSize == 0) {
         keys.clear();
       }
       String key = selectRandomKey();
@@ -132,14 +136,14 @@ class StageStateTest {
           expected.remove(name);
           actual.clear();
         } else {
-          expected.put(name, step + "x".repeat(random.nextInt(ValueRow.MAX_VALUE_BYTES + 20)));
+          expected.put(name, step + "x".repeat(random.nextInt(ValueRows.MAX_VALUE_BYTES + 20)));
           actual.set(expected.get(name));
         }
       }
       if (random.nextInt(5) == 0) {
-        taskState.getStore().rollback();
+        keys.rollback();
       } else {
-        taskState.getStore().commit();
+        keys.commit();
         committed = expected;
       }
     }

@@ -45,7 +45,7 @@ class StageTimersTest {
           pending.add(timer);
         }
       }
-      state.getStore().commit();
+      keys.commit();
       if (step % 1000 == 0) {
         assertThat(fireAll(nowMs)).isEmpty();
         long endMs = step < 20_000 ? nowMs + random.nextInt(1000) : 2 * START_MS;
@@ -78,7 +78,7 @@ class StageTimersTest {
     var past = new Timer(0, Long.MIN_VALUE);
     addTimer(past, START_MS);
     addTimer(new Timer(0, Long.MAX_VALUE), START_MS);
-    state.getStore().commit();
+    keys.commit();
 
     assertThat(fireAll(START_MS)).isEmpty();
     assertThat(fireAll(START_MS + 1)).containsExactly(past);
@@ -87,7 +87,7 @@ class StageTimersTest {
   @Test
   void forgetsTimerThatWasRolledBack() {
     addTimer(new Timer(0, START_MS + 5), START_MS);
-    state.getStore().rollback();
+    keys.rollback();
 
     assertThat(fireAll(START_MS + 10)).isEmpty();
   }
@@ -98,7 +98,7 @@ class StageTimersTest {
     for (int step = 1; step <= 10_000; step++) {
       removeTimer(new Timer(0, START_MS + step - 1));
       addTimer(new Timer(0, START_MS + step), START_MS);
-      state.getStore().commit();
+      keys.commit();
       sizeBytes = step == 1 ? state.getStore().getStateBytes() : sizeBytes;
     }
 
@@ -118,7 +118,7 @@ class StageTimersTest {
         addTimer(timer, startMs);
         pending.add(timer);
       }
-      state.getStore().commit();
+      keys.commit();
       if (restartsTask) {
         timers = new StageTimers(state, "stage", keys, KEY_CODEC);
       }
@@ -154,7 +154,7 @@ class StageTimersTest {
           fired.add(new Timer((Integer) wakeup.key(), timeMs.getAsLong()));
         }
       }
-      state.getStore().commit();
+      keys.commit();
     }
     return fired;
   }
