@@ -13,6 +13,6 @@ public interface AccessHistory {
 
   default void recordAccess(int ownerHash, Encoder key, int valueOffset) {}
 
-  /** Adds the predicted entries of the owners to the next {@link TaskStore#runPrefetches}. */
+  /** Loads the predicted entries of a batch's owners into the CPU's cache. */
   default void prefetchEntries(int ownerCount, IntUnaryOperator ownerHashes) {}
 }

@@ -26,27 +26,36 @@ final class HintTable implements AccessHistory {
   private static final int BUCKET_SLOTS = 4;
   private static final int MIN_SLOT_COUNT = 64;
   private static final int MAX_SLOT_COUNT = 1 << 17;
-  private static final int GROUP_SIZE = 256;
 
   /** A prefetch costs about this many times less than the cache misses that it can prevent. */
   private static final int PAYOFF_RATIO = 8;
 
   private static final int STATISTICS_HALF_LIFE = 1 << 14;
 
+  private final TaskCache cache;
   private final HashIndex index;
   private final Prefetcher prefetcher;
-  private final long[] owners = new long[GROUP_SIZE];
   private long[] slots = new long[MIN_SLOT_COUNT];
   private int replacedCount;
   private long ownerTotal;
   private long accessTotal;
   private long hitTotal;
 
+  // For each owner of the batch: its hash, the position and the content of its slot, and its entry.
+  private int[] ownerHashes = {};
+  private int[] slotPositions = {};
+  private long[] hints = {};
+  private long[] entries = {};
+  private int ownerCount;
+  private int ownerIndex;
+  private long freedPageCount;
+
   /** Keeps the compiler from removing the loads. */
   @SuppressWarnings("UnusedVariable")
   private long checksum;
 
-  HintTable(HashIndex index, Prefetcher prefetcher) {
+  HintTable(TaskCache cache, HashIndex index, Prefetcher prefetcher) {
+    this.cache = cache;
     this.index = index;
     this.prefetcher = prefetcher;
   }
@@ -56,52 +65,83 @@ final class HintTable implements AccessHistory {
     if (!isFrequent(++accessTotal)) {
       return;
     }
-    long owner = KeyHash.mix(ownerHash);
-    long offsetUnits =
-        Math.min(((long) valueOffset + key.getSize()) / OFFSET_UNIT_BYTES, MAX_OFFSET_UNITS);
-    long slot =
-        (owner & FINGERPRINT_MASK)
-            | (index.computeHash(key) & HASH_MASK)
-            | (offsetUnits << OFFSET_SHIFT);
+    long offsetBits =
+        Math.min(((long) valueOffset + key.getSize()) / OFFSET_UNIT_BYTES, MAX_OFFSET_UNITS)
+            << OFFSET_SHIFT;
+    long entry = findPredictedEntry(ownerHash);
+    if (entry != CacheEntry.NONE && CacheEntry.hasKey(entry, key.getArray(), 0, key.getSize())) {
+      hitTotal++;
+      slots[slotPositions[ownerIndex]] =
+          (hints[ownerIndex] & (FINGERPRINT_MASK | HASH_MASK)) | offsetBits;
+      cache.expectEntry(entry);
+    } else {
+      updateSlot(KeyHash.mix(ownerHash), (index.computeHash(key) & HASH_MASK) | offsetBits);
+    }
+  }
+
+  @Override
+  public void prefetchEntries(int count, IntUnaryOperator hashesByIndex) {
+    if (ownerTotal > STATISTICS_HALF_LIFE) {
+      ownerTotal /= 2;
+      accessTotal /= 2;
+      hitTotal /= 2;
+    }
+    ownerIndex = 0;
+    ownerCount = isFrequent(hitTotal) ? count : 0;
+    ownerTotal += count;
+    if (ownerCount > entries.length) {
+      ownerHashes = new int[2 * count];
+      slotPositions = new int[2 * count];
+      hints = new long[2 * count];
+      entries = new long[2 * count];
+    }
+    for (int owner = 0; owner < ownerCount; owner++) {
+      ownerHashes[owner] = hashesByIndex.applyAsInt(owner);
+    }
+    loadHints();
+    freedPageCount = cache.getFreedPageCount();
+    prefetcher.loadValues(
+        index,
+        hints,
+        entries,
+        ownerCount,
+        owner -> ((int) hints[owner] >>> OFFSET_SHIFT) * OFFSET_UNIT_BYTES);
+  }
+
+  private void loadHints() {
+    long sum = 0;
+    for (int owner = 0; owner < ownerCount; owner++) {
+      int bucket = getBucket(KeyHash.mix(ownerHashes[owner]));
+      sum += slots[bucket] + slots[bucket + BUCKET_SLOTS - 1];
+    }
+    checksum += sum;
+    for (int owner = 0; owner < ownerCount; owner++) {
+      int position = findSlot(KeyHash.mix(ownerHashes[owner]));
+      slotPositions[owner] = position;
+      hints[owner] = position < 0 ? 0 : slots[position];
+    }
+  }
+
+  /** The owners read in the order of the batch, so the search continues from the previous one. */
+  private long findPredictedEntry(int ownerHash) {
+    while (ownerIndex < ownerCount && ownerHashes[ownerIndex] != ownerHash) {
+      ownerIndex++;
+    }
+    return ownerIndex < ownerCount
+            && slotPositions[ownerIndex] >= 0
+            && freedPageCount == cache.getFreedPageCount()
+        ? entries[ownerIndex]
+        : CacheEntry.NONE;
+  }
+
+  private void updateSlot(long owner, long access) {
+    long slot = (owner & FINGERPRINT_MASK) | access;
     int position = findSlot(owner);
     if (position < 0) {
       insertSlot(owner, slot);
     } else {
       hitTotal += ((slots[position] ^ slot) & HASH_MASK) == 0 ? 1 : 0;
       slots[position] = slot;
-    }
-  }
-
-  @Override
-  public void prefetchEntries(int ownerCount, IntUnaryOperator ownerHashes) {
-    if (ownerTotal > STATISTICS_HALF_LIFE) {
-      ownerTotal /= 2;
-      accessTotal /= 2;
-      hitTotal /= 2;
-    }
-    for (int start = 0; start < ownerCount && isFrequent(hitTotal); start += GROUP_SIZE) {
-      int count = Math.min(ownerCount - start, GROUP_SIZE);
-      for (int offset = 0; offset < count; offset++) {
-        owners[offset] = KeyHash.mix(ownerHashes.applyAsInt(start + offset));
-      }
-      prefetchGroup(count);
-    }
-    ownerTotal += ownerCount;
-  }
-
-  private void prefetchGroup(int count) {
-    long sum = 0;
-    for (int offset = 0; offset < count; offset++) {
-      int bucket = getBucket(owners[offset]);
-      sum += slots[bucket] + slots[bucket + BUCKET_SLOTS - 1];
-    }
-    checksum += sum;
-    for (int offset = 0; offset < count; offset++) {
-      int position = findSlot(owners[offset]);
-      if (position >= 0) {
-        long slot = slots[position];
-        prefetcher.addHint(index, slot, ((int) slot >>> OFFSET_SHIFT) * OFFSET_UNIT_BYTES);
-      }
     }
   }
 

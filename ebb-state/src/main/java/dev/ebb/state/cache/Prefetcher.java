@@ -1,6 +1,7 @@
 package dev.ebb.state.cache;
 
 import dev.ebb.api.codec.Encoder;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Loads a batch of entries into the CPU's cache. A lookup is a chain of dependent loads, each of
@@ -39,22 +40,27 @@ final class Prefetcher {
     hintedOffsets[hintCount++] = offsetFromKey;
   }
 
-  /** Loads two lines from each hinted offset on, without leaving the entry. */
   void loadHints(HashIndex index) {
-    findCandidates(index, hintedHashes, hintedEntries, 0, hintCount);
-    loadEntries(hintedEntries, 0, hintCount, CacheEntry.KEY_OFFSET + Long.BYTES);
+    loadValues(index, hintedHashes, hintedEntries, hintCount, position -> hintedOffsets[position]);
+    hintCount = 0;
+  }
+
+  /** Like {@link #loadCandidates}, but loads two lines from each offset on, within the entry. */
+  void loadValues(
+      HashIndex index, long[] hashes, long[] entries, int count, IntUnaryOperator offsetsFromKey) {
+    findCandidates(index, hashes, entries, 0, count);
+    loadEntries(entries, 0, count, CacheEntry.KEY_OFFSET);
     long sum = 0;
-    for (int position = 0; position < hintCount; position++) {
-      long entry = hintedEntries[position];
+    for (int position = 0; position < count; position++) {
+      long entry = entries[position];
       if (entry != CacheEntry.NONE) {
         int lastOffset = CacheEntry.getSize(entry) - Integer.BYTES;
-        int offset = CacheEntry.KEY_OFFSET + hintedOffsets[position];
+        int offset = CacheEntry.KEY_OFFSET + offsetsFromKey.applyAsInt(position);
         sum += NativeMemory.getInt(entry + Math.min(offset, lastOffset));
         sum += NativeMemory.getInt(entry + Math.min(offset + CACHE_LINE_BYTES, lastOffset));
       }
     }
     checksum += sum;
-    hintCount = 0;
   }
 
   /**

@@ -26,6 +26,7 @@ public final class TaskCache {
   private int startedFlushCount;
   private int finishedFlushCount;
   private long freedPageCount;
+  private long expectedEntry = CacheEntry.NONE;
 
   public TaskCache(SharedCache shared) {
     this.shared = shared;
@@ -37,7 +38,13 @@ public final class TaskCache {
 
   /** Returns the entry of {@code key} and counts the access, or returns {@link CacheEntry#NONE}. */
   public long find(Encoder key) {
-    long entry = index.find(key);
+    long entry = expectedEntry;
+    expectedEntry = CacheEntry.NONE;
+    if (entry == CacheEntry.NONE
+        || CacheEntry.isDead(entry)
+        || !CacheEntry.hasKey(entry, key.getArray(), 0, key.getSize())) {
+      entry = index.find(key);
+    }
     if (entry != CacheEntry.NONE) {
       recordAccess(entry);
     }
@@ -62,7 +69,7 @@ public final class TaskCache {
   }
 
   public AccessHistory createAccessHistory() {
-    return new HintTable(index, prefetcher);
+    return new HintTable(this, index, prefetcher);
   }
 
   public void addPrefetch(Encoder key, int valueOffset) {
@@ -207,6 +214,11 @@ public final class TaskCache {
     invalidateAddresses();
   }
 
+  /** Spares the next {@link #find} its search, if that is for the key of {@code entry}. */
+  void expectEntry(long entry) {
+    expectedEntry = entry;
+  }
+
   void recordAccess(long entry) {
     CacheEntry.recordAccess(entry, shared.getTime());
   }
@@ -260,6 +272,7 @@ public final class TaskCache {
 
   private void invalidateAddresses() {
     freedPageCount++;
+    expectedEntry = CacheEntry.NONE;
   }
 
   private boolean isSurvivor(long entry) {

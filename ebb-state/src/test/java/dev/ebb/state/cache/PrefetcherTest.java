@@ -52,6 +52,23 @@ class PrefetcherTest {
   }
 
   @Test
+  void ignoresPredictedEntryThatChangesWithinItsBatch() {
+    AccessHistory history = cache.createAccessHistory();
+    history.recordAccess(5, key, 0);
+    history.recordAccess(5, key, 0);
+    history.prefetchEntries(1, _ -> 5);
+
+    cache.write(key, new byte[100], 0, 100);
+    history.recordAccess(5, key, 0);
+    assertThat(CacheEntry.getValueLength(cache.find(key))).isEqualTo(100);
+
+    cache.rollback();
+    shared.evictEntries();
+    history.recordAccess(5, key, 0);
+    assertThat(cache.find(key)).isEqualTo(CacheEntry.NONE);
+  }
+
+  @Test
   void findsNoHintedEntryOfAnotherKey() {
     key.writeByte(0);
 

@@ -17,6 +17,7 @@ import dev.ebb.state.TaskStore;
 import dev.ebb.worker.keyed.BatchKeys;
 import dev.ebb.worker.keyed.StageState;
 import dev.ebb.worker.keyed.StageTimers;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -32,6 +33,7 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
   private static final long MAX_SHORT_TIMER_MS = 100;
 
   private final KeyedProcessFunction<Object, Object, Object> function;
+  private final boolean hasHints;
   private final TaskStore store;
   private final BatchKeys keys;
   private final StageState state;
@@ -43,6 +45,7 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
   KeyedOperator(ChainContext chain, Stage stage, Stage.KeyedProcess process) {
     super(chain, stage);
     function = process.function();
+    hasHints = overridesPrefetchState(function);
     Codec<Object> keyCodec = Objects.requireNonNull(stage.keyType()).codec();
     store = chain.state.getStore();
     keys = chain.getKeys();
@@ -67,7 +70,7 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
       state.prefetchRecentEntries(
           batch.size(), index -> keys.get(batch.getKeyIndex(index)).hashCode());
       boolean hasOwnEntries = state.hasOwnEntries();
-      for (int index = 0; index < batch.size(); index++) {
+      for (int index = 0; index < batch.size() && (hasHints || hasOwnEntries); index++) {
         keys.select(batch.getKeyIndex(index));
         prefetchIndex = index;
         function.prefetchState(batch.getRecord(index), state);
@@ -174,6 +177,14 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
     return timeMs > chain.timerClockMs && getCallNumber() < MAX_CATCH_UP_CALLS
         ? chain.timerClockMs
         : chain.timeMs;
+  }
+
+  private static boolean overridesPrefetchState(KeyedProcessFunction<?, ?, ?> function) {
+    return Arrays.stream(function.getClass().getMethods())
+        .anyMatch(
+            method ->
+                method.getName().equals("prefetchState")
+                    && method.getDeclaringClass() != KeyedProcessFunction.class);
   }
 
   private boolean takeDueWakeups() {
