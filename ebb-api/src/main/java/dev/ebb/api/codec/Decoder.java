@@ -74,13 +74,7 @@ public final class Decoder {
       return readVarLongByBytes();
     }
     advance((Long.numberOfTrailingZeros(stopBits) >>> 3) + 1);
-    return joinGroups(word & (stopBits ^ (stopBits - 1)));
-  }
-
-  private static long joinGroups(long bytes) {
-    long word = (bytes & 0x007F007F007F007FL) | ((bytes & 0x7F007F007F007F00L) >>> 1);
-    word = (word & 0x00003FFF00003FFFL) | ((word & 0x3FFF00003FFF0000L) >>> 2);
-    return (word & 0x0FFFFFFFL) | ((word & 0x0FFFFFFF00000000L) >>> 4);
+    return Long.compress(word & (stopBits ^ (stopBits - 1)), ~Encoder.CONTINUATION_BITS);
   }
 
   private long readVarLongByBytes() {

@@ -63,7 +63,7 @@ public final class Encoder {
 
   /** Writes the same bytes as {@link #writeSignedVarLong}, with fewer instructions. */
   void writeSignedVarInt(int value) {
-    writeShortVarLong(Integer.toUnsignedLong((value << 1) ^ (value >> 31)));
+    writeWordVarLong(Integer.toUnsignedLong((value << 1) ^ (value >> 31)));
   }
 
   /** Writes the length of {@code bytes}, then its content. */
@@ -134,33 +134,27 @@ public final class Encoder {
     return Arrays.copyOf(array, size);
   }
 
-  /** Has no branch on the length, which varies from value to value and so would be mispredicted. */
-  private void writeShortVarLong(long value) {
-    long word = value + (value & (-1L << 7));
-    word += word & (-1L << 15);
-    word += word & (-1L << 23);
-    writeGroups(word + (word & (-1L << 31)));
-  }
-
   private void writeLongVarLong(long value) {
-    long word = (value & 0x0FFFFFFFL) | ((value & 0x00FFFFFFF0000000L) << 4);
-    word = (word & 0x00003FFF00003FFFL) | ((word & 0x0FFFC0000FFFC000L) << 2);
-    word = (word & 0x007F007F007F007FL) | ((word & 0x3F803F803F803F80L) << 1);
     if (value >>> MAX_WORD_BITS == 0) {
-      writeGroups(word);
+      writeWordVarLong(value);
     } else {
-      writeLong(word | CONTINUATION_BITS);
-      writeShortVarLong(value >>> MAX_WORD_BITS);
+      writeHugeVarLong(value);
     }
   }
 
-  /** Writes the bytes of {@code word}, of seven bits each, up to the last that is not zero. */
-  private void writeGroups(long word) {
-    int lastBit = Long.SIZE - 1 - Long.numberOfLeadingZeros(word | 1);
+  private void writeHugeVarLong(long value) {
+    writeLong(Long.expand(value, ~CONTINUATION_BITS) | CONTINUATION_BITS);
+    writeWordVarLong(value >>> MAX_WORD_BITS);
+  }
+
+  /** Has no branch on the length, which varies from value to value and so would be mispredicted. */
+  private void writeWordVarLong(long value) {
+    long word = Long.expand(value, ~CONTINUATION_BITS);
+    int zeroCount = Long.numberOfLeadingZeros(word | 1);
     reserve(Long.BYTES);
     int start = size;
-    LONG.set(array, start, word | (CONTINUATION_BITS & ~(-1L << lastBit)));
-    size = start + (lastBit >>> 3) + 1;
+    size = start + Long.BYTES - (zeroCount >>> 3);
+    LONG.set(array, start, word | (CONTINUATION_BITS & (-1L >>> zeroCount)));
   }
 
   private void reserve(int byteCount) {
