@@ -1,17 +1,27 @@
 package dev.ebb.state.cache;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The pages of one task. New entries and entries that survived a sweep fill separate pages. */
 final class PageAllocator {
+  /** Small entries are kept apart, so that many hot ones share an entry of the CPU's TLB. */
+  private static final int MAX_SMALL_ENTRY_BYTES = 256;
+
+  private static final int NEW_PAGES_INDEX = 0;
+  private static final int SURVIVOR_PAGES_INDEX = 2;
+
   private final SharedCache shared;
   private final TaskCache owner;
   private final LinkedHashSet<Page> pages = new LinkedHashSet<>();
-  private @Nullable Page newPage;
-  private @Nullable Page survivorPage;
+
+  /** Pairs of a page for small entries and one for the others. */
+  private final @Nullable Page[] openPages = new Page[4];
+
   private long allocatedBytes;
 
   PageAllocator(SharedCache shared, TaskCache owner) {
@@ -25,26 +35,16 @@ final class PageAllocator {
     if (size > shared.pageBytes / 4) {
       return allocatePage(size).allocateEntry(size);
     }
-    if (newPage == null || !newPage.hasCapacity(size)) {
-      newPage = allocatePage(shared.pageBytes);
-    }
-    return newPage.allocateEntry(size);
+    return allocateInOpenPage(NEW_PAGES_INDEX, size);
   }
 
   long allocateSurvivor(int size) {
-    if (survivorPage == null || !survivorPage.hasCapacity(size)) {
-      survivorPage = allocatePage(shared.pageBytes);
-    }
-    return survivorPage.allocateEntry(size);
+    return allocateInOpenPage(SURVIVOR_PAGES_INDEX, size);
   }
 
   /** Stops adding entries to {@code page}. */
   void seal(Page page) {
-    if (page.equals(newPage)) {
-      newPage = null;
-    } else if (page.equals(survivorPage)) {
-      survivorPage = null;
-    }
+    Collections.replaceAll(Arrays.asList(openPages), page, null);
   }
 
   void free(Page page) {
@@ -61,6 +61,16 @@ final class PageAllocator {
 
   long getAllocatedBytes() {
     return allocatedBytes;
+  }
+
+  private long allocateInOpenPage(int pairIndex, int size) {
+    int index = size <= MAX_SMALL_ENTRY_BYTES ? pairIndex : pairIndex + 1;
+    Page page = openPages[index];
+    if (page == null || !page.hasCapacity(size)) {
+      page = allocatePage(shared.pageBytes);
+      openPages[index] = page;
+    }
+    return page.allocateEntry(size);
   }
 
   private Page allocatePage(int capacity) {
