@@ -6,6 +6,7 @@ import java.util.Arrays;
 /** A set of keys, which are numbered in the order of their addition. */
 public final class DistinctKeys {
   private static final int INITIAL_CAPACITY = 16;
+  private static final int[] NO_SLOTS = {};
   private static final int MAX_RETAINED_KEY_BYTES = 64 << 10;
 
   /** The table is sparse, since each further probe is a mispredicted branch. */
@@ -17,11 +18,11 @@ public final class DistinctKeys {
   private int[] offsets = new int[INITIAL_CAPACITY + 1];
   private long[] hashes = new long[INITIAL_CAPACITY];
 
-  /** A slot holds a key's index plus {@link #slotBase}. It is empty if its value is less. */
-  private int[] slots = new int[INITIAL_CAPACITY * SLOTS_PER_KEY];
+  /** A slot holds a key's index plus 1, or 0 if it is empty. */
+  private int[] slots = NO_SLOTS;
 
-  private int slotBase = 1;
   private int size;
+  private int previousSize;
 
   /** Creates a set whose {@link #getHashes hashes} have {@code seed}. */
   public DistinctKeys(long seed) {
@@ -30,20 +31,20 @@ public final class DistinctKeys {
 
   /** Returns the index of the key, which is {@link #size} before the call if the key is new. */
   public int addKey(byte[] key, int offset, int length) {
-    if (size == hashes.length) {
+    if (size * SLOTS_PER_KEY == slots.length) {
       grow();
     }
     long hash = KeyHash.compute(key, offset, length, seed);
     int slot = (int) hash & (slots.length - 1);
-    for (; slots[slot] >= slotBase; slot = (slot + 1) & (slots.length - 1)) {
-      int index = slots[slot] - slotBase;
+    for (; slots[slot] != 0; slot = (slot + 1) & (slots.length - 1)) {
+      int index = slots[slot] - 1;
       if (hashes[index] == hash
           && Arrays.equals(
               keys.getArray(), offsets[index], offsets[index + 1], key, offset, offset + length)) {
         return index;
       }
     }
-    slots[slot] = slotBase + size;
+    slots[slot] = size + 1;
     hashes[size] = hash;
     keys.writeRaw(key, offset, length);
     offsets[size + 1] = keys.getSize();
@@ -84,24 +85,25 @@ public final class DistinctKeys {
       keys = new Encoder();
     }
     keys.clear();
-    slotBase += size;
+    previousSize = size > 0 ? size : previousSize;
     size = 0;
-    if (slotBase > Integer.MAX_VALUE / 2) {
-      Arrays.fill(slots, 0);
-      slotBase = 1;
-    }
+    slots = NO_SLOTS; // Unlike a retained table, a new one is in the CPU's cache.
   }
 
   private void grow() {
-    offsets = Arrays.copyOf(offsets, 2 * size + 1);
-    hashes = Arrays.copyOf(hashes, 2 * size);
-    slots = new int[2 * slots.length];
+    int capacity =
+        2 * Integer.highestOneBit(Math.max(size, Math.max(previousSize, INITIAL_CAPACITY)));
+    if (capacity > hashes.length) {
+      offsets = Arrays.copyOf(offsets, capacity + 1);
+      hashes = Arrays.copyOf(hashes, capacity);
+    }
+    slots = new int[capacity * SLOTS_PER_KEY];
     for (int index = 0; index < size; index++) {
       int slot = (int) hashes[index] & (slots.length - 1);
       while (slots[slot] != 0) {
         slot = (slot + 1) & (slots.length - 1);
       }
-      slots[slot] = slotBase + index;
+      slots[slot] = index + 1;
     }
   }
 }

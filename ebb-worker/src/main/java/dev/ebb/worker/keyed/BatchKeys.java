@@ -73,11 +73,12 @@ public final class BatchKeys {
 
   /** Like {@link TaskStore#commit}, for a transaction that may have used a key's values. */
   public void commit() {
-    rows.commit();
+    rows.commit(state.takeAccessFlag());
   }
 
   /** Like {@link TaskStore#rollback}, for a transaction that may have used a key's values. */
   public void rollback() {
+    state.getStore().rollback();
     rows.rollback();
   }
 

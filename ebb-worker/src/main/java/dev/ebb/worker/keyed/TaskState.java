@@ -56,6 +56,7 @@ public final class TaskState {
   private final Decoder decoder = Decoder.createCopying();
   private final Encoder key = new Encoder();
   private final Encoder value = new Encoder();
+  private boolean isAccessed;
 
   public TaskState(TaskStore store, List<String> tableNames, Map<String, SchemaHistory> schemas) {
     this.store = store;
@@ -90,7 +91,15 @@ public final class TaskState {
     return tables.computeIfAbsent(name, Table::new);
   }
 
+  /** Returns whether {@link #beginKey} was called since the last call. */
+  boolean takeAccessFlag() {
+    boolean wasAccessed = isAccessed;
+    isAccessed = false;
+    return wasAccessed;
+  }
+
   public Encoder beginKey(int table) {
+    isAccessed = true;
     key.clear();
     key.writeVarLong(table);
     return key;

@@ -45,6 +45,7 @@ final class ValueRows {
 
   private int undoLogSize;
   private int newCellOffset;
+  private boolean hasReadStore;
 
   ValueRows(TaskStore store) {
     this.store = store;
@@ -140,13 +141,17 @@ final class ValueRows {
     }
   }
 
-  void commit() {
-    store.commit();
+  /** Most calls use only their row, and then the store has no transaction to end. */
+  void commit(boolean hasUsedStore) {
+    if (hasUsedStore || hasReadStore) {
+      hasReadStore = false;
+      store.commit();
+    }
     endTransaction();
   }
 
+  /** Call it after the store's rollback, since it may store the committed rows. */
   void rollback() {
-    store.rollback();
     for (int index = undoLogSize - 2; index >= 0; index -= 2) {
       ranges[(int) undoLog[index]] = undoLog[index + 1];
     }
@@ -169,8 +174,9 @@ final class ValueRows {
     }
   }
 
-  /** Stores the rows, and removes them. */
+  /** Commits and stores the rows, and removes them. */
   void clear() {
+    undoLogSize = 0;
     storeRows();
     keys.clear();
     rowCount = 0;
@@ -209,6 +215,7 @@ final class ValueRows {
   private long loadRow(int row) {
     int start = buffer.getSize();
     keys.appendValue(row, buffer);
+    hasReadStore = true;
     ranges[row] = getRangeFrom(start);
     storedRanges[row] = ranges[row];
     return ranges[row];
