@@ -6,6 +6,7 @@ import java.lang.invoke.VarHandle;
 import java.math.BigDecimal;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.stream.LongStream;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.ObjectReadContext;
@@ -41,8 +42,13 @@ final class JsonScanner {
   private boolean hasRewound;
 
   JsonScanner(Bytes json) {
-    input = json.array();
-    position = json.offset();
+    int end = json.offset() + json.length();
+    boolean hasSpareWord = end <= json.array().length - Long.BYTES;
+    input =
+        hasSpareWord
+            ? json.array()
+            : Arrays.copyOfRange(json.array(), json.offset(), end + Long.BYTES);
+    position = hasSpareWord ? json.offset() : 0;
     limit = position + json.length();
   }
 
@@ -250,9 +256,9 @@ final class JsonScanner {
     }
   }
 
-  /** Returns eight bytes. Those past the array are zero. */
+  /** Returns eight bytes. Those past the document are arbitrary. */
   long getWord(int index) {
-    return index <= input.length - Long.BYTES ? (long) WORD.get(input, index) : getLastWord(index);
+    return (long) WORD.get(input, index < limit ? index : limit);
   }
 
   private void skipValue(int depth) {
@@ -312,7 +318,7 @@ final class JsonScanner {
     long value = prefix;
     int index = position;
     long word = getDigitWord(index);
-    while (countDigits(word) == Long.BYTES) {
+    while (countDigits(word) == Long.BYTES && index < limit) {
       value = value * 100_000_000 + convertDigits(word, Long.BYTES);
       index += Long.BYTES;
       word = getDigitWord(index);
@@ -374,13 +380,5 @@ final class JsonScanner {
 
   private int peekByte() {
     return position < limit ? input[position] : END;
-  }
-
-  private long getLastWord(int index) {
-    long word = 0;
-    for (int offset = input.length - 1; offset >= index; offset--) {
-      word = (word << Byte.SIZE) | (input[offset] & 0xFF);
-    }
-    return word;
   }
 }

@@ -106,7 +106,8 @@ class DirectReadersTest {
       String text = inputs.get();
       // The reader must not take the bytes after its slice for input.
       byte[] array =
-          (text + selectText("\":1}    ", "1}      ", "")).getBytes(StandardCharsets.ISO_8859_1);
+          (text + selectText("\":1}    ", "1}      ", "123456789", ""))
+              .getBytes(StandardCharsets.ISO_8859_1);
       Object actual = DirectReaders.tryRead(reader, new Bytes(array, 0, text.length()));
       if (actual != null) {
         acceptedCount++;

@@ -26,7 +26,7 @@ public final class Decoder {
   private Decoder(Bytes bytes, long maxElementCount, boolean isCopying) {
     this.isCopying = isCopying;
     remainingElementCount = maxElementCount;
-    array = bytes.array();
+    array = padToWord(bytes.array());
     position = bytes.offset();
     limit = position + bytes.length();
   }
@@ -40,7 +40,7 @@ public final class Decoder {
   @SuppressWarnings("ReferenceEquality")
   public void reset(byte[] source, int offset, int length) {
     if (array != source) {
-      array = source; // The store costs a write barrier.
+      array = padToWord(source); // The store costs a write barrier.
     }
     position = offset;
     limit = offset + length;
@@ -64,17 +64,27 @@ public final class Decoder {
   }
 
   private long readMultiByteVarLong() {
-    if (position > array.length - Long.BYTES) {
-      return readVarLongByBytes();
-    }
-    // No branch depends on the length, which varies from value to value.
-    long word = (long) Encoder.LONG.get(array, position);
+    long word = peekWord();
     long stopBits = ~word & Encoder.CONTINUATION_BITS;
-    if (stopBits == 0) {
-      return readVarLongByBytes();
-    }
+    return stopBits == 0 ? readVarLongByBytes() : consumeWord(word, stopBits);
+  }
+
+  /** Has no branch on the length, which varies from value to value and so would be mispredicted. */
+  private long consumeWord(long word, long stopBits) {
     advance((Long.numberOfTrailingZeros(stopBits) >>> 3) + 1);
     return Long.compress(word & (stopBits ^ (stopBits - 1)), ~Encoder.CONTINUATION_BITS);
+  }
+
+  /** Returns the next eight bytes. Those past the array are arbitrary. */
+  private long peekWord() {
+    int lastStart = array.length - Long.BYTES;
+    return position <= lastStart
+        ? (long) Encoder.LONG.get(array, position)
+        : (long) Encoder.LONG.get(array, lastStart) >>> (Byte.SIZE * (position - lastStart));
+  }
+
+  private static byte[] padToWord(byte[] source) {
+    return source.length < Long.BYTES ? Arrays.copyOf(source, Long.BYTES) : source;
   }
 
   private long readVarLongByBytes() {
@@ -91,6 +101,17 @@ public final class Decoder {
 
   public long readSignedVarLong() {
     long zigzag = readMultiByteVarLong();
+    return (zigzag >>> 1) ^ -(zigzag & 1);
+  }
+
+  /** Like {@link #readSignedVarLong}, for a number of at most eight bytes. */
+  long readSignedVarInt() {
+    long word = peekWord();
+    long stopBits = ~word & Encoder.CONTINUATION_BITS;
+    if (stopBits == 0) {
+      throw new DecodingException("int is " + readSignedVarLong() + ", and has more than 8 bytes");
+    }
+    long zigzag = consumeWord(word, stopBits);
     return (zigzag >>> 1) ^ -(zigzag & 1);
   }
 

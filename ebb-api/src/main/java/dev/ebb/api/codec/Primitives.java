@@ -59,7 +59,7 @@ final class Primitives {
   }
 
   static int readInt(Decoder decoder) {
-    return checkRange(decoder.readSignedVarLong(), Integer.MIN_VALUE, Integer.MAX_VALUE, "int");
+    return checkRange(decoder.readSignedVarInt(), Integer.MIN_VALUE, Integer.MAX_VALUE, "int");
   }
 
   static void writeLong(long value, Encoder encoder) {

@@ -79,7 +79,7 @@ final class DeadLetterReplayer {
             : keyType.codec().decode(new Decoder(header.key()));
     Operator target = operatorsByStage.get(edge.target().index());
     var batch = new RecordBatch(1);
-    batch.add(record, key == null ? BatchKeys.NO_KEY : chain.getKeys().add(key));
+    batch.add(record, key == null ? BatchKeys.NO_KEY : chain.getKeys().add(key), edge);
     if (target != null && (keyType == null || (key != null && chain.ownsKey(keyType, key)))) {
       target.addInputs(batch, edge, /* isLastReader= */ true);
     } else {

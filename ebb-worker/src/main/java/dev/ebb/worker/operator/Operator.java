@@ -103,6 +103,7 @@ abstract class Operator implements Context<Object>, CallSite {
 
   final void beginBlock() {
     callNumber = 0;
+    outputLimit.resetCount();
     checksum.reset();
     counters = null;
   }
@@ -141,7 +142,6 @@ abstract class Operator implements Context<Object>, CallSite {
   /** Starts a call whose outputs carry the key at {@code newKeyIndex}. */
   final void beginCall(int newKeyIndex) {
     keyIndex = newKeyIndex;
-    outputLimit.beginCall();
   }
 
   @Override
@@ -182,6 +182,7 @@ abstract class Operator implements Context<Object>, CallSite {
     if (counters != null) {
       counters.undoCall(callNumber);
     }
+    outputLimit.resetCount();
     mainOutput.undoCall(callNumber);
     sideOutputs.values().forEach(port -> port.undoCall(callNumber));
     dropRandom();
@@ -238,8 +239,7 @@ abstract class Operator implements Context<Object>, CallSite {
 
   @Override
   public final void emit(Object record) {
-    mainOutput.add(requireRecord(record), keyIndex, callNumber);
-    outputLimit.addRecord(record, mainOutput);
+    addOutput(mainOutput, requireRecord(record));
   }
 
   @Override
@@ -247,8 +247,7 @@ abstract class Operator implements Context<Object>, CallSite {
     OutputPort port = sideOutputs.get(tag.name());
     Object checked = requireRecord(record);
     if (port != null) {
-      port.add(checked, keyIndex, callNumber);
-      outputLimit.addRecord(checked, port);
+      addOutput(port, checked);
     }
   }
 
@@ -285,6 +284,12 @@ abstract class Operator implements Context<Object>, CallSite {
       random = new SplittableRandom(seed);
     }
     return random;
+  }
+
+  private void addOutput(OutputPort port, Object record) {
+    if (port.add(record, keyIndex, callNumber) > OutputLimit.UNMEASURED_RECORD_COUNT) {
+      outputLimit.addRecord(record, port, callNumber);
+    }
   }
 
   private void call(RecordBatch batch, int index) {

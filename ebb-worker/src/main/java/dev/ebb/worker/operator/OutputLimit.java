@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 public final class OutputLimit {
   private static final long MAX_CALL_BYTES = 128 << 20;
 
-  /** Most calls emit fewer records, and then none is encoded to measure it. */
-  private static final int UNMEASURED_RECORD_COUNT = 256;
+  /** Most calls emit fewer records to each output, and then none is encoded to measure it. */
+  static final int UNMEASURED_RECORD_COUNT = 256;
 
   /** An object's header, and its slot in a batch. */
   private static final int RECORD_OVERHEAD_BYTES = 32;
@@ -22,24 +22,30 @@ public final class OutputLimit {
   }
 
   private final ChainContext chain;
-  private int recordCount;
+  private long measuredCallNumber;
   private long byteCount;
 
   OutputLimit(ChainContext chain) {
     this.chain = chain;
   }
 
-  void beginCall() {
-    recordCount = 0;
+  /** Call it before a call's number is used again. */
+  void resetCount() {
     byteCount = 0;
   }
 
-  void addRecord(Object record, OutputPort port) {
-    if (++recordCount > UNMEASURED_RECORD_COUNT && !chain.guard.isRepeatingBlock()) {
-      byteCount += RECORD_OVERHEAD_BYTES + measureRecord(record, port.findCodec());
-      if (byteCount > MAX_CALL_BYTES) {
-        throw new ExceededError();
-      }
+  /** Counts a record that a call has emitted after {@link #UNMEASURED_RECORD_COUNT} others. */
+  void addRecord(Object record, OutputPort port, long callNumber) {
+    if (chain.guard.isRepeatingBlock()) {
+      return;
+    }
+    if (callNumber != measuredCallNumber) {
+      measuredCallNumber = callNumber;
+      resetCount();
+    }
+    byteCount += RECORD_OVERHEAD_BYTES + measureRecord(record, port.findCodec());
+    if (byteCount > MAX_CALL_BYTES) {
+      throw new ExceededError();
     }
   }
 

@@ -9,14 +9,20 @@ import dev.ebb.worker.packing.RecordPacker;
 import dev.ebb.worker.packing.UnpackedRecords;
 import dev.ebb.worker.schema.Schemas;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A stage's main output or one of its side outputs. It gathers a batch, and then routes it. */
 final class OutputPort {
+  private static final Object[] NO_RECORDS = {};
+  private static final int MIN_CAPACITY = 16;
+
   private final List<Router> routers = new ArrayList<>();
-  private @Nullable RecordBatch batch;
-  private int capacity;
+  private Object[] records = NO_RECORDS;
+  private int[] keyIndexes = {};
+  private int size;
+  private int previousSize;
   private long lastCallNumber = -1;
   private int sizeBeforeLastCall;
 
@@ -24,17 +30,20 @@ final class OutputPort {
     routers.add(router);
   }
 
-  void add(Object record, int keyIndex, long callNumber) {
-    RecordBatch target = batch;
-    if (target == null) {
-      target = new RecordBatch(capacity);
-      batch = target;
+  /** Returns the number of records that the call has added. */
+  int add(Object record, int keyIndex, long callNumber) {
+    if (size == records.length) {
+      grow();
     }
+    int index = size++;
     if (callNumber != lastCallNumber) {
       lastCallNumber = callNumber;
-      sizeBeforeLastCall = target.size();
+      sizeBeforeLastCall = index;
     }
-    target.add(record, keyIndex);
+    int callRecordCount = size - sizeBeforeLastCall;
+    keyIndexes[index] = keyIndex;
+    records[index] = record;
+    return callRecordCount;
   }
 
   /** Returns null if no stage reads this output. */
@@ -43,13 +52,15 @@ final class OutputPort {
   }
 
   void discardBatch() {
-    batch = null;
+    records = NO_RECORDS;
+    size = 0;
+    lastCallNumber = -1;
   }
 
   /** Drops what the call in progress has added. */
   void undoCall(long callNumber) {
-    if (batch != null && callNumber == lastCallNumber) {
-      batch.truncate(sizeBeforeLastCall);
+    if (callNumber == lastCallNumber) {
+      size = sizeBeforeLastCall;
     }
   }
 
@@ -64,9 +75,9 @@ final class OutputPort {
   void encodeBatch(Encoder encoder) {
     RecordPacker packer = RecordPacker.getEmptyPacker();
     Codec<Object> codec = findCodec();
-    if (batch != null && codec != null) {
-      for (int index = 0; index < batch.size(); index++) {
-        packer.addRecord(codec, batch.getRecord(index));
+    if (codec != null) {
+      for (int index = 0; index < size; index++) {
+        packer.addRecord(codec, records[index]);
       }
     }
     packer.writeRecords(encoder);
@@ -85,14 +96,21 @@ final class OutputPort {
   }
 
   void routeBatch() {
-    RecordBatch finished = batch;
-    if (finished != null) {
-      batch = null;
-      lastCallNumber = -1;
-      capacity = finished.suggestCapacity();
-      for (int index = 0; index < routers.size(); index++) {
-        routers.get(index).route(finished, index == routers.size() - 1);
-      }
+    if (records.length == 0) {
+      return;
     }
+    var batch = new RecordBatch(records, keyIndexes, size);
+    previousSize = size;
+    discardBatch();
+    for (int index = 0; index < routers.size(); index++) {
+      routers.get(index).route(batch, index == routers.size() - 1);
+    }
+  }
+
+  private void grow() {
+    int capacity =
+        size > 0 ? 2 * size : Math.clamp(2L * previousSize, MIN_CAPACITY, ChainExecutor.BATCH_SIZE);
+    records = Arrays.copyOf(records, capacity);
+    keyIndexes = size > 0 ? Arrays.copyOf(keyIndexes, capacity) : new int[capacity];
   }
 }

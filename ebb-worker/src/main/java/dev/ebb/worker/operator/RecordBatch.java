@@ -20,20 +20,23 @@ final class RecordBatch {
   private int size;
 
   RecordBatch(int capacity) {
-    records = new Object[capacity];
-    keyIndexes = new int[capacity];
+    this(new Object[capacity], new int[capacity], 0);
   }
 
-  /** Adds an output, which has no edge yet. */
-  void add(Object record, int keyIndex) {
-    reserve(1);
-    records[size] = record;
-    keyIndexes[size++] = keyIndex;
+  /** Creates a batch of outputs, which have no edge yet. */
+  RecordBatch(Object[] records, int[] keyIndexes, int size) {
+    this.records = records;
+    this.keyIndexes = keyIndexes;
+    this.size = size;
   }
 
   void add(Object record, int keyIndex, Edge edge) {
-    add(record, keyIndex);
-    setEdge(size - 1, edge);
+    reserve(1);
+    keyIndexes[size] = keyIndex;
+    records[size++] = record;
+    if (edge.id() != commonEdgeId || edgeIds != null) {
+      setEdge(size - 1, edge);
+    }
   }
 
   void addAll(RecordBatch outputs, Edge edge) {
@@ -63,10 +66,6 @@ final class RecordBatch {
   /** Returns the capacity for the next batch on the same path, which is likely to be similar. */
   int suggestCapacity() {
     return Math.min(2 * size, ChainExecutor.BATCH_SIZE);
-  }
-
-  void truncate(int newSize) {
-    size = newSize;
   }
 
   /** Sets the edge of the records from {@code startIndex} on. */
