@@ -2,6 +2,7 @@ package dev.ebb.cluster.system;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -12,11 +13,15 @@ import java.nio.file.attribute.PosixFilePermissions;
 public final class FileOperations {
   private FileOperations() {}
 
-  /** Writes {@code file} so that a crash leaves all of {@code content} or none. */
   public static void writeAtomically(Path file, String content) throws IOException {
+    writeAtomically(file, content.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Writes {@code file} so that a crash leaves all of {@code content} or none. */
+  public static void writeAtomically(Path file, byte[] content) throws IOException {
     Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
     Files.deleteIfExists(temporaryFile);
-    Files.writeString(temporaryFile, content, StandardOpenOption.CREATE, StandardOpenOption.SYNC);
+    Files.write(temporaryFile, content, StandardOpenOption.CREATE, StandardOpenOption.SYNC);
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
   }
 

@@ -27,7 +27,6 @@ import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
-import org.apache.ratis.util.AtomicFileOutputStream;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
@@ -110,9 +109,9 @@ final class RatisStateMachine extends BaseStateMachine {
       return RaftLog.INVALID_LOG_INDEX;
     }
     File file = storage.getSnapshotFile(position.getTerm(), position.getIndex());
-    try (var output = new AtomicFileOutputStream(file)) {
-      output.write(snapshot.get());
-    }
+    // Ratis's AtomicFileOutputStream makes a system call per byte, and no entry is applied
+    // meanwhile.
+    FileOperations.writeAtomically(file.toPath(), snapshot.get());
     MD5Hash checksum = MD5FileUtil.computeAndSaveMd5ForFile(file);
     // Ratis purges the log next, so the file's name must be durable too.
     FileOperations.syncFile(file.getParentFile().toPath());
