@@ -111,11 +111,23 @@ final class Proposer implements MetadataClient, AutoCloseable {
   }
 
   /** Leaves out RecordUsage, since followers count on from the time at which they apply it. */
-  private static boolean isPeriodic(Command command) {
+  private boolean isPeriodic(Command command) {
     return command instanceof Command.CommitCheckpoints
         || command instanceof Command.RecordRate
         || command instanceof Command.RecordCosts
-        || command instanceof Command.ChangeLog(LogCommand.RecordDurableEnd _);
+        || (command instanceof Command.ChangeLog(LogCommand change) && isPeriodic(change));
+  }
+
+  /** A writer waits for a new segment only if it has no open one on the same replicas. */
+  private boolean isPeriodic(LogCommand change) {
+    if (!(change instanceof LogCommand.RegisterSegment registration)) {
+      return change.isOutcomeIgnored();
+    }
+    LogMetadata log = state.getLog(change.writer());
+    return log != null
+        && log.segments().stream()
+            .anyMatch(
+                segment -> segment.isOpen() && segment.replicas().equals(registration.replicas()));
   }
 
   private void scheduleNextBatch() {

@@ -229,8 +229,9 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
 
   private void reportOutcome(Session session, Submit submit, Outcome outcome) {
     session.responses.add(new Response.CommandResponse(submit.requestId(), outcome));
-    // Nothing waits for this frequent outcome, so it joins the answer to the next heartbeat.
-    if (!(submit.command() instanceof Command.ChangeLog(LogCommand.RecordDurableEnd _))) {
+    // Nothing waits for these frequent outcomes, so they join the answer to the next heartbeat.
+    if (!(submit.command() instanceof Command.ChangeLog(LogCommand change)
+        && change.isOutcomeIgnored())) {
       scheduleAnswer(session);
     }
   }

@@ -7,6 +7,11 @@ import java.util.List;
 public sealed interface LogCommand {
   Incarnation writer();
 
+  /** Returns whether the writer continues without waiting for this command. */
+  default boolean isOutcomeIgnored() {
+    return this instanceof CloseSegment || this instanceof RecordDurableEnd;
+  }
+
   /**
    * Adds a spare segment, which all of {@code replicas} have created. Rejected once the writer is
    * fenced, or a higher {@code number} is registered.
