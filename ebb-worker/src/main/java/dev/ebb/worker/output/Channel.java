@@ -1,6 +1,6 @@
 package dev.ebb.worker.output;
 
-import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.trace.Trace;
@@ -30,7 +30,6 @@ public final class Channel {
   }
 
   private static final int SLICE_BYTES = 128 << 10;
-  private static final int MIN_BUFFER_BYTES = 96;
   private static final long MIN_RETRY_DELAY_NANOS = Duration.ofMillis(10).toNanos();
   private static final long MAX_RETRY_DELAY_NANOS = Duration.ofMillis(160).toNanos();
   private static final long MAX_CREDIT_BYTES = 1L << 40;
@@ -57,8 +56,9 @@ public final class Channel {
   private final Outbox outbox;
   private final TaskId target;
   private @Nullable Backlog backlog;
-  private @Nullable RecordBuffer openRecords;
-  private int lastSliceBytes;
+  private byte @Nullable [] openRecords;
+  private int openRecordCount;
+  private int reservedBytes;
   private @Nullable QueuedSlice oldest;
   private @Nullable QueuedSlice firstUnsent;
   private @Nullable QueuedSlice newest;
@@ -161,30 +161,35 @@ public final class Channel {
     }
   }
 
-  boolean hasOpenRecords() {
-    return openRecords != null;
+  /** Announces a record of the current block, and returns whether it is the first. */
+  boolean reserveBytes(int byteCount) {
+    reservedBytes += byteCount;
+    return ++openRecordCount == 1;
   }
 
-  void appendRecord(Encoder record) {
+  /** Adds a record that follows its length. All of the block's must have been announced. */
+  void appendRecord(byte[] source, int offset, int byteCount) {
     if (openRecords == null) {
-      openRecords = new RecordBuffer(MIN_BUFFER_BYTES + lastSliceBytes + lastSliceBytes / 4);
+      openRecords = new byte[reservedBytes];
     }
-    openRecords.append(record);
+    System.arraycopy(source, offset, openRecords, openRecords.length - reservedBytes, byteCount);
+    reservedBytes -= byteCount;
   }
 
   /** Turns the open records into slices, which {@code consumer} must release. */
   void finishBlock(TaskId source, int version, long originTimeMs, Consumer<QueuedSlice> consumer) {
-    Objects.requireNonNull(openRecords)
-        .drain(
-            SLICE_BYTES,
-            (recordCount, records) -> {
-              lastSliceBytes = Math.min(records.length(), SLICE_BYTES);
-              var slice =
-                  new Input.Slice(
-                      source, target, nextSequence++, version, recordCount, originTimeMs, records);
-              consumer.accept(addSlice(slice));
-            });
+    RecordBuffer.splitIntoRuns(
+        Bytes.wrap(Objects.requireNonNull(openRecords)),
+        openRecordCount,
+        SLICE_BYTES,
+        (recordCount, records) -> {
+          var slice =
+              new Input.Slice(
+                  source, target, nextSequence++, version, recordCount, originTimeMs, records);
+          consumer.accept(addSlice(slice));
+        });
     openRecords = null;
+    openRecordCount = 0;
   }
 
   void skipAhead() {

@@ -43,7 +43,7 @@ public final class Outbox {
   private final Consumer<Channel> onChannelReady;
   private final Runnable onProgress;
   private final List<Channel> channels = new ArrayList<>();
-  private final List<Channel> openChannels = new ArrayList<>();
+  private final OpenHandoffs openHandoffs = new OpenHandoffs();
   private final List<Mark> deferredAcknowledgements = new ArrayList<>();
   private @Nullable Channel[][] channelsByTarget = {};
   private boolean[] carriesIngressByChain = {};
@@ -99,11 +99,7 @@ public final class Outbox {
   }
 
   public void append(int targetChain, int targetShard, Encoder record) {
-    Channel channel = getChannel(targetChain, targetShard);
-    if (!channel.hasOpenRecords()) {
-      openChannels.add(channel);
-    }
-    channel.appendRecord(record);
+    openHandoffs.addRecord(targetChain, targetShard, record);
     recordCountsByChain[targetChain]++;
   }
 
@@ -113,13 +109,13 @@ public final class Outbox {
     // Only producers' records travel within the chain. A slice's time would circulate there
     // forever.
     long producedTimeMs = block.sampleOriginTimeMs(Input.Produced.class);
+    List<Channel> openChannels = openHandoffs.distributeRecords(this::getChannel);
     var slices = new HeldSlices(channelsByTarget.length, openChannels.size());
     for (Channel channel : openChannels) {
       boolean isWithinChain = channel.getTarget().chain() == task.chain();
       channel.finishBlock(
           task, version, isWithinChain ? producedTimeMs : originTimeMs, slices::addSlice);
     }
-    openChannels.clear();
     return slices;
   }
 

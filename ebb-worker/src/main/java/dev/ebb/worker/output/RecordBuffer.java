@@ -3,7 +3,6 @@ package dev.ebb.worker.output;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
-import java.util.Arrays;
 
 /**
  * The encoded records that the current block has sent to one destination, each after its length.
@@ -17,16 +16,8 @@ public final class RecordBuffer {
     void accept(int recordCount, Bytes records);
   }
 
-  private Encoder buffer;
+  private Encoder buffer = new Encoder();
   private int recordCount;
-
-  public RecordBuffer() {
-    buffer = new Encoder();
-  }
-
-  RecordBuffer(int initialBytes) {
-    buffer = new Encoder(initialBytes);
-  }
 
   public void append(Encoder record) {
     buffer.writeVarLong(record.getSize());
@@ -40,22 +31,7 @@ public final class RecordBuffer {
 
   /** Empties the buffer into runs that exceed {@code runBytes} by at most one record. */
   public void drain(int runBytes, RunConsumer consumer) {
-    var decoder = new Decoder(buffer.asBytes());
-    int start = 0;
-    while (decoder.getRemaining() > runBytes) {
-      int count = 0;
-      int end = start;
-      for (; end - start < runBytes; count++) {
-        decoder.readBytes();
-        end = buffer.getSize() - decoder.getRemaining();
-      }
-      consumer.accept(count, copyRange(start, end));
-      recordCount -= count;
-      start = end;
-    }
-    if (recordCount > 0) {
-      consumer.accept(recordCount, copyRange(start, buffer.getSize()));
-    }
+    splitIntoRuns(Bytes.wrap(buffer.toByteArray()), recordCount, runBytes, consumer);
     recordCount = 0;
     if (buffer.getArray().length > MAX_RETAINED_BYTES) {
       buffer = new Encoder();
@@ -63,7 +39,27 @@ public final class RecordBuffer {
     buffer.clear();
   }
 
-  private Bytes copyRange(int start, int end) {
-    return Bytes.wrap(Arrays.copyOfRange(buffer.getArray(), start, end));
+  /** Like {@link #drain}. No two runs share an array, so that each is freed by itself. */
+  static void splitIntoRuns(Bytes records, int recordCount, int runBytes, RunConsumer consumer) {
+    Bytes rest = records;
+    int restCount = recordCount;
+    while (rest.length() > runBytes) {
+      var decoder = new Decoder(rest);
+      int count = 0;
+      for (; rest.length() - decoder.getRemaining() < runBytes; count++) {
+        decoder.readBytes();
+      }
+      var run = new Bytes(rest.array(), rest.offset(), rest.length() - decoder.getRemaining());
+      consumer.accept(count, copyRun(run));
+      restCount -= count;
+      rest = decoder.readRaw(decoder.getRemaining());
+    }
+    if (restCount > 0) {
+      consumer.accept(restCount, restCount == recordCount ? records : copyRun(rest));
+    }
+  }
+
+  private static Bytes copyRun(Bytes run) {
+    return Bytes.wrap(run.toByteArray());
   }
 }

@@ -36,24 +36,19 @@ public final class NumberColumn {
     long center = findMedian(values[0], values[count / 2], values[count - 1]);
     int radiusBits = chooseRadiusBits(values, count, center);
     output.writeSignedVarLong(center);
+    if (Words.countBits(mergeDistances(values, count, center)) > radiusBits) {
+      takeOutliers(values, count, center, radiusBits, output);
+    }
+    output.writeVarLong(0);
     long minimum = 0;
     long maximum = 0;
     long varyingBits = 0;
-    int lastOutlierIndex = -1;
     for (int index = 0; index < count; index++) {
       long difference = values[index] - center;
-      if (Words.countBits(Math.abs(difference)) > radiusBits) {
-        output.writeVarLong(index - lastOutlierIndex);
-        output.writeSignedVarLong(difference);
-        lastOutlierIndex = index;
-        values[index] = center;
-      } else {
-        minimum = Math.min(minimum, difference);
-        maximum = Math.max(maximum, difference);
-        varyingBits |= difference;
-      }
+      minimum = Math.min(minimum, difference);
+      maximum = Math.max(maximum, difference);
+      varyingBits |= difference;
     }
-    output.writeVarLong(0);
     int shift = Long.numberOfTrailingZeros(varyingBits);
     int width = alignWidth(Words.countBits((maximum - minimum) >>> shift));
     output.writeByte(width);
@@ -120,6 +115,28 @@ public final class NumberColumn {
       outlierCost += histogram[bits] * (bits + OUTLIER_OVERHEAD_BITS);
     }
     return bestBits;
+  }
+
+  private static long mergeDistances(long[] values, int count, long center) {
+    long bits = 0;
+    for (int index = 0; index < count; index++) {
+      bits |= Math.abs(values[index] - center);
+    }
+    return bits;
+  }
+
+  /** Appends the outliers, and replaces them by {@code center}. */
+  private static void takeOutliers(
+      long[] values, int count, long center, int radiusBits, Encoder output) {
+    for (int index = 0, lastIndex = -1; index < count; index++) {
+      long difference = values[index] - center;
+      if (Math.abs(difference) >>> radiusBits != 0) {
+        output.writeVarLong(index - lastIndex);
+        output.writeSignedVarLong(difference);
+        lastIndex = index;
+        values[index] = center;
+      }
+    }
   }
 
   private static int alignWidth(int width) {

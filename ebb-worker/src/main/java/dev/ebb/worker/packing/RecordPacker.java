@@ -141,6 +141,9 @@ public final class RecordPacker {
         NumberColumn.writeColumn(values, rowCount, columns);
       }
     }
+    for (int index = 0; index < rowCount; index++) {
+      cellCounts[rows[index] - first] = columnCount;
+    }
     return columnCount;
   }
 
@@ -172,6 +175,10 @@ public final class RecordPacker {
   /** Moves a cell of each row that has one to {@link #values}, and returns their count. */
   private int takeVarints(int first, int rowCount, int cellCount) {
     byte[] array = records.getArray();
+    int[] rows = this.rows;
+    int[] cursors = this.cursors;
+    int[] ends = this.ends;
+    long[] values = this.values;
     int count = 0;
     for (int index = 0; index < rowCount; index++) {
       int row = rows[index];
@@ -182,10 +189,14 @@ public final class RecordPacker {
       // Only the shortest form of a number can be restored.
       if (length == Words.countBytes(varint) && length <= ends[row] - cursor) {
         cursors[row] = cursor + length;
-        cellCounts[row - first] = cellCount;
-        values[count] = Words.decodeVarint(varint);
+        values[count] = varint;
         rows[count++] = row;
+      } else {
+        cellCounts[row - first] = cellCount - 1;
       }
+    }
+    for (int index = 0; index < count; index++) {
+      values[index] = Words.decodeVarint(values[index]);
     }
     return count;
   }
@@ -198,8 +209,9 @@ public final class RecordPacker {
       if (Long.BYTES <= ends[row] - cursors[row]) {
         values[count] = Words.getWord(records.getArray(), cursors[row]);
         cursors[row] += Long.BYTES;
-        cellCounts[row - first] = cellCount;
         rows[count++] = row;
+      } else {
+        cellCounts[row - first] = cellCount - 1;
       }
     }
     return count;

@@ -46,11 +46,14 @@ final class Words {
     return (value & 0x0FFFFFFFL) | ((value & 0x0FFFFFFF00000000L) >>> 4);
   }
 
-  /** Encodes the low 56 bits of {@code value}. */
+  /** Encodes the low 56 bits of {@code value}, by operations that the compiler vectorizes. */
   static long encodeVarint(long value) {
     long word = (value & 0x0FFFFFFFL) | ((value & 0x00FFFFFFF0000000L) << 4);
     word = (word & 0x00003FFF00003FFFL) | ((word & 0x0FFFC0000FFFC000L) << 2);
     word = (word & 0x007F007F007F007FL) | ((word & 0x3F803F803F803F80L) << 1);
-    return word | (CONTINUATION_BITS & (-1L >>> Long.numberOfLeadingZeros(word | 1)));
+    long higherGroups = (word >>> 8) | (word >>> 16);
+    higherGroups |= higherGroups >>> 16;
+    higherGroups |= higherGroups >>> 32;
+    return word | ((higherGroups + ~CONTINUATION_BITS) & CONTINUATION_BITS);
   }
 }
