@@ -40,6 +40,7 @@ public final class LogParts {
   private Encoder separatePart = new Encoder();
   private Encoder scratch = new Encoder();
   private long openTag;
+  private long sizeBytes;
 
   /** {@code compressor} is one of {@link Compression}. */
   public LogParts(UnaryOperator<Bytes> compressor) {
@@ -71,6 +72,7 @@ public final class LogParts {
   public void addRecord(TaskId task, LogRecord record) {
     long tag = getTag(task);
     Bytes encoded = encodeRecord(record);
+    sizeBytes += encoded.length();
     if (encoded.length() >= LARGE_RECORD_BYTES) {
       addSeparatePart(tag, encoded);
       return;
@@ -88,11 +90,17 @@ public final class LogParts {
     }
   }
 
+  /** Returns the size of the records that were added since {@link #takeParts}, uncompressed. */
+  public long getSizeBytes() {
+    return sizeBytes;
+  }
+
   /** Returns the parts with the records that were added since the last call. */
   public List<LogPart> takeParts() {
     finishPart();
     List<LogPart> taken = List.copyOf(parts);
     parts.clear();
+    sizeBytes = 0;
     openPart = replaceIfLarge(openPart);
     separatePart = replaceIfLarge(separatePart);
     scratch = replaceIfLarge(scratch);

@@ -33,6 +33,9 @@ final class HandoffReceiver implements Receiver<HandoffMessage> {
    */
   private static final long MAX_RECEIPT_DELAY_NANOS = Duration.ofMillis(200).toNanos();
 
+  /** Well within the receipt timeout of a direct link. That of a relayed one leaves no time. */
+  private static final Duration MAX_DEFERRAL = Duration.ofSeconds(2);
+
   private final TaskServices services;
   private final NodeId self;
   private final Function<TaskId, @Nullable Task> tasks;
@@ -107,7 +110,10 @@ final class HandoffReceiver implements Receiver<HandoffMessage> {
       offerSlices(frame, slices, offsetMs);
       long newFrameCount = ++frameCount;
       boolean needsPromptReceipt = frame.needsPromptReceipt();
-      services.groupCommit().whenSlicesDurable(() -> onDurable(newFrameCount, needsPromptReceipt));
+      Duration maxDeferral = linkId == HandoffMessage.NO_LINK_ID ? Duration.ZERO : MAX_DEFERRAL;
+      services
+          .groupCommit()
+          .whenSlicesDurable(maxDeferral, () -> onDurable(newFrameCount, needsPromptReceipt));
       return true;
     }
 

@@ -110,17 +110,30 @@ public final class Inbox {
         break;
       }
     }
-    List<Block> taken = List.copyOf(unloggedBlocks.subList(0, count));
-    unloggedBlocks.subList(0, count).clear();
-    return taken;
+    return takeFirstUnlogged(count);
+  }
+
+  /** Like {@link #takeUnlogged}, but keeps all unprocessed blocks. */
+  public List<Block> takeProcessedUnlogged() {
+    return takeFirstUnlogged((int) unloggedBlocks.stream().takeWhile(this::isProcessed).count());
+  }
+
+  public boolean hasUnloggedSliceBefore(long endNumber) {
+    return !unloggedBlocks.isEmpty()
+        && unloggedBlocks.stream()
+            .anyMatch(block -> block.number() < endNumber && block.hasSlice());
   }
 
   public boolean hasUnloggedBlocks() {
     return !unloggedBlocks.isEmpty();
   }
 
-  public long getUnloggedBytes() {
-    return unloggedBlocks.stream().mapToLong(block -> block.getSizeBytes()).sum();
+  /** Returns the size of the unlogged blocks without slices. */
+  public long getDeferredBatchBytes() {
+    return unloggedBlocks.stream()
+        .filter(block -> !block.hasSlice())
+        .mapToLong(block -> block.getSizeBytes())
+        .sum();
   }
 
   boolean isUnlogged(Block block) {
@@ -193,6 +206,12 @@ public final class Inbox {
         .limit(unprocessedBlocks.size() - countOpenBlocks())
         .mapToLong(Block::countRecords)
         .sum();
+  }
+
+  private List<Block> takeFirstUnlogged(int count) {
+    List<Block> taken = List.copyOf(unloggedBlocks.subList(0, count));
+    unloggedBlocks.subList(0, count).clear();
+    return taken;
   }
 
   private boolean isProcessed(Block block) {

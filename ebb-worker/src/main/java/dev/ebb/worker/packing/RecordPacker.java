@@ -129,8 +129,9 @@ public final class RecordPacker {
     Arrays.fill(cellCounts, 0, count, 0);
     columns.clear();
     int columnCount = 0;
-    while (rowCount >= NumberColumn.MIN_PACKED_COUNT && columnCount < MAX_COLUMN_COUNT) {
-      columnCount++;
+    for (;
+        rowCount >= NumberColumn.MIN_PACKED_COUNT && columnCount < MAX_COLUMN_COUNT;
+        columnCount++) {
       if (isWordColumn(rowCount)) {
         rowCount = takeWords(first, rowCount, columnCount);
         columns.writeByte(WORD_COLUMN);
@@ -173,7 +174,7 @@ public final class RecordPacker {
   }
 
   /** Moves a cell of each row that has one to {@link #values}, and returns their count. */
-  private int takeVarints(int first, int rowCount, int cellCount) {
+  private int takeVarints(int first, int rowCount, int column) {
     byte[] array = records.getArray();
     int[] rows = this.rows;
     int[] cursors = this.cursors;
@@ -192,7 +193,7 @@ public final class RecordPacker {
         values[count] = varint;
         rows[count++] = row;
       } else {
-        cellCounts[row - first] = cellCount - 1;
+        cellCounts[row - first] = column;
       }
     }
     for (int index = 0; index < count; index++) {
@@ -202,7 +203,7 @@ public final class RecordPacker {
   }
 
   /** Like {@link #takeVarints}. */
-  private int takeWords(int first, int rowCount, int cellCount) {
+  private int takeWords(int first, int rowCount, int column) {
     int count = 0;
     for (int index = 0; index < rowCount; index++) {
       int row = rows[index];
@@ -211,7 +212,7 @@ public final class RecordPacker {
         cursors[row] += Long.BYTES;
         rows[count++] = row;
       } else {
-        cellCounts[row - first] = cellCount - 1;
+        cellCounts[row - first] = column;
       }
     }
     return count;

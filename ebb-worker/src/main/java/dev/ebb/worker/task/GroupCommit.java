@@ -38,6 +38,9 @@ public final class GroupCommit implements AutoCloseable {
   /** Deferred blocks do not count as backlog, or a blocked task would stop all admission. */
   private static final long MAX_DEFERRED_BYTES = 8 << 20;
 
+  /** A commit continues in another entry, since only the inboxes bound its deferred slices. */
+  private static final long FULL_ENTRY_BYTES = 8 << 20;
+
   /** Retries queue behind a log that has stopped, and no limit in bytes counts them. */
   private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -53,6 +56,7 @@ public final class GroupCommit implements AutoCloseable {
   private final RoundQueue batchRounds;
   private final RoundQueue sliceRounds;
   private final RoundTrigger lateBlockTrigger;
+  private final DeferredRounds deferredRounds;
   private final Set<Task> tasksToLog = new LinkedHashSet<>();
   private final ArrayDeque<Entry> outstandingEntries = new ArrayDeque<>();
   private long unloggedBytes;
@@ -70,6 +74,7 @@ public final class GroupCommit implements AutoCloseable {
     batchRounds = new RoundQueue(loop, flushInterval, Task::sealBlock, this::commit);
     sliceRounds = new RoundQueue(loop, flushInterval, Task::sealBlockWithPriority, this::commit);
     lateBlockTrigger = new RoundTrigger(loop, flushInterval, () -> commit(new Round()));
+    deferredRounds = new DeferredRounds(loop, () -> commitNow(_ -> {}));
     logParts = new LogParts(compressor);
     this.onEntriesDurable = onEntriesDurable;
     log = new LogWriter(loop, network, metadata, self, this::onDurable);
@@ -95,13 +100,16 @@ public final class GroupCommit implements AutoCloseable {
           }
         };
     batchRounds.getNextRound().requireAllBlocks();
-    batchRounds.getNextRound().addCallback(countDown);
-    whenSlicesDurable(countDown);
+    batchRounds.getNextRound().addCallback(loop.getNanoTime(), countDown);
+    whenSlicesDurable(Duration.ZERO, countDown);
   }
 
-  /** Like {@link #whenDurable}, but producers' batches may still wait to be processed first. */
-  public void whenSlicesDurable(Runnable callback) {
-    sliceRounds.getNextRound().addCallback(callback);
+  /**
+   * Like {@link #whenDurable}, but producers' batches may still wait to be processed first, and so
+   * may slices for up to {@code maxDeferral}.
+   */
+  public void whenSlicesDurable(Duration maxDeferral, Runnable callback) {
+    sliceRounds.getNextRound().addCallback(loop.getNanoTime() + maxDeferral.toNanos(), callback);
   }
 
   /** Reports batches that belong to a wave of requests, and must not wait for a tick. */
@@ -143,8 +151,7 @@ public final class GroupCommit implements AutoCloseable {
 
   /** Appends an empty entry, and runs {@code callback} once it is durable. */
   public void probeLog(Runnable callback) {
-    outstandingEntries.add(
-        new Entry(log.append(List.of()), loop.getNanoTime(), new ArrayList<>(List.of(callback))));
+    appendEntry(List.of(), List.of(callback));
   }
 
   /** Returns whether the log has stopped, as on a full disk, so that callers must queue nothing. */
@@ -162,6 +169,7 @@ public final class GroupCommit implements AutoCloseable {
     batchRounds.close();
     sliceRounds.close();
     lateBlockTrigger.close();
+    deferredRounds.close();
     log.close();
   }
 
@@ -201,12 +209,17 @@ public final class GroupCommit implements AutoCloseable {
     unloggedBytes -= round.getSizeBytes();
     var callbacks = new ArrayList<Runnable>();
     long deferrableBytes = round.mustLogAll() ? 0 : MAX_DEFERRED_BYTES;
+    deferredRounds.addRound(round);
+    boolean canDeferSlices = !round.mustLogAll() && deferredRounds.canDeferSlices();
     List<Task> tasks = tasksToLog.stream().filter(task -> isLoggedWith(task, round)).toList();
     for (Task task : tasks) {
-      LogRecord record = task.takeLogRecord(deferrableBytes);
-      deferrableBytes -= task.getUnloggedBytes();
+      LogRecord record = task.takeLogRecord(deferrableBytes, canDeferSlices);
+      deferrableBytes -= task.getDeferredBatchBytes();
       if (!record.isEmpty()) {
         logParts.addRecord(task.getId(), record);
+      }
+      if (logParts.getSizeBytes() >= FULL_ENTRY_BYTES) {
+        appendEntry(logParts.takeParts(), List.of());
       }
       if (!record.checksums().isEmpty()) {
         long endBlockNumber = record.checksums().getLast().blockNumber() + 1;
@@ -216,13 +229,18 @@ public final class GroupCommit implements AutoCloseable {
         tasksToLog.remove(task);
       }
     }
-    callbacks.addAll(round.getCallbacks());
+    callbacks.addAll(deferredRounds.takeReadyCallbacks());
     List<LogPart> parts = logParts.takeParts();
     if (parts.isEmpty()) {
       whenEntriesDurable(callbacks);
     } else {
-      outstandingEntries.add(new Entry(log.append(parts), loop.getNanoTime(), callbacks));
+      appendEntry(parts, callbacks);
     }
+  }
+
+  private void appendEntry(List<LogPart> parts, List<Runnable> callbacks) {
+    outstandingEntries.add(
+        new Entry(log.append(parts), loop.getNanoTime(), new ArrayList<>(callbacks)));
   }
 
   /** Part of another round would be released early, and make its targets commit twice. */

@@ -12,6 +12,7 @@ final class Round {
   private final Map<Task, Long> endBlockNumbers = new LinkedHashMap<>();
   private final List<Runnable> callbacks = new ArrayList<>();
   private long sizeBytes;
+  private long logDeadlineNanos = Long.MAX_VALUE;
   private boolean mustLogAll;
 
   /** Includes the blocks that {@code task} has so far, which have grown by {@code addedBytes}. */
@@ -20,9 +21,10 @@ final class Round {
     sizeBytes += addedBytes;
   }
 
-  /** Adds what runs once the entry is durable. */
-  void addCallback(Runnable callback) {
+  /** Adds what runs once the slices are durable, which are logged by {@code deadlineNanos}. */
+  void addCallback(long deadlineNanos, Runnable callback) {
     callbacks.add(callback);
+    logDeadlineNanos = Math.min(logDeadlineNanos, deadlineNanos);
   }
 
   /** Has the entry include every sealed block of the worker, processed or not. */
@@ -34,6 +36,7 @@ final class Round {
     endBlockNumbers.putAll(later.endBlockNumbers);
     callbacks.addAll(later.callbacks);
     sizeBytes += later.sizeBytes;
+    logDeadlineNanos = Math.min(logDeadlineNanos, later.logDeadlineNanos);
     mustLogAll |= later.mustLogAll;
   }
 
@@ -57,6 +60,15 @@ final class Round {
 
   long getSizeBytes() {
     return sizeBytes;
+  }
+
+  long getLogDeadlineNanos() {
+    return logDeadlineNanos;
+  }
+
+  boolean hasUnloggedSlices() {
+    return endBlockNumbers.entrySet().stream()
+        .anyMatch(entry -> entry.getKey().hasUnloggedSliceBefore(entry.getValue()));
   }
 
   boolean mustLogAll() {

@@ -373,15 +373,22 @@ public final class Task {
     return inbox.hasUnloggedBlocks();
   }
 
-  long getUnloggedBytes() {
-    return inbox.getUnloggedBytes();
+  boolean hasUnloggedSliceBefore(long endBlockNumber) {
+    return inbox.hasUnloggedSliceBefore(endBlockNumber);
+  }
+
+  long getDeferredBatchBytes() {
+    return inbox.getDeferredBatchBytes();
   }
 
   /** See {@link Inbox#takeUnlogged}. A task that does not run defers nothing. */
-  LogRecord takeLogRecord(long maxDeferredBytes) {
+  LogRecord takeLogRecord(long maxDeferredBytes, boolean canDeferSlices) {
     tracer.onBlocksLogged();
-    var record =
-        new LogRecord(inbox.takeUnlogged(isRunning() ? maxDeferredBytes : 0), unloggedChecksums);
+    List<Block> blocks =
+        canDeferSlices && isRunning() && effects.canOmitSlices()
+            ? inbox.takeProcessedUnlogged()
+            : inbox.takeUnlogged(isRunning() ? maxDeferredBytes : 0);
+    var record = new LogRecord(blocks, unloggedChecksums);
     unloggedChecksums = new ArrayList<>();
     return record;
   }
