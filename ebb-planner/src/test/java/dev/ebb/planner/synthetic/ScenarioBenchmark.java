@@ -106,6 +106,21 @@ final class ScenarioBenchmark {
             new SyntheticCluster(Workload.createFleet(144, 1_600, 1L << 30), high, 12, 12, seed)
                 .runProfile(180, second -> 5_000 + 200_000 * (second / 45)));
     scenarios.put(
+        "steady-200-workers",
+        seed -> {
+          var cluster = new SyntheticCluster(Workload.createHeavy(500), low, 200, 200, seed);
+          cluster.runAtRate(30, 1_300_000);
+          cluster.policy = SyntheticCluster.createPolicy(3, 250);
+          cluster.runAtRate(120, 1_300_000);
+          return cluster.runAtRate(300, 1_300_000);
+        });
+    scenarios.put(
+        "overload-at-maximum",
+        seed ->
+            new SyntheticCluster(Workload.createHeavy(400), low, 200, 200, seed)
+                .runAtRate(240, 2_500_000)
+                .skipSeconds(120));
+    scenarios.put(
         "thousand-workers",
         seed -> {
           var cluster = new SyntheticCluster(Workload.createHeavy(4_000), low, 1_000, 1_000, seed);
