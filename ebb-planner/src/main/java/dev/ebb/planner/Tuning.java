@@ -113,13 +113,5 @@ public final class Tuning {
   /** The part of a disk that state may fill. The rest is for merges and growth. */
   public static final double TARGET_DISK_USE = 0.8;
 
-  // The flush interval.
-
-  /** The latency that a producer's linger, the last commit and a consumer's fetch add. */
-  public static final double FIXED_LATENCY_MS = 40;
-
-  /** Longer flush intervals save next to nothing, and lengthen a migration's pause. */
-  public static final double MAX_FLUSH_MS = 200;
-
   private Tuning() {}
 }

@@ -6,9 +6,6 @@ import java.util.Map;
 
 /** Sums of a pipeline's counters. It ignores new names once it has {@link #MAX_COUNTER_COUNT}. */
 public final class Counters {
-  /** Counts the timers that are due so soon that their outputs must meet the latency limit. */
-  public static final String SHORT_TIMERS = "short_timers";
-
   private static final int MAX_COUNTER_COUNT = 1000;
 
   /** The value of the counter {@code name} of a stage. */

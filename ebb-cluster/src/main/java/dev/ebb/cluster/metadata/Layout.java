@@ -234,11 +234,6 @@ public record Layout(
     return List.copyOf(sorted);
   }
 
-  /** Returns whether another chain sends to {@code chain} without combining. */
-  public boolean hasPromptInput(int chain) {
-    return links.stream().anyMatch(link -> link.entersChain(chain) && !isCombined(link));
-  }
-
   public List<Integer> listShardCounts() {
     return chains.stream().map(Deployment.ChainDescriptor::shardCount).toList();
   }

@@ -39,8 +39,6 @@ public final class CostBasedPlanner implements Planner {
   private final Forecaster forecaster = new Forecaster();
   private final Optimizer optimizer = new Optimizer();
   private final MoveScheduler scheduler = new MoveScheduler();
-  private final FlushInterval flush = new FlushInterval();
-  private final ExtraTicks extraTicks = new ExtraTicks();
   private final Explainer explainer = new Explainer();
   private @Nullable Estimator estimator;
   private @Nullable Placement intendedPlacement;
@@ -70,11 +68,8 @@ public final class CostBasedPlanner implements Planner {
       lastRoundNanos = nowNanos;
     }
     Duration flushInterval =
-        flush.chooseInterval(
-            deployment,
-            policy.latencyLimit(),
-            snapshot.workers().size(),
-            extraTicks.countTicks(deployment.layout(), observations, nowNanos));
+        FlushInterval.computeInterval(
+            deployment.layout(), policy.latencyLimit(), snapshot.workers().size());
     double leadSeconds = Numerics.toSeconds(policy.provisioningDelay()) + Tuning.WARM_UP_SECONDS;
     double elapsedSeconds = startRound(nowNanos);
 

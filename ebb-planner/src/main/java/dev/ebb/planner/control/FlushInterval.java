@@ -1,25 +1,35 @@
 package dev.ebb.planner.control;
 
 import dev.ebb.cluster.Relays;
-import dev.ebb.cluster.metadata.Deployment;
-import dev.ebb.planner.Tuning;
+import dev.ebb.cluster.metadata.Layout;
 import java.time.Duration;
 
-/** Spends the latency limit on batching. Workers tick together, so the interval rarely changes. */
+/**
+ * Spends the latency limit on batching. The interval does not follow the measured latency, since a
+ * shorter one only adds to the load of late workers. See journal/waves.md.
+ */
 final class FlushInterval {
-  private boolean isRelayed;
+  /** Longer intervals save next to nothing, and lengthen a migration's pause. */
+  private static final long MAX_INTERVAL_MS = 200;
 
-  /** A record waits for up to one interval per chain, and then for the rest of the last batch. */
-  Duration chooseInterval(
-      Deployment deployment, Duration latencyLimit, int workerCount, int extraTickCount) {
-    isRelayed =
-        workerCount > (isRelayed ? Relays.MAX_DIRECT_WORKERS / 2 : Relays.MAX_DIRECT_WORKERS);
-    int depth = deployment.layout().getPromptDepth();
-    // A chain between two relayed shuffles misses a tick.
-    int tickCount = isRelayed ? Math.max(depth, 2 * depth - 2) : depth;
-    double budgetMs =
-        Math.max(latencyLimit.toMillis() - Tuning.FIXED_LATENCY_MS, latencyLimit.toMillis() / 2.0);
-    double intervalMs = budgetMs / (tickCount + extraTickCount + 0.7);
-    return Duration.ofMillis(Math.round(Math.clamp(intervalMs, 1, Tuning.MAX_FLUSH_MS)));
+  /** A record waits up to one interval for its wave, and half of one is left for stalls. */
+  private static final double FIXED_INTERVAL_COUNT = 1.5;
+
+  /** The mean part of an interval in which a chain processes and commits a wave. */
+  private static final double INTERVALS_PER_CHAIN = 0.5;
+
+  /** A short timer adds a whole interval, however few chains there are. */
+  private static final double MIN_INTERVAL_COUNT = 3;
+
+  private FlushInterval() {}
+
+  static Duration computeInterval(Layout layout, Duration latencyLimit, int workerCount) {
+    // Relays exchange frames once per interval.
+    double intervalsPerChain = Relays.isRelayed(workerCount) ? 1 : INTERVALS_PER_CHAIN;
+    double intervalCount =
+        Math.max(
+            MIN_INTERVAL_COUNT, FIXED_INTERVAL_COUNT + intervalsPerChain * layout.getPromptDepth());
+    return Duration.ofMillis(
+        Math.clamp(Math.round(latencyLimit.toMillis() / intervalCount), 1, MAX_INTERVAL_MS));
   }
 }

@@ -11,7 +11,6 @@ import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
 import dev.ebb.api.state.ValueState;
-import dev.ebb.cluster.control.Counters;
 import dev.ebb.state.StateUnavailableException;
 import dev.ebb.state.TaskStore;
 import dev.ebb.worker.keyed.BatchKeys;
@@ -29,8 +28,6 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
     permits EventTimeKeyedOperator {
   /** A block's outputs are held in memory, so periodic timers catch up only this far in one. */
   private static final int MAX_CATCH_UP_CALLS = 100_000;
-
-  private static final long MAX_SHORT_TIMER_MS = 100;
 
   private final KeyedProcessFunction<Object, Object, Object> function;
   private final boolean hasHints;
@@ -154,9 +151,6 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
   @Override
   public void setTimer(long timeMs) {
     timers.add(timeMs, getPassedTimeMs(timeMs));
-    if (timeMs <= chain.timeMs + MAX_SHORT_TIMER_MS && !stage.usesEventTime()) {
-      incrementCounter(Counters.SHORT_TIMERS, 1);
-    }
   }
 
   @Override
