@@ -39,7 +39,7 @@ public final class Tuning {
   public static final double MAX_GROWTH = 3;
 
   /** The time from a worker's start until it has its tasks and has compiled their code. */
-  public static final double WARM_UP_SECONDS = 20;
+  public static final double WARM_UP_SECONDS = 25;
 
   /** The part of a period that must have repeated. */
   public static final double PATTERN_MIN_FRACTION = 0.1;
@@ -94,9 +94,6 @@ public final class Tuning {
 
   /** The price of a move's pause, in worker-seconds. */
   public static final double MOVE_PRICE = 1.5;
-
-  /** The extra load of a worker that gets its first task of a chain, and has to compile it. */
-  public static final double COLD_CHAIN_LOAD = 0.15;
 
   /** A task's extra load after a move, relative to its usual load. */
   public static final double MOVE_OVERHEAD = 0.5;

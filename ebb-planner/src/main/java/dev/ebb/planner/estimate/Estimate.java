@@ -22,6 +22,12 @@ public record Estimate(
   /** One report, in the terms of the cost model. */
   public record Measurement(double load, Usage usage) {}
 
+  /** Returns whether {@code node} reports no tasks, as a new one does until its warm-up ends. */
+  public boolean isWarmingUp(NodeId node) {
+    Measurement measurement = measurements.get(node);
+    return measurement != null && measurement.usage().taskCount() == 0;
+  }
+
   /**
    * Returns the factor, at least 1, by which the latest load of {@code bin} exceeded the model's.
    */

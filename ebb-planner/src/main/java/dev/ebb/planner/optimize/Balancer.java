@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  * Objective} most.
  */
 final class Balancer {
-  private static final double COLD_CHAIN_PRICE = Tuning.COLD_CHAIN_LOAD * Tuning.WARM_UP_SECONDS;
+  private static final double COLD_CHAIN_PRICE = Tuning.SURPLUS_HOST_PRICE * Tuning.WARM_UP_SECONDS;
 
   /** A possible move, and what it gains in worker-seconds. */
   private record Move(TaskProfile task, Bin target, double gain) {}

@@ -47,12 +47,16 @@ public final class MoveScheduler {
       NodeId node = getNode(intendedBin);
       Bin target = Objects.requireNonNull(next.findBin(node));
       Bin source = next.findBin(task);
+      // A move that waits for a new worker's warm-up keeps its source from making another. A
+      // saturated source ends the warm-up.
+      if (source != null
+          && next.predictLoad(source) < 1
+          && !target.isEmpty()
+          && estimate.isWarmingUp(node)) {
+        continue;
+      }
       double extraLoad = extraLoads.getOrDefault(node, 0.0);
-      double warmUpLoad =
-          Objective.predictWarmUpLoad(next.getModel(), task, target)
-              + (target.hostsChain(task.getChain())
-                  ? 0
-                  : Tuning.COLD_CHAIN_LOAD / target.getMachine().speed());
+      double warmUpLoad = Objective.predictWarmUpLoad(next.getModel(), task, target);
       double lastingLoad =
           next.predictLoad(target)
               + next.getModel().computeWork(task) / target.getMachine().speed();

@@ -3,6 +3,8 @@ package dev.ebb.planner.synthetic;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.ebb.planner.ScalingPolicy;
+import java.time.Duration;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -23,6 +25,8 @@ class CalibrationTest {
             1);
     cluster.isMigrationEnabled = false; // The real placement was even.
 
+    // This limit gives the real flush interval of 55 ms.
+    cluster.policy = new ScalingPolicy(12, 12, Duration.ofMillis(193), Duration.ZERO);
     cluster.runAtRate(40, rate);
 
     assertThat(cluster.workers.values().stream().mapToDouble(SyntheticWorker::getLoad).sum())

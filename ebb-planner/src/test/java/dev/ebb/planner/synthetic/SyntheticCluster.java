@@ -161,7 +161,7 @@ public final class SyntheticCluster {
   public Plan requestPlan() {
     ClusterSnapshot snapshot = createSnapshot();
     long startNanos = System.nanoTime();
-    Plan nextPlan = planner.plan(seconds * 1_000_000_000L, snapshot, createCalibratedPolicy());
+    Plan nextPlan = planner.plan(seconds * 1_000_000_000L, snapshot, policy);
     planningNanos = System.nanoTime() - startNanos;
     return nextPlan;
   }
@@ -374,14 +374,5 @@ public final class SyntheticCluster {
                 chain ->
                     workload.chains().get(chain).selectivities().keySet().stream()
                         .anyMatch(next -> target.chainShares[next] > 0));
-  }
-
-  /** The platforms were measured at a flush interval of 55 ms, which this shorter limit gives. */
-  private ScalingPolicy createCalibratedPolicy() {
-    return new ScalingPolicy(
-        policy.minWorkers(),
-        policy.maxWorkers(),
-        policy.latencyLimit().multipliedBy(64).dividedBy(100),
-        policy.provisioningDelay());
   }
 }

@@ -229,7 +229,7 @@ public final class SyntheticWorker {
   }
 
   private double getFlushWaitSeconds(Conditions conditions) {
-    return chainShares.length * (0.006 + 0.6 * conditions.flushSeconds());
+    return (1 + 0.2 * chainShares.length) * conditions.flushSeconds();
   }
 
   private double getOutputFraction(Conditions conditions) {
