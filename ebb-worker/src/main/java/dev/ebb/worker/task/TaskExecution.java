@@ -30,6 +30,8 @@ final class TaskExecution {
   private int version;
   private @Nullable Block sampleBlock;
   private long executionNanos;
+  private long blockExecutionNanos;
+  private long finishedBlockCount;
 
   TaskExecution(
       Task task,
@@ -88,6 +90,8 @@ final class TaskExecution {
         && runner.getBlockAgeNanos() < MAX_SAMPLE_NANOS) {
       sampleBlock = block;
     }
+    finishedBlockCount++;
+    blockExecutionNanos = 0;
     runner.finishBlock();
   }
 
@@ -112,6 +116,16 @@ final class TaskExecution {
 
   void addExecutionNanos(long nanos) {
     executionNanos += nanos;
+    blockExecutionNanos += nanos;
+  }
+
+  /** Returns the execution time since the turn in which the previous block was finished. */
+  long getBlockExecutionNanos() {
+    return blockExecutionNanos;
+  }
+
+  long getFinishedBlockCount() {
+    return finishedBlockCount;
   }
 
   /** Returns whether the task has a block that the next commit waits for. */

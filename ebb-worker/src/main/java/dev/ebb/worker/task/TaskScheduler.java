@@ -17,6 +17,9 @@ import java.util.stream.Stream;
 public final class TaskScheduler {
   private static final long TIME_SLICE_NANOS = Duration.ofMillis(2).toNanos();
 
+  /** A block that takes longer than this alternates with the others. */
+  private static final long MAX_EXCLUSIVE_NANOS = Duration.ofMillis(25).toNanos();
+
   private final EventLoop loop;
   private final WorkerMetrics metrics;
   private final ParallelExecutor cores;
@@ -87,7 +90,7 @@ public final class TaskScheduler {
       if (cores.getCoreCount() > 1 && task.canRunOffLoop()) {
         runOnAllCores(shouldYield);
       } else {
-        runOnLoop(task, () -> task.run(shouldYield));
+        runTurn(task, shouldYield);
       }
       if (hasCrashed) {
         return;
@@ -104,6 +107,17 @@ public final class TaskScheduler {
     isScheduled = hasRunnableTasks();
     if (isScheduled) {
       loop.schedule(Duration.ZERO, this::runTimeSlice);
+    }
+  }
+
+  /** A task keeps its position until its block is finished, so the oldest blocks finish first. */
+  private void runTurn(TaskExecution task, BooleanSupplier shouldYield) {
+    long finishedBlockCount = task.getFinishedBlockCount();
+    runOnLoop(task, () -> task.run(shouldYield));
+    if (urgentTasks.contains(task)
+        && task.getFinishedBlockCount() == finishedBlockCount
+        && task.getBlockExecutionNanos() < MAX_EXCLUSIVE_NANOS) {
+      urgentTasks.addFirst(task);
     }
   }
 
