@@ -21,7 +21,7 @@ final class BaselinePlanner implements Planner {
   /** The time without migrations that a decision needs, so that it sees the last one's effect. */
   private static final long DECISION_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
 
-  static final Duration FLUSH_INTERVAL = Duration.ofMillis(30);
+  static final Duration FLUSH_INTERVAL = Duration.ofMillis(100);
 
   private final CountRule countRule;
   private final PlacementStrategy strategy;
