@@ -3,6 +3,9 @@ package dev.ebb.gateway.kafka;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.worker.topic.InputSchedule;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
 
 /**
  * Times the requests of one producer by holding its responses. A client whose window of requests in
@@ -17,11 +20,8 @@ final class ProducerPacer {
   /** The requests that an idempotent producer may have in flight. */
   private static final int MAX_WINDOW_SIZE = 5;
 
-  /** A full batch of the default {@code batch.size} is rarely compressed to less. */
-  private static final int MIN_FULL_BATCH_BYTES = 4 << 10;
-
-  /** After a batch that only seemed full, none counts as full for this long. */
-  private static final Duration FULL_BATCH_BACKOFF = Duration.ofSeconds(1);
+  /** More requests than this take a whole interval even if no response is held. */
+  private static final int MAX_REQUESTS_PER_WAVE = 32;
 
   private static final Duration SUSPENSION_TIME = Duration.ofMillis(300);
 
@@ -35,6 +35,10 @@ final class ProducerPacer {
   private final InputSchedule schedule;
   private final int maxNarrowedWindowSize;
   private final Runnable onReleased;
+  private final FullBatchDetector fullBatches = new FullBatchDetector();
+
+  /** The partitions that each need a request of their own in every wave. */
+  private final Set<TopicPartition> separatePartitions = new HashSet<>();
 
   // Requests are counted from the start of the connection, and pass these steps in order.
   private long receivedCount;
@@ -44,15 +48,13 @@ final class ProducerPacer {
 
   private long windowSize;
   private boolean combinesPartitions;
-  private int largestBatchBytes;
-  private long fullRequestCount;
-  private long backoffEndNanos;
+  private long waveStartCount;
+  private long urgentCount;
   private boolean isProgressCheckScheduled;
   private int score;
   private boolean isAwaitingRequest;
   private boolean wasWindowFull;
   private long requestNanos;
-  private long burstStartNanos;
   private long responseNanos;
   private long resumeNanos;
 
@@ -68,8 +70,6 @@ final class ProducerPacer {
     this.onReleased = onReleased;
     resumeNanos = loop.getNanoTime();
     requestNanos = resumeNanos;
-    backoffEndNanos = resumeNanos;
-    burstStartNanos = resumeNanos;
   }
 
   /** The Java client sends all of a worker's partitions in one request, and librdkafka does not. */
@@ -79,31 +79,38 @@ final class ProducerPacer {
 
   /** Counts a request of any API. */
   void addRequest(RequestContent content) {
-    boolean isFull = mayBeFull(content.maxBatchBytes());
-    boolean isPaceable = content.recordCount() > 0 && !(isFull && fullRequestCount > 0);
-    fullRequestCount = isFull ? fullRequestCount + 1 : 0;
-    if (isFull) {
-      releaseAll(); // The rest of this interval's records need another request.
+    long requestCount = ++receivedCount;
+    windowSize = Math.max(windowSize, receivedCount - answeredCount);
+    if (content.recordCount() == 0) {
+      releaseAll();
+      return;
     }
-    if (isAwaitingRequest && isPaceable) {
+    if (!combinesPartitions
+        && content.partition() != null
+        && separatePartitions.size() < MAX_REQUESTS_PER_WAVE) {
+      separatePartitions.add(content.partition());
+    }
+    long fullRequestCount =
+        fullBatches.countFullRequests(content.maxBatchBytes(), loop.getNanoTime());
+    if (isAwaitingRequest) {
       recordReaction();
     }
-    if (content.recordCount() > 0 && (hasWaitedForWindow() || isFull)) {
+    if (fullRequestCount > 0 || isRequestUrgent()) {
+      urgentCount = requestCount;
       schedule.onUrgentRequest(this);
     }
     requestNanos = loop.getNanoTime();
-    isAwaitingRequest = false;
-    long requestCount = ++receivedCount;
-    windowSize = Math.max(windowSize, receivedCount - answeredCount);
-    wasWindowFull = receivedCount - answeredCount == windowSize;
-    if (isPaceable && score >= PACING_SCORE && loop.getNanoTime() - resumeNanos >= 0) {
-      schedule.whenInputIsDue(
-          () -> {
-            dueCount = requestCount;
-            releaseDueResponses();
-          });
-    } else {
+    wasWindowFull = isWindowFull();
+    if (score < PACING_SCORE || requestNanos - resumeNanos < 0 || fullRequestCount > 1) {
       releaseAll();
+      return;
+    }
+    schedule.whenInputIsDue(() -> startWave(requestCount));
+    if (requestCount + windowSize <= getWaveEndCount()) {
+      releaseAll();
+    } else if (fullRequestCount > 0) {
+      releaseResponses(
+          requestCount - 1); // The rest of this interval's records need another request.
     }
   }
 
@@ -121,6 +128,7 @@ final class ProducerPacer {
   /** Holds nothing while a partition moves, as the client then retries one batch per response. */
   void suspend() {
     resumeNanos = loop.getNanoTime() + SUSPENSION_TIME.toNanos();
+    separatePartitions.clear();
     releaseAll();
   }
 
@@ -129,37 +137,34 @@ final class ProducerPacer {
   }
 
   /**
-   * The client's {@code batch.size} is unknown, but no less than its largest batch so far. At a
-   * steady load every paced batch is about that large, but little follows it when the window opens.
+   * Returns whether the latest request belongs to a wave, or would keep its client from the next.
    */
-  private boolean mayBeFull(int batchBytes) {
-    long nowNanos = loop.getNanoTime();
-    largestBatchBytes = Math.max(largestBatchBytes, batchBytes);
-    if (combinesPartitions
-        && fullRequestCount == 1
-        && batchBytes > 0
-        && batchBytes < largestBatchBytes / 4) {
-      backoffEndNanos = nowNanos + FULL_BATCH_BACKOFF.toNanos();
-    }
-    return batchBytes >= Math.max(MIN_FULL_BATCH_BYTES, largestBatchBytes / 2)
-        && nowNanos - backoffEndNanos >= 0;
+  private boolean isRequestUrgent() {
+    boolean hasWaitedForWindow =
+        wasWindowFull && loop.getNanoTime() - requestNanos >= schedule.getStragglerTimeoutNanos();
+    boolean blocksClient = isWindowFull() && urgentCount <= answeredCount;
+    return hasWaitedForWindow || blocksClient || receivedCount <= getWaveEndCount();
   }
 
-  /** Returns whether the request that arrives now is part of a burst after a blocked period. */
-  private boolean hasWaitedForWindow() {
-    long nowNanos = loop.getNanoTime();
-    long timeoutNanos = schedule.getStragglerTimeoutNanos();
-    if (wasWindowFull && nowNanos - requestNanos >= timeoutNanos) {
-      burstStartNanos = nowNanos;
-      return true;
-    }
-    return !combinesPartitions && nowNanos - burstStartNanos < timeoutNanos;
+  private boolean isWindowFull() {
+    return receivedCount - answeredCount == windowSize;
+  }
+
+  private long getWaveEndCount() {
+    return waveStartCount + separatePartitions.size();
+  }
+
+  private void startWave(long requestCount) {
+    dueCount = requestCount;
+    waveStartCount = receivedCount;
+    releaseDueResponses();
   }
 
   private void recordReaction() {
+    isAwaitingRequest = false;
     long reactionNanos = loop.getNanoTime() - responseNanos;
     boolean isPrompt =
-        receivedCount > answeredCount || reactionNanos <= schedule.getStragglerTimeoutNanos();
+        receivedCount > answeredCount + 1 || reactionNanos <= schedule.getStragglerTimeoutNanos();
     score = Math.clamp(score + (isPrompt ? PROMPT_REQUEST_SCORE : -1L), 0, MAX_SCORE);
   }
 
@@ -182,7 +187,10 @@ final class ProducerPacer {
 
   private void checkProgress(long previousRequestCount) {
     isProgressCheckScheduled = false;
-    if (receivedCount == previousRequestCount) { // The client may be waiting for the held response.
+    boolean couldSend =
+        answeredCount == releasedCount
+            && loop.getNanoTime() - responseNanos >= schedule.getStragglerTimeoutNanos();
+    if (receivedCount == previousRequestCount && couldSend) { // It may wait for the held response.
       score = Math.min(score, PACING_SCORE);
     }
     releaseDueResponses();

@@ -8,6 +8,7 @@ import dev.ebb.worker.topic.InputSchedule;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -74,9 +75,9 @@ class ProducerPacerTest {
   @Test
   void holdsNothingWhileBatchesAreFull() {
     streamRequests(4);
-    pacer.addRequest(new RequestContent(true, 1, 16_000));
+    pacer.addRequest(new RequestContent(true, 1, 16_000, null));
     assertThat(takeResponses()).isEqualTo(4);
-    pacer.addRequest(new RequestContent(true, 1, 15_000));
+    pacer.addRequest(new RequestContent(true, 1, 15_000, null));
     assertThat(takeResponses()).isEqualTo(2);
   }
 
@@ -86,12 +87,12 @@ class ProducerPacerTest {
     streamRequests(2);
     runInputActions();
     assertThat(takeResponses()).isEqualTo(1);
-    pacer.addRequest(new RequestContent(true, 100, 8000));
+    pacer.addRequest(new RequestContent(true, 100, 8000, null));
     sendRequests(takeResponses());
     runInputActions();
     assertThat(takeResponses()).isEqualTo(1);
 
-    pacer.addRequest(new RequestContent(true, 100, 8000));
+    pacer.addRequest(new RequestContent(true, 100, 8000, null));
 
     assertThat(takeResponses()).isZero();
   }
@@ -101,8 +102,20 @@ class ProducerPacerTest {
     pacer.setSoftwareName("apache-kafka-java");
     streamRequests(2);
     runInputActions();
+    assertThat(takeResponses()).isEqualTo(1);
+    simulation.runFor(STRAGGLER_TIMEOUT);
     runInputActions();
-    assertThat(takeResponses()).isEqualTo(2);
+    assertThat(takeResponses()).isEqualTo(1);
+  }
+
+  @Test
+  void keepsTheWindowNarrowWhileTheWorkerIsLate() {
+    pacer.setSoftwareName("apache-kafka-java");
+    streamRequests(2);
+    runInputActions();
+    simulation.runFor(STRAGGLER_TIMEOUT);
+    runInputActions();
+    assertThat(takeResponses()).isEqualTo(1);
   }
 
   @Test
@@ -114,19 +127,37 @@ class ProducerPacerTest {
     }
   }
 
-  @ParameterizedTest
-  @CsvSource({"apache-kafka-java, 1", "librdkafka, 5"})
-  void reportsOnlyTheRequestsThatHaveWaitedForTheWindowAsUrgent(
-      String software, int expectedCount) {
-    pacer.setSoftwareName(software);
+  @Test
+  void reportsOnlyTheRequestThatHasWaitedForTheWindowAsUrgent() {
+    pacer.setSoftwareName("apache-kafka-java");
     streamRequests(5);
-    simulation.runFor(STRAGGLER_TIMEOUT.multipliedBy(2));
+    simulation.runFor(STRAGGLER_TIMEOUT);
     urgentRequestCount = 0;
 
     runInputActions();
     sendRequests(takeResponses());
 
-    assertThat(urgentRequestCount).isEqualTo(expectedCount);
+    assertThat(urgentRequestCount).isEqualTo(1);
+  }
+
+  @Test
+  void allowsOneRequestPerPartitionAndTickToAClientThatDoesNotCombineThem() {
+    pacer.setSoftwareName("librdkafka");
+    streamRequests(5);
+    var requestCounts = new ArrayList<Integer>();
+    int totalCount = 0;
+
+    for (int tick = 0; tick < 6; tick++) {
+      int startCount = totalCount;
+      runInputActions();
+      while (pacer.trySendResponse()) {
+        pacer.addRequest(
+            new RequestContent(true, 1, 100, new TopicPartition("input", totalCount++ % 12)));
+      }
+      requestCounts.add(totalCount - startCount);
+    }
+
+    assertThat(requestCounts).endsWith(12, 12, 12);
   }
 
   private ProducerPacer createPacer(boolean hasSlowAcknowledgements) {
@@ -144,7 +175,7 @@ class ProducerPacerTest {
 
   private void sendRequests(int count) {
     for (int index = 0; index < count; index++) {
-      pacer.addRequest(new RequestContent(true, 1, 100));
+      pacer.addRequest(new RequestContent(true, 1, 100, null));
     }
   }
 

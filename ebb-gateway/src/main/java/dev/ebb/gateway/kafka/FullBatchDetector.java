@@ -1,0 +1,33 @@
+package dev.ebb.gateway.kafka;
+
+import java.time.Duration;
+
+/**
+ * Guesses whether a producer's batches have reached its {@code batch.size}, so that it has more
+ * records queued. That size is unknown, but no less than the largest batch so far.
+ */
+final class FullBatchDetector {
+  /** A full batch of the default {@code batch.size} is rarely compressed to less. */
+  private static final int MIN_FULL_BATCH_BYTES = 4 << 10;
+
+  /** After a batch that only seemed full, none counts as full for this long. */
+  private static final long BACKOFF_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private int largestBatchBytes;
+  private long fullRequestCount;
+  private long backoffEndNanos = Long.MIN_VALUE;
+
+  /** Adds a request's largest batch, and returns how many requests in a row have had a full one. */
+  long countFullRequests(int batchBytes, long nowNanos) {
+    largestBatchBytes = Math.max(largestBatchBytes, batchBytes);
+    // At a steady load every paced batch seems full, but little follows it when the window opens.
+    if (fullRequestCount == 1 && batchBytes < largestBatchBytes / 4) {
+      backoffEndNanos = nowNanos + BACKOFF_NANOS;
+    }
+    boolean isFull =
+        batchBytes >= Math.max(MIN_FULL_BATCH_BYTES, largestBatchBytes / 2)
+            && nowNanos >= backoffEndNanos;
+    fullRequestCount = isFull ? fullRequestCount + 1 : 0;
+    return fullRequestCount;
+  }
+}
