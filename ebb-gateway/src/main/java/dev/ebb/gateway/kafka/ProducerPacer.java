@@ -23,6 +23,8 @@ final class ProducerPacer {
   /** More requests than this take a whole interval even if no response is held. */
   private static final int MAX_REQUESTS_PER_WAVE = 32;
 
+  private static final int MAX_NARROWED_WINDOW_SIZE = 2;
+
   private static final Duration SUSPENSION_TIME = Duration.ofMillis(300);
 
   // Each response is evidence for or against pacing, and one late request must not end it.
@@ -33,7 +35,7 @@ final class ProducerPacer {
 
   private final EventLoop loop;
   private final InputSchedule schedule;
-  private final int maxNarrowedWindowSize;
+  private final boolean hasSlowAcknowledgements;
   private final Runnable onReleased;
   private final FullBatchDetector fullBatches = new FullBatchDetector();
 
@@ -48,9 +50,11 @@ final class ProducerPacer {
 
   private long windowSize;
   private boolean combinesPartitions;
+  private long fullRequestCount;
   private long waveStartCount;
   private long urgentCount;
   private boolean isProgressCheckScheduled;
+  private boolean isPausedUntilTick;
   private int score;
   private boolean isAwaitingRequest;
   private boolean wasWindowFull;
@@ -64,7 +68,7 @@ final class ProducerPacer {
       InputSchedule schedule,
       boolean hasSlowAcknowledgements,
       Runnable onReleased) {
-    maxNarrowedWindowSize = hasSlowAcknowledgements ? MAX_WINDOW_SIZE : 2;
+    this.hasSlowAcknowledgements = hasSlowAcknowledgements;
     this.loop = loop;
     this.schedule = schedule;
     this.onReleased = onReleased;
@@ -90,8 +94,7 @@ final class ProducerPacer {
         && separatePartitions.size() < MAX_REQUESTS_PER_WAVE) {
       separatePartitions.add(content.partition());
     }
-    long fullRequestCount =
-        fullBatches.countFullRequests(content.maxBatchBytes(), loop.getNanoTime());
+    fullRequestCount = fullBatches.countFullRequests(content.maxBatchBytes(), loop.getNanoTime());
     if (isAwaitingRequest) {
       recordReaction();
     }
@@ -116,8 +119,12 @@ final class ProducerPacer {
 
   /** Returns whether the next response may be sent, and if so counts it as sent. */
   boolean trySendResponse() {
-    if (answeredCount >= releasedCount) {
+    if (answeredCount >= releasedCount || isPausedUntilTick) {
       return false;
+    }
+    if (shouldSpreadResponses()) {
+      isPausedUntilTick = true;
+      schedule.whenInputIsDue(this::endPause);
     }
     answeredCount++;
     isAwaitingRequest = true;
@@ -129,6 +136,7 @@ final class ProducerPacer {
   void suspend() {
     resumeNanos = loop.getNanoTime() + SUSPENSION_TIME.toNanos();
     separatePartitions.clear();
+    endPause();
     releaseAll();
   }
 
@@ -173,7 +181,7 @@ final class ProducerPacer {
    * it allows. Each of those delays acknowledgements by an interval, so their number is limited.
    */
   private void releaseDueResponses() {
-    if (!combinesPartitions || windowSize > maxNarrowedWindowSize || score < STREAMING_SCORE) {
+    if (!combinesPartitions || windowSize > MAX_NARROWED_WINDOW_SIZE || score < STREAMING_SCORE) {
       releaseResponses(dueCount);
       return;
     }
@@ -194,6 +202,25 @@ final class ProducerPacer {
       score = Math.min(score, PACING_SCORE);
     }
     releaseDueResponses();
+  }
+
+  /**
+   * Acknowledgements that wait for a handoff become ready together. If they also left together, the
+   * client would refill its window in one burst, and then be blocked for several ticks again.
+   */
+  private boolean shouldSpreadResponses() {
+    return hasSlowAcknowledgements
+        && combinesPartitions
+        && receivedCount - answeredCount >= MAX_WINDOW_SIZE
+        && fullRequestCount < MAX_WINDOW_SIZE
+        && loop.getNanoTime() - resumeNanos >= 0;
+  }
+
+  private void endPause() {
+    if (isPausedUntilTick) {
+      isPausedUntilTick = false;
+      onReleased.run();
+    }
   }
 
   private void releaseResponses(long count) {

@@ -61,6 +61,20 @@ class ProducerPacerTest {
   }
 
   @Test
+  void spreadsAcknowledgementsThatBecomeReadyAfterSeveralTicks() {
+    pacer = createPacer(/* hasSlowAcknowledgements= */ true);
+    pacer.setSoftwareName("apache-kafka-java");
+    sendRequests(5);
+    for (int tick = 0; tick < 10; tick++) {
+      runInputActions();
+      if (tick >= 3) {
+        assertThat(takeResponses()).isEqualTo(1);
+        sendRequests(1);
+      }
+    }
+  }
+
+  @Test
   void holdsNothingWhileSuspended() {
     streamRequests(2);
     pacer.suspend();
