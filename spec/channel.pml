@@ -121,7 +121,7 @@ inline transmitSlice() {
   sentEnd++
 }
 
-/* HandoffReceiver.offerSlices and Task.offerSlice */
+/* HandoffReceiver.offerSlices and SliceIntake.offerSlice */
 inline receiveFrame(hasCapacity) {
   findFirstFrame(SENT);
   sequence = ME.frames[frameIndex].sequence;

@@ -70,6 +70,9 @@ final class Scenario {
     }
     Workload workload = drawWorkload(random, config);
     var scenario = new Scenario(simulation, config, workload);
+    if (workload instanceof ReducingWorkload reducing && random.nextBoolean()) {
+      reducing.setBlocker(scenario.cluster::blockRunningWorker);
+    }
     scenario.runSchedules();
     scenario.verifyCompletion();
     if (random.nextInt(4) == 0) {

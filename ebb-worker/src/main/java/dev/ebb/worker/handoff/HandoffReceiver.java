@@ -9,14 +9,17 @@ import dev.ebb.cluster.io.Receiver;
 import dev.ebb.cluster.trace.Trace;
 import dev.ebb.cluster.trace.WaitKind;
 import dev.ebb.worker.format.Input;
+import dev.ebb.worker.task.SliceIntake;
 import dev.ebb.worker.task.Task;
 import dev.ebb.worker.task.TaskServices;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
@@ -139,30 +142,40 @@ final class HandoffReceiver implements Receiver<HandoffMessage> {
     }
 
     private void offerSlices(HandoffMessage.Frame frame, List<Input.Slice> slices, long offsetMs) {
-      Set<Integer> oldestIndexes = Set.copyOf(frame.oldestIndexes());
+      var oldestIndexes = new IntOpenHashSet(frame.oldestIndexes());
+      var tracesByIndex = new Int2ObjectOpenHashMap<Trace>(frame.tracesByIndex());
       var refusedIndexes = new ArrayList<Integer>();
-      for (int index = 0; index < slices.size(); index++) {
-        Input.Slice slice = slices.get(index);
-        Task task = tasks.apply(slice.target());
-        Trace trace = receiveTrace(frame.tracesByIndex().get(index), offsetMs);
-        if (task == null || !task.offerSlice(slice, oldestIndexes.contains(index), trace)) {
-          refusedIndexes.add(index);
-        } else {
-          countSlice(slice);
+      var sourceChains = new BitSet();
+      long recordCount = 0;
+      for (int index = 0; index < slices.size(); ) {
+        TaskId target = slices.get(index).target();
+        Task task = tasks.apply(target);
+        try (SliceIntake intake = task == null ? null : task.openSliceIntake()) {
+          for (; index < slices.size() && slices.get(index).target().equals(target); index++) {
+            Input.Slice slice = slices.get(index);
+            Trace trace = receiveTrace(tracesByIndex.get(index), offsetMs);
+            if (intake != null && intake.offerSlice(slice, oldestIndexes.contains(index), trace)) {
+              sourceChains.set(slice.source().chain());
+              recordCount += slice.recordCount();
+            } else {
+              refusedIndexes.add(index);
+            }
+          }
         }
       }
+      reportArrival(sourceChains, recordCount);
       if (!refusedIndexes.isEmpty()) {
         refusalCount++;
         connection.send(new HandoffMessage.Refusal(frameCount, refusedIndexes));
       }
     }
 
-    private void countSlice(Input.Slice slice) {
-      if (services.versions().isPromptSender(slice.source().chain())) {
-        services.groupCommit().onUrgentSlices(slice.source().chain(), sender);
-      }
+    private void reportArrival(BitSet sourceChains, long recordCount) {
+      sourceChains.stream()
+          .filter(services.versions()::isPromptSender)
+          .forEach(chain -> services.groupCommit().onUrgentSlices(chain, sender));
       if (!sender.equals(self)) {
-        services.metrics().addRemoteRecords(slice.recordCount());
+        services.metrics().addRemoteRecords(recordCount);
       }
     }
 

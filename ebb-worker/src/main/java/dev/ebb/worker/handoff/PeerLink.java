@@ -1,6 +1,7 @@
 package dev.ebb.worker.handoff;
 
 import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Receiver;
@@ -11,6 +12,7 @@ import dev.ebb.worker.task.WorkerMetrics;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -38,6 +40,9 @@ final class PeerLink implements Receiver<HandoffMessage>, Channel.Transmitter {
 
   private record SentSlice(Channel channel, long sequence, int attempt) {}
 
+  private record OpenSlice(
+      Input.Slice slice, SentSlice sent, boolean isOldest, @Nullable Trace trace) {}
+
   /** A refused slice is replaced by null. */
   private record SentFrame(long sendNanos, List<@Nullable SentSlice> slices) {}
 
@@ -53,11 +58,11 @@ final class PeerLink implements Receiver<HandoffMessage>, Channel.Transmitter {
   private long refusalCount;
   private HandoffMessage.Receipt latestReceipt;
   private long lastSendNanos;
-  private List<Input.Slice> openSlices = new ArrayList<>();
-  private List<@Nullable SentSlice> openReferences = new ArrayList<>();
-  private List<Integer> oldestIndexes = new ArrayList<>();
+
+  /** By target, which then admits its slices together, and reads them from adjacent memory. */
+  private final Map<TaskId, List<OpenSlice>> openSlices = new LinkedHashMap<>();
+
   private final List<HandoffMessage.Receipt> openReceipts = new ArrayList<>();
-  private Map<Integer, Trace> tracesByIndex = new HashMap<>();
   private int openBytes;
   private long openRecordCount;
   private boolean needsPromptReceipt;
@@ -106,15 +111,10 @@ final class PeerLink implements Receiver<HandoffMessage>, Channel.Transmitter {
 
   @Override
   public void transmitSlice(Channel channel, Input.Slice slice, @Nullable Trace trace) {
-    if (channel.isRetryingOldestSlice(slice.sequence())) {
-      oldestIndexes.add(openSlices.size());
-    }
-
-    if (trace != null) {
-      tracesByIndex.put(openSlices.size(), trace);
-    }
-    openSlices.add(slice);
-    openReferences.add(new SentSlice(channel, slice.sequence(), channel.getAttempt()));
+    var sent = new SentSlice(channel, slice.sequence(), channel.getAttempt());
+    openSlices
+        .computeIfAbsent(slice.target(), _ -> new ArrayList<>())
+        .add(new OpenSlice(slice, sent, channel.isRetryingOldestSlice(slice.sequence()), trace));
     openBytes += slice.payload().length();
     openRecordCount += slice.recordCount();
     needsPromptReceipt |= channel.needsPromptAcknowledgement();
@@ -132,11 +132,27 @@ final class PeerLink implements Receiver<HandoffMessage>, Channel.Transmitter {
     if (openSlices.isEmpty()) {
       return;
     }
+    var slices = new ArrayList<Input.Slice>();
+    var sentSlices = new ArrayList<@Nullable SentSlice>();
+    var oldestIndexes = new ArrayList<Integer>();
+    var tracesByIndex = new HashMap<Integer, Trace>();
+    for (List<OpenSlice> targetSlices : openSlices.values()) {
+      for (OpenSlice open : targetSlices) {
+        if (open.isOldest) {
+          oldestIndexes.add(slices.size());
+        }
+        if (open.trace != null) {
+          tracesByIndex.put(slices.size(), open.trace);
+        }
+        slices.add(open.slice);
+        sentSlices.add(open.sent);
+      }
+    }
     long sendTimeMs = loop.getWallTimeMs();
     FrameContent content =
         isRemote && !context.isSingleMachine
-            ? FrameContent.Packed.packSlices(openSlices, sendTimeMs, openBytes)
-            : new FrameContent.Plain(openSlices);
+            ? FrameContent.Packed.packSlices(slices, sendTimeMs, openBytes)
+            : new FrameContent.Plain(slices);
     countFrame();
     lastSendNanos = loop.getNanoTime();
     connection.send(
@@ -150,11 +166,8 @@ final class PeerLink implements Receiver<HandoffMessage>, Channel.Transmitter {
             needsPromptReceipt,
             List.copyOf(openReceipts)));
     openReceipts.clear();
-    framesInFlight.add(new SentFrame(lastSendNanos, openReferences));
-    openSlices = new ArrayList<>();
-    openReferences = new ArrayList<>();
-    oldestIndexes = new ArrayList<>();
-    tracesByIndex = new HashMap<>();
+    framesInFlight.add(new SentFrame(lastSendNanos, sentSlices));
+    openSlices.clear();
     openBytes = 0;
     openRecordCount = 0;
     needsPromptReceipt = false;

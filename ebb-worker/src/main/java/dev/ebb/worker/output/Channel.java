@@ -42,13 +42,19 @@ public final class Channel {
     @Nullable Trace trace;
     private @Nullable QueuedSlice next;
 
+    // Copies, since the slice has left the CPU's cache when it is released or acknowledged.
+    private final long sequence;
+    private final int sizeBytes;
+
     private QueuedSlice(Input.Slice slice) {
       this.slice = slice;
+      sequence = slice.sequence();
+      sizeBytes = Block.getSizeBytes(slice);
     }
 
     /** Lets this slice and all earlier ones be sent. */
     void release() {
-      releasedEndSequence = slice.sequence() + 1;
+      releasedEndSequence = sequence + 1;
       enqueue();
     }
   }
@@ -110,7 +116,7 @@ public final class Channel {
     for (QueuedSlice queued = findSendable();
         queued != null && creditBytes > 0;
         queued = findSendable()) {
-      creditBytes -= Block.getSizeBytes(queued.slice);
+      creditBytes -= queued.sizeBytes;
       firstUnsent = queued.next;
       transmitter.transmitSlice(this, queued.slice, queued.trace);
     }
@@ -202,7 +208,7 @@ public final class Channel {
 
   /** Returns a number below which all slices are acknowledged. */
   long getAcknowledgedEnd() {
-    return oldest == null ? nextSequence : oldest.slice.sequence();
+    return oldest == null ? nextSequence : oldest.sequence;
   }
 
   TaskSnapshot.ChannelSnapshot takeSnapshot() {
@@ -224,8 +230,8 @@ public final class Channel {
     if (firstUnsent == null) {
       firstUnsent = queued;
     }
-    pendingBytes += Block.getSizeBytes(slice);
-    outbox.onSliceAdded(target.chain(), Block.getSizeBytes(slice));
+    pendingBytes += queued.sizeBytes;
+    outbox.onSliceAdded(target.chain(), queued.sizeBytes);
     return queued;
   }
 
@@ -248,23 +254,21 @@ public final class Channel {
   }
 
   private @Nullable QueuedSlice findSendable() {
-    return firstUnsent != null && firstUnsent.slice.sequence() < releasedEndSequence
-        ? firstUnsent
-        : null;
+    return firstUnsent != null && firstUnsent.sequence < releasedEndSequence ? firstUnsent : null;
   }
 
   private long removeThrough(long sequence) {
     long removedBytes = 0;
-    while (oldest != null && oldest.slice.sequence() <= sequence) {
+    while (oldest != null && oldest.sequence <= sequence) {
       QueuedSlice removed = oldest;
-      removedBytes += Block.getSizeBytes(removed.slice);
+      removedBytes += removed.sizeBytes;
       oldest = removed.next;
       removed.next = null; // A tenured slice would keep all later ones alive.
     }
     if (oldest == null) {
       newest = null;
     }
-    if (firstUnsent != null && firstUnsent.slice.sequence() <= sequence) {
+    if (firstUnsent != null && firstUnsent.sequence <= sequence) {
       firstUnsent = oldest;
     }
     return removedBytes;
@@ -273,10 +277,9 @@ public final class Channel {
   private void rewindTo(long sequence) {
     attempt++;
     rewindSequence = sequence;
-    long firstSequence =
-        firstUnsent == null ? sequence : Math.min(sequence, firstUnsent.slice.sequence());
+    long firstSequence = firstUnsent == null ? sequence : Math.min(sequence, firstUnsent.sequence);
     firstUnsent = oldest;
-    while (firstUnsent != null && firstUnsent.slice.sequence() < firstSequence) {
+    while (firstUnsent != null && firstUnsent.sequence < firstSequence) {
       firstUnsent = firstUnsent.next;
     }
     enqueue();

@@ -33,7 +33,7 @@ public final class NumberColumn {
       }
       return;
     }
-    long center = findMedian(values[0], values[count / 2], values[count - 1]);
+    long center = findMedian(values[count / 4], values[count / 2], values[count - count / 4]);
     int radiusBits = chooseRadiusBits(values, count, center);
     output.writeSignedVarLong(center);
     if (Words.countBits(mergeDistances(values, count, center)) > radiusBits) {

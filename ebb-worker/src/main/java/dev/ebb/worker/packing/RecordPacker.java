@@ -159,8 +159,9 @@ public final class RecordPacker {
     int previousBefore = 0;
     int previousAfter = 0;
     for (int index = 0; index < sampleCount; index++) {
-      int cursor = cursors[rows[index]];
-      int before = ends[rows[index]] - cursor;
+      int row = rows[index * (rowCount / sampleCount)];
+      int cursor = cursors[row];
+      int before = ends[row] - cursor;
       if (before >= Long.BYTES) {
         int length = Words.getVarintLength(Words.getWord(records.getArray(), cursor));
         overlongCount += length > Long.BYTES ? 1 : 0;

@@ -8,8 +8,6 @@ import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.log.LogPart;
 import dev.ebb.log.writer.LogWriter;
-import dev.ebb.worker.format.Block;
-import dev.ebb.worker.format.Input;
 import dev.ebb.worker.format.LogParts;
 import dev.ebb.worker.format.LogRecord;
 import java.time.Duration;
@@ -183,10 +181,15 @@ public final class GroupCommit implements AutoCloseable {
   }
 
   /** Includes {@code task} in the next round, even if it closes first: callbacks rely on that. */
-  void onAdmitted(Task task, Input input) {
-    RoundQueue rounds = input instanceof Input.Slice ? sliceRounds : batchRounds;
-    rounds.getNextRound().addTask(task, Block.getSizeBytes(input));
-    unloggedBytes += Block.getSizeBytes(input);
+  void onBatchAdmitted(Task task, int sizeBytes) {
+    batchRounds.getNextRound().addTask(task, sizeBytes);
+    unloggedBytes += sizeBytes;
+  }
+
+  /** Like {@link #onBatchAdmitted}. */
+  void onSlicesAdmitted(Task task, int sizeBytes) {
+    sliceRounds.getNextRound().addTask(task, sizeBytes);
+    unloggedBytes += sizeBytes;
   }
 
   /** Includes an empty block in the next round that the inputs of its task would cause anyway. */

@@ -2,7 +2,6 @@ package dev.ebb.worker.task;
 
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.TaskReport;
-import dev.ebb.cluster.trace.Trace;
 import dev.ebb.state.TaskStore;
 import dev.ebb.state.UploadBacklog;
 import dev.ebb.worker.effects.EffectRecorder;
@@ -171,28 +170,8 @@ public final class Task {
     ingress.offer(batch, callback);
   }
 
-  /**
-   * Offers a slice. Returns true if the log will hold it at the next commit, or already does.
-   *
-   * @param isOldest whether the sender is known to have no earlier slice left
-   */
-  public boolean offerSlice(Input.Slice slice, boolean isOldest, @Nullable Trace trace) {
-    if (slice.version() > services.versions().getLayout().version()) {
-      return false; // Not even its source has been validated.
-    }
-    InputPositions.Verdict verdict = positions.classify(slice, isOldest);
-    if (verdict == InputPositions.Verdict.NEXT && hasCapacity()) {
-      if (slice.version() > getVersion()) {
-        upgradeVersion(); // A version can read only its own and earlier records.
-      }
-      admit(slice);
-      if (trace != null) {
-        tracer.onSliceAdmitted(inbox.getNextBlockNumber() - 1, trace);
-      }
-
-      return true;
-    }
-    return verdict == InputPositions.Verdict.DUPLICATE;
+  public SliceIntake openSliceIntake() {
+    return new SliceIntake(this, services, positions);
   }
 
   /** Prepares for a group commit: retries waiting batches, and logs the time if a timer is due. */
@@ -318,22 +297,35 @@ public final class Task {
   boolean hasCapacity() {
     return isRunning()
         && !outbox.isRetainingSlices()
-        && inbox.getSizeBytes() < services.limits().getInboxBytes()
-        && !backlogLimit.isReachedBy(inbox.getRecordCount())
+        && !isInboxFull()
         && !outbox.isCongested()
         && !isAwaitingUploads()
         && services.groupCommit().hasCapacity();
+  }
+
+  boolean isInboxFull() {
+    return inbox.getSizeBytes() >= services.limits().getInboxBytes()
+        || backlogLimit.isReachedBy(inbox.getRecordCount());
   }
 
   private boolean isAwaitingUploads() {
     return getStore().getUploadBacklog() == UploadBacklog.FULL;
   }
 
-  void admit(Input input) {
+  void admit(Input.Produced batch) {
+    addInput(batch, services.loop().getWallTimeMs());
+    services.groupCommit().onBatchAdmitted(this, Block.getSizeBytes(batch));
+    scheduleIfRunnable();
+  }
+
+  /** The caller must report {@code input} to the group commit. */
+  void addInput(Input input, long nowMs) {
     positions.advance(input);
     admittedBytes += input.payload().length();
-    inbox.add(input, services.loop().getWallTimeMs());
-    services.groupCommit().onAdmitted(this, input);
+    inbox.add(input, nowMs);
+  }
+
+  void scheduleIfRunnable() {
     execution.scheduleIfRunnable();
   }
 

@@ -13,6 +13,7 @@ import dev.ebb.api.state.MapState;
 import dev.ebb.api.state.ValueState;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -22,6 +23,7 @@ import java.util.stream.IntStream;
  */
 public final class ReducingWorkload implements Workload {
   private static final int COPY_COUNT = 48;
+  private static final int SLOW_PERIOD = 3;
   private static final OutputTag<Event> COPIES = new OutputTag<>("copies", Event.CODEC);
   private static final MapState.Descriptor<Integer, Long> HASH_BY_SEQUENCE =
       new MapState.Descriptor<>("hash-by-sequence", Codecs.INT, Codecs.LONG);
@@ -33,6 +35,12 @@ public final class ReducingWorkload implements Workload {
   private final SequenceChecker deadLetters = new SequenceChecker(HashChainWorkload::isPoison);
   private final long[] expectedHashes = new long[Event.KEY_COUNT];
   private final long[] totals = new long[Event.KEY_COUNT];
+  private Consumer<Duration> blocker = _ -> {};
+
+  /** Has some calls block their worker through {@code blocker}, so that blocks are deferred. */
+  public void setBlocker(Consumer<Duration> blocker) {
+    this.blocker = blocker;
+  }
 
   @Override
   public void defineStages(Stream<Event> events) {
@@ -41,7 +49,7 @@ public final class ReducingWorkload implements Workload {
             .keyBy(Event::key, KeyType.INT)
             .process("multiply", ReducingWorkload::emitCopies, Event.CODEC)
             .keyBy(event -> "key-" + event.key(), KeyType.STRING)
-            .process("reduce", ReducingWorkload::reduceCopy, Event.CODEC);
+            .process("reduce", this::reduceCopy, Event.CODEC);
     reduced.sinkTo("results", Event::toMessage);
     reduced
         .getSideOutput(COPIES)
@@ -92,10 +100,13 @@ public final class ReducingWorkload implements Workload {
     context.emit(count.withValues(total.get(), count.hash()));
   }
 
-  private static void reduceCopy(Event copy, KeyedContext<String, Event> context) {
+  private void reduceCopy(Event copy, KeyedContext<String, Event> context) {
     if (copy.hash() > 0) {
       context.emit(COPIES, copy.withValues(1, 0));
       return;
+    }
+    if (copy.sequence() % SLOW_PERIOD == 0) {
+      blocker.accept(Duration.ofMillis(120));
     }
     MapState<Integer, Long> hashes = context.getState(HASH_BY_SEQUENCE);
     long previous =
