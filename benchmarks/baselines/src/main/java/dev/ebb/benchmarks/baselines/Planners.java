@@ -26,6 +26,9 @@ final class Planners {
           name.substring(ABLATION_PREFIX.length()).replace('-', '_').toUpperCase(Locale.ROOT);
       return new CostBasedPlanner(measurements.getDeployment(), Set.of(CostTerm.valueOf(term)));
     }
+    if (name.equals("swap-even") || name.equals("swap-odd")) {
+      return new SwapPlanner(measurements, name.equals("swap-even") ? 0 : 1);
+    }
     var even = new EvenPlacement(measurements.getDeployment());
     var clasp = new ClaspScheduler(measurements, selection.offeredRate());
     CountRule countRule =
@@ -41,8 +44,6 @@ final class Planners {
           case "clasp" -> clasp;
           case "balanced" -> new BalancedPlacement(measurements, task -> task);
           case "aligned" -> new BalancedPlacement(measurements, TaskId::shard);
-          case "swap-even" -> new SwappedPlacement(measurements, 0);
-          case "swap-odd" -> new SwappedPlacement(measurements, 1);
           case "staged" -> new StagedPlacement(measurements);
           default -> throw new IllegalArgumentException("unknown planner '" + name + "'");
         };
