@@ -11,7 +11,7 @@ public record ShardCounts(int shardCount, int partitionCount) {
   private static final int SMALL_CLUSTER_SHARD_COUNT = 24;
 
   /** Up to here, a connection from each client to each worker costs less than a further handoff. */
-  private static final int MAX_DIRECT_SHARD_COUNT = 512;
+  private static final int MAX_DIRECT_SHARD_COUNT = 256;
 
   private static final int SHARDS_PER_INPUT_PARTITION = 8;
   private static final int INPUT_PARTITIONS_PER_OUTPUT_PARTITION = 4;
