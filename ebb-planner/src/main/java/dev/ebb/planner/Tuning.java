@@ -13,7 +13,7 @@ public final class Tuning {
   public static final double HALF_LIFE_SECONDS = 60;
 
   /** The error in a load that weighs as much as doubling a cost's prior. */
-  public static final double FIT_TOLERANCE = 0.02;
+  public static final double FIT_TOLERANCE = 0.05;
 
   /** A hypervisor's stall saturates a worker for less than this. */
   public static final double SATURATION_SECONDS = 3;
@@ -36,7 +36,7 @@ public final class Tuning {
   public static final double RAMP_MARGIN = 4;
 
   /** The largest factor between a measured rate and one that is extrapolated from it. */
-  public static final double MAX_GROWTH = 3;
+  public static final double MAX_GROWTH = 2.5;
 
   /** The time from a worker's start until it has its tasks and has compiled their code. */
   public static final double WARM_UP_SECONDS = 25;
@@ -56,7 +56,7 @@ public final class Tuning {
   // Step 3: optimize.
 
   /** Below this, a worker's fixed cost leaves so little room that further workers hardly help. */
-  public static final double MIN_TARGET_LOAD = 0.62;
+  public static final double MIN_TARGET_LOAD = 0.66;
 
   /** Above this, a garbage collection or a checkpoint makes outputs late on a quiet machine too. */
   public static final double MAX_TARGET_LOAD = 0.8;

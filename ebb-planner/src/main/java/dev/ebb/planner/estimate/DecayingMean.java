@@ -6,6 +6,7 @@ import dev.ebb.planner.Tuning;
 final class DecayingMean {
   private double weightedSum;
   private double totalWeight;
+  private boolean isRestarted;
 
   void addSample(double value, double weight) {
     weightedSum += weight * value;
@@ -17,12 +18,16 @@ final class DecayingMean {
     totalWeight *= factor;
   }
 
-  /** Gives all earlier samples together at most the weight of a few seconds. */
+  /**
+   * Drops the prior, and gives all earlier samples together at most the weight of a few seconds.
+   */
   void restart() {
+    isRestarted = true;
     decayWeights(Math.min(1, Tuning.SATURATION_SECONDS / totalWeight));
   }
 
   double computeMean(double prior) {
-    return (weightedSum + prior) / (totalWeight + 1);
+    double priorWeight = isRestarted ? Math.max(0, 1 - totalWeight) : 1;
+    return (weightedSum + priorWeight * prior) / (totalWeight + priorWeight);
   }
 }

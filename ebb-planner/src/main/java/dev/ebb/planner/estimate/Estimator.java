@@ -64,6 +64,7 @@ public final class Estimator {
       Duration flushInterval,
       Duration latencyLimit) {
     observations.forEach(observation -> getMachine(observation.node()).addObservation(observation));
+    restartSlowMachines();
     updateTasks(observations, elapsedSeconds);
     updateSpeeds(observations);
 
@@ -89,6 +90,15 @@ public final class Estimator {
         placement,
         Map.copyOf(measurements),
         hasOrphans ? null : estimateDemand(nowNanos, snapshot, placement));
+  }
+
+  /** If few workers are saturated, their machines have changed. If many are, the load has. */
+  private void restartSlowMachines() {
+    List<MachineStatistics> saturated =
+        machines.values().stream().filter(MachineStatistics::isSaturated).toList();
+    if (saturated.size() < Math.sqrt(machines.size())) {
+      saturated.forEach(MachineStatistics::restartMeans);
+    }
   }
 
   private void updateTasks(List<Observation> observations, double elapsedSeconds) {

@@ -22,20 +22,25 @@ final class MachineStatistics {
   private @Nullable Observation latest;
   private double saturatedSeconds;
   private double throttledSeconds;
-  private double secondsSinceArrival;
+  private double secondsSinceMove;
 
   void addObservation(Observation observation) {
     double seconds = observation.getSeconds();
-    boolean hasNewTask =
-        latest == null || observation.report().tasks().size() > latest.report().tasks().size();
+    boolean hasMoves =
+        latest == null
+            || observation.report().tasks().size() != latest.report().tasks().size()
+            || !observation.hasOnlyRunningTasks();
     latest = observation;
-    secondsSinceArrival = hasNewTask ? 0 : secondsSinceArrival + seconds;
+    secondsSinceMove = hasMoves ? 0 : secondsSinceMove + seconds;
     saturatedSeconds = observation.isSaturated() ? saturatedSeconds + seconds : 0;
     throttledSeconds = observation.report().throttledBatches() > 0 ? throttledSeconds + seconds : 0;
     double decay = Numerics.computeDecay(seconds, Tuning.HALF_LIFE_SECONDS);
-    // A saturated worker's reports replace the earlier ones at once, and are replaced as quickly.
-    Stream.concat(Stream.of(slowdown, load), amounts.values().stream())
-        .forEach(isSaturated() ? DecayingMean::restart : mean -> mean.decayWeights(decay));
+    streamMeans().forEach(mean -> mean.decayWeights(decay));
+  }
+
+  /** Lets the next reports replace the earlier ones within seconds. */
+  void restartMeans() {
+    streamMeans().forEach(DecayingMean::restart);
   }
 
   /** Compares the execution in {@code observation} with the time that an average core takes. */
@@ -60,13 +65,12 @@ final class MachineStatistics {
 
   /** A saturated worker weighs most in the fit, since its load is exactly 1. */
   double getFitWeight(Observation observation) {
-    return observation.getWeight()
-        * (isSaturated() ? Tuning.HALF_LIFE_SECONDS / Tuning.SATURATION_SECONDS : 1);
+    return observation.getWeight() * (isSaturated() ? 2 : 1);
   }
 
   /** Returns whether the tasks are warm, and the worker keeps up with them. */
   boolean isSteady() {
-    return !isSaturated() && secondsSinceArrival > Tuning.WARM_UP_SECONDS;
+    return !isSaturated() && secondsSinceMove > Tuning.WARM_UP_SECONDS;
   }
 
   boolean isThrottling() {
@@ -98,5 +102,9 @@ final class MachineStatistics {
             .sum();
     double residualLoad = load.computeMean(0) - explainedNanos / Numerics.NANOS_PER_SECOND / speed;
     return new Machine(slot.node(), speed, residualLoad, slot.diskBytes(), slot.isReleasable());
+  }
+
+  private Stream<DecayingMean> streamMeans() {
+    return Stream.concat(Stream.of(slowdown, load), amounts.values().stream());
   }
 }

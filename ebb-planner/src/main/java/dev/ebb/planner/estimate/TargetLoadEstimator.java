@@ -47,8 +47,9 @@ final class TargetLoadEstimator {
       }
       highestLoad = Math.max(highestLoad, load);
     }
-    // A worker far below the target does not show how often one at the target would saturate.
-    if (slackMs > 0 && highestLoad > targetLoad - 2 * Tuning.RISK_SCALE) {
+    // A worker far from the target does not show how often one at the target would saturate.
+    double excess = highestLoad - targetLoad;
+    if (slackMs > 0 && excess > -2 * Tuning.RISK_SCALE && excess < Tuning.RISK_SCALE) {
       samples.add(
           new Sample(slackMs / (slackMs + Tuning.WAIT_MARGIN * waitAtHalfLoadMs), trace.weight()));
     }

@@ -61,7 +61,9 @@ public final class Forecaster {
     double steeperRate =
         isRampPredicted || isCatchingUp
             ? 0
-            : Math.min(rate + Tuning.RAMP_MARGIN * rise, 2 * Tuning.MAX_GROWTH * rampStartRate);
+            : Math.min(
+                rate + Tuning.RAMP_MARGIN * rise,
+                Tuning.MAX_GROWTH * Tuning.MAX_GROWTH * rampStartRate);
     double rampRate = Math.min(maxRate, Math.max(rate + rise, steeperRate));
     // The backlog grows until the workers help, and they clear it in as long again.
     double catchUpRate = Math.min(maxRate, rate + backlogGrowth + backlogRecords / leadSeconds);
@@ -73,6 +75,8 @@ public final class Forecaster {
                 Map.entry("a ramp", rampRate),
                 Map.entry("a backlog", catchUpRate)),
             Map.Entry.comparingByValue());
-    return new Forecast(rate, placementRate, highest.getValue(), highest.getKey());
+    // A falling rate creates the margin by itself.
+    double scaleInMargin = Math.max(1, Tuning.SCALE_IN_MARGIN * trend.computeDeclineFactor());
+    return new Forecast(rate, placementRate, highest.getValue(), scaleInMargin, highest.getKey());
   }
 }

@@ -36,6 +36,16 @@ final class TrendEstimator {
         .orElse(0);
   }
 
+  /** Returns the factor, at most 1, by which the rate has fallen since the oldest samples. */
+  double computeDeclineFactor() {
+    double oldRate =
+        Numerics.computeMedian(
+            samples.reversed().stream()
+                .limit(Tuning.TREND_BLOCK_SIZES.getLast())
+                .mapToDouble(Sample::rate));
+    return Math.min(1, (computeRate() + 1) / (oldRate + 1));
+  }
+
   /** Returns the present rate, without the gap and the burst that a stall makes. */
   double computeRate() {
     double slope = computeSlope();

@@ -3,8 +3,6 @@ package dev.ebb.planner.optimize;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.planner.ClusterSnapshot;
-import dev.ebb.planner.Numerics;
-import dev.ebb.planner.Tuning;
 import dev.ebb.planner.WorkerSlot;
 import dev.ebb.planner.forecast.Forecast;
 import dev.ebb.planner.model.Bin;
@@ -57,9 +55,6 @@ public final class Optimizer {
   private boolean hasMeasurements;
   private int workerCount;
 
-  /** The rate for which the count was last changed. */
-  private double scalingRate;
-
   public Solution solveProblem(Problem problem) {
     ClusterSnapshot snapshot = problem.snapshot();
     if (!hasMeasurements) {
@@ -80,7 +75,7 @@ public final class Optimizer {
       scaling = selectScaling(located, placement, problem).orElse(null);
     }
     if (scaling != null) {
-      scalingRate = problem.forecast().sizingRate();
+
       workerCount = scaling.after().countBins() + (scaling.action() == Action.SWAP ? 1 : 0);
       if (workerCount < placement.countBins()) {
         placement = scaling.after().copyWithModel(placement.getModel());
@@ -156,7 +151,7 @@ public final class Optimizer {
       candidates.add(createScaling(Action.SCALE_OUT, located.copyAtRate(rate), problem.maxCount()));
     }
     if (workerCount > problem.minCount() && problem.mayScaleIn()) {
-      Placement busier = located.copyAtRate(computeScaleInMargin(problem.forecast()) * rate);
+      Placement busier = located.copyAtRate(problem.forecast().scaleInMargin() * rate);
       candidates.add(createScaling(Action.SCALE_IN, busier, problem.minCount()));
     }
     if (workerCount < problem.maxCount() && problem.mayScaleIn() && isSettled) {
@@ -169,12 +164,6 @@ public final class Optimizer {
   private Candidate createScaling(Action action, Placement located, int limitCount) {
     Placement packed = Candidates.packWorkers(located, workerCount);
     return new Candidate(action, packed, Candidates.searchCount(located, packed, limitCount));
-  }
-
-  /** The margin keeps noise from undoing a scaling. A rate that has fallen since is no noise. */
-  private double computeScaleInMargin(Forecast forecast) {
-    double rateRatio = Numerics.divideOrZero(forecast.sizingRate(), scalingRate);
-    return Math.clamp(Tuning.SCALE_IN_MARGIN * rateRatio, 1, Tuning.SCALE_IN_MARGIN);
   }
 
   private void recordPendingMoves(Placement placement) {

@@ -83,7 +83,10 @@ public final class MoveScheduler {
     return owners;
   }
 
-  /** Returns the tasks that are not on their intended workers, from the busiest sources first. */
+  /**
+   * Returns the tasks that are not on their intended workers, from the busiest sources first. Sinks
+   * come first, as in a packing, since a worker's first task decides its chain in the next one.
+   */
   private static List<TaskProfile> listMovingTasks(Placement present, Placement intended) {
     ToDoubleFunction<TaskProfile> sourceLoad =
         task ->
@@ -92,7 +95,10 @@ public final class MoveScheduler {
                 .orElse(Double.POSITIVE_INFINITY);
     return intended.getBins().stream()
         .flatMap(bin -> bin.listTasks().stream().filter(task -> !task.isLocatedOn(bin)))
-        .sorted(Comparator.comparingDouble(sourceLoad).reversed().thenComparing(TaskProfile::id))
+        .sorted(
+            Comparator.comparingDouble(sourceLoad)
+                .reversed()
+                .thenComparing(TaskProfile::id, Comparator.reverseOrder()))
         .toList();
   }
 

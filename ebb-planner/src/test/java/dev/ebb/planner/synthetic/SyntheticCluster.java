@@ -298,9 +298,10 @@ public final class SyntheticCluster {
     tasks.stream()
         .filter(task -> task.migrationTarget != null)
         .forEach(SyntheticCluster::countMigration);
+    // As in the coordinator, the tasks with little state come first.
     Comparator<SyntheticTask> drainingLast =
         Comparator.comparing(task -> task.owner != null && task.owner.isDraining);
-    for (SyntheticTask task : tasks.stream().sorted(drainingLast).toList()) {
+    for (SyntheticTask task : tasks.reversed().stream().sorted(drainingLast).toList()) {
       SyntheticWorker target = Objects.requireNonNull(workers.get(plan.placement().get(task.id)));
       if (task.owner == null) {
         task.owner = target;
