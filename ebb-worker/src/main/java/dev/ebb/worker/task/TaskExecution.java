@@ -59,6 +59,10 @@ final class TaskExecution {
     return task.getCallGuard();
   }
 
+  boolean isServing() {
+    return task.isServing();
+  }
+
   int getVersion() {
     return version;
   }

@@ -12,7 +12,8 @@ import java.util.stream.Stream;
 
 /**
  * Runs a worker's runnable tasks in turn, and returns to the loop often enough for its I/O. Tasks
- * with a sealed block come first, as the round's commit waits for them.
+ * with a sealed block come first, as the round's commit waits for them. Replays use the time that
+ * is left, and every second turn while the others leave none.
  */
 public final class TaskScheduler {
   private static final long TIME_SLICE_NANOS = Duration.ofMillis(2).toNanos();
@@ -28,7 +29,10 @@ public final class TaskScheduler {
   private final BiConsumer<TaskId, Error> onError;
   private final LinkedHashSet<TaskExecution> urgentTasks = new LinkedHashSet<>();
   private final LinkedHashSet<TaskExecution> otherTasks = new LinkedHashSet<>();
+  private final LinkedHashSet<TaskExecution> replayingTasks = new LinkedHashSet<>();
   private boolean isScheduled;
+  private boolean wasReplayTurn;
+  private long servingStartNanos;
   private boolean hasCrashed;
   private long busyStartNanos;
   private long lastSliceEndNanos;
@@ -67,7 +71,9 @@ public final class TaskScheduler {
   }
 
   void schedule(TaskExecution task) {
-    if (task.hasSealedBlock()) {
+    if (!task.isServing()) {
+      replayingTasks.add(task);
+    } else if (task.hasSealedBlock()) {
       otherTasks.remove(task);
       urgentTasks.add(task);
     } else {
@@ -77,6 +83,7 @@ public final class TaskScheduler {
       isScheduled = true;
       busyStartNanos = loop.getNanoTime();
       lastSliceEndNanos = busyStartNanos;
+      servingStartNanos = busyStartNanos;
       loop.execute(this::runTimeSlice);
     }
   }
@@ -86,7 +93,7 @@ public final class TaskScheduler {
     long deadlineNanos = nowNanos + TIME_SLICE_NANOS;
     BooleanSupplier shouldYield = () -> loop.getNanoTime() - deadlineNanos >= 0;
     while (hasRunnableTasks() && nowNanos - deadlineNanos < 0) {
-      TaskExecution task = (urgentTasks.isEmpty() ? otherTasks : urgentTasks).getFirst();
+      TaskExecution task = chooseNextTask(nowNanos);
       if (cores.getCoreCount() > 1 && task.canRunOffLoop()) {
         runOnAllCores(shouldYield);
       } else {
@@ -121,9 +128,27 @@ public final class TaskScheduler {
     }
   }
 
+  private TaskExecution chooseNextTask(long nowNanos) {
+    boolean hasServingTasks = !urgentTasks.isEmpty() || !otherTasks.isEmpty();
+    if (!hasServingTasks) {
+      servingStartNanos = nowNanos;
+    }
+    wasReplayTurn =
+        !replayingTasks.isEmpty()
+            && (!hasServingTasks
+                || (!wasReplayTurn
+                    && nowNanos - servingStartNanos > flushInterval.get().toNanos()));
+    if (wasReplayTurn) {
+      return replayingTasks.getFirst();
+    }
+    return (urgentTasks.isEmpty() ? otherTasks : urgentTasks).getFirst();
+  }
+
   private void runOnAllCores(BooleanSupplier shouldYield) {
     List<TaskExecution> tasks =
-        Stream.concat(urgentTasks.stream(), otherTasks.stream())
+        Stream.of(urgentTasks, otherTasks, replayingTasks)
+            .flatMap(LinkedHashSet::stream)
+            .distinct()
             .filter(TaskExecution::canRunOffLoop)
             .toList();
     cores
@@ -153,6 +178,7 @@ public final class TaskScheduler {
 
   private void dequeueTask(TaskExecution task) {
     urgentTasks.remove(task);
+    replayingTasks.remove(task);
     otherTasks.remove(task);
   }
 
@@ -162,6 +188,6 @@ public final class TaskScheduler {
   }
 
   private boolean hasRunnableTasks() {
-    return !urgentTasks.isEmpty() || !otherTasks.isEmpty();
+    return !urgentTasks.isEmpty() || !otherTasks.isEmpty() || !replayingTasks.isEmpty();
   }
 }
