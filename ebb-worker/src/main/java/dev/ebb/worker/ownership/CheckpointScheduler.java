@@ -74,8 +74,11 @@ final class CheckpointScheduler {
   }
 
   private boolean isRoundDue(long elapsedNanos) {
+    boolean isReplayLong =
+        checkpointers.stream().mapToLong(TaskCheckpointer::getReplayNanos).sum()
+            > TaskCheckpointer.MAX_REPLAY_NANOS;
     for (TaskCheckpointer task : checkpointers) {
-      long dueNanos = task.isDueEarly() ? MIN_INTERVAL_NANOS : intervalNanos;
+      long dueNanos = isReplayLong || task.needsEarlierLog() ? MIN_INTERVAL_NANOS : intervalNanos;
       if (task.canStart() && (elapsedNanos >= dueNanos || task.isUrgent())) {
         return true;
       }

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One task's part in the checkpoint rounds: whether it needs one, and what it commits. */
 final class TaskCheckpointer {
-  /** Bounds the CPU time of a replay. */
-  private static final long MAX_REPLAY_NANOS = Duration.ofSeconds(1).toNanos();
+  /** Bounds the CPU time of the replay after a worker's failure. */
+  static final long MAX_REPLAY_NANOS = Duration.ofSeconds(1).toNanos();
 
   /**
    * The task between two blocks.
@@ -60,12 +60,17 @@ final class TaskCheckpointer {
     return task.isAwaitingCheckpoint()
         || task.getStore().getUploadBacklog() != UploadBacklog.LOW
         || task.getVersion() != capturedVersion
-        || (committedLogIndex < 0 && hasLongReplay());
+        || (needsEarlierLog() && getReplayNanos() > MAX_REPLAY_NANOS);
   }
 
-  /** Returns whether a replay would be long, or need the log of an owner that may be leaving. */
-  boolean isDueEarly() {
-    return committedLogIndex < 0 || hasLongReplay();
+  /** Returns whether a replay would need the log of an earlier owner, which may be leaving. */
+  boolean needsEarlierLog() {
+    return committedLogIndex < 0;
+  }
+
+  /** Returns the execution time since the latest capture, which a replay would repeat. */
+  long getReplayNanos() {
+    return task.getTotalExecutionNanos() - capturedExecutionNanos;
   }
 
   /** Has the next capture write a manifest, whose name {@code onCommitted} gets once committed. */
@@ -134,10 +139,6 @@ final class TaskCheckpointer {
   private boolean hasAdvanced(TaskSnapshot snapshot) {
     return snapshot.nextBlockNumber() != committedBlockNumber
         || snapshot.blocks().size() != committedUnprocessedCount;
-  }
-
-  private boolean hasLongReplay() {
-    return task.getTotalExecutionNanos() - capturedExecutionNanos > MAX_REPLAY_NANOS;
   }
 
   /** Deletes the task's own objects. {@link BundleCollector} deletes the shared ones. */
