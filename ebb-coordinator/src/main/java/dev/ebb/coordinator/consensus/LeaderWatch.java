@@ -1,21 +1,29 @@
 package dev.ebb.coordinator.consensus;
 
 import dev.ebb.cluster.Address;
+import dev.ebb.cluster.io.AlignedTimer;
+import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.io.Receiver;
+import java.time.Duration;
 
 /**
- * Notices that the leader's process has ended, long before an election timeout does. It holds an
- * idle connection to the leader, and takes it for dead if that closes and a new one is refused.
+ * Notices that the leader's process has ended, long before an election timeout does. It holds a
+ * connection to the leader, and takes it for dead if that closes and a new one is refused.
  */
 final class LeaderWatch implements Receiver<SurveyMessage>, AutoCloseable {
+  /** A machine that has restarted resets a connection only when data arrives on it. */
+  private static final Duration QUERY_INTERVAL = Duration.ofMillis(250);
+
   private final EventLoop loop;
   private final Network network;
   private final Address leader;
   private final Runnable onLeaderExited;
+  private final Cancellable queryTimer;
   private Connection<SurveyMessage> connection;
+  private boolean isAwaitingAnswer = true;
   private boolean hasAnswer;
 
   LeaderWatch(EventLoop loop, Network network, Address leader, Runnable onLeaderExited) {
@@ -24,11 +32,13 @@ final class LeaderWatch implements Receiver<SurveyMessage>, AutoCloseable {
     this.leader = leader;
     this.onLeaderExited = onLeaderExited;
     connection = sendQuery();
+    queryTimer = new AlignedTimer(loop, QUERY_INTERVAL, this::repeatQuery);
   }
 
   @Override
   public void onMessage(Connection<SurveyMessage> source, SurveyMessage message) {
     hasAnswer = true;
+    isAwaitingAnswer = false;
   }
 
   @Override
@@ -43,7 +53,15 @@ final class LeaderWatch implements Receiver<SurveyMessage>, AutoCloseable {
 
   @Override
   public void close() {
+    queryTimer.cancel();
     connection.close();
+  }
+
+  private void repeatQuery() {
+    if (!isAwaitingAnswer) {
+      isAwaitingAnswer = true;
+      connection.send(new SurveyMessage.Query());
+    }
   }
 
   private Connection<SurveyMessage> sendQuery() {
