@@ -19,12 +19,16 @@ final class FailoverSpread {
   /** A worker that is nearly idle may have compiled little of the pipeline. */
   private static final double MAX_SPARE_SHARE = 0.6;
 
-  private final SortedMap<NodeId, Double> workerLoads;
+  /** A worker's busy fraction, and its speed in average cores. */
+  record Candidate(double load, double speed) {
+    static final Candidate UNMEASURED = new Candidate(0, 1);
+  }
+
+  private final SortedMap<NodeId, Candidate> candidates;
   private final Map<NodeId, Double> assignedCosts = new HashMap<>();
 
-  /** {@code workerLoads} has the busy fraction of each candidate. */
-  FailoverSpread(SortedMap<NodeId, Double> workerLoads) {
-    this.workerLoads = workerLoads;
+  FailoverSpread(SortedMap<NodeId, Candidate> candidates) {
+    this.candidates = candidates;
   }
 
   /**
@@ -34,11 +38,11 @@ final class FailoverSpread {
    */
   NodeId chooseWorker(double taskLoad, NodeId planned) {
     NodeId worker =
-        workerLoads.keySet().stream()
+        candidates.keySet().stream()
             .min(
                 Comparator.<NodeId>comparingDouble(node -> estimateDuration(node, taskLoad))
                     .thenComparing(node -> !node.equals(planned))
-                    .thenComparingDouble(this::getLoad))
+                    .thenComparingDouble(node -> getCandidate(node).load()))
             .orElse(planned);
     addTask(taskLoad, worker);
     return worker;
@@ -51,10 +55,11 @@ final class FailoverSpread {
 
   private double estimateDuration(NodeId worker, double taskLoad) {
     return (assignedCosts.getOrDefault(worker, 0.0) + LOADING_COST + taskLoad)
-        / Math.clamp(1 - getLoad(worker), MIN_SPARE_SHARE, MAX_SPARE_SHARE);
+        / getCandidate(worker).speed()
+        / Math.clamp(1 - getCandidate(worker).load(), MIN_SPARE_SHARE, MAX_SPARE_SHARE);
   }
 
-  private double getLoad(NodeId worker) {
-    return workerLoads.getOrDefault(worker, 0.0);
+  private Candidate getCandidate(NodeId worker) {
+    return candidates.getOrDefault(worker, Candidate.UNMEASURED);
   }
 }

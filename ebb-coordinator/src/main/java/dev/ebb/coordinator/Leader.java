@@ -98,7 +98,7 @@ final class Leader implements AutoCloseable {
             this::getFlushInterval);
     logMaintenance = new LogMaintenance(loop, network, proposer, state::listLogs);
     recovery = new Recovery(loop, state, proposer, sessions, detector, reports);
-    detector.setFailureListener(recovery::prepareFailover);
+    detector.setFailureListener(this::prepareFailover);
     migrations = new MigrationScheduler(loop, state, reports, sessions::send);
     provisioning =
         new Provisioning(
@@ -250,6 +250,10 @@ final class Leader implements AutoCloseable {
     logMaintenance.reconcile();
     assignTasks();
     scaler.releaseWorkers();
+  }
+
+  private void prepareFailover(Set<Incarnation> suspects) {
+    recovery.prepareFailover(suspects, plan);
   }
 
   private void assignTasks() {

@@ -9,6 +9,7 @@ import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.cluster.metadata.Ownership;
+import dev.ebb.coordinator.FailoverSpread.Candidate;
 import dev.ebb.coordinator.state.ClusterState;
 import dev.ebb.coordinator.state.Membership;
 import dev.ebb.coordinator.state.OwnershipTable;
@@ -24,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Gives an owner to each task that has none, as soon as its previous owner's log is sealed. */
@@ -97,15 +99,15 @@ final class Recovery {
     if (records.isEmpty()) {
       return;
     }
-    FailoverSpread spread = createSpread();
+    FailoverSpread spread = createSpread(plan);
     records.stream()
         .sorted(compareByFallingLoad(Ownership::task))
         .forEach(record -> assignTask(record, plan, spread));
   }
 
   /** Has the tasks of {@code suspects} loaded and replayed elsewhere, while their timeouts run. */
-  void prepareFailover(Set<Incarnation> suspects) {
-    FailoverSpread spread = createSpread();
+  void prepareFailover(Set<Incarnation> suspects, Plan plan) {
+    FailoverSpread spread = createSpread(plan);
     for (Route route :
         ownerships.listLiveRoutes().stream()
             .filter(each -> suspects.contains(each.owner()))
@@ -123,16 +125,23 @@ final class Recovery {
     }
   }
 
-  private FailoverSpread createSpread() {
+  private FailoverSpread createSpread(Plan plan) {
     preparedSuccessors
         .entrySet()
         .removeIf(entry -> !isStillPrepared(entry.getKey(), entry.getValue()));
-    var workerLoads = new TreeMap<NodeId, Double>();
+    var candidates = new TreeMap<NodeId, Candidate>();
     membership.listRunningWorkers().stream()
         .map(Member::getIncarnation)
         .filter(this::canRecoverTasks)
-        .forEach(worker -> workerLoads.put(worker.node(), reports.getWorkerLoad(worker)));
-    var spread = new FailoverSpread(workerLoads);
+        .forEach(worker -> candidates.put(worker.node(), Candidate.UNMEASURED));
+    Stream.ofNullable(plan.explanation())
+        .flatMap(explanation -> explanation.workers().stream())
+        .forEach(
+            worker ->
+                candidates.replace(
+                    new NodeId(worker.node()),
+                    new Candidate(worker.observedLoad(), worker.speed())));
+    var spread = new FailoverSpread(candidates);
     preparedSuccessors.forEach(
         (route, successor) -> spread.addTask(reports.getTaskLoad(route.task()), successor.node()));
     return spread;

@@ -60,15 +60,6 @@ final class Reports {
     return tasks.get(new Placement(route.task(), route.owner()));
   }
 
-  /** Returns the busy fraction of the worker's cores, or 0 before its first report. */
-  double getWorkerLoad(Incarnation worker) {
-    WorkerReport report = workers.get(worker);
-    return report == null
-        ? 0
-        : report.cpuTime().servingNanos()
-            / Math.max(1, (double) report.intervalNanos() * report.coreCount());
-  }
-
   /** Returns the fraction of a core that the task last used, even if its owner has failed since. */
   double getTaskLoad(TaskId task) {
     return taskLoads.getOrDefault(task, 0.0);
