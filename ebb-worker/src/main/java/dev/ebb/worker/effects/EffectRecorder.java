@@ -99,6 +99,11 @@ public final class EffectRecorder implements ChainOutput {
     }
   }
 
+  /** Ends the series before the current block, which a replay must run. */
+  public void endSeries() {
+    series = null;
+  }
+
   /** Returns the effects of the new {@code block}, or null if it is in no series. */
   public @Nullable BlockEffects finishBlock(
       Block block, Supplier<List<CombineBuffer>> combineBuffers) {
@@ -108,7 +113,7 @@ public final class EffectRecorder implements ChainOutput {
     }
     BlockEffects effects = series == null ? null : takeEffects(series, sliceBytes, combineBuffers);
     if (effects == null) {
-      series = null;
+      endSeries();
     }
     return effects;
   }

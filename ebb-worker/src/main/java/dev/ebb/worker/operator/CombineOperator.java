@@ -4,8 +4,11 @@ import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.codec.Schema;
 import dev.ebb.worker.keyed.BatchKeys;
 import dev.ebb.worker.schema.SchemaConversion;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -18,6 +21,7 @@ final class CombineOperator extends Operator {
 
   private final Stage.Combine combine;
   private final Codec<Object> codec;
+  private final Schema schema;
   private final Map<Object, Object> groups = new LinkedHashMap<>();
   private long flushTimeMs = Long.MAX_VALUE;
 
@@ -25,6 +29,7 @@ final class CombineOperator extends Operator {
     super(chain, stage);
     this.combine = combine;
     codec = stage.inputs().getFirst().codec();
+    schema = codec.getSchema();
   }
 
   @Override
@@ -54,11 +59,15 @@ final class CombineOperator extends Operator {
   }
 
   CombineBuffer takeSnapshot() {
-    return new CombineBuffer(
-        stage.name(),
-        flushTimeMs,
-        codec.getSchema(),
-        groups.values().stream().map(record -> Bytes.wrap(codec.toByteArray(record))).toList());
+    // A task that logs effects does this after each block. A view outlives the encoder's growth.
+    var encoder = new Encoder(32 * groups.size());
+    var records = new ArrayList<Bytes>(groups.size());
+    for (Object record : groups.values()) {
+      int offset = encoder.getSize();
+      codec.encode(record, encoder);
+      records.add(new Bytes(encoder.getArray(), offset, encoder.getSize() - offset));
+    }
+    return new CombineBuffer(stage.name(), flushTimeMs, schema, records);
   }
 
   void restore(CombineBuffer buffer) {

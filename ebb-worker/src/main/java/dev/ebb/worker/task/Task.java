@@ -421,6 +421,9 @@ public final class Task {
     ChainExecutor executor = binding.getExecutor();
     int[] actual = executor.getChecksums();
     if (expected == null) {
+      if (!callGuard.listSkippedCalls().isEmpty()) {
+        effects.endSeries(); // Only a replayed call consumes the operator's request to skip it.
+      }
       unloggedChecksums.add(
           new LogRecord.Checksums(
               block.number(),
