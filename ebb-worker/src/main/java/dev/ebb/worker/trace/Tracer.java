@@ -21,7 +21,8 @@ import java.util.function.Supplier;
 /** Collects the traces that end on one worker, and its stalls, for its next report. */
 public final class Tracer {
   /** A report has one trace for the records up to each of these quantiles of the latency. */
-  private static final List<Double> STRATUM_ENDS = List.of(0.5, 0.9, 0.99, 1.0);
+  private static final List<Double> STRATUM_ENDS =
+      List.of(0.5, 0.75, 0.88, 0.94, 0.97, 0.985, 0.993, 1.0);
 
   private final EventLoop loop;
   private final NodeId self;
