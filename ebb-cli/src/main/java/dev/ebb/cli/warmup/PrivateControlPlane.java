@@ -39,8 +39,8 @@ import org.jspecify.annotations.Nullable;
 record PrivateControlPlane(
     EventLoop loop, ClusterState state, NodeId node, List<Listener> listeners)
     implements ControlPlane {
-  /** Short, so that the code for ticks and messages gets many calls too. */
-  private static final Duration FLUSH_INTERVAL = Duration.ofMillis(4);
+  /** Enough ticks for their code to be compiled. More would take the core from the compiler. */
+  private static final Duration FLUSH_INTERVAL = Duration.ofMillis(25);
 
   @Override
   public Member getSelf() {

@@ -7,11 +7,15 @@ import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.gateway.kafka.LoopbackClient;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 
 /** Produces one sample again and again, and consumes all outputs. */
 final class SampleLoad implements Closeable {
+  /** About as much as a busy worker commits at once. A smaller round is mostly system calls. */
+  private static final int ROUND_BYTES = 128 << 10;
+
   private final List<Bytes> batches;
   private final List<LoopbackClient> clients;
   private final String inputTopic;
@@ -21,7 +25,8 @@ final class SampleLoad implements Closeable {
 
   SampleLoad(
       Deployment deployment, TaskId task, List<Bytes> batches, List<LoopbackClient> clients) {
-    this.batches = batches;
+    int copyCount = Math.ceilDiv(ROUND_BYTES, batches.stream().mapToInt(Bytes::length).sum());
+    this.batches = Collections.nCopies(copyCount, batches).stream().flatMap(List::stream).toList();
     this.clients = clients;
     inputTopic = deployment.chains().get(task.chain()).stageNames().getFirst();
     partition = task.shard();

@@ -2,6 +2,7 @@ package dev.ebb.gateway.kafka;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.Address;
+import dev.ebb.gateway.Limits;
 import dev.ebb.gateway.batch.BatchRenumberer;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
@@ -10,8 +11,10 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
@@ -65,26 +68,29 @@ public final class LoopbackClient implements Closeable {
   public int produceBatches(String topic, int partition, List<Bytes> batches) throws IOException {
     var renumberer = new BatchRenumberer(nextSequence);
     var requests = new ByteArrayOutputStream();
-    var endSequences = new ArrayList<Integer>();
-    for (Bytes batch : batches) {
+    var endSequences = new ArrayDeque<Integer>();
+    int groupSize = Math.ceilDiv(batches.size(), Limits.MAX_REQUESTS_IN_FLIGHT_PER_CONNECTION);
+    for (List<Bytes> group : batches.stream().gather(Gatherers.windowFixed(groupSize)).toList()) {
+      var data = new ArrayList<PartitionProduceData>();
+      for (Bytes batch : group) {
+        var records = MemoryRecords.readableRecords(renumberer.copyBatch(batch));
+        data.add(new PartitionProduceData().setIndex(partition).setRecords(records));
+        endSequences.add(renumberer.getNextSequence());
+      }
       var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(30_000);
-      var data =
-          new PartitionProduceData()
-              .setIndex(partition)
-              .setRecords(MemoryRecords.readableRecords(renumberer.copyBatch(batch)));
-      request
-          .topicData()
-          .add(new TopicProduceData().setName(topic).setPartitionData(List.of(data)));
+      request.topicData().add(new TopicProduceData().setName(topic).setPartitionData(data));
       appendRequest(request, PRODUCE_VERSION, requests);
-      endSequences.add(renumberer.getNextSequence());
     }
     sendRequests(requests);
     int firstSequence = nextSequence;
-    for (int endSequence : endSequences) {
+    while (!endSequences.isEmpty()) {
       var response =
           new ProduceResponseData(readResponse(ApiKeys.PRODUCE, PRODUCE_VERSION), PRODUCE_VERSION);
-      if (response.responses().iterator().next().partitionResponses().getFirst().errorCode() == 0) {
-        nextSequence = endSequence;
+      for (var answer : response.responses().iterator().next().partitionResponses()) {
+        int endSequence = endSequences.remove();
+        if (answer.errorCode() == 0) {
+          nextSequence = endSequence;
+        }
       }
     }
     return nextSequence - firstSequence;
