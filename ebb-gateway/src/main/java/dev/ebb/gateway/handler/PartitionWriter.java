@@ -16,15 +16,13 @@ import org.apache.kafka.common.TopicPartition;
 
 /** Passes valid batches to their partitions. */
 public final class PartitionWriter {
-  private static final long MAX_REDIRECTED_BYTES = 16 << 20;
-
   private final EventLoop loop;
   private final TopicService service;
   private final TopicDirectory directory;
   private final PendingBatches pendingBatches;
   private final RemotePartitions remotePartitions;
   private final Map<TopicPartition, ForwardingQueue> queues = new HashMap<>();
-  private long redirectedBytes;
+  private final ProducerRedirects redirects;
 
   public PartitionWriter(
       EventLoop loop,
@@ -37,6 +35,7 @@ public final class PartitionWriter {
     this.directory = directory;
     this.pendingBatches = pendingBatches;
     this.remotePartitions = remotePartitions;
+    redirects = new ProducerRedirects(loop, remotePartitions);
   }
 
   /** Makes one attempt on this worker. The client follows redirects and retries. */
@@ -52,9 +51,11 @@ public final class PartitionWriter {
           cacheEntry.cancel();
           if (result instanceof ProduceResult.NotLeader
               && !directory.isRecovering(topic, partition)) {
-            forwardRedirectedBatch(topic, partition, batch.logged());
+            Leader leader = directory.findRemoteLeader(topic, partition);
+            redirects.answerBatch(topic, partition, leader, batch.logged(), callback);
+          } else {
+            callback.accept(result);
           }
-          callback.accept(result);
         });
   }
 
@@ -76,27 +77,6 @@ public final class PartitionWriter {
             new TopicPartition(topic.name(), partition),
             _ -> new ForwardingQueue(loop, service::allocateProducerId))
         .addBatch(batch.logged(), sender, callback);
-  }
-
-  /**
-   * Has the leader process a batch while its client is still connecting there. The client's retry
-   * is then a duplicate, and only that gets the leader's answer.
-   */
-  private void forwardRedirectedBatch(TopicDescriptor topic, int partition, ProducerBatch batch) {
-    Leader leader = directory.findRemoteLeader(topic, partition);
-    if (leader == null
-        || batch.producerId() == ProducerBatch.NO_PRODUCER_ID
-        || redirectedBytes > MAX_REDIRECTED_BYTES) {
-      return;
-    }
-    int sizeBytes = batch.payload().length();
-    redirectedBytes += sizeBytes;
-    remotePartitions.produce(
-        leader.broker().node(),
-        topic,
-        partition,
-        batch.withSession(loop.getRandom().nextLong(), batch.lastRecord()),
-        _ -> redirectedBytes -= sizeBytes);
   }
 
   private void produceLocally(
