@@ -42,6 +42,7 @@ public final class Checker implements AutoCloseable {
       Thread.ofPlatform().name("checker").daemon().unstarted(this::receiveRecords);
   private final List<Supplier<ReceiptListener>> listenerFactories = new CopyOnWriteArrayList<>();
   private volatile @Nullable Throwable failure;
+  private volatile Instant lastReceiptTime = Instant.now();
   private volatile boolean closed;
 
   /** Takes ownership of {@code consumer}, and starts to consume. */
@@ -90,6 +91,10 @@ public final class Checker implements AutoCloseable {
     return outputs.getRecordCount() == verifiedRecordCount ? verdict : outputs.verifyRecords();
   }
 
+  public Instant getLastReceiptTime() {
+    return lastReceiptTime;
+  }
+
   /** Throws if the consumer has failed, for example because its offset went out of range. */
   public void throwIfFailed() {
     Throwable cause = failure;
@@ -121,6 +126,9 @@ public final class Checker implements AutoCloseable {
     try (consumer) {
       while (!closed) {
         ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL_INTERVAL);
+        if (!records.isEmpty()) {
+          lastReceiptTime = Instant.now();
+        }
         ReceiptListener listener = stampReceipt();
         records.forEach(record -> outputs.addRecord(record, listener));
       }

@@ -69,7 +69,12 @@ final class Phases {
         () -> {
           generator.sendLoad(clock);
           Report.printLine("load acknowledged, checking the output");
-          return checker.awaitVerdict(timeouts);
+          Instant acknowledgementTime = Instant.now();
+          Verdict verdict = checker.awaitVerdict(timeouts);
+          Report.printLine(
+              "last output: %.1f s after the last acknowledgement",
+              Duration.between(acknowledgementTime, checker.getLastReceiptTime()).toMillis() / 1e3);
+          return verdict;
         },
         probes);
   }
