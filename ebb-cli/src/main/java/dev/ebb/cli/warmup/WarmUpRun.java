@@ -10,6 +10,7 @@ import dev.ebb.cluster.security.NodeCredentials;
 import dev.ebb.cluster.system.FileOperations;
 import dev.ebb.cluster.system.NettyEventLoop;
 import dev.ebb.gateway.batch.KafkaBatchDecoder;
+import dev.ebb.gateway.kafka.LoopbackClient;
 import dev.ebb.state.objects.DirectoryObjectStore;
 import dev.ebb.worker.deploy.LoadedPipeline;
 import dev.ebb.worker.deploy.PipelineVersions;
@@ -136,9 +137,10 @@ public final class WarmUpRun implements Cancellable {
         new LoadedPipeline(
             topologies.stream().map(each -> new Topology(each.graph(), layout)).toList(), () -> {});
     var versions = new PipelineVersions(loop, store, _ -> pipeline, deployment);
-    List<Bytes> batches = SampleSelector.selectBatches(sample.batches(), new KafkaBatchDecoder());
-    return new SampleLoad(
-        deployment, task, batches, cluster.start(versions, store, directory, credentials));
+    List<LoopbackClient> clients = cluster.start(versions, store, directory, credentials);
+    List<Bytes> batches =
+        SampleSelector.selectBatches(sample.batches().join(), new KafkaBatchDecoder());
+    return new SampleLoad(deployment, task, batches, clients);
   }
 
   private void sendUntilCompiled(SampleLoad load, BooleanSupplier isAwaited) throws IOException {

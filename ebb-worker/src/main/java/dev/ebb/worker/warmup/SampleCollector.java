@@ -9,59 +9,75 @@ import dev.ebb.cluster.io.Receiver;
 import dev.ebb.worker.ownership.WorkerServices;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.concurrent.CompletableFuture;
 
 /** Collects the producers' batches from successive blocks of a task on another worker. */
 final class SampleCollector implements Receiver<SampleMessage>, Cancellable {
-  /** Smaller blocks mean a load that is too light to need compiled code. */
-  private static final int MIN_BLOCK_RECORDS = 30;
+  /** Fewer in the first responses mean a load that is too light to need compiled code. */
+  private static final int MIN_RECORD_COUNT = 60;
 
+  private static final int MAX_LIGHT_REQUEST_COUNT = 3;
   private static final int MAX_REQUEST_COUNT = 10;
 
   private final WorkerServices worker;
   private final TaskId task;
-  private final Consumer<List<Bytes>> callback;
+  private final Runnable onLoadKnown;
   private final Connection<SampleMessage> connection;
   private final List<Bytes> batches = new ArrayList<>();
+  private final CompletableFuture<List<Bytes>> result = new CompletableFuture<>();
   private long blockNumber = -1;
   private int recordCount;
   private int requestCount;
 
-  /** {@code callback} gets no batches if the task has a light load, or its owner fails. */
-  SampleCollector(
-      WorkerServices worker, TaskId task, Address owner, Consumer<List<Bytes>> callback) {
+  /** {@code onLoadKnown} runs as soon as {@link #isLight} is final. */
+  SampleCollector(WorkerServices worker, TaskId task, Address owner, Runnable onLoadKnown) {
     this.worker = worker;
     this.task = task;
-    this.callback = callback;
+    this.onLoadKnown = onLoadKnown;
     connection = worker.network().connect(owner, SampleMessage.PROTOCOL, worker.loop(), this);
     sendRequest();
   }
 
+  /** Returns whether the task has a light load, or its owner has failed. */
+  boolean isLight() {
+    return recordCount < MIN_RECORD_COUNT;
+  }
+
+  CompletableFuture<List<Bytes>> getBatches() {
+    return result;
+  }
+
   @Override
   public void onMessage(Connection<SampleMessage> source, SampleMessage message) {
+    boolean wasLight = isLight();
     if (message instanceof SampleMessage.Response response
         && response.blockNumber() != blockNumber) {
       blockNumber = response.blockNumber();
       recordCount += response.recordCount();
       batches.addAll(response.batches());
     }
-    boolean isLight = recordCount < MIN_BLOCK_RECORDS;
-    if (isLight || requestCount == MAX_REQUEST_COUNT) {
-      cancel();
-      callback.accept(isLight ? List.of() : batches);
-    } else {
-      worker.loop().schedule(worker.control().getFlushInterval(), this::sendRequest);
+    if (requestCount == (isLight() ? MAX_LIGHT_REQUEST_COUNT : MAX_REQUEST_COUNT)) {
+      onClose(source);
+      return;
+    }
+    worker.loop().schedule(worker.control().getFlushInterval(), this::sendRequest);
+    if (wasLight && !isLight()) {
+      onLoadKnown.run();
     }
   }
 
   @Override
   public void onClose(Connection<SampleMessage> source) {
-    callback.accept(List.of());
+    cancel();
+    if (isLight()) {
+      onLoadKnown.run();
+    }
   }
 
   @Override
   public void cancel() {
     connection.close();
+    result.complete(List.copyOf(batches));
   }
 
   private void sendRequest() {

@@ -1,6 +1,5 @@
 package dev.ebb.worker.warmup;
 
-import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.control.Route;
@@ -23,7 +22,10 @@ import org.jspecify.annotations.Nullable;
  * Planned migrations wait for that. A recovery or a saturated source ends it at once.
  */
 public final class WarmUpController implements ControlPlane.Listener, AutoCloseable {
-  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  /** After this time, the warm-up continues only until a migration arrives. */
+  private static final Duration MAX_MIGRATION_DELAY = Duration.ofSeconds(10);
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(15);
 
   /** The sampled task can delete its checkpoint while an attempt reads it. */
   private static final int MAX_ATTEMPT_COUNT = 3;
@@ -42,7 +44,9 @@ public final class WarmUpController implements ControlPlane.Listener, AutoClosea
   private State state;
   private int attemptCount;
   private volatile boolean isActive;
-  private Cancellable currentStep = () -> {};
+  private boolean isInterruptible;
+  private @Nullable SampleCollector collector;
+  private Cancellable run = () -> {};
 
   /** {@code runner} is null if the JVM is not new. */
   public WarmUpController(WorkerServices worker, TaskTable table, @Nullable WarmUpRunner runner) {
@@ -63,15 +67,18 @@ public final class WarmUpController implements ControlPlane.Listener, AutoClosea
 
   public void whenEnded(Runnable action) {
     waiters.add(action);
-    if (!isRunning()) {
+    if (!isRunning() || isInterruptible) {
       endWarmUp();
     }
   }
 
   public void endWarmUp() {
     state = State.ENDED;
-    currentStep.cancel();
-    currentStep = () -> {};
+    if (collector != null) {
+      collector.cancel();
+    }
+    run.cancel();
+    run = () -> {};
     while (!waiters.isEmpty()) {
       waiters.removeFirst().run();
     }
@@ -83,6 +90,7 @@ public final class WarmUpController implements ControlPlane.Listener, AutoClosea
       return;
     }
     state = State.RUNNING;
+    worker.loop().schedule(MAX_MIGRATION_DELAY, this::allowInterruption);
     worker.loop().schedule(TIMEOUT, this::endWarmUp);
     collectSample();
   }
@@ -110,6 +118,13 @@ public final class WarmUpController implements ControlPlane.Listener, AutoClosea
     endWarmUp();
   }
 
+  private void allowInterruption() {
+    isInterruptible = true;
+    if (!waiters.isEmpty()) {
+      endWarmUp();
+    }
+  }
+
   private List<Route> listRoutes() {
     return control.getDeployment().listTasks().stream()
         .map(control::getRoute)
@@ -129,23 +144,22 @@ public final class WarmUpController implements ControlPlane.Listener, AutoClosea
       endWarmUp();
       return;
     }
-    currentStep =
+    collector =
         new SampleCollector(
-            worker,
-            route.task(),
-            owner.descriptor().address(),
-            batches -> describeSample(route.task(), batches));
+            worker, route.task(), owner.descriptor().address(), () -> describeSample(route.task()));
   }
 
-  private void describeSample(TaskId task, List<Bytes> batches) {
-    if (batches.isEmpty()) {
+  /** The run starts its cluster while the rest of the sample arrives. */
+  private void describeSample(TaskId task) {
+    SampleCollector current = Objects.requireNonNull(collector);
+    if (current.isLight()) {
       endWarmUp();
     } else {
       worker
           .loop()
           .whenSucceeded(
               control.describeTask(task),
-              ownership -> runSample(new InputSample(ownership, batches)));
+              ownership -> runSample(new InputSample(ownership, current.getBatches())));
     }
   }
 
@@ -157,7 +171,7 @@ public final class WarmUpController implements ControlPlane.Listener, AutoClosea
             .filter(Objects::nonNull)
             .toList();
     if (runner != null && isRunning() && !topologies.isEmpty()) {
-      currentStep =
+      run =
           runner.start(
               versions.getDeployment(),
               topologies,
