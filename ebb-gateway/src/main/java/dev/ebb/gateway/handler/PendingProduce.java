@@ -37,6 +37,8 @@ final class PendingProduce {
   /** One step per awaited result, and one for the handler's pass over the request. */
   private int pendingStepCount = 1;
 
+  private boolean hasOfferedAll;
+
   PendingProduce(
       EventLoop loop,
       TopicDirectory directory,
@@ -63,7 +65,7 @@ final class PendingProduce {
     var sender =
         new SequenceGaps.Sender(exchange.getConnectionId(), topic.name(), partition.index());
     return result -> {
-      if (!(result instanceof ProduceResult.Acknowledged)) {
+      if (!(result instanceof ProduceResult.Acknowledged) || !hasOfferedAll) {
         exchange.releaseResponses();
       }
       switch (gaps.translateResult(sender, result)) {
@@ -104,7 +106,13 @@ final class PendingProduce {
     };
   }
 
-  void completeStep() {
+  /** Ends the handler's pass. An acknowledgement within it is that of a retry. */
+  void finishOffers() {
+    hasOfferedAll = true;
+    completeStep();
+  }
+
+  private void completeStep() {
     if (--pendingStepCount == 0) {
       respondWhenLeadersAreKnown(loop.getNanoTime() + LEADER_TIMEOUT.toNanos());
     }

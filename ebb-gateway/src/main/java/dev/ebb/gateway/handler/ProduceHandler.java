@@ -132,7 +132,7 @@ public final class ProduceHandler {
     if (excessMib > 0) {
       exchange.suspendReads(PAUSE_PER_EXCESS_MIB.multipliedBy(excessMib));
     }
-    pending.completeStep();
+    pending.finishOffers();
   }
 
   private BatchSink chooseSink(ProduceRequestData request, Exchange exchange) {

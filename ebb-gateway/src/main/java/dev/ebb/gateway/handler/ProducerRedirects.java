@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,9 @@ final class ProducerRedirects {
 
   /** By then all producers are redirected, since a drained worker may exit soon after. */
   private static final long MAX_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** A pending response holds up the connection's other partitions, so a slow leader ends it. */
+  private static final Duration LEADER_TIMEOUT = Duration.ofMillis(200);
 
   private static final long MAX_FORWARDED_BYTES = 16 << 20;
   private static final ProduceResult REDIRECT = new ProduceResult.NotLeader();
@@ -83,7 +87,10 @@ final class ProducerRedirects {
         forwardBatch(batch, loop.getRandom().nextLong(), _ -> {});
         callback.accept(REDIRECT);
       } else {
-        forwardBatch(batch, batch.sessionId() + startNanos, result -> passResult(result, callback));
+        var result = new CompletableFuture<ProduceResult>();
+        loop.whenSucceeded(result, first -> passResult(first, callback));
+        loop.schedule(LEADER_TIMEOUT, () -> result.complete(REDIRECT));
+        forwardBatch(batch, batch.sessionId() + startNanos, result::complete);
       }
     }
 

@@ -131,9 +131,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  void onLeadershipChanged(boolean isDraining) {
+  void suspendPacing() {
     pacer.suspend();
-    if (isDraining && hasSentOneWayRequest) {
+  }
+
+  void onPartitionDrained() {
+    if (hasSentOneWayRequest) {
       shutdownOutput(); // An idle client would otherwise write here while the worker exits.
     }
   }

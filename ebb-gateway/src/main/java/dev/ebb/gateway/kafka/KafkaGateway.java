@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -124,10 +125,7 @@ public final class KafkaGateway implements AutoCloseable {
         () -> {
           forEachConnection(ClientConnection::close);
           isIsolated = service::isIsolated;
-          service.addLeadershipListener(
-              () ->
-                  forEachConnection(
-                      connection -> connection.onLeadershipChanged(service.isDraining())));
+          service.addLeadershipListener(() -> onLeadershipChanged(service));
           // A new budget, because the previous worker may never complete its requests.
           var budget = new MemoryBudget(this::closeSlowestReader);
           var parser =
@@ -197,6 +195,23 @@ public final class KafkaGateway implements AutoCloseable {
   }
 
   /** After an error code instead, a client would ask this same worker for metadata. */
+  private void onLeadershipChanged(TopicService service) {
+    // Only after a failover are the producers' retries new batches, which each await a commit.
+    if (service.getTopics().stream().anyMatch(topic -> isRecoveringInput(service, topic))) {
+      forEachConnection(ClientConnection::suspendPacing);
+    }
+    if (service.isDraining()) {
+      forEachConnection(ClientConnection::onPartitionDrained);
+    }
+  }
+
+  private static boolean isRecoveringInput(
+      TopicService service, TopicService.TopicDescriptor topic) {
+    return topic.isInput()
+        && IntStream.range(0, topic.partitionCount())
+            .anyMatch(partition -> service.isRecovering(topic, partition));
+  }
+
   private void disconnectIfIsolated() {
     if (isIsolated.getAsBoolean() && !connections.isEmpty()) {
       LOG.warn("Disconnecting all clients: neither a leader nor the log responds");

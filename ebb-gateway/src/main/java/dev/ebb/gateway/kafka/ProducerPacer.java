@@ -132,7 +132,7 @@ final class ProducerPacer {
     return true;
   }
 
-  /** Holds nothing while a partition moves, as the client then retries one batch per response. */
+  /** Holds nothing after a failover, as the client then retries one batch per response. */
   void suspend() {
     resumeNanos = loop.getNanoTime() + SUSPENSION_TIME.toNanos();
     separatePartitions.clear();

@@ -78,7 +78,7 @@ public final class TopicServer implements Receiver<RelayMessage> {
       case RelayMessage.DescribeTopics() -> respond.accept(describeTopics(service::findSettings));
       case RelayMessage.AllocateProducerId() ->
           respond.accept(new RelayMessage.ProducerId(service.allocateProducerId()));
-      case RelayMessage.Produce request -> produce(request, respond);
+      case RelayMessage.Produce request -> produce(connection, request, respond);
       case RelayMessage.Fetch(String name, int partition, long offset, int maxBytes) ->
           readOutput(
               name,
@@ -130,7 +130,8 @@ public final class TopicServer implements Receiver<RelayMessage> {
         topics);
   }
 
-  private void produce(RelayMessage.Produce request, Consumer<Body> respond) {
+  private void produce(
+      Connection<RelayMessage> connection, RelayMessage.Produce request, Consumer<Body> respond) {
     boolean isReplay = request.topic().equals(Pipeline.DEAD_LETTER_TOPIC);
     TopicDescriptor topic = findTopic(request.topic(), request.partition(), !isReplay);
     int sizeBytes = request.batch().payload().length();
@@ -148,6 +149,10 @@ public final class TopicServer implements Receiver<RelayMessage> {
             unansweredBatchBytes -= sizeBytes;
             respond.accept(new RelayMessage.Produced(result));
           });
+      // Only Kafka clients have sessions, and the forwarding worker has paced them already.
+      if (request.batch().sessionId() != 0) {
+        service.getInputSchedule().onUrgentRequest(connection);
+      }
     }
   }
 

@@ -54,6 +54,16 @@ final class ProducerRedirectsTest {
   }
 
   @Test
+  void redirectsIfTheLeaderIsSilent() {
+    leader.isSilent = true;
+    List<ProduceResult> results = sendBatches(1, 2);
+    assertThat(results).containsExactly(REDIRECT);
+
+    simulation.runFor(Duration.ofMillis(250));
+    assertThat(results).containsExactly(REDIRECT, REDIRECT);
+  }
+
+  @Test
   void givesEachRedirectedBatchASessionOfItsOwn() {
     assertThat(sendBatches(1, 1, 1)).containsOnly(REDIRECT);
     assertThat(leader.batches).extracting(ProducerBatch::sessionId).doesNotHaveDuplicates();
@@ -73,6 +83,7 @@ final class ProducerRedirectsTest {
     var results = new ArrayList<ProduceResult>();
     for (long id : connectionIds) {
       redirects.answerBatch(TOPIC, 0, LEADER, createBatch(id, id), results::add);
+      simulation.runFor(Duration.ofMillis(1));
     }
     return results;
   }
@@ -85,6 +96,7 @@ final class ProducerRedirectsTest {
   private static final class FakeLeader implements RemotePartitions {
     final List<ProducerBatch> batches = new ArrayList<>();
     ProduceResult result = ACKNOWLEDGEMENT;
+    boolean isSilent;
 
     @Override
     public void produce(
@@ -94,7 +106,9 @@ final class ProducerRedirectsTest {
         ProducerBatch batch,
         Consumer<ProduceResult> callback) {
       batches.add(batch);
-      callback.accept(result);
+      if (!isSilent) {
+        callback.accept(result);
+      }
     }
 
     @Override

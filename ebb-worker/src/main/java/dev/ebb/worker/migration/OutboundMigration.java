@@ -14,6 +14,7 @@ import dev.ebb.worker.migration.MigrationMessage.Pace;
 import dev.ebb.worker.ownership.OwnedTask;
 import dev.ebb.worker.ownership.TaskTable;
 import dev.ebb.worker.ownership.WorkerServices;
+import dev.ebb.worker.task.GroupCommit;
 import dev.ebb.worker.task.Task;
 import java.io.IOException;
 import java.time.Duration;
@@ -241,12 +242,15 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
     if (getCopy().isThrottling()) {
       getCopy().endThrottling();
       freezeBetweenBlocks();
+      return;
+    }
+    // After its round, the task's inputs are logged, and it gets no others for most of an interval.
+    GroupCommit groupCommit = worker.taskServices().groupCommit();
+    Runnable freeze = () -> worker.loop().execute(this::freezeBetweenBlocks);
+    if (worker.control().getDeployment().chains().get(task.getId().chain()).isSource()) {
+      groupCommit.whenBatchesDurable(freeze);
     } else {
-      // After a round, the task's inputs are logged, and both workers are idle until the next tick.
-      worker
-          .taskServices()
-          .groupCommit()
-          .whenDurable(() -> worker.loop().execute(this::freezeBetweenBlocks));
+      groupCommit.whenSlicesDurable(Duration.ZERO, freeze);
     }
   }
 

@@ -97,9 +97,14 @@ public final class GroupCommit implements AutoCloseable {
             callback.run();
           }
         };
-    batchRounds.getNextRound().requireAllBlocks();
-    batchRounds.getNextRound().addCallback(loop.getNanoTime(), countDown);
+    whenBatchesDurable(countDown);
     whenSlicesDurable(Duration.ZERO, countDown);
+  }
+
+  /** Like {@link #whenDurable}, for producers' batches alone. */
+  public void whenBatchesDurable(Runnable callback) {
+    batchRounds.getNextRound().requireAllBlocks();
+    batchRounds.getNextRound().addCallback(loop.getNanoTime(), callback);
   }
 
   /**
