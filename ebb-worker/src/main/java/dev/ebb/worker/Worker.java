@@ -98,7 +98,8 @@ public final class Worker implements AutoCloseable {
             network,
             control,
             table::getTask,
-            environment.relayThresholdScale());
+            environment.relayThresholdScale(),
+            environment.isSingleMachine());
     warmUp = new WarmUpController(services, table, warmUpRunner);
     migrations = new Migrations(services, table, warmUp);
     cutService = new CutService(services, table);
@@ -164,7 +165,7 @@ public final class Worker implements AutoCloseable {
             network,
             control,
             control.getSelf().getIncarnation(),
-            Compression.createCompressor(control.getSelf().descriptor().address()),
+            Compression.createCompressor(environment.isSingleMachine()),
             control::getFlushInterval,
             this::flushHandoffs);
     var background = new BackgroundScheduler(loop);

@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 /**
  * What a worker gets from its node.
  *
+ * @param isSingleMachine whether all nodes share this machine, so that messages need no compression
  * @param cacheBytes the off-heap memory for the state of all tasks
  * @param cpuTime the CPU time so far; called only on the loop
  * @param stallsMs the stalls of the process since the previous call; called only on the loop
@@ -25,6 +26,7 @@ import java.util.function.Supplier;
 public record WorkerEnvironment(
     EventLoop loop,
     Network network,
+    boolean isSingleMachine,
     Disk stateDisk,
     ObjectStore objectStore,
     BatchDecoder batchDecoder,

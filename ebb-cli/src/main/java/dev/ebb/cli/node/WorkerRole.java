@@ -55,9 +55,13 @@ final class WorkerRole {
       Duration recordTimeout)
       throws IOException {
     this.options = options;
+    boolean isSingleMachine = network.getAddress().isLoopback();
     warmUpRunner =
         WarmUpRun.createRunner(
-            options.dataDirectory.resolve("warm-up"), store, options.security.getCredentials());
+            options.dataDirectory.resolve("warm-up"),
+            store,
+            options.security.getCredentials(),
+            isSingleMachine);
     gateway =
         KafkaGateway.bind(
             loop, options.bindHost, options.kafkaPort, options.security.getCredentials());
@@ -65,6 +69,7 @@ final class WorkerRole {
         new WorkerEnvironment(
             loop,
             network,
+            isSingleMachine,
             new LocalDisk(options.dataDirectory.resolve("state")),
             store,
             gateway.getBatchDecoder(),

@@ -21,6 +21,7 @@ import dev.ebb.coordinator.state.ClusterState;
 import dev.ebb.gateway.kafka.KafkaGateway;
 import dev.ebb.gateway.kafka.LoopbackClient;
 import dev.ebb.gateway.relay.RelayedPartitions;
+import dev.ebb.gateway.relay.TopicServer;
 import dev.ebb.log.replica.LogReplica;
 import dev.ebb.worker.Worker;
 import dev.ebb.worker.WorkerEnvironment;
@@ -47,29 +48,33 @@ final class PrivateCluster {
       LoopbackClient client) {}
 
   private final NettyEventLoop loop;
+  private final NodeCredentials credentials;
+  private final boolean isSingleMachine;
   private final ClusterState state = new ClusterState();
   private final List<ControlPlane.Listener> listeners = new ArrayList<>();
   private final List<Node> nodes = new ArrayList<>();
   private final List<Runnable> stopActions = new ArrayList<>();
   private boolean isStopped;
 
-  PrivateCluster(NettyEventLoop loop) {
+  /** Takes the real worker's settings, since they select the code that must be compiled. */
+  PrivateCluster(NettyEventLoop loop, NodeCredentials credentials, boolean isSingleMachine) {
     this.loop = loop;
+    this.credentials = credentials;
+    this.isSingleMachine = isSingleMachine;
   }
 
   /**
    * Starts all tasks from their {@link ClusterSeed#getCheckpointName initial checkpoints}, and
    * returns a client of each worker. The first worker has the source tasks.
    */
-  List<LoopbackClient> start(
-      PipelineVersions versions, ObjectStore store, Path directory, NodeCredentials credentials)
+  List<LoopbackClient> start(PipelineVersions versions, ObjectStore store, Path directory)
       throws IOException {
     Deployment deployment = versions.getDeployment();
     new ClusterSeed(deployment, /* isRestored= */ true, List.of())
         .createCommands("warm-up")
         .forEach(state::apply);
     for (NodeId id : List.of(new NodeId(1), new NodeId(2))) {
-      nodes.add(createNode(id, store, directory.resolve(id.toString()), credentials));
+      nodes.add(createNode(id, store, directory.resolve(id.toString())));
     }
     for (TaskId task : deployment.listTasks()) {
       Node owner =
@@ -114,8 +119,7 @@ final class PrivateCluster {
         loop);
   }
 
-  private Node createNode(NodeId id, ObjectStore store, Path directory, NodeCredentials credentials)
-      throws IOException {
+  private Node createNode(NodeId id, ObjectStore store, Path directory) throws IOException {
     var incarnation = new Incarnation(id, 0);
     var network = new NettyNetwork(loop, new Address(HOST, 0), HOST, credentials);
     KafkaGateway gateway = KafkaGateway.bind(loop, HOST, 0, NodeCredentials.NONE);
@@ -136,6 +140,7 @@ final class PrivateCluster {
         new WorkerEnvironment(
             loop,
             network,
+            isSingleMachine,
             new LocalDisk(directory.resolve("state")),
             store,
             gateway.getBatchDecoder(),
@@ -164,6 +169,7 @@ final class PrivateCluster {
         worker.getTopicService(),
         node.incarnation.node(),
         new RelayedPartitions(loop, node.environment.network(), node.control));
+    TopicServer.serve(loop, node.environment.network(), node.control, worker);
     stopActions.addAll(List.of(node.gateway::close, worker::close, replica::close));
   }
 }

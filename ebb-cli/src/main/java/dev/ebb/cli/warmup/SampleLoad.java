@@ -17,6 +17,7 @@ final class SampleLoad implements Closeable {
   private static final int ROUND_BYTES = 128 << 10;
 
   private final List<Bytes> batches;
+  private final List<Bytes> roundBatches;
   private final List<LoopbackClient> clients;
   private final String inputTopic;
   private final int partition;
@@ -26,7 +27,8 @@ final class SampleLoad implements Closeable {
   SampleLoad(
       Deployment deployment, TaskId task, List<Bytes> batches, List<LoopbackClient> clients) {
     int copyCount = Math.ceilDiv(ROUND_BYTES, batches.stream().mapToInt(Bytes::length).sum());
-    this.batches = Collections.nCopies(copyCount, batches).stream().flatMap(List::stream).toList();
+    this.batches = batches;
+    roundBatches = Collections.nCopies(copyCount, batches).stream().flatMap(List::stream).toList();
     this.clients = clients;
     inputTopic = deployment.chains().get(task.chain()).stageNames().getFirst();
     partition = task.shard();
@@ -43,11 +45,16 @@ final class SampleLoad implements Closeable {
 
   /** Returns the number of records. */
   int sendSample() throws IOException {
-    int recordCount = clients.getFirst().produceBatches(inputTopic, partition, batches);
+    int recordCount = clients.getFirst().produceBatches(inputTopic, partition, roundBatches);
     for (LoopbackClient client : clients) {
       client.fetchRecords();
     }
     return recordCount;
+  }
+
+  /** Retries the first batches at the worker that does not lead their partition. */
+  void sendRedirectedSample() throws IOException {
+    clients.getLast().produceBatches(inputTopic, partition, batches);
   }
 
   Optional<TaskId> chooseTaskToMove() {

@@ -53,29 +53,34 @@ public final class WarmUpRun implements Cancellable {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
   private final NettyEventLoop loop = new NettyEventLoop(LOOP_NAME, this::handleFailure);
-  private final PrivateCluster cluster = new PrivateCluster(loop);
+  private final PrivateCluster cluster;
   private final Path directory;
   private final ObjectStore realStore;
-  private final NodeCredentials credentials;
   private final AtomicReference<@Nullable String> endReason = new AtomicReference<>();
   private final CompletableFuture<@Nullable Void> stopped = new CompletableFuture<>();
   private long recordCount;
 
-  private WarmUpRun(Path directory, ObjectStore realStore, NodeCredentials credentials) {
+  private WarmUpRun(
+      Path directory, ObjectStore realStore, NodeCredentials credentials, boolean isSingleMachine) {
     this.directory = directory;
     this.realStore = realStore;
-    this.credentials = credentials;
+    cluster = new PrivateCluster(loop, credentials, isSingleMachine);
   }
 
   /** Empties {@code directory}, under which runs keep their files. They only read {@code store}. */
   public static WarmUpRunner createRunner(
-      Path directory, ObjectStore store, NodeCredentials credentials) throws IOException {
+      Path directory, ObjectStore store, NodeCredentials credentials, boolean isSingleMachine)
+      throws IOException {
     deleteIfExists(directory);
     var runCount = new AtomicInteger();
     return (deployment, topologies, sample, isAwaited, onEnd) -> {
       ThreadLogFilter.discardOutput(LOOP_NAME);
       var run =
-          new WarmUpRun(directory.resolve("run-" + runCount.incrementAndGet()), store, credentials);
+          new WarmUpRun(
+              directory.resolve("run-" + runCount.incrementAndGet()),
+              store,
+              credentials,
+              isSingleMachine);
       var _ = run.stopped.thenRun(() -> onEnd.accept(COMPILED.equals(run.endReason.get())));
       Thread.ofPlatform()
           .name("warm-up")
@@ -137,7 +142,7 @@ public final class WarmUpRun implements Cancellable {
         new LoadedPipeline(
             topologies.stream().map(each -> new Topology(each.graph(), layout)).toList(), () -> {});
     var versions = new PipelineVersions(loop, store, _ -> pipeline, deployment);
-    List<LoopbackClient> clients = cluster.start(versions, store, directory, credentials);
+    List<LoopbackClient> clients = cluster.start(versions, store, directory);
     List<Bytes> batches =
         SampleSelector.selectBatches(sample.batches().join(), new KafkaBatchDecoder());
     return new SampleLoad(deployment, task, batches, clients);
@@ -154,6 +159,7 @@ public final class WarmUpRun implements Cancellable {
           recordCount += load.sendSample();
           awaitCompiler(startCompilerMs);
         }
+        load.sendRedirectedSample();
         load.chooseTaskToMove().ifPresent(cluster::migrateTask);
         compilerMs = getCompilerTimeMs() - previousMs;
       } while (!isAwaited.getAsBoolean()

@@ -8,7 +8,6 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.cluster.Address;
 import java.util.function.UnaryOperator;
 
 /**
@@ -43,12 +42,11 @@ public final class Compression {
   private Compression() {}
 
   /**
-   * Returns the compressor for the worker at {@code address}. Its result never shares the input's
-   * array. Within one machine, copying a byte costs less than compressing it: see {@code
-   * journal/what-is-logged.md}.
+   * Returns a worker's compressor. Its result never shares the input's array. Within one machine,
+   * copying a byte costs less than compressing it: see {@code journal/what-is-logged.md}.
    */
-  public static UnaryOperator<Bytes> createCompressor(Address address) {
-    return address.isLoopback() ? Compression::copyBytes : Compression::compress;
+  public static UnaryOperator<Bytes> createCompressor(boolean isSingleMachine) {
+    return isSingleMachine ? Compression::copyBytes : Compression::compress;
   }
 
   /** Returns the compressed form of {@code content}, or a copy if that would gain too little. */

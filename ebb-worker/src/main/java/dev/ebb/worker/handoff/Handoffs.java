@@ -51,7 +51,8 @@ public final class Handoffs implements AutoCloseable {
       Network network,
       ControlPlane control,
       Function<TaskId, @Nullable Task> tasks,
-      double relayThresholdScale) {
+      double relayThresholdScale,
+      boolean isSingleMachine) {
     this.control = control;
     loop = services.loop();
     NodeId self = control.getSelf().getNodeId();
@@ -71,12 +72,7 @@ public final class Handoffs implements AutoCloseable {
             services.groupCommit()::startHandoffRound);
     var context =
         new PeerLink.Context(
-            loop,
-            self,
-            policy,
-            services.metrics(),
-            network.getAddress().isLoopback(),
-            this::scheduleRetry);
+            loop, self, policy, services.metrics(), isSingleMachine, this::scheduleRetry);
     links = new PeerLinks(context, network, control, tunnels);
     pathUpdates = loop.schedulePeriodically(PATH_UPDATE_INTERVAL, this::updatePaths);
     updatePaths();

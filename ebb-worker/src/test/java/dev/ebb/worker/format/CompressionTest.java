@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.DecodingException;
-import dev.ebb.cluster.Address;
 import java.util.Random;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -14,7 +13,7 @@ class CompressionTest {
   private static final Bytes REPETITIVE = Bytes.encodeUtf8("abc".repeat(10_000));
 
   private final UnaryOperator<Bytes> compressor =
-      Compression.createCompressor(new Address("worker-1", 7000));
+      Compression.createCompressor(/* isSingleMachine= */ false);
 
   @Test
   void shrinksARecordToNoLessThanAThird() {
@@ -34,7 +33,7 @@ class CompressionTest {
 
   @Test
   void compressesNothingWithinOneMachine() {
-    assertThat(Compression.createCompressor(new Address("127.0.0.1", 7000)).apply(REPETITIVE))
+    assertThat(Compression.createCompressor(/* isSingleMachine= */ true).apply(REPETITIVE))
         .isEqualTo(REPETITIVE);
   }
 

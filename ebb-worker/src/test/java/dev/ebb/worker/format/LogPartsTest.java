@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.cluster.Address;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.log.LogPart;
 import dev.ebb.worker.topic.ProducerBatch;
@@ -15,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class LogPartsTest {
   private final LogParts logParts =
-      new LogParts(Compression.createCompressor(new Address("worker-1", 7000)));
+      new LogParts(Compression.createCompressor(/* isSingleMachine= */ false));
 
   @Test
   void eachTaskReadsItsOwnRecordFromFewOfTheSharedParts() {

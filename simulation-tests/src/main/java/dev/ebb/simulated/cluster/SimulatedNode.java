@@ -226,6 +226,7 @@ public final class SimulatedNode {
     return new WorkerEnvironment(
         loop,
         machine.getNetwork(),
+        /* isSingleMachine= */ false,
         getStateDisk(),
         cluster.getSimulation().getObjectStore(),
         payload -> BATCH_CODEC.decode(new Decoder(payload)),
