@@ -89,7 +89,8 @@ public record RatisConfig(
   private static void configureTimeouts(RaftProperties properties) {
     // The leader shares a busy core with a worker, so short timeouts would depose it needlessly.
     Rpc.setTimeoutMin(properties, createMillis(1000));
-    Rpc.setTimeoutMax(properties, createMillis(1600));
+    // A follower checks only once per timeout, so it can take twice as long to notice.
+    Rpc.setTimeoutMax(properties, createMillis(1200));
     // Pre-vote keeps a restarted member's early candidacy from disturbing a live leader.
     Rpc.setFirstElectionTimeoutMin(properties, createMillis(150));
     Rpc.setFirstElectionTimeoutMax(properties, createMillis(450));
