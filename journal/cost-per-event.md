@@ -169,7 +169,7 @@ zstd finds few repeats in varints. `ColumnPacker` stores each column of a parsed
 | Packed | 13.5 | 100 ns |
 
 It reads the records' bytes and no schema, so a custom codec cannot break it. The handoff to scoring would pack to 15 bytes,
-against 10 to 14 with zstd, since the benchmark's digests repeat. It stays as it is.
+against 10 to 14 with zstd, since the benchmark's digests repeat. [`RecordPacker`](what-is-logged.md#packing-by-column) has since replaced both.
 
 ## Logging under saturation
 

@@ -36,7 +36,96 @@ is computed, and was not measured on a cluster. Within one machine the whole log
 it cannot repay 0.2 µs. **Chosen:** level 1 for each task's record of at least 1 KiB, unless the worker has a loopback address.
 A record is padded to a third of its size, because the limits on unacknowledged and replayed bytes count the compressed form.
 
-Not built: logging only a handoff's order, which would put 10 s of slices into every checkpoint and migration.
+Most content is now [packed](#packing-by-column) first, and zstd runs only where a sample of 256 bytes has under 7 bits of entropy per byte.
+
+## Effects in place of slices
+
+Of 72 bytes per event between workers, about 30 were the scoring tasks' log: each sample, compressed a second time and sent to two
+replicas. Yet most samples change only a combine buffer.
+
+| Option | Bytes per event | Why not, or what it costs |
+| --- | --- | --- |
+| Log a frame as it arrived | no fewer | It saves only the second compression, and each task's recovery would read its worker's whole log. Not built. |
+| Log only the order of slices | about 42, computed | Sources would keep 10 s of slices, in each checkpoint and migration. A recovery would need every source, so one stopped task could block others. Not built. |
+| Log only the records whose calls wrote state | like effects | It needs each record's provenance through the stages, and random numbers depend on call numbers. Not built. |
+| **Log the block's effects** | 43, measured | A second kind of replay. It helps only tasks that reduce their input. |
+
+Effects are a task's own decision, and leave every invariant as it was. The writes come from the cache's undo log at each commit, so
+no kind of state can be missed, and an undone call leaves nothing.
+
+What would have been wrong, and is now in the `effects` model or among the planted bugs:
+
+- **Choosing per block.** Running a block again can number tables differently, since speculation opens them too. Later effects would then
+  be written into the wrong tables. So effects form a series from a checkpoint, and a replay never applies any after it has run a block.
+- **Omitting slices at once.** The series' first checkpoint may never be committed. Until it is, the log has both forms.
+- **Version 0.** The first build took a replayed slice's version from the executor, which such a replay does not have. The simulation
+  failed 11 of 150 seeds.
+- **Logging slices when behind.** A block that missed its commit was logged with its slices, so a saturated worker got more work. With 72
+  scoring tasks on one worker at 550,000/s, encoding them took 12% of its JVM, and alerts fell a minute behind. Such a block now waits up to 2 s, and so does
+  its receipt. That run was not repeated. Relayed slices do not wait, as their receipts time out after 1 s.
+
+## Packing by column
+
+`RecordPacker` splits records into varints and 8-byte words without a schema, and stores each column as differences in few bits,
+with outliers apart, or through a dictionary. It replaced a packer for parsed records that knew neither words nor outliers.
+These are 100,000 recorded handoffs to scoring, of 22.4 bytes each, on a busy shared AMD EPYC VM:
+
+| Codec | Bytes, in groups of 100 | Of 4,000 | Encoding and decoding, groups of 100 | Of 4,000 |
+| --- | --- | --- | --- | --- |
+| LZ4 | 18.2 | 11.0 | 47 ns, encoding only | 53 ns |
+| zstd, level 1 | 16.6 | 8.6 | 129 + 57 ns | 80 + 25 ns |
+| Packed | 14.3 | 8.2 | 91 + 46 ns | 63 + 41 ns |
+
+**Wrong guess: packing is several times faster than zstd.** Each pass costs 1.5 to 2 ns per cell, and a record has eight cells. Splitting the
+loops so that the compiler vectorizes them gained a quarter. What remains is fewer bytes in small groups, such as one task's record in the log.
+The sample favors all three, because the benchmark's digests repeat.
+
+## What each change gained
+
+Seven one-core AMD EPYC VMs: five for the source, one for scoring and one for the rest. 550,000 positions/s, 70 shards, 70 ms, 16 producers, 100,000
+trucks. One run each, with every answer checked. The hosts' speed changed between the runs, as the generators' cores for the same load show, so
+**the totals show no gain**. The last build also has a faster JSON reader.
+
+| Build | Internal bytes per event | Internal packets/s | Workers' cores | Generators' cores |
+| --- | --- | --- | --- | --- |
+| Slices, with zstd twice | 72.3 | 3,624 | 4.09 | 2.78 |
+| Packed | 63.9 | 3,466 | 4.79 | 3.04 |
+| Also effects | 43.0 | 2,936 | 4.47 | 3.51 |
+
+Between the first and the last row, the scoring worker's JVM fell from 0.44 to 0.35 cores. Its log records fell from 132 to 45 ns per event, the recording of effects included.
+
+Three later changes were not measured by themselves. A frame's slices are grouped by target, which admits each group at once. A block's handoffs gather in
+one buffer. Slices within a worker are not encoded.
+
+## Distance to the floor
+
+A Python program on the same VMs sent a message to two peers every 70 ms and awaited their answers, or synced three files. Each variant ran twice for 4 s.
+
+| Question | Result |
+| --- | --- |
+| A byte, over both ends | about 10 ns, from messages of 2 kB to 300 kB |
+| A commit's messages, without their bytes | about 1.2 ms of CPU per worker |
+| Its three synced writes | about 1 ms, whether of 4 or 108 KiB |
+| Reno in place of BBR, whose pacing spreads packets | no gain |
+| `O_DSYNC` in place of `fdatasync` | no gain |
+
+The replica's two threads take about 0.03 of a core per worker. Half of that is in system calls, and copies and checksums are under a tenth. So the log's code stayed as it was.
+
+| Per event, from profiles of one source and one scoring worker | Before | With effects | Floor, estimated |
+| --- | --- | --- | --- |
+| Bytes between workers, at 10 ns | 720 ns | 430 ns | 350 ns: 8 bytes once, and 13.5 twice |
+| Encoding and packing parsed records | 215 | 150 | 40 |
+| Routing, encoding and queueing handoffs | 385 | 285 | 80 |
+| Building frames | 195 | 155 | 30 |
+| Unpacking, validating and admitting them | 90 | 90 | 30 |
+| Decoding records | 120 | 90 | 30 |
+| Scoring's log records | 130 | 45 | 10 |
+| Total | 1,855 | 1,245 | 570 |
+
+The two profiles are of different speeds: the source's stages took 1,475 and 1,040 ns, with the other JSON reader. So the rows of the source worker overstate the gain.
+
+Not built: coding a parsed record as its difference from the same key's previous one. It would save about 10 of the 43 bytes, for a table of about 0.5 MB per task and a log
+that can be read only from a checkpoint on. The estimated net gain is 75 ns.
 
 ## Pre-aggregation
 

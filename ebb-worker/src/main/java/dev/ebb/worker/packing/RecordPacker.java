@@ -7,7 +7,7 @@ import dev.ebb.api.codec.Encoder;
 import java.util.Arrays;
 
 /**
- * Compresses encoded records that are mostly numbers, several times faster than zstd. It splits
+ * Compresses encoded records that are mostly numbers, in which zstd finds few repeats. It splits
  * them into cells, each a varint or an 8-byte word, and packs the cells by column. It needs no
  * schema, and {@link UnpackedRecords} restores any bytes exactly. See {@code
  * journal/what-is-logged.md}.
