@@ -2,27 +2,32 @@ package dev.ebb.planner;
 
 import java.util.List;
 
-/** Every constant that tunes a decision. See journal/planner-optimizer.md for their effects. */
+/** The constants that tune a decision. See journal/planner-packing.md for their effects. */
 public final class Tuning {
   // Step 1: estimate.
 
-  /** For the costs per record, which change at once when a bulk load ends. */
-  public static final double TRAFFIC_HALF_LIFE_SECONDS = 3;
+  /** A stall, a late report or a burst is shorter than this. What lasts longer is a change. */
+  public static final double TRANSIENT_SECONDS = 3;
 
-  /** For all other estimates. A VM's speed varies by 15% for seconds, which is not worth a move. */
+  /** A VM's speed varies by 15% for seconds, which is not worth a move. */
   public static final double HALF_LIFE_SECONDS = 60;
 
-  /** The error in a load that weighs as much as doubling a cost's prior. */
-  public static final double FIT_TOLERANCE = 0.05;
+  /** The error of a worker's predicted load. Smaller differences are not acted on. */
+  public static final double LOAD_TOLERANCE = 0.05;
 
-  /** A hypervisor's stall saturates a worker for less than this. */
-  public static final double SATURATION_SECONDS = 3;
+  /** Below this, a worker's fixed cost leaves so little room that further workers hardly help. */
+  public static final double MIN_TARGET_LOAD = 0.66;
 
-  /** The compiler load that halves a report's weight, since cold code is slower. */
-  public static final double COLD_COMPILER_LOAD = 0.04;
+  /** Above this, a garbage collection or a checkpoint makes outputs late on a quiet machine too. */
+  public static final double MAX_TARGET_LOAD = 0.8;
 
-  /** An older report says nothing about the present. Workers report once a second. */
-  public static final double REPORT_TIMEOUT_SECONDS = 3;
+  /**
+   * At the target load, waits for the CPU could be this many times as long and still be in time.
+   */
+  public static final double WAIT_MARGIN = 2;
+
+  /** A window that lowers the target load weighs as much as this many that raise it. */
+  public static final double LATE_WINDOW_WEIGHT = 5;
 
   // Step 2: forecast.
 
@@ -55,27 +60,10 @@ public final class Tuning {
 
   // Step 3: optimize.
 
-  /** Below this, a worker's fixed cost leaves so little room that further workers hardly help. */
-  public static final double MIN_TARGET_LOAD = 0.66;
-
-  /** Above this, a garbage collection or a checkpoint makes outputs late on a quiet machine too. */
-  public static final double MAX_TARGET_LOAD = 0.8;
-
-  /**
-   * At the target load, waits for the CPU could be this many times as long and still be in time.
-   */
-  public static final double WAIT_MARGIN = 2;
-
-  /** The further load that makes a late output e times as likely. */
-  public static final double RISK_SCALE = 0.05;
-
   /**
    * The further headroom of a worker that all outputs pass, where any stall makes a window late.
    */
   public static final double OUTPUT_HEADROOM = 0.1;
-
-  /** The load by which a worker may exceed the others before a packing takes tasks from it. */
-  public static final double BALANCE_TOLERANCE = 0.05;
 
   /** The price, in workers, of a chain on a worker that a packing would not give it. */
   public static final double SURPLUS_HOST_PRICE = 0.2;
@@ -95,6 +83,14 @@ public final class Tuning {
   /** The price of a move's pause, in worker-seconds. */
   public static final double MOVE_PRICE = 1.5;
 
+  /** The workers that a search tries as sources or as targets, so that planning time is linear. */
+  public static final int SEARCH_SAMPLE_SIZE = 24;
+
+  /** The part of a disk that state may fill. The rest is for merges and growth. */
+  public static final double TARGET_DISK_USE = 0.8;
+
+  // Step 4: schedule moves.
+
   /** A task's extra load after a move, relative to its usual load. */
   public static final double MOVE_OVERHEAD = 0.5;
 
@@ -103,12 +99,6 @@ public final class Tuning {
 
   /** The mean duration of that extra load. */
   public static final double MOVE_SECONDS = 5;
-
-  /** The workers that a search tries as sources or as targets, so that planning time is linear. */
-  public static final int SEARCH_SAMPLE_SIZE = 24;
-
-  /** The part of a disk that state may fill. The rest is for merges and growth. */
-  public static final double TARGET_DISK_USE = 0.8;
 
   private Tuning() {}
 }

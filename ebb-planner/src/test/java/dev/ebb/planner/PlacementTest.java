@@ -46,15 +46,16 @@ class PlacementTest {
                     .isCloseTo(cluster.getWorker(worker.node()).getLoad(), withinPercentage(10)));
   }
 
-  @Test
-  void makesAtMostTenMovesInTenMinutesAtSteadyLoadOnVaryingMachines() {
+  @ParameterizedTest
+  @CsvSource({"0.25, 0", "1, 10"})
+  void hardlyMovesTasksInTenMinutesAtSteadyLoad(double noise, int maxMoveCount) {
     var cluster =
         SyntheticCluster.createSettled(
-            Workload.createLight(72), Platform.LOW_OVERHEAD.withNoise(0.25), 8, 1_000_000, 600, 1);
+            Workload.createLight(72), Platform.LOW_OVERHEAD.withNoise(noise), 8, 1_000_000, 400, 1);
 
     Run run = cluster.runAtRate(600, 1_000_000);
 
-    assertThat(run.countMoves()).isLessThanOrEqualTo(10);
+    assertThat(run.countMoves()).isLessThanOrEqualTo(maxMoveCount);
     assertThat(run.countLateWindows()).isZero();
   }
 
@@ -110,6 +111,21 @@ class PlacementTest {
   }
 
   @Test
+  void sharesWorkersOnlyBetweenConsecutiveChainsAfterGrowthShrinkageAndAFailure() {
+    var cluster = createSteadyCluster(HEAVY, 4, 20_000);
+    for (int workerCount : List.of(5, 20, 13, 7)) {
+      cluster.policy = createPolicy(workerCount, workerCount);
+      cluster.runAtRate(60, 20_000);
+      assertThat(countHostedChains(cluster)).isLessThan(workerCount + HEAVY.chains().size());
+    }
+
+    cluster.failWorker(cluster.getPlacement().get(new TaskId(2, 0)));
+    cluster.runAtRate(60, 20_000);
+
+    assertThat(countHostedChains(cluster)).isLessThan(7 + HEAVY.chains().size());
+  }
+
+  @Test
   void givesAWorkerWithMoreCoresMoreWork() {
     var cluster = new SyntheticCluster(HEAVY, Platform.LOW_OVERHEAD.withNoise(0), 4, 4, 1);
     cluster.getWorker(3).coreCount = 4;
@@ -157,7 +173,7 @@ class PlacementTest {
     Plan plan = cluster.requestPlan();
 
     assertThat(orphans.stream().map(plan.placement()::get).distinct())
-        .hasSizeGreaterThan(1)
+        .hasSizeGreaterThanOrEqualTo(5)
         .isSubsetOf(cluster.workers.keySet());
     assertThat(plan.placement()).containsAllEntriesOf(cluster.getPlacement());
     assertThat(plan.workerCount()).isEqualTo(8);
@@ -218,6 +234,12 @@ class PlacementTest {
     cluster.runAtRate(5, 1_000_000);
 
     assertThat(new TreeSet<>(cluster.getPlan().placement().values())).hasSize(1_000);
+  }
+
+  private static int countHostedChains(SyntheticCluster cluster) {
+    return cluster.workers.values().stream()
+        .mapToInt(worker -> (int) worker.listTasks().stream().map(TaskId::chain).distinct().count())
+        .sum();
   }
 
   private static SyntheticCluster createSteadyCluster(

@@ -64,7 +64,7 @@ class ScalingTest {
 
     Run run = cluster.runAtRate(180, 30_000);
 
-    assertThat(run.skipSeconds(45).countLateWindows()).isZero();
+    assertThat(run.skipSeconds(35).countLateWindows()).isZero();
     assertThat(run.getFinalWorkerCount()).isBetween(9, 13);
   }
 

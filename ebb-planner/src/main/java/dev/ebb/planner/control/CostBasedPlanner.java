@@ -136,7 +136,7 @@ public final class CostBasedPlanner implements Planner {
       return 0;
     }
     lastRoundNanos = nowNanos;
-    return Math.min(elapsedSeconds, Tuning.REPORT_TIMEOUT_SECONDS);
+    return Math.min(elapsedSeconds, Tuning.TRANSIENT_SECONDS);
   }
 
   private static int countPermanentWorkers(ClusterSnapshot snapshot) {

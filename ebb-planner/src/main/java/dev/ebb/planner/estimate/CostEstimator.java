@@ -35,7 +35,7 @@ final class CostEstimator {
                         recordedCosts.getOrDefault(term.name(), PRIOR.getNanos(term)),
                         getDeviation(term)))
             .toList();
-    fit = new NonNegativeLeastSquares(priors, Tuning.FIT_TOLERANCE);
+    fit = new NonNegativeLeastSquares(priors, Tuning.LOAD_TOLERANCE);
   }
 
   /** Of the execution, only what exceeds the measured time is uncertain. */

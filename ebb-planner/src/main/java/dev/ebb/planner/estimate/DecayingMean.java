@@ -23,7 +23,7 @@ final class DecayingMean {
    */
   void restart() {
     isRestarted = true;
-    decayWeights(Math.min(1, Tuning.SATURATION_SECONDS / totalWeight));
+    decayWeights(Math.min(1, Tuning.TRANSIENT_SECONDS / totalWeight));
   }
 
   double computeMean(double prior) {

@@ -68,7 +68,7 @@ public final class Estimator {
     updateTasks(observations, elapsedSeconds);
     updateSpeeds(observations);
 
-    traffic.decayWeights(Numerics.computeDecay(elapsedSeconds, Tuning.TRAFFIC_HALF_LIFE_SECONDS));
+    traffic.decayWeights(Numerics.computeDecay(elapsedSeconds, Tuning.TRANSIENT_SECONDS));
     addTraffic(traffic, observations);
     costEstimator.advanceTime(elapsedSeconds);
     costs = costEstimator.fitCosts(traffic.listExecutionNanos());

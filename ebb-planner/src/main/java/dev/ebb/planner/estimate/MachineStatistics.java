@@ -74,17 +74,17 @@ final class MachineStatistics {
   }
 
   boolean isThrottling() {
-    return throttledSeconds > Tuning.SATURATION_SECONDS;
+    return throttledSeconds > Tuning.TRANSIENT_SECONDS;
   }
 
   boolean isSaturated() {
-    return saturatedSeconds > Tuning.SATURATION_SECONDS;
+    return saturatedSeconds > Tuning.TRANSIENT_SECONDS;
   }
 
   /** Returns the latest observation, or null if there is none or it has timed out. */
   @Nullable Observation findCurrent(long nowNanos) {
     return latest != null
-            && Numerics.toSeconds(nowNanos - latest.arrivalNanos()) < Tuning.REPORT_TIMEOUT_SECONDS
+            && Numerics.toSeconds(nowNanos - latest.arrivalNanos()) < Tuning.TRANSIENT_SECONDS
         ? latest
         : null;
   }

@@ -38,7 +38,7 @@ public record Observation(NodeId node, long arrivalNanos, WorkerReport report) {
 
   /** Returns whether the report is free of stalls and replays. */
   boolean isRepresentative() {
-    return getSeconds() < Tuning.REPORT_TIMEOUT_SECONDS
+    return getSeconds() < Tuning.TRANSIENT_SECONDS
         && report.tasks().stream().noneMatch(task -> task.phase() == TaskReport.Phase.RECOVERING);
   }
 
@@ -55,8 +55,7 @@ public record Observation(NodeId node, long arrivalNanos, WorkerReport report) {
   double getWeight() {
     return isRepresentative() && !report.tasks().isEmpty()
         ? getSeconds()
-            * Numerics.computeDecay(
-                toLoad(report.cpuTime().compilerNanos()), Tuning.COLD_COMPILER_LOAD)
+            * Numerics.computeDecay(toLoad(report.cpuTime().compilerNanos()), Tuning.LOAD_TOLERANCE)
         : 0;
   }
 

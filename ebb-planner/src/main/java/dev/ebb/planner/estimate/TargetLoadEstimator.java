@@ -49,7 +49,7 @@ final class TargetLoadEstimator {
     }
     // A worker far from the target does not show how often one at the target would saturate.
     double excess = highestLoad - targetLoad;
-    if (slackMs > 0 && excess > -2 * Tuning.RISK_SCALE && excess < Tuning.RISK_SCALE) {
+    if (slackMs > 0 && excess > -2 * Tuning.LOAD_TOLERANCE && excess < Tuning.LOAD_TOLERANCE) {
       samples.add(
           new Sample(slackMs / (slackMs + Tuning.WAIT_MARGIN * waitAtHalfLoadMs), trace.weight()));
     }
@@ -64,7 +64,7 @@ final class TargetLoadEstimator {
       double maxLoad =
           Math.clamp(computeWindowMaxLoad(), Tuning.MIN_TARGET_LOAD, Tuning.MAX_TARGET_LOAD);
       double halfLifeSeconds =
-          maxLoad < targetLoad ? 2 * WINDOW_SECONDS : 2 * Tuning.HALF_LIFE_SECONDS;
+          Tuning.HALF_LIFE_SECONDS * (maxLoad < targetLoad ? 1 : Tuning.LATE_WINDOW_WEIGHT);
       targetLoad =
           maxLoad + (targetLoad - maxLoad) * Numerics.computeDecay(windowSeconds, halfLifeSeconds);
     }

@@ -97,7 +97,7 @@ final class Balancer {
     boolean mayRemoveLinks = source.countTasks(task.getChain()) == 1;
     return source.countTasks() > 1
         && target.hasSpaceFor(task)
-        && ((gain > price && gap > Tuning.BALANCE_TOLERANCE)
+        && ((gain > price && gap > Tuning.LOAD_TOLERANCE)
             || mayRemoveLinks
             || source.getDiskUse() > Tuning.TARGET_DISK_USE);
   }

@@ -66,7 +66,7 @@ public final class Candidates {
     Placement best = initial;
     boolean isAccelerating = true;
     // The loads hardly differ between counts that are closer than this.
-    int minStep = (int) Math.ceil(Tuning.BALANCE_TOLERANCE / 2 * initial.countBins());
+    int minStep = (int) Math.ceil(Tuning.LOAD_TOLERANCE / 2 * initial.countBins());
     int step = 2 * minStep;
     int minCount = Math.min(initial.countBins(), limitCount);
     int maxCount = Math.max(initial.countBins(), limitCount);

@@ -77,10 +77,10 @@ public final class Objective {
    */
   static double priceLoad(Placement placement, double load) {
     double targetLoad = placement.getModel().getTargetLoad();
-    double excess = Math.max(0, load - 1) / Tuning.RISK_SCALE;
-    return Tuning.RISK_SCALE
+    double excess = Math.max(0, load - 1) / Tuning.LOAD_TOLERANCE;
+    return Tuning.LOAD_TOLERANCE
         / targetLoad
-        * StrictMath.exp((Math.min(1, load) - targetLoad) / Tuning.RISK_SCALE)
+        * StrictMath.exp((Math.min(1, load) - targetLoad) / Tuning.LOAD_TOLERANCE)
         * (1 + excess + excess * excess / 2);
   }
 }

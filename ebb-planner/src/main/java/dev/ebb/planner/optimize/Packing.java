@@ -119,7 +119,7 @@ final class Packing {
       fixedLoad =
           model.computeFixedWork(chains::get, hostCounts, placement.countBins()) / machine.speed()
               + machine.residualLoad()
-              + (isFurtherChain ? Tuning.BALANCE_TOLERANCE : 0);
+              + (isFurtherChain ? Tuning.LOAD_TOLERANCE : 0);
     }
 
     Host shareBin(int nextChain) {
@@ -129,7 +129,7 @@ final class Packing {
     /** An empty bin accepts any task, so that a hot one does not raise the limit of the others. */
     boolean tryAddTask(TaskProfile task) {
       double maxLoad =
-          loadLimit + (bin.equals(placement.findBin(task)) ? Tuning.BALANCE_TOLERANCE : 0);
+          loadLimit + (bin.equals(placement.findBin(task)) ? Tuning.LOAD_TOLERANCE : 0);
       boolean isAccepted =
           (tasks.isEmpty() && chains.cardinality() == 1)
               || (fixedLoad + taskLoad + computeLoad(task) <= maxLoad

@@ -64,10 +64,10 @@ public final class MoveScheduler {
       // A warm-up is short, so it may exceed the load that the worker is meant to have.
       double loadLimit =
           Math.max(next.getModel().getTargetLoad(), intended.predictLoad(intendedBin))
-              + 2 * Tuning.RISK_SCALE;
+              + 2 * Tuning.LOAD_TOLERANCE;
       // Some target always has no more work than intended, so every sequence of moves ends.
       boolean isSettled =
-          extraLoad < Tuning.RISK_SCALE / 2 && target.getWork() <= intendedBin.getWork();
+          extraLoad < Tuning.LOAD_TOLERANCE / 2 && target.getWork() <= intendedBin.getWork();
       // Waiting gives a target that will be saturated no room.
       if (source == null
           || isSettled

@@ -1,0 +1,51 @@
+package dev.ebb.planner.estimate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.trace.Trace;
+import dev.ebb.cluster.trace.WaitKind;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TargetLoadEstimatorTest {
+  private static final NodeId NODE = new NodeId(1);
+
+  private final TargetLoadEstimator estimator = new TargetLoadEstimator();
+
+  /** The other waits leave 180 ms, of which the queue may take half. */
+  @ParameterizedTest
+  @CsvSource({"5, 0.8", "30, 0.75", "40, 0.69", "500, 0.66"})
+  void findsTheLoadAtWhichTheQueueTakesItsPartOfTheLimit(
+      double waitAtHalfLoadMs, double expectedLoad) {
+    for (int window = 0; window < 300; window++) {
+      double load = estimator.getTargetLoad();
+      addWindow(load, WaitKind.QUEUE, Math.round(waitAtHalfLoadMs * load / (1 - load)));
+    }
+
+    assertThat(estimator.getTargetLoad()).isCloseTo(expectedLoad, within(0.01));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"STATE_READ, 0.7", "PRODUCER, 0.7", "COMMIT, 0.7", "QUEUE, 0.3", "QUEUE, 0.95"})
+  void ignoresWaitsThatAnotherTargetWouldNotShorten(WaitKind kind, double load) {
+    double initialLoad = estimator.getTargetLoad();
+
+    addWindow(load, kind, 1_000);
+
+    assertThat(estimator.getTargetLoad()).isEqualTo(initialLoad);
+  }
+
+  private void addWindow(double load, WaitKind kind, long waitMs) {
+    var spans =
+        List.of(
+            new Trace.Span(WaitKind.FLUSH, NODE, NODE, 120),
+            new Trace.Span(kind, NODE, NODE, waitMs));
+    estimator.addTrace(new Trace(1, 0, spans), Map.of(NODE, load), Duration.ofMillis(300));
+    estimator.advanceTime(10);
+  }
+}
