@@ -82,6 +82,11 @@ public final class BackgroundScheduler implements AutoCloseable {
     intervalCostNanos = 0;
   }
 
+  /** Returns whether the worker leaves more time unused than the reserved share. */
+  public boolean hasSpareTime() {
+    return budgetShare > RESERVED_SHARE;
+  }
+
   /** Starts no further step. */
   @Override
   public void close() {

@@ -69,11 +69,7 @@ final class Downloader {
    */
   void downloadForRecovery(RunSet runSet, Run run) {
     int firstBlock = run.localBlockCount;
-    if (!run.isLocal()
-        && !run.isReleased
-        && !busyRuns.contains(run)
-        && run.demand.hasExceededCostOf(
-            run.index.getDataBytes() - run.index.getPosition(firstBlock))) {
+    if (!run.isLocal() && !run.isReleased && !busyRuns.contains(run) && getBenefitRatio(run) >= 1) {
       reserveRun(run);
       readChunk(
           new Chunk(
@@ -95,14 +91,15 @@ final class Downloader {
     }
   }
 
-  /** Call it once a second. */
-  void tick() {
-    startDownloads();
-    tasks.keySet().forEach(runSet -> runSet.getRuns().forEach(run -> run.demand.decayRate()));
+  private static double getBenefitRatio(Run run) {
+    return run.demand.getBenefitRatio(
+        run.index.getDataBytes() - run.index.getPosition(run.localBlockCount));
   }
 
   private Optional<Chunk> findBestChunk() {
-    int chunkBytes = services.remoteReader().isSaturated() ? UNPACED_CHUNK_BYTES : CHUNK_BYTES;
+    boolean isSaturated = services.remoteReader().isSaturated();
+    boolean allowsOptional = isSaturated || services.scheduler().hasSpareTime();
+    int chunkBytes = isSaturated ? UNPACED_CHUNK_BYTES : CHUNK_BYTES;
     Chunk best = null;
     double bestRatio = 1;
     for (RunSet runSet : tasks.keySet()) {
@@ -112,8 +109,7 @@ final class Downloader {
         }
         int firstBlock = run.localBlockCount;
         double ratio =
-            run.demand.getBenefitRatio(
-                run.index.getDataBytes() - run.index.getPosition(firstBlock));
+            (allowsOptional ? getBenefitRatio(run) : 0) + (run.demand.isRequired() ? 1 : 0);
         if (ratio >= bestRatio) {
           bestRatio = ratio;
           best =

@@ -6,12 +6,14 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Chooses adjacent runs to merge. A merge either halves their bytes or doubles the size of the run
- * that holds each byte, so cold data is rewritten a bounded number of times. A large run without
- * garbage stays as it is until lookups have spent as much on it as its rewrite would cost.
+ * Chooses adjacent runs to merge. A merge either halves their bytes or quadruples the size of the
+ * run that holds each byte, so cold data is rewritten a bounded number of times. A large run
+ * without garbage stays as it is until lookups have spent as much on it as its rewrite would cost.
  */
 final class MergePolicy {
-  private static final int MIN_RUN_COUNT = 4;
+  private static final int MIN_GARBAGE_RUN_COUNT = 4;
+  private static final int MIN_TIER_RUN_COUNT = 8;
+  private static final int MIN_TIER_GROWTH = 4;
 
   /** What a further run adds to a lookup: cache misses in its filter, and false positives. */
   private static final long PROBE_NANOS = 300;
@@ -50,7 +52,8 @@ final class MergePolicy {
     for (int start = runs.size() - 1; start >= firstCandidate; start--) {
       totalBytes += runs.get(start).getDataBytes();
       garbageBytes += garbage.estimateGarbageBytes(start);
-      boolean shouldMerge = runs.size() - start >= MIN_RUN_COUNT || garbageBytes > maxRunBytes / 4;
+      boolean shouldMerge =
+          runs.size() - start >= MIN_GARBAGE_RUN_COUNT || garbageBytes > maxRunBytes / 4;
       if (shouldMerge && 2 * garbageBytes >= totalBytes) {
         range = Optional.of(new Range(start, runs.size()));
       }
@@ -58,7 +61,7 @@ final class MergePolicy {
     return range;
   }
 
-  /** Returns the first range that fits in one run, and of which no run is more than half. */
+  /** Returns the first range that fits in one run, and of which no run is over a quarter. */
   private Optional<Range> findSimilarSizes(List<Run> runs, int firstCandidate, int maxRunBytes) {
     Optional<Range> range = Optional.empty();
     for (int start = firstCandidate; start < runs.size() && range.isEmpty(); start++) {
@@ -72,9 +75,9 @@ final class MergePolicy {
         int runBytes = run.index.getDataBytes();
         totalBytes += runBytes;
         largestBytes = Math.max(largestBytes, runBytes);
-        if (end - start >= MIN_RUN_COUNT
+        if (end - start >= MIN_TIER_RUN_COUNT
             && totalBytes <= maxRunBytes
-            && 2 * largestBytes <= totalBytes) {
+            && MIN_TIER_GROWTH * largestBytes <= totalBytes) {
           range = Optional.of(new Range(start, end));
         }
       }

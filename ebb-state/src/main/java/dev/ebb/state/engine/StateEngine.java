@@ -203,7 +203,7 @@ public final class StateEngine implements AutoCloseable {
     memory.listStores().forEach(CachedTaskStore::releaseIdleBuffers);
     restoreBudget(MAX_SWEEPS_PER_TICK);
     services.uploadLimiter().tick();
-    downloader.tick();
+    downloader.startDownloads();
     services.files().deleteUnusedFiles(FILE_RETENTION_TICK_COUNT);
     reclaimer.tick();
   }

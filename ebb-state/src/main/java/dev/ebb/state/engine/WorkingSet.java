@@ -22,8 +22,13 @@ import org.jspecify.annotations.Nullable;
  * task's runs hold. See {@code journal/failover-time.md}.
  */
 final class WorkingSet {
-  /** A recovery restores a part in one step on the loop. */
-  private static final int MAX_PART_BYTES = 2 << 20;
+  /**
+   * A recovery restores a part in one step on the loop. From 1 MiB, its buffer would be humongous.
+   */
+  private static final int MAX_PART_BYTES = 900 << 10;
+
+  /** Compacting parts beyond this ratio adds up to a third to the uploads. */
+  private static final int MAX_ENTRIES_PER_CURRENT_ENTRY = 4;
 
   private static final int MAX_ENTRY_COUNT = 100_000;
   private static final long MAX_BYTES = 64 << 20;
@@ -158,7 +163,7 @@ final class WorkingSet {
       copy.isHot = false;
       part.isObsolete =
           part.range != null
-              && (2 * part.currentCount < part.entryCount
+              && (MAX_ENTRIES_PER_CURRENT_ENTRY * part.currentCount < part.entryCount
                   || (passCount - part.creationPass > MAX_PASSES_IN_SPARSE_BUNDLE
                       && isSparseBundle.test(part.range.name())));
     }

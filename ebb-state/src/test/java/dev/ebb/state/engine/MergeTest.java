@@ -47,7 +47,7 @@ final class MergeTest {
     }
 
     List<RunFile> runs = checkpointAfterMerges();
-    assertThat(runs).hasSizeLessThan(20);
+    assertThat(runs).hasSizeLessThan(30);
     assertThat(runs).allMatch(run -> run.sizeBytes() - run.indexBytes() < MAX_RUN_BYTES * 1.01);
     reopenStore(runs).assertRange(0, 20_000, 50);
   }
@@ -117,17 +117,17 @@ final class MergeTest {
 
   @Test
   void mergeThatSpansAnEpochChangeAddsNoRunOfTheOldEpoch() {
-    for (int start = 0; start < 30; start += 10) {
+    for (int start = 0; start < 70; start += 10) {
       client.putRange(start, start + 10, 10);
       client.checkpoint();
     }
-    client.putRange(30, 40, 10);
+    client.putRange(70, 80, 10);
     var checkpoint = client.startCheckpoint();
-    cluster.simulation.runUntil(() -> node.getDisk().listFiles().size() == 5, TestCluster.TIMEOUT);
+    cluster.simulation.runUntil(() -> node.getDisk().listFiles().size() == 9, TestCluster.TIMEOUT);
 
     client.store.setEpoch(7);
 
-    assertThat(cluster.simulation.await(checkpoint).runs()).hasSize(4);
+    assertThat(cluster.simulation.await(checkpoint).runs()).hasSize(8);
     assertThat(checkpointAfterMerges()).singleElement().matches(run -> run.name().contains("/7-"));
   }
 
@@ -141,7 +141,7 @@ final class MergeTest {
 
     assertThat(cluster.simulation.getObjectStore().listWrittenNames()).hasSize(writeCount + 1);
     assertThat(runs).singleElement().matches(run -> !run.isBundled());
-    reopenStore(runs).assertRange(0, 40, 2048);
+    reopenStore(runs).assertRange(0, 80, 2048);
   }
 
   @Test
@@ -151,19 +151,19 @@ final class MergeTest {
     client.store.close();
     cluster.simulation.runFor(Duration.ofSeconds(1));
 
-    assertThat(countObjects()).isEqualTo(4);
+    assertThat(countObjects()).isEqualTo(8);
   }
 
-  /** Runs until the merge of four checkpointed runs has just been uploaded. */
+  /** Runs until the merge of eight checkpointed runs has just been uploaded. */
   private void uploadLargeMerge() throws IOException {
-    for (int start = 0; start < 40; start += 10) {
+    for (int start = 0; start < 80; start += 10) {
       client.putRange(start, start + 10, 2048);
       client.checkpoint();
     }
     readAbsentKeys(2000);
-    client.putRange(40, 41, 1);
+    client.putRange(80, 81, 1);
     client.checkpoint();
-    for (int step = 0; countObjects() < 5; step++) {
+    for (int step = 0; countObjects() < 9; step++) {
       assertThat(step).isLessThan(100_000);
       cluster.simulation.runFor(Duration.ofNanos(1000));
     }

@@ -215,6 +215,8 @@ final class RemoteReadTest {
       // Later reads must first earn the credit for their hedge.
       assertThat(simulation.getElapsedTime().minus(start))
           .isLessThan(Duration.ofMillis(id < 50 ? 30 : 300));
+      // Lets any read-ahead end, which would take the next read's credit.
+      simulation.runFor(Duration.ofSeconds(1));
     }
   }
 
