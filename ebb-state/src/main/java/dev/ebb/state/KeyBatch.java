@@ -15,6 +15,9 @@ public interface KeyBatch {
   /** Looks up the keys added since the last call, and overlaps their waits for memory. */
   void prefetch();
 
+  /** Overlaps the waits for memory of the writes that follow. A hint only. */
+  default void prepareWrites() {}
+
   /** Like {@link #appendValue}, but returns false if the key is not cached. */
   boolean tryAppendValue(int index, Encoder target);
 

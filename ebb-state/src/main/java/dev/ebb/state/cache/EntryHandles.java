@@ -57,6 +57,12 @@ public final class EntryHandles {
     searchedCount = size;
   }
 
+  /** Loads the entries again, since a batch's calls evict many of them from the CPU's cache. */
+  public void reloadEntries() {
+    forgetEntriesIfMoved();
+    prefetcher.loadStarts(entries, 0, searchedCount);
+  }
+
   /** Returns the entry of the key at {@code position}, or {@link CacheEntry#NONE} if not cached. */
   public long getEntry(int position) {
     forgetEntriesIfMoved();

@@ -69,6 +69,10 @@ final class Prefetcher {
    */
   void loadCandidates(HashIndex index, long[] hashes, long[] entries, int start, int end) {
     findCandidates(index, hashes, entries, start, end);
+    loadStarts(entries, start, end);
+  }
+
+  void loadStarts(long[] entries, int start, int end) {
     loadEntries(entries, start, end, CACHE_LINE_BYTES);
   }
 

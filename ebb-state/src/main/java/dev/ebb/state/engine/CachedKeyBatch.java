@@ -33,6 +33,11 @@ final class CachedKeyBatch implements KeyBatch {
   }
 
   @Override
+  public void prepareWrites() {
+    handles.reloadEntries();
+  }
+
+  @Override
   public boolean tryAppendValue(int index, Encoder target) {
     long entry = handles.getEntry(index);
     if (entry == CacheEntry.NONE) {

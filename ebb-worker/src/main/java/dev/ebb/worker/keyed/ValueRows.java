@@ -160,18 +160,19 @@ final class ValueRows {
 
   /** Writes the changed rows to the store. Call it between transactions. */
   void storeRows() {
-    boolean hasWritten = false;
-    for (int row = 0; row < rowCount; row++) {
+    int firstRow = Arrays.mismatch(ranges, 0, rowCount, storedRanges, 0, rowCount);
+    if (firstRow < 0) {
+      return;
+    }
+    keys.prepareWrites();
+    for (int row = firstRow; row < rowCount; row++) {
       long range = ranges[row];
       if (range != storedRanges[row]) {
         storeRow(row, getStart(range), getEnd(range));
         storedRanges[row] = range;
-        hasWritten = true;
       }
     }
-    if (hasWritten) {
-      store.commit();
-    }
+    store.commit();
   }
 
   /** Commits and stores the rows, and removes them. */
