@@ -15,6 +15,7 @@ import java.util.function.Function;
  */
 public record KeyType<K>(Codec<K> codec, BiConsumer<K, Encoder> textWriter) {
   private static final long WORD_DIGITS_LIMIT = 100_000_000;
+  private static final long ASCII_ZEROS = 0x3030303030303030L;
 
   public static final KeyType<Integer> INT =
       new KeyType<>(Codecs.INT, (key, text) -> writeDecimal(key, text));
@@ -45,24 +46,34 @@ public record KeyType<K>(Codec<K> codec, BiConsumer<K, Encoder> textWriter) {
 
   /** Allocates nothing, as it runs for every record that is keyed. */
   private static void writeDecimal(long value, Encoder text) {
+    if (value < 0 || value >= WORD_DIGITS_LIMIT) {
+      writeLongDecimal(value, text);
+      return;
+    }
+    long digits = splitDigits(value);
+    int zeroCount = Long.numberOfTrailingZeros(digits | Long.MIN_VALUE) >>> 3;
+    text.writeLong((digits | ASCII_ZEROS) >>> (zeroCount * Byte.SIZE));
+    text.truncate(text.getSize() - zeroCount);
+  }
+
+  private static void writeLongDecimal(long value, Encoder text) {
     if (value < 0) {
       text.writeByte('-');
     }
     long high = Math.abs(value / WORD_DIGITS_LIMIT);
-    long digits = splitDigits(Math.abs(value % WORD_DIGITS_LIMIT));
-    int zeroCount = 0;
+    long low = Math.abs(value % WORD_DIGITS_LIMIT);
     if (high == 0) {
-      zeroCount = Math.min(Long.numberOfTrailingZeros(digits) >>> 3, Long.BYTES - 1);
+      writeDecimal(low, text);
     } else {
       writeDecimal(high, text);
+      text.writeLong(splitDigits(low) | ASCII_ZEROS);
     }
-    text.writeLong((digits | 0x3030303030303030L) >>> (zeroCount * Byte.SIZE));
-    text.truncate(text.getSize() - zeroCount);
   }
 
   /** Returns the eight decimal digits of {@code value}, one per byte, the first in the lowest. */
   private static long splitDigits(long value) {
-    long quads = (value / 10_000) | ((value % 10_000) << 32);
+    long high = (value * 109_951_163) >>> 40;
+    long quads = high | ((value - 10_000 * high) << 32);
     long hundreds = ((quads * 10_486) >>> 20) & 0x0000007F0000007FL;
     long pairs = hundreds | ((quads - 100 * hundreds) << 16);
     long tens = ((pairs * 103) >>> 10) & 0x000F000F000F000FL;

@@ -102,20 +102,23 @@ final class RecordParser {
 
   /** Reads a zigzag varint. Nearly all have one or two bytes, so these cases avoid the loop. */
   private long readVarlong() {
-    long bits = readByte();
-    if (bits < 0) {
-      long second = readByte();
-      bits = (bits & 0x7f) | (second & 0x7f) << 7;
-      if (second < 0) {
-        bits |= readHighVarintBits();
-      }
+    int start = position;
+    long bits;
+    if (start < limit && array[start] >= 0) {
+      bits = array[start];
+      position = start + 1;
+    } else if (start + 1 < limit && array[start + 1] >= 0) {
+      bits = (array[start] & 0x7f) | array[start + 1] << 7;
+      position = start + 2;
+    } else {
+      bits = readVarintBits();
     }
     return (bits >>> 1) ^ -(bits & 1);
   }
 
-  private long readHighVarintBits() {
+  private long readVarintBits() {
     long bits = 0;
-    for (int shift = 14; shift < Long.SIZE; shift += 7) {
+    for (int shift = 0; shift < Long.SIZE; shift += 7) {
       long next = readByte();
       bits |= (next & 0x7f) << shift;
       if (next >= 0) {

@@ -96,14 +96,17 @@ public final class CacheEntry {
     if (getKeyLength(entry) != length) {
       return false;
     }
-    for (int index = 0; index < length; index += Long.BYTES) {
-      long word = NativeMemory.getLong(entry + KEY_OFFSET + index);
-      if (KeyHash.truncateWord(word, length - index)
-          != KeyHash.readWord(key, offset + index, length - index)) {
+    for (int index = Long.BYTES; index < length; index += Long.BYTES) {
+      if (!hasWord(entry + index, key, offset + index, length - index)) {
         return false;
       }
     }
-    return true;
+    return hasWord(entry, key, offset, length);
+  }
+
+  private static boolean hasWord(long entry, byte[] key, int offset, int length) {
+    return KeyHash.truncateWord(NativeMemory.getLong(entry + KEY_OFFSET), length)
+        == KeyHash.readWord(key, offset, length);
   }
 
   /** Returns whether a value of {@code valueLength} fits without wasting half of the entry. */
