@@ -247,6 +247,9 @@ public final class ChainExecutor {
 
     while (true) {
       for (Operator operator : operators) {
+        if (!operator.hasWork()) {
+          continue;
+        }
         boolean isDrained = operator.drainInputs(shouldYield);
         stageObserver.accept(operator.stage.name());
         if (!isDrained) {

@@ -108,17 +108,20 @@ abstract class Operator implements Context<Object>, CallSite {
     counters = null;
   }
 
+  final boolean hasWork() {
+    return inputs != null || mustRoute;
+  }
+
   /**
-   * Processes the queued records, and returns false if {@code shouldYield} cut that short.
+   * Processes the queued records, and returns false if {@code shouldYield} cut that short. Call it
+   * only if {@link #hasWork}.
    *
    * @throws StateUnavailableException after undoing the call that needs a remote read
    */
   final boolean drainInputs(BooleanSupplier shouldYield) {
     RecordBatch batch = inputs;
     if (batch == null) {
-      if (mustRoute) {
-        routeOutputs();
-      }
+      routeOutputs();
       return true;
     }
     chain.guard.enterSite(this);
