@@ -16,7 +16,7 @@ public final class Tuning {
   public static final double LOAD_TOLERANCE = 0.05;
 
   /** Below this, a worker's fixed cost leaves so little room that further workers hardly help. */
-  public static final double MIN_TARGET_LOAD = 0.66;
+  public static final double MIN_TARGET_LOAD = 0.65;
 
   /** Above this, a garbage collection or a checkpoint makes outputs late on a quiet machine too. */
   public static final double MAX_TARGET_LOAD = 0.8;

@@ -36,6 +36,7 @@ public final class Estimator {
   /** By chain and shard. */
   private final List<List<TaskStatistics>> tasks;
 
+  private final List<ShardShares> shardShares;
   private final Map<NodeId, MachineStatistics> machines = new HashMap<>();
   private final Map<NodeId, Estimate.Measurement> measurements = new HashMap<>();
 
@@ -49,6 +50,7 @@ public final class Estimator {
     chains = deployment.chains();
     costEstimator = new CostEstimator(omittedTerms, recordedCosts);
     traffic = new TrafficStatistics(chains);
+    shardShares = chains.stream().map(chain -> new ShardShares(chain.shardCount())).toList();
     tasks =
         chains.stream()
             .map(chain -> Stream.generate(TaskStatistics::new).limit(chain.shardCount()).toList())
@@ -114,10 +116,12 @@ public final class Estimator {
         }
       }
     }
-    for (List<TaskStatistics> shards : tasks) {
-      double meanRate =
-          shards.stream().mapToDouble(TaskStatistics::getArrivalRate).average().orElse(0);
-      shards.forEach(task -> task.updateRelativeRate(meanRate, elapsedSeconds, isSaturated));
+    for (int chain = 0; chain < chains.size(); chain++) {
+      if (tasks.get(chain).stream().allMatch(TaskStatistics::hasReport)) {
+        double[] rates =
+            tasks.get(chain).stream().mapToDouble(TaskStatistics::getArrivalRate).toArray();
+        shardShares.get(chain).addRates(rates, elapsedSeconds, isSaturated);
+      }
     }
   }
 
@@ -163,11 +167,15 @@ public final class Estimator {
                   + Numerics.divideOrZero((double) task.processedRecords(), chainRecords));
     }
     Usage usage = placement.predictUsage(bin, shares);
+    measurements.put(observation.node(), new Estimate.Measurement(observation.getLoad(), usage));
+    // The model cannot explain the backlog that a worker clears while nothing arrives.
+    if (observation.isSaturated() && model.getRate() == 0) {
+      return;
+    }
     double speed = bin.getMachine().speed();
     MachineStatistics machine = getMachine(observation.node());
     costEstimator.addSample(usage, speed, observation.getLoad(), machine.getFitWeight(observation));
     machine.addLoad(observation, usage);
-    measurements.put(observation.node(), new Estimate.Measurement(observation.getLoad(), usage));
   }
 
   /** Overloads and moves must not lower the target, which would add workers, and so moves. */
@@ -232,7 +240,6 @@ public final class Estimator {
     var profiles = new ArrayList<TaskProfile>();
     for (int chain = 0; chain < chains.size(); chain++) {
       List<TaskStatistics> shards = tasks.get(chain);
-      double totalRate = shards.stream().mapToDouble(TaskStatistics::getRelativeRate).sum();
       for (int shard = 0; shard < shards.size(); shard++) {
         var id = new TaskId(chain, shard);
         TaskStatistics task = shards.get(shard);
@@ -243,7 +250,7 @@ public final class Estimator {
             new TaskProfile(
                 id,
                 profiles.size(),
-                task.getRelativeRate() / totalRate,
+                shardShares.get(chain).getShare(shard),
                 task.getStateBytes(),
                 location));
       }

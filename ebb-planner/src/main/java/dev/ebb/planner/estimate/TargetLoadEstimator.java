@@ -25,7 +25,7 @@ final class TargetLoadEstimator {
 
   private final List<Sample> samples = new ArrayList<>();
   private double windowSeconds;
-  private double targetLoad = (Tuning.MIN_TARGET_LOAD + Tuning.MAX_TARGET_LOAD) / 2;
+  private double targetLoad = Tuning.MIN_TARGET_LOAD + Tuning.LOAD_TOLERANCE;
 
   double getTargetLoad() {
     return targetLoad;

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * used, so no clocks need to agree.
  */
 final class TaskStatistics {
-  private final DecayingMean relativeRate = new DecayingMean();
+
   private @Nullable NodeId reporter;
   private long reportNanos;
   private long timestampMs;
@@ -25,17 +25,20 @@ final class TaskStatistics {
   /** How far the producers' timestamps have fallen behind the clock. */
   private double lagSeconds;
 
-  /** Adds {@code report}. The timestamps count only while some worker {@code isSaturated}. */
+  /** Adds {@code report}. Timestamps raise the rate only while some worker {@code isSaturated}. */
   void addReport(Observation observation, TaskReport report, boolean isSaturated) {
     double seconds = observation.getSeconds();
     double creationSeconds = seconds;
     long nextTimestampMs = report.ingressRecords() > 0 ? report.ingressTimestampMs() : timestampMs;
     if (timestampMs != 0) {
       double progressSeconds = (nextTimestampMs - timestampMs) / 1e3;
-      if (isSaturated) {
+      if (isSaturated || lagSeconds > seconds) {
         // Timestamps that advance further than the lag explains are from a replay of old data.
         creationSeconds =
-            Math.clamp(progressSeconds, seconds / Tuning.MAX_GROWTH, seconds + lagSeconds);
+            Math.clamp(
+                progressSeconds,
+                isSaturated ? seconds / Tuning.MAX_GROWTH : seconds,
+                seconds + lagSeconds);
       }
       double elapsedSeconds = Numerics.toSeconds(observation.arrivalNanos() - reportNanos);
       lagSeconds =
@@ -59,22 +62,6 @@ final class TaskStatistics {
     stateBytes = report.stateBytes();
   }
 
-  /** Compares the latest arrival rate with {@code meanRate}, that of the chain's tasks. */
-  void updateRelativeRate(double meanRate, double elapsedSeconds, boolean isSaturated) {
-    relativeRate.decayWeights(Numerics.computeDecay(elapsedSeconds, Tuning.HALF_LIFE_SECONDS));
-    if (meanRate > 0 && reporter != null) {
-      // A key that has become hot must not take minutes to show.
-      if (isSaturated && arrivalRate > Tuning.MAX_GROWTH * meanRate * getRelativeRate()) {
-        relativeRate.restart();
-      }
-      relativeRate.addSample(arrivalRate / meanRate, elapsedSeconds);
-    }
-  }
-
-  double getRelativeRate() {
-    return relativeRate.computeMean(1);
-  }
-
   /** Returns the records per second from producers and from other tasks. */
   double getArrivalRate() {
     return arrivalRate;
@@ -83,6 +70,10 @@ final class TaskStatistics {
   /** Returns the records per second that producers create for this task. */
   double getOfferedRate() {
     return offeredRate;
+  }
+
+  boolean hasReport() {
+    return reporter != null;
   }
 
   double getAdmittedRate() {

@@ -20,10 +20,7 @@ public final class Forecaster {
   private double lastRiseSeconds = Double.NEGATIVE_INFINITY;
 
   public void addSample(double nowSeconds, Demand demand, RateHistory history) {
-    // While producers wait, they may offer more than is seen, so the rate does not fall.
-    trend.addSample(
-        nowSeconds,
-        Math.max(demand.rate(), demand.isThrottled() ? trend.computeRecentMinimum() : 0));
+    trend.addSample(nowSeconds, demand.rate(), demand.isThrottled());
     if (trend.computeSlope() > 0) {
       lastRiseSeconds = nowSeconds;
     } else if (nowSeconds - lastRiseSeconds > Tuning.WARM_UP_SECONDS) {
@@ -55,18 +52,17 @@ public final class Forecaster {
     double patternRate = pattern == null ? rate : rate * pattern.predictGrowth(leadSeconds);
     double rise = slope * leadSeconds;
     boolean isRampPredicted = patternRate - rate > rise / 2;
-    // Producers whose buffers were full create more as those drain, which is no ramp.
-    boolean isCatchingUp = backlogRecords > rate;
     // A ramp that has come far is more likely to end than to steepen.
     double steeperRate =
-        isRampPredicted || isCatchingUp
+        isRampPredicted || trend.isDistorted()
             ? 0
             : Math.min(
                 rate + Tuning.RAMP_MARGIN * rise,
                 Tuning.MAX_GROWTH * Tuning.MAX_GROWTH * rampStartRate);
     double rampRate = Math.min(maxRate, Math.max(rate + rise, steeperRate));
-    // The backlog grows until the workers help, and they clear it in as long again.
-    double catchUpRate = Math.min(maxRate, rate + backlogGrowth + backlogRecords / leadSeconds);
+    // The backlog grows until the workers help, and they clear it in half as long.
+    double catchUpRate =
+        Math.min(maxRate, rate + Math.max(2 * backlogGrowth, backlogRecords / leadSeconds));
     Map.Entry<String, Double> highest =
         Collections.max(
             List.of(

@@ -17,7 +17,12 @@ final class TrendEstimator {
   /** The latest samples, one a second, newest first. */
   private final List<Sample> samples = new ArrayList<>();
 
-  void addSample(double seconds, double rate) {
+  private double lastThrottledSeconds = Double.NEGATIVE_INFINITY;
+
+  void addSample(double seconds, double rate, boolean isThrottled) {
+    if (isThrottled) {
+      lastThrottledSeconds = seconds;
+    }
     samples.addFirst(new Sample(seconds, rate));
     if (samples.size() > Tuning.HALF_LIFE_SECONDS) {
       samples.removeLast();
@@ -28,12 +33,10 @@ final class TrendEstimator {
     return samples.size() >= Tuning.TREND_BLOCK_SIZES.getFirst();
   }
 
-  double computeRecentMinimum() {
-    return samples.stream()
-        .limit(Tuning.TREND_BLOCK_SIZES.getFirst())
-        .mapToDouble(Sample::rate)
-        .min()
-        .orElse(0);
+  /** While producers wait, the rate dips, and it then overshoots as their buffers drain. */
+  boolean isDistorted() {
+    return !samples.isEmpty()
+        && samples.getFirst().seconds() - lastThrottledSeconds < Tuning.TREND_BLOCK_SIZES.getLast();
   }
 
   /** Returns the factor, at most 1, by which the rate has fallen since the oldest samples. */
@@ -88,7 +91,8 @@ final class TrendEstimator {
     double maxSlope = Math.max(firstRise, last.rate() - middle.rate()) / seconds;
     double error =
         Tuning.TREND_SIGNIFICANCE * noise * middle.rate() / Math.sqrt(blockSize) / seconds;
-    if (minSlope > slope + error) {
+    boolean isReliable = !isDistorted() || 2 * blockSize > Tuning.TREND_BLOCK_SIZES.getLast();
+    if (isReliable && minSlope > slope + error) {
       return minSlope;
     }
     return maxSlope < slope - error ? Math.max(0, maxSlope) : slope;

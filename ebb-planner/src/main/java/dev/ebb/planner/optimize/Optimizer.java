@@ -71,7 +71,10 @@ public final class Optimizer {
     Candidate scaling = null;
     if (problem.elapsedSeconds() > 0) {
       hasMeasurements = true;
-      placement = improvePlacement(placement, problem);
+      // The forecast takes seconds to show that the traffic has ended.
+      if (2 * problem.present().getModel().getRate() >= problem.forecast().currentRate()) {
+        placement = improvePlacement(placement, problem);
+      }
       scaling = selectScaling(located, placement, problem).orElse(null);
     }
     if (scaling != null) {

@@ -19,7 +19,7 @@ class TargetLoadEstimatorTest {
 
   /** The other waits leave 180 ms, of which the queue may take half. */
   @ParameterizedTest
-  @CsvSource({"5, 0.8", "30, 0.75", "40, 0.69", "500, 0.66"})
+  @CsvSource({"5, 0.8", "30, 0.75", "40, 0.69", "500, 0.65"})
   void findsTheLoadAtWhichTheQueueTakesItsPartOfTheLimit(
       double waitAtHalfLoadMs, double expectedLoad) {
     for (int window = 0; window < 300; window++) {
