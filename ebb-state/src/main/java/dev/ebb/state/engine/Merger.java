@@ -71,15 +71,6 @@ final class Merger {
   private void startMerge() {
     List<Run> runs = runSet.getRuns();
     int legacyCount = (int) runs.stream().takeWhile(run -> run.index.isLegacy()).count();
-    if (isEnabled && legacyCount > 0) {
-      // Converting the newest first keeps the legacy runs a prefix.
-      Run legacyRun = runs.get(legacyCount - 1);
-      legacyRun.demand.requireDownload();
-      if (isMergeable(legacyRun)) {
-        new Merge(runs, new MergePolicy.Range(legacyCount - 1, legacyCount)).start();
-        return;
-      }
-    }
     int firstLocal = runs.size();
     while (isEnabled && firstLocal > legacyCount && isMergeable(runs.get(firstLocal - 1))) {
       firstLocal--;
@@ -99,10 +90,23 @@ final class Merger {
         .ifPresentOrElse(
             range -> new Merge(runs, range).start(),
             () -> {
-              isBusy = false;
               settledRunCount = runs.size();
-              services.mergePermits().release();
+              if (!isEnabled || legacyCount == 0 || !tryConvertRun(runs, legacyCount - 1)) {
+                isBusy = false;
+                services.mergePermits().release();
+              }
             });
+  }
+
+  /** Converts the newest legacy run once it is local, so the others remain a prefix. */
+  private boolean tryConvertRun(List<Run> runs, int index) {
+    Run run = runs.get(index);
+    run.demand.requireDownload();
+    if (!isMergeable(run)) {
+      return false;
+    }
+    new Merge(runs, new MergePolicy.Range(index, index + 1)).start();
+    return true;
   }
 
   private static boolean isMergeable(Run run) {
