@@ -33,13 +33,13 @@ final class ClientOptions {
 
   private static final Map<String, Object> COMMON_SETTINGS =
       Map.of(
-          CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, 3_000,
+          CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, 1_500,
           CommonClientConfigs.RETRY_BACKOFF_MS_CONFIG, 20,
           CommonClientConfigs.RETRY_BACKOFF_MAX_MS_CONFIG, 100,
           CommonClientConfigs.RECONNECT_BACKOFF_MS_CONFIG, 20,
           CommonClientConfigs.RECONNECT_BACKOFF_MAX_MS_CONFIG, 200,
           CommonClientConfigs.SOCKET_CONNECTION_SETUP_TIMEOUT_MS_CONFIG, 1_000,
-          CommonClientConfigs.SOCKET_CONNECTION_SETUP_TIMEOUT_MAX_MS_CONFIG, 3_000,
+          CommonClientConfigs.SOCKET_CONNECTION_SETUP_TIMEOUT_MAX_MS_CONFIG, 1_000,
           CommonClientConfigs.METADATA_MAX_AGE_CONFIG, 10_000,
           CommonClientConfigs.ENABLE_METRICS_PUSH_CONFIG, false);
 
