@@ -90,7 +90,7 @@ public final class Worker implements AutoCloseable {
     TaskServices taskServices = services.taskServices();
     groupCommit = taskServices.groupCommit();
     ticker = new Ticker(loop, control::getTickSchedule, groupCommit, this::tick);
-    table = new TaskTable(services);
+    table = new TaskTable(services, environment.checkpointInterval());
     handoffs =
         new Handoffs(
             taskServices,

@@ -22,6 +22,7 @@ import java.util.function.Supplier;
  *     except in simulations, which lower it to use relays in small clusters
  * @param systemLoop another loop than {@code loop}, which runs no user code
  * @param recordTimeout the longest call of user code
+ * @param checkpointInterval the longest time between two checkpoint rounds
  */
 public record WorkerEnvironment(
     EventLoop loop,
@@ -35,4 +36,8 @@ public record WorkerEnvironment(
     Supplier<Map<Stall, Long>> stallsMs,
     double relayThresholdScale,
     EventLoop systemLoop,
-    Duration recordTimeout) {}
+    Duration recordTimeout,
+    Duration checkpointInterval) {
+  /** Bounds how long a task pins the shared log, and so how long a drain takes. */
+  public static final Duration MAX_CHECKPOINT_INTERVAL = Duration.ofSeconds(10);
+}

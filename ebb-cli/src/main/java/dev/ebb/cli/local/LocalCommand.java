@@ -12,10 +12,10 @@ import dev.ebb.cli.options.Failures;
 import dev.ebb.cli.options.MemoryOptions;
 import dev.ebb.cli.options.PipelineOptions;
 import dev.ebb.cli.options.Ports;
-import dev.ebb.cli.options.RecordTimeoutOption;
 import dev.ebb.cli.options.ScalingOptions;
 import dev.ebb.cli.options.ScalingOptions.WorkerRange;
 import dev.ebb.cli.options.StoreOptions;
+import dev.ebb.cli.options.TaskOptions;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.io.ObjectStore;
@@ -97,7 +97,7 @@ public final class LocalCommand implements Callable<Integer> {
 
   @Mixin
   @SuppressWarnings("UnusedVariable") // The nodes get it as given.
-  private RecordTimeoutOption recordTimeout;
+  private TaskOptions taskOptions;
 
   @Mixin private StoreOptions storeOptions;
   @Mixin private CredentialsOption security;

@@ -9,10 +9,10 @@ import dev.ebb.cli.options.DataDirectoryLock;
 import dev.ebb.cli.options.Failures;
 import dev.ebb.cli.options.MemoryOptions;
 import dev.ebb.cli.options.PipelineOptions;
-import dev.ebb.cli.options.RecordTimeoutOption;
 import dev.ebb.cli.options.ScalingOptions;
 import dev.ebb.cli.options.ScalingOptions.WorkerRange;
 import dev.ebb.cli.options.StoreOptions;
+import dev.ebb.cli.options.TaskOptions;
 import dev.ebb.cli.provision.ProvisionerOptions;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.control.CoordinatorClient;
@@ -47,7 +47,7 @@ public final class NodeCommand implements Callable<Integer> {
   private static final int DEFAULT_MAX_WORKERS = 16;
 
   @Mixin private NodeOptions options = new NodeOptions();
-  @Mixin private RecordTimeoutOption recordTimeout = new RecordTimeoutOption();
+  @Mixin private TaskOptions taskOptions = new TaskOptions();
   @Mixin private MemoryOptions memoryOptions = new MemoryOptions();
   @Mixin private StoreOptions storeOptions = new StoreOptions();
   @Mixin private PipelineOptions pipelineOptions = new PipelineOptions();
@@ -93,12 +93,7 @@ public final class NodeCommand implements Callable<Integer> {
       WorkerRole workerRole =
           options.hasRole(Role.WORKER)
               ? new WorkerRole(
-                  options,
-                  network,
-                  store,
-                  memoryOptions.getCacheBytes(1),
-                  replicaLoop,
-                  recordTimeout.getTimeout())
+                  options, network, store, memoryOptions.getCacheBytes(1), replicaLoop, taskOptions)
               : null;
       Coordinator coordinator =
           options.hasRole(Role.COORDINATOR)

@@ -1,6 +1,7 @@
 package dev.ebb.cli.node;
 
 import dev.ebb.cli.options.Failures;
+import dev.ebb.cli.options.TaskOptions;
 import dev.ebb.cli.warmup.WarmUpRun;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.control.ControlMessage;
@@ -52,7 +53,7 @@ final class WorkerRole {
       ObjectStore store,
       long cacheBytes,
       EventLoop systemLoop,
-      Duration recordTimeout)
+      TaskOptions taskOptions)
       throws IOException {
     this.options = options;
     boolean isSingleMachine = network.getAddress().isLoopback();
@@ -78,7 +79,8 @@ final class WorkerRole {
             stallMeter::takeStallsMs,
             /* relayThresholdScale= */ 1,
             systemLoop,
-            recordTimeout);
+            taskOptions.getRecordTimeout(),
+            taskOptions.getCheckpointInterval());
   }
 
   WorkerEnvironment getEnvironment() {

@@ -149,7 +149,8 @@ final class PrivateCluster {
             Map::of,
             /* relayThresholdScale= */ 1,
             /* systemLoop= */ loop,
-            /* recordTimeout= */ Duration.ofMinutes(1));
+            /* recordTimeout= */ Duration.ofMinutes(1),
+            WorkerEnvironment.MAX_CHECKPOINT_INTERVAL);
     return new Node(
         incarnation,
         environment,

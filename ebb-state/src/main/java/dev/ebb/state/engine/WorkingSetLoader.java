@@ -79,7 +79,8 @@ final class WorkingSetLoader {
   private <T> void startRead(ObjectRange range, ObjectFormat<T> format, Consumer<T> consumer) {
     services
         .background()
-        .run(
+        .runAtPriority(
+            /* isUrgent= */ false,
             () -> format.decode(range.readContent(services.objectStore())),
             content -> {
               consumer.accept(content);

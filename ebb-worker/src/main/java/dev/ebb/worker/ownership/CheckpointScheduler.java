@@ -17,9 +17,6 @@ import org.jspecify.annotations.Nullable;
  * stall the loop together. A task that ends its block too late for a round gets a further one.
  */
 final class CheckpointScheduler {
-  /** Bounds how long a task pins the shared log, and so how long a drain takes. */
-  private static final long MAX_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
-
   /** Bounds the rate of object-store writes, unless a task is urgent. */
   private static final long MIN_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
 
@@ -28,6 +25,7 @@ final class CheckpointScheduler {
   private static final long BLOCK_END_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final WorkerServices worker;
+  private final long maxIntervalNanos;
   private final BundleCollector collector;
   private final List<TaskCheckpointer> checkpointers = new ArrayList<>();
   private final Set<TaskCheckpointer> awaitedTasks = new HashSet<>();
@@ -37,8 +35,9 @@ final class CheckpointScheduler {
   private long startNanos;
   private long intervalNanos;
 
-  CheckpointScheduler(WorkerServices worker, Predicate<TaskId> isLocal) {
+  CheckpointScheduler(WorkerServices worker, Duration interval, Predicate<TaskId> isLocal) {
     this.worker = worker;
+    maxIntervalNanos = interval.toNanos();
     collector = new BundleCollector(worker, isLocal);
     startNanos = worker.loop().getNanoTime();
   }
@@ -78,7 +77,10 @@ final class CheckpointScheduler {
         checkpointers.stream().mapToLong(TaskCheckpointer::getReplayNanos).sum()
             > TaskCheckpointer.MAX_REPLAY_NANOS;
     for (TaskCheckpointer task : checkpointers) {
-      long dueNanos = isReplayLong || task.needsEarlierLog() ? MIN_INTERVAL_NANOS : intervalNanos;
+      long dueNanos =
+          isReplayLong || task.needsEarlierLog()
+              ? Math.min(MIN_INTERVAL_NANOS, intervalNanos)
+              : intervalNanos;
       if (task.canStart() && (elapsedNanos >= dueNanos || task.isUrgent())) {
         return true;
       }
@@ -89,8 +91,7 @@ final class CheckpointScheduler {
   private void startRound(long nowNanos) {
     startNanos = nowNanos;
     // The jitter spreads the rounds of workers that started together.
-    intervalNanos =
-        worker.loop().getRandom().nextLong(MAX_INTERVAL_NANOS * 9 / 10, MAX_INTERVAL_NANOS);
+    intervalNanos = worker.loop().getRandom().nextLong(maxIntervalNanos * 9 / 10, maxIntervalNanos);
     BackgroundJob job = worker.background().createJob(Priority.CHECKPOINT);
     job.setDeadline(CAPTURE_TIMEOUT, checkpointers.size() * CAPTURE_COST_NANOS);
     awaitedTasks.addAll(checkpointers);

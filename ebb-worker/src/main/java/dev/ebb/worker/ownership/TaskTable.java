@@ -34,9 +34,9 @@ public final class TaskTable implements AutoCloseable {
   private final CheckpointScheduler checkpoints;
   private boolean isClosed;
 
-  public TaskTable(WorkerServices worker) {
+  public TaskTable(WorkerServices worker, Duration checkpointInterval) {
     this.worker = worker;
-    checkpoints = new CheckpointScheduler(worker, tasks::containsKey);
+    checkpoints = new CheckpointScheduler(worker, checkpointInterval, tasks::containsKey);
   }
 
   public @Nullable OwnedTask getOwnedTask(TaskId id) {

@@ -13,9 +13,10 @@ import java.util.stream.Stream;
 /**
  * Runs a worker's runnable tasks in turn, and returns to the loop often enough for its I/O. Tasks
  * with a sealed block come first, as the round's commit waits for them. Replays use the time that
- * is left, and every second turn while the others leave none.
+ * is left, and every fifth turn while the others leave none.
  */
 public final class TaskScheduler {
+  private static final int TURNS_PER_REPLAY_TURN = 5;
   private static final long TIME_SLICE_NANOS = Duration.ofMillis(2).toNanos();
 
   /** A block that takes longer than this alternates with the others. */
@@ -31,7 +32,7 @@ public final class TaskScheduler {
   private final LinkedHashSet<TaskExecution> otherTasks = new LinkedHashSet<>();
   private final LinkedHashSet<TaskExecution> replayingTasks = new LinkedHashSet<>();
   private boolean isScheduled;
-  private boolean wasReplayTurn;
+  private long saturatedTurnCount;
   private long servingStartNanos;
   private boolean hasCrashed;
   private long busyStartNanos;
@@ -133,12 +134,10 @@ public final class TaskScheduler {
     if (!hasServingTasks) {
       servingStartNanos = nowNanos;
     }
-    wasReplayTurn =
-        !replayingTasks.isEmpty()
-            && (!hasServingTasks
-                || (!wasReplayTurn
-                    && nowNanos - servingStartNanos > flushInterval.get().toNanos()));
-    if (wasReplayTurn) {
+    boolean isSaturated = nowNanos - servingStartNanos > flushInterval.get().toNanos();
+    if (!replayingTasks.isEmpty()
+        && (!hasServingTasks
+            || (isSaturated && ++saturatedTurnCount % TURNS_PER_REPLAY_TURN == 0))) {
       return replayingTasks.getFirst();
     }
     return (urgentTasks.isEmpty() ? otherTasks : urgentTasks).getFirst();

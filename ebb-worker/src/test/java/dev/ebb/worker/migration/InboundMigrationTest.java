@@ -65,7 +65,7 @@ class InboundMigrationTest {
             null);
     return new InboundMigration(
         worker,
-        new TaskTable(worker),
+        new TaskTable(worker, Duration.ofSeconds(10)),
         network.connect(source, MigrationMessage.PROTOCOL, loop, (_, _) -> {}),
         new MigrationMessage.Offer(
             new TaskId(0, 0),

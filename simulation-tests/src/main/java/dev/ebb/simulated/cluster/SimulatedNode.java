@@ -235,7 +235,8 @@ public final class SimulatedNode {
         Map::of,
         cluster.getConfig().relayThresholdScale(),
         replicaLoop,
-        RECORD_TIMEOUT);
+        RECORD_TIMEOUT,
+        WorkerEnvironment.MAX_CHECKPOINT_INTERVAL);
   }
 
   private NodeDescriptor createDescriptor(Incarnation incarnation) {
