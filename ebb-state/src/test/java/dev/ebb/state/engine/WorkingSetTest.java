@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.cluster.io.ObjectStore;
+import dev.ebb.state.StateExport;
 import dev.ebb.state.StoredState;
 import java.io.IOException;
 import java.time.Duration;
@@ -24,7 +25,8 @@ final class WorkingSetTest {
 
   private final TestCluster cluster = new TestCluster(1);
   private final ObjectStore objectStore = cluster.simulation.getObjectStore();
-  private final StoreClient owner = cluster.addNode(8 << 20).open(TASK, List.of());
+  private final TestCluster.Node firstNode = cluster.addNode(8 << 20);
+  private StoreClient owner = firstNode.open(TASK, List.of());
 
   private final Set<String> sparseBundles = new HashSet<>();
   private List<ObjectRange> parts;
@@ -116,6 +118,29 @@ final class WorkingSetTest {
     assertThat(recovered.retryCount).isZero();
   }
 
+  @Test
+  void targetOfAMigrationReusesThePartsExceptForChangedEntries() throws IOException {
+    ObjectRange firstPart = parts.getLast();
+    StateExport export = cluster.simulation.await(owner.store.startExport());
+    StoreClient target =
+        cluster.addNode(8 << 20).openInactive(TASK, 2, export.getRuns(), firstNode);
+    owner.putRange(0, 10, VALUE_BYTES + 1);
+    target.importRemainder(export, 1 << 16);
+    target.store.adoptWorkingSet(export.getWorkingSet());
+    target.store.activate();
+    export.close();
+    owner.store.close();
+    owner = target;
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+
+    StoreClient recovered = recoverOnNewNode();
+
+    assertThat(parts).hasSize(2).endsWith(firstPart);
+    recovered.assertRange(10, HOT_KEY_COUNT, VALUE_BYTES);
+    assertThat(recovered.retryCount).isZero();
+    recovered.assertRange(0, 10, VALUE_BYTES + 1);
+  }
+
   /** Ends with a save, so that the next one is not due for a while. */
   private void keepReading(StoreClient client, int firstId) {
     for (int round = 0; round < 4; round++) {
@@ -135,7 +160,7 @@ final class WorkingSetTest {
     owner.store.close();
     var node = cluster.addNode(8 << 20);
     node.getDisk().setCapacityBytes(DiskReserves.DOWNLOAD_BYTES - 1); // No run becomes local.
-    StoreClient recovered = node.openInactive(TASK, 2, state.runs(), null);
+    StoreClient recovered = node.openInactive(TASK, 3, state.runs(), null);
     recovered.store.adoptWorkingSet(parts);
     recovered.store.activate();
     recovered.awaitWritable();
