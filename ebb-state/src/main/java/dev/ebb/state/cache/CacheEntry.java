@@ -187,7 +187,7 @@ public final class CacheEntry {
   private static void append(long address, int length, Encoder target) {
     if (length <= NativeMemory.LINE_BYTES) {
       int offset = target.extend(NativeMemory.LINE_BYTES);
-      NativeMemory.readLine(address, target.getArray(), offset);
+      NativeMemory.readLine(address, target.getArray(), offset, length);
       target.truncate(offset + length);
     } else {
       int offset = target.extend(length);

@@ -79,13 +79,17 @@ final class NativeMemory {
   }
 
   /**
-   * Copies {@link #LINE_BYTES}, which may reach past an allocation. Unlike those of {@link #read},
-   * its words do not overlap, so the CPU can forward them to the loads that follow.
+   * Copies {@code length} bytes, and overwrites the rest of {@link #LINE_BYTES} in {@code target}.
+   * Unlike those of {@link #read}, its stores do not overlap, so the CPU can forward them to loads.
    */
-  static void readLine(long address, byte[] target, int offset) {
+  static void readLine(long address, byte[] target, int offset, int length) {
     Objects.checkFromIndexSize(offset, LINE_BYTES, target.length);
+    int lastIndex = Math.max(length - 1, 0) & -Long.BYTES; // A later word may miss the CPU's cache.
     for (int index = 0; index < LINE_BYTES; index += Long.BYTES) {
-      UnsafeApi.putLong(target, ARRAY_BASE + offset + index, UnsafeApi.getLong(address + index));
+      UnsafeApi.putLong(
+          target,
+          ARRAY_BASE + offset + index,
+          UnsafeApi.getLong(address + Math.min(index, lastIndex)));
     }
   }
 
