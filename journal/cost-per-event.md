@@ -196,3 +196,65 @@ overloaded workers, and the last two rows are a pair at a higher load.
 
 The third row was a mistake. In a heap of 256 MB, promoted queues and large log entries started one marking cycle after
 another, and collection took 9% of the CPU in a profile.
+
+## A third pass, with instruction counts
+
+At the peak, the loops took 4.5 µs per event, and the goal was to halve that. **The chain became 15 to 18% cheaper, so the goal was missed.**
+
+The chain now ran four of 36 source shards of 400,000 trucks, from LZ4 batches of about 280 records, and then scoring. It did not log.
+Variants were separate JVMs that shared one CPU, with equal output checksums. The source part took 1.1 to 2.8 µs, depending on the other
+guests, and two copies of one build differed by up to 4%. A gain under 3% is therefore uncertain.
+
+| Change | Gain by itself | Kept |
+| --- | --- | --- |
+| A [compiled JSON reader](json-reader.md#third-decision-a-compiled-reader-for-each-layout) | 4 to 9% | yes |
+| Huge pages for the state cache, by `GLIBC_TUNABLES` | 6 to 7% | yes |
+| `Long.expand` and `Long.compress` for varints. The launcher disables their intrinsics on CPUs where those are slow. | 2 to 4% | yes |
+| A read takes the predicted entry, with no hash and no search | 3 to 5% | yes |
+| No call in the fast paths of `emit` and of JSON's words, and nested codecs inlined (built together) | 2 to 7% | yes |
+| Rows copied once per batch and written back once, with repeated keys merged | none: reads fell from 4.4% to 1.9% of the profile, and the two passes took that back | yes |
+| Prefetching the rows again before that write-back | 1.5% on one-core VMs, switched within one run; none in the chain | yes |
+| Shorter paths for decimal keys, key comparisons and record headers | about 2% | yes |
+| Small entries in pages of their own; no load past a short value | none in the chain, whose cache is small | yes |
+| Fence buckets with 8 by 8 subcells, beside their offsets | 1% | no |
+| `Unsafe.copyMemory` for short values | a loss of 3% | no |
+| Batches of 128, 64 or 32 records, on one-core VMs | a loss of 3%, 5% and 12% | no |
+| Inlining without size limits, also with the serial collector | 2 to 3%, for twice the compile time | no |
+| A young generation of 3 MB, not counting its collections | none | no |
+| AVX2 only, no loop optimizations, uncompressed pointers, trusted final fields | within noise | no |
+
+Two more gains lie outside the chain:
+
+- Running a tick's batches task by task, and not producer by producer, saves 7%. A task's own objects leave the 1 MB cache after about 700 other records.
+- Each large array of a checkpoint started a marking cycle, since G1's adaptive threshold was near the heap's usual content. Marking and
+  the barriers that it arms in compiled methods took 4.5 and 5.5% of three workers' CPU time. With a fixed threshold and a larger minimum heap they took 0.8%.
+
+### The distance to the floor
+
+The VM has no performance counters, so `ptrace` stepped through 900,000 instructions, and each was attributed to its compiled method.
+The counts are rounded, and those of LZ4, records and scoring are estimates. The floor assumes hand-written code at 3 instructions
+a cycle and 2.8 GHz, and 20 ns for an overlapped cache miss, which a C loop measured. The last column is a profile's shares of 1.2 µs, the chain's time on a quiet core.
+
+| Step | Instructions | Cache misses | Floor | Measured |
+| --- | --- | --- | --- | --- |
+| LZ4 | 500 | | 35 ns | 55 ns |
+| Record headers and messages | 400 | | 10 ns | 35 ns |
+| JSON and validation | 1,100 | | 45 ns | 125 ns |
+| Two keys' text, hash and shard | 450 | | 20 ns | 55 ns |
+| Row lookup and write-back, with the undo log | 600 | 2 | 55 ns | 135 ns |
+| Three reads and a write of values, with their codecs | 1,200 | | 35 ns | 125 ns |
+| Blob prediction and read | 650 | 4 | 70 ns | 150 ns |
+| Fences | 300 | 3 to 4 | 45 ns | 115 ns |
+| Cosine and distances | 600 | | 40 ns | 65 ns |
+| Handoff encoding and checksum | 550 | | 20 ns | 50 ns |
+| Calls, `emit` and the stages' own objects | 1,400 | | 45 ns | 165 ns |
+| Scoring and combining | 1,000 | | 45 ns | 125 ns |
+| Total | 8,750 | 9 to 10 | 465 ns | 1,200 ns |
+
+Packing the parsed records for the log adds about a tenth. A busy worker on a one-core VM needs 1.6 to 2.1 µs for the source part with that
+packing, and 2.7 µs for all chains under a profiler. Every step slows about alike there.
+
+- **Wrong guess: allocation evicts the cache.** A young generation that fits the L3 cache gained nothing, although a position allocates 1.3 kB.
+- **Wrong guess: calls are the overhead.** Unlimited inlining gained 3%.
+- With 3,600 trucks, whose state and fences stay in the CPU's cache, the source part costs 28% less. That bounds what any prefetching can gain.
+- The remaining gap is spread over a dozen steps. Closing it takes generated code per chain, with fixed-width rows and no objects between stages.

@@ -55,3 +55,12 @@ that Jackson reads `-0` as positive zero.
 - The fleet needs `17.0` as an integer, a default type and the refusal of unknown types. `@JsonTypeInfo` takes an unknown type
   for the default one, and a flat record would reject `"driver":"text"` in a position. Hence `createUnionFormat`.
 - Writing stays with Jackson: about 0.5 µs for four fields. Binary codecs between stages avoid it.
+
+## Third decision: a compiled reader for each layout
+
+The direct reader still looped over members, looked up each name's bytes and stored each value in an array. A producer repeats
+the order of its members and the bytes between them, so `AdaptiveReader` samples those and compiles them into straight-line code.
+Reading fell from 11.0% to 6.7% of the [chain's](cost-per-event.md#a-third-pass-with-instruction-counts) profile, and allocates 160 bytes less.
+
+- Compiling only the order of the record's components needs no sampling, but misses any producer that sorts its names.
+- A document tries at most one layout that fails. Trying all of them at each depth would take exponential time.
