@@ -33,6 +33,7 @@ final class RoundQueue implements AutoCloseable {
   private final ArrayDeque<StartedRound> startedRounds = new ArrayDeque<>();
   private Round nextRound = new Round();
   private boolean hasNextRoundPassedTick;
+  private long tickNanos = Long.MIN_VALUE;
 
   /** The blocks that have missed the latest commit. They must not wait for another wave. */
   private Round lateRound = new Round();
@@ -62,6 +63,7 @@ final class RoundQueue implements AutoCloseable {
 
   /** Starts a round for the inputs that belong to no wave, unless one is about to do that. */
   void onTick() {
+    tickNanos = loop.getNanoTime();
     long delayNanos =
         triggersByUpstream.values().stream()
             .mapToLong(RoundTrigger::getNanosUntilOverdue)
@@ -129,11 +131,10 @@ final class RoundQueue implements AutoCloseable {
     committer.accept(round);
   }
 
-  /** A straggler joins its wave's round, if that is still being processed. */
+  /** A straggler joins the round of the same interval, if that is still being processed. */
   private void sealNextRound() {
     long nowNanos = loop.getNanoTime();
-    if (startedRounds.isEmpty()
-        || nowNanos - startedRounds.getLast().startNanos > flushInterval.get().toNanos() / 2) {
+    if (startedRounds.isEmpty() || startedRounds.getLast().startNanos < tickNanos) {
       startedRounds.add(new StartedRound(nowNanos));
     }
     Round round = nextRound;
