@@ -28,6 +28,10 @@
       <groupId>io.netty</groupId>
       <artifactId>netty-codec-base</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-transport-classes-epoll</artifactId>
+    </dependency>
     <!-- The versions that kafka-clients depends on, here at compile scope. -->
     <dependency>
       <groupId>at.yawk.lz4</groupId>

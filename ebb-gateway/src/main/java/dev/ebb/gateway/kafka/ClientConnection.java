@@ -10,6 +10,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
@@ -93,6 +94,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     input =
         ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), input, (ByteBuf) message);
     readRequests();
+    if (!isClosed && pacer.expectsBursts()) {
+      // With Nagle's algorithm, as in librdkafka, the rest of a burst waits for this
+      // acknowledgement.
+      channel.config().setOption(EpollChannelOption.TCP_QUICKACK, true);
+    }
   }
 
   /**

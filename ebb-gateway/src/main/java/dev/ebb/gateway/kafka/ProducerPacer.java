@@ -117,6 +117,11 @@ final class ProducerPacer {
     }
   }
 
+  /** Returns whether the client needs several requests for one wave. */
+  boolean expectsBursts() {
+    return separatePartitions.size() > 1;
+  }
+
   /** Returns whether the next response may be sent, and if so counts it as sent. */
   boolean trySendResponse() {
     if (answeredCount >= releasedCount || isPausedUntilTick) {
