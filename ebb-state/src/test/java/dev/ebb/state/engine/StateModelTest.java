@@ -264,6 +264,7 @@ final class StateModelTest {
       }
       target.importRemainder(export, 4000);
       client.store.close();
+      target.store.adoptWorkingSet(export.getWorkingSet());
       target.store.activate();
       client = target;
       node = targetNode;
