@@ -3,8 +3,8 @@ package dev.ebb.gateway.kafka;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.worker.topic.InputSchedule;
 import java.time.Duration;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -25,6 +25,7 @@ final class ProducerPacer {
 
   private static final int MAX_NARROWED_WINDOW_SIZE = 2;
 
+  private static final Duration PARTITION_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration SUSPENSION_TIME = Duration.ofMillis(300);
 
   // Each response is evidence for or against pacing, and one late request must not end it.
@@ -39,8 +40,8 @@ final class ProducerPacer {
   private final Runnable onReleased;
   private final FullBatchDetector fullBatches = new FullBatchDetector();
 
-  /** The partitions that each need a request of their own in every wave. */
-  private final Set<TopicPartition> separatePartitions = new HashSet<>();
+  /** The time of the latest request for each partition that needs one of its own. */
+  private final Map<TopicPartition, Long> separatePartitions = new HashMap<>();
 
   // Requests are counted from the start of the connection, and pass these steps in order.
   private long receivedCount;
@@ -92,7 +93,7 @@ final class ProducerPacer {
     if (!combinesPartitions
         && content.partition() != null
         && separatePartitions.size() < MAX_REQUESTS_PER_WAVE) {
-      separatePartitions.add(content.partition());
+      separatePartitions.put(content.partition(), loop.getNanoTime());
     }
     fullRequestCount = fullBatches.countFullRequests(content.maxBatchBytes(), loop.getNanoTime());
     if (isAwaitingRequest) {
@@ -140,7 +141,6 @@ final class ProducerPacer {
   /** Holds nothing after a failover, as the client then retries one batch per response. */
   void suspend() {
     resumeNanos = loop.getNanoTime() + SUSPENSION_TIME.toNanos();
-    separatePartitions.clear();
     endPause();
     releaseAll();
   }
@@ -170,6 +170,8 @@ final class ProducerPacer {
   private void startWave(long requestCount) {
     dueCount = requestCount;
     waveStartCount = receivedCount;
+    long minNanos = loop.getNanoTime() - PARTITION_TIMEOUT.toNanos();
+    separatePartitions.values().removeIf(nanos -> nanos < minNanos);
     releaseDueResponses();
   }
 
