@@ -14,6 +14,8 @@ import dev.ebb.log.Members;
 import dev.ebb.log.Placement;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongConsumer;
@@ -44,6 +46,10 @@ public final class LogWriter implements AutoCloseable {
   private @Nullable OpenSegment segment;
   private @Nullable Placement placement;
   private NodeId slowestReplica;
+
+  /** The entries below this index have waited for a replica of an earlier segment. */
+  private long resentEndIndex;
+
   private long nextIndex;
   private long durableEndIndex;
   private long unacknowledgedBytes;
@@ -105,7 +111,7 @@ public final class LogWriter implements AutoCloseable {
     return durableEndIndex;
   }
 
-  /** Returns the node whose acknowledgement made the latest entry durable. */
+  /** Returns the node for which the latest durable entry has waited. */
   public NodeId getSlowestReplica() {
     return slowestReplica;
   }
@@ -234,6 +240,11 @@ public final class LogWriter implements AutoCloseable {
   }
 
   private void leaveSegment(OpenSegment current) {
+    slowestReplica =
+        Collections.min(
+                current.getReplicas(), Comparator.comparingLong(current::getAcknowledgedEndIndex))
+            .node();
+    resentEndIndex = current.getSentEndIndex();
     current.getInFlightEntries().reversed().forEach(unsentEntries::addFirst);
     spares.closeSegment(current.getNumber(), current.getDurableExtent());
     lagDetector.reset();
@@ -251,8 +262,10 @@ public final class LogWriter implements AutoCloseable {
     unacknowledgedBytes -= segment.recordAcknowledgement(replica, endIndex);
     long newEndIndex = segment.getDurableExtent().endIndex();
     if (newEndIndex > durableEndIndex) {
+      if (durableEndIndex >= resentEndIndex) {
+        slowestReplica = replica.node();
+      }
       durableEndIndex = newEndIndex;
-      slowestReplica = replica.node();
       advance();
       onDurable.accept(newEndIndex);
       if (durableEndIndex == nextIndex) {
