@@ -12,8 +12,8 @@ record PlannerRun(Testbed testbed, Duration timeout) {
   /** A planner that falls this far behind has failed, and waiting would only delay the next run. */
   private static final Duration MAX_BACKLOG = Duration.ofSeconds(20);
 
-  /** The time after a change of the count in which its migrations end. */
-  private static final int SETTLING_SECONDS = 15;
+  /** The time after a change of the count in which its workers start and its migrations end. */
+  private static final int SETTLING_SECONDS = 40;
 
   /** Returns the highest count of the last minute. */
   Measurement runPlanner(String planner) throws IOException, InterruptedException {
