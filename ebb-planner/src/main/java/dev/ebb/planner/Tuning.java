@@ -44,7 +44,7 @@ public final class Tuning {
   public static final double MAX_GROWTH = 2.5;
 
   /** The time from a worker's start until it has its tasks and has compiled their code. */
-  public static final double WARM_UP_SECONDS = 25;
+  public static final double WARM_UP_SECONDS = 30;
 
   /** The part of a period that must have repeated. */
   public static final double PATTERN_MIN_FRACTION = 0.1;

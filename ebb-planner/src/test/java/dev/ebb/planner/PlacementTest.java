@@ -11,8 +11,10 @@ import dev.ebb.planner.synthetic.Run;
 import dev.ebb.planner.synthetic.SyntheticCluster;
 import dev.ebb.planner.synthetic.SyntheticWorker;
 import dev.ebb.planner.synthetic.Workload;
+import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
@@ -123,6 +125,18 @@ class PlacementTest {
     cluster.runAtRate(60, 20_000);
 
     assertThat(countHostedChains(cluster)).isLessThan(7 + HEAVY.chains().size());
+  }
+
+  @Test
+  void dividesTheWorkersAgainBeforeTheRateRises() {
+    var chains = new ArrayList<>(HEAVY.chains());
+    chains.set(3, new Workload.Chain(32, 6e6, 1 << 20, Map.of()));
+    var cluster = createSteadyCluster(new Workload(chains, HEAVY.outputChain()), 12, 30_000);
+    cluster.workload = HEAVY;
+
+    cluster.runAtRate(120, 30_000);
+
+    assertThat(cluster.runAtRate(30, 85_000).countLateWindows()).isZero();
   }
 
   @Test

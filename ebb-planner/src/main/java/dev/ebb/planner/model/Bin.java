@@ -1,6 +1,7 @@
 package dev.ebb.planner.model;
 
 import dev.ebb.planner.Numerics;
+import dev.ebb.planner.Tuning;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -78,7 +79,7 @@ public final class Bin {
   }
 
   public boolean hasSpaceFor(TaskProfile task) {
-    return stateBytes + task.stateBytes() <= machine.diskBytes();
+    return stateBytes + task.stateBytes() <= Tuning.TARGET_DISK_USE * machine.diskBytes();
   }
 
   void addTask(TaskProfile task, LoadModel model) {

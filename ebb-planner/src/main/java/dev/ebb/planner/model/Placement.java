@@ -3,6 +3,7 @@ package dev.ebb.planner.model;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.Relays;
 import dev.ebb.planner.Numerics;
+import dev.ebb.planner.Tuning;
 import dev.ebb.planner.Usage;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -56,20 +57,25 @@ public final class Placement {
   }
 
   /**
-   * Returns a copy in which to compare moves. No move lowers a load that all workers share, so the
-   * mean load is at most the target: by a lower rate, or else by a higher target.
+   * Returns a copy in which to compare moves, at a rate that brings the mean load near the target.
+   * No move lowers a load that all workers share, and an imbalance is best removed before the rate
+   * rises.
    */
-  public Placement copyWithinTarget() {
-    double excess = predictMeanLoad() - model.getTargetLoad();
-    if (excess <= 0) {
-      return copy();
-    }
+  public Placement copyNearTarget() {
+    double targetLoad = model.getTargetLoad();
+    double meanLoad = predictMeanLoad();
+    double change =
+        Math.clamp(meanLoad, targetLoad - 3 * Tuning.LOAD_TOLERANCE, targetLoad) - meanLoad;
     double recordLoad = tasks.stream().mapToDouble(model::computeRecordWork).sum() / sumSpeeds();
-    double remainingLoad =
-        Math.max(recordLoad - excess, Math.min(recordLoad, model.getTargetLoad() / 2));
-    Placement slower =
-        copyAtRate(model.getRate() * Numerics.divideOrZero(remainingLoad, recordLoad));
-    return copyWithModel(slower.model.withTargetLoad(slower.predictMeanLoad()));
+    double newRecordLoad =
+        Math.clamp(
+            recordLoad + change,
+            Math.min(recordLoad, targetLoad / 2),
+            Tuning.MAX_GROWTH * recordLoad);
+    return copyWithModel(
+        model
+            .withRate(model.getRate() * Numerics.divideOrZero(newRecordLoad, recordLoad))
+            .withTargetLoad(Math.max(targetLoad, meanLoad + newRecordLoad - recordLoad)));
   }
 
   public Placement copyWithModel(LoadModel newModel) {

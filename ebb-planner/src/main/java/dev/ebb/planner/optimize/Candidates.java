@@ -38,7 +38,7 @@ public final class Candidates {
     } else {
       EvenSpread.spreadUnassignedTasks(resized);
     }
-    Placement result = resized.copyWithinTarget();
+    Placement result = resized.copyNearTarget();
     new Balancer(result).rebalanceBins();
     return result.copyWithModel(placement.getModel());
   }

@@ -52,6 +52,7 @@ public final class Optimizer {
   /** The moves that are intended and have not started. */
   private final Map<TaskId, Move> pendingMoves = new HashMap<>();
 
+  private final CostChangeDetector costChange = new CostChangeDetector();
   private boolean hasMeasurements;
   private int workerCount;
 
@@ -71,8 +72,11 @@ public final class Optimizer {
     Candidate scaling = null;
     if (problem.elapsedSeconds() > 0) {
       hasMeasurements = true;
+      costChange.addSample(problem.present(), problem.elapsedSeconds());
       // The forecast takes seconds to show that the traffic has ended.
-      if (2 * problem.present().getModel().getRate() >= problem.forecast().currentRate()) {
+      boolean hasRateDropped =
+          2 * problem.present().getModel().getRate() < problem.forecast().currentRate();
+      if (!hasRateDropped && !costChange.isChanging()) {
         placement = improvePlacement(placement, problem);
       }
       scaling = selectScaling(located, placement, problem).orElse(null);
@@ -129,7 +133,7 @@ public final class Optimizer {
   }
 
   private Placement improvePlacement(Placement intended, Problem problem) {
-    Placement placement = intended.copyWithinTarget();
+    Placement placement = intended.copyNearTarget();
     Placement rebalanced = Candidates.rebalanceWorkers(placement);
     var candidates = new ArrayList<Candidate>();
     candidates.add(new Candidate(Action.REBALANCE, placement, rebalanced));
