@@ -97,6 +97,19 @@ Between the first and the last row, the scoring worker's JVM fell from 0.44 to 0
 Three later changes were not measured by themselves. A frame's slices are grouped by target, which admits each group at once. A block's handoffs gather in
 one buffer. Slices within a worker are not encoded.
 
+## Shards
+
+`benchmarks/measure-machines` on commit `7eba185b`, with twelve such VMs: eight for the source, three for scoring and one for the rest. 600,000 positions/s for
+40 s, 400,000 trucks, 100 ms. The two settings ran in turn, and every answer was right.
+
+| Shards | Workers' cores | Internal bytes per event | Internal packets/s | Worst window's p99, ms |
+| --- | --- | --- | --- | --- |
+| 144 | 6.58; 6.52; 6.48 | 50 | 5,987 to 6,207 | 412; 359; 391 |
+| 24 | 5.78; 5.40; 5.82 | 41 | 4,676 to 4,866 | 380; 257; 334 |
+
+So 144 shards cost 14%, 21% and 11% more, or 15.2% by the means. A slice then has about six records, and is still numbered, queued and acknowledged by itself.
+In an earlier profile, slices and the producers' small batches each explained about a quarter of the difference.
+
 ## Distance to the floor
 
 A Python program on the same VMs sent a message to two peers every 70 ms and awaited their answers, or synced three files. Each variant ran twice for 4 s.
