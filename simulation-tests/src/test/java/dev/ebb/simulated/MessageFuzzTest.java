@@ -61,7 +61,8 @@ class MessageFuzzTest {
                 new ClusterConfig(1, false, 4, 3, true, 128 << 10),
                 new UncheckedWorkload())
             .getCluster();
-    simulation.runFor(Duration.ofSeconds(4));
+    // A migration reads state files from its source only after the first checkpoint.
+    simulation.runFor(Duration.ofSeconds(8));
     cluster.scale(4);
     simulation.runFor(Duration.ofSeconds(5));
     SimulatedNode crashed = cluster.listNodes(SimulatedNode::isWorker).getFirst();
