@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,7 +34,10 @@ import org.slf4j.LoggerFactory;
  * deadline, which its source enforces. A task whose attempt has failed waits before the next one.
  */
 final class MigrationScheduler {
-  static final int MAX_MIGRATIONS_PER_WORKER = 3;
+  /** Most of a migration is its target's work, so a source can serve several targets at once. */
+  static final int MAX_OUTBOUND_COUNT = 6;
+
+  private static final int MAX_INBOUND_COUNT = 3;
 
   /** The fixed cost of a migration, in bytes of its copy. */
   private static final double MIGRATION_OVERHEAD_BYTES = 512 << 10;
@@ -141,17 +145,23 @@ final class MigrationScheduler {
   void startMigrations() {
     retireMigrations();
     plannedMoves.removeIf(this::isObsolete);
-    var counts = new HashMap<Incarnation, Integer>();
-    migrations.values().forEach(migration -> countMove(migration.move(), counts));
+    var outboundCounts = new HashMap<Incarnation, Integer>();
+    var inboundCounts = new HashMap<Incarnation, Integer>();
+    Consumer<Move> moveCounter =
+        move -> {
+          outboundCounts.merge(move.source().owner(), 1, Integer::sum);
+          inboundCounts.merge(move.target(), 1, Integer::sum);
+        };
+    migrations.values().forEach(migration -> moveCounter.accept(migration.move()));
     for (Move move : plannedMoves) {
       Route source = move.source();
       if (!migrations.containsKey(source.task())
           && !isBackingOff(source.task())
-          && counts.getOrDefault(source.owner(), 0) < MAX_MIGRATIONS_PER_WORKER
-          && counts.getOrDefault(move.target(), 0) < MAX_MIGRATIONS_PER_WORKER
+          && outboundCounts.getOrDefault(source.owner(), 0) < MAX_OUTBOUND_COUNT
+          && inboundCounts.getOrDefault(move.target(), 0) < MAX_INBOUND_COUNT
           && isMovable(source)
           && isListening(move.target())) {
-        countMove(move, counts);
+        moveCounter.accept(move);
         var migration =
             new Migration(
                 move, loop.getRandom().nextLong(), loop.getNanoTime() + TIMEOUT.toNanos());
@@ -159,11 +169,6 @@ final class MigrationScheduler {
         sendRequest(migration);
       }
     }
-  }
-
-  private static void countMove(Move move, Map<Incarnation, Integer> counts) {
-    counts.merge(move.source().owner(), 1, Integer::sum);
-    counts.merge(move.target(), 1, Integer::sum);
   }
 
   private boolean isDraining(Incarnation worker) {

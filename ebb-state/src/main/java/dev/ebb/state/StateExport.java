@@ -14,6 +14,12 @@ public interface StateExport extends AutoCloseable {
   List<ObjectRange> getWorkingSet();
 
   /**
+   * Leaves the entries of the stored working set out of the chunks, and returns their directory for
+   * {@link TaskStore#importWorkingSet}. Call it before the next checkpoint.
+   */
+  Bytes omitWorkingSet();
+
+  /**
    * Returns the next entries: the recently used clean ones, the dirty ones, then those modified or
    * loaded meanwhile. The chunk exceeds {@code maxBytes} by at most one entry. It is empty if no
    * bytes remain, or while a spill is being written.

@@ -110,6 +110,12 @@ public interface TaskStore extends AutoCloseable {
    */
   void adoptWorkingSet(List<ObjectRange> parts);
 
+  /**
+   * Reads the entries of {@link StateExport#omitWorkingSet} from the object store, before the first
+   * chunk. {@code onDone} runs unless the store has closed.
+   */
+  void importWorkingSet(Bytes directory, TransferPacer pacer, Runnable onDone);
+
   /** Returns whether a checkpoint would differ from the last one, or none has been taken. */
   boolean hasChanges();
 

@@ -7,6 +7,7 @@ import dev.ebb.api.codec.Encoder;
 import dev.ebb.state.format.EntryCursor;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Encodes a task's cache while the task runs: one scan for hot clean entries, then passes over the
@@ -36,6 +37,7 @@ public final class CacheExport {
   private final HashIndex index;
   private final DirtyList dirty;
   private final ArrayDeque<LoadedEntry> loadedEntries = new ArrayDeque<>();
+  private Predicate<Bytes> isOmitted = _ -> false;
   private long loadedBytes;
   private long unscannedBytes;
   private int scanOffset;
@@ -65,6 +67,11 @@ public final class CacheExport {
   /** Returns the start of a chunk, to which the caller appends dirty entries. */
   public static Encoder createDirtyChunk() {
     return createChunk(true);
+  }
+
+  /** Has the scan for hot entries skip the keys that the target gets elsewhere. */
+  public void omitCleanEntries(Predicate<Bytes> isOmitted) {
+    this.isOmitted = isOmitted;
   }
 
   /** Returns the next chunk, or an empty one if nothing is left for now. */
@@ -122,6 +129,7 @@ public final class CacheExport {
 
   /** Scans the newest pages first. An entry that a sweep moves meanwhile is merely not exported. */
   private void appendHotEntries(Encoder chunk, int limit) {
+    var key = new Encoder();
     long scanEnd = Math.max(unscannedBytes - MAX_SCANNED_BYTES_PER_CHUNK, 0);
     while (chunk.getSize() < limit && unscannedBytes > scanEnd) {
       Page page = unscannedPages.getLast();
@@ -129,7 +137,10 @@ public final class CacheExport {
       if (entry < page.end) {
         scanOffset += CacheEntry.getSize(entry);
         if (isHotAndClean(entry)) {
-          CacheEntry.encode(entry, chunk);
+          CacheEntry.copyKey(entry, key);
+          if (!isOmitted.test(key.asBytes())) {
+            CacheEntry.encode(entry, chunk);
+          }
         }
       } else {
         unscannedBytes -= unscannedPages.removeLast().capacity;

@@ -1,6 +1,7 @@
 package dev.ebb.state.engine;
 
 import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.state.AccessHistory;
@@ -9,6 +10,7 @@ import dev.ebb.state.RunFile;
 import dev.ebb.state.StateExport;
 import dev.ebb.state.StoredState;
 import dev.ebb.state.TaskStore;
+import dev.ebb.state.TransferPacer;
 import dev.ebb.state.UploadBacklog;
 import dev.ebb.state.cache.CacheEntry;
 import dev.ebb.state.cache.TaskCache;
@@ -50,6 +52,7 @@ final class CachedTaskStore implements TaskStore {
   private final Merger merger;
   private final Uploader uploader;
   private final UploadLimiter.Account uploads;
+  private final WorkingSet copies = new WorkingSet();
   private final WorkingSetWriter workingSet;
   private final WorkingSetLoader workingSetLoader;
   private final List<Runnable> blockedWriters = new ArrayList<>();
@@ -58,6 +61,7 @@ final class CachedTaskStore implements TaskStore {
   private @Nullable StoreExport export;
   private boolean isPreloading;
   private boolean isLoadingWorkingSet;
+  private boolean hasImportedWorkingSet;
 
   CachedTaskStore(
       StateServices services,
@@ -79,7 +83,6 @@ final class CachedTaskStore implements TaskStore {
     uploader = new Uploader(services, this::getUploadBacklog);
     uploads =
         services.uploadLimiter().openAccount(() -> flusher.getTotalBytes() + cache.getDirtyBytes());
-    var copies = new WorkingSet();
     workingSet = new WorkingSetWriter(services, cache.createHotEntries(), runSet, copies);
     workingSetLoader = new WorkingSetLoader(services, memory, cache, copies);
   }
@@ -240,6 +243,14 @@ final class CachedTaskStore implements TaskStore {
   }
 
   @Override
+  public void importWorkingSet(Bytes directory, TransferPacer pacer, Runnable onDone) {
+    requirePhase(Phase.INACTIVE);
+    hasImportedWorkingSet = true;
+    workingSetLoader.importEntries(
+        WorkingSetFormat.LISTINGS.decode(new Decoder(directory)), pacer, () -> runLater(onDone));
+  }
+
+  @Override
   public void importChunk(Bytes chunk) {
     requirePhase(Phase.INACTIVE);
     if (chunk.length() > 0) {
@@ -259,7 +270,7 @@ final class CachedTaskStore implements TaskStore {
         .background()
         .schedule(
             runSet.peer == null ? Duration.ZERO : DOWNLOAD_DELAY, () -> runLater(startDownloads));
-    if (!workingSet.listRanges().isEmpty()) {
+    if (!hasImportedWorkingSet && !workingSet.listRanges().isEmpty()) {
       loadWorkingSet(workingSet.listRanges().getFirst());
     }
   }
@@ -429,6 +440,7 @@ final class CachedTaskStore implements TaskStore {
         new StoreExport(
             baseRuns,
             workingSet.pinRanges(),
+            copies,
             services,
             runSet,
             flusher,

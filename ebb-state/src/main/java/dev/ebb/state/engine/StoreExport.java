@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class StoreExport implements StateExport {
   private final List<RunFile> baseRuns;
   private final List<ObjectRange> workingSet;
+  private final WorkingSet copies;
   private final StateServices services;
   private final RunSet runSet;
   private final Flusher flusher;
@@ -33,6 +34,7 @@ final class StoreExport implements StateExport {
   StoreExport(
       List<RunFile> baseRuns,
       List<ObjectRange> workingSet,
+      WorkingSet copies,
       StateServices services,
       RunSet runSet,
       Flusher flusher,
@@ -41,6 +43,7 @@ final class StoreExport implements StateExport {
       Runnable onClose) {
     this.baseRuns = baseRuns;
     this.workingSet = workingSet;
+    this.copies = copies;
     this.services = services;
     this.runSet = runSet;
     this.flusher = flusher;
@@ -58,6 +61,12 @@ final class StoreExport implements StateExport {
   @Override
   public List<ObjectRange> getWorkingSet() {
     return workingSet;
+  }
+
+  @Override
+  public Bytes omitWorkingSet() {
+    cachedEntries.omitCleanEntries(copies::isExported);
+    return copies.exportDirectory();
   }
 
   @Override

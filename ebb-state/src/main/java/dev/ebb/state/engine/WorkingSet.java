@@ -56,6 +56,7 @@ final class WorkingSet {
     final int sizeBytes;
     final Part part;
     boolean isHot = true;
+    boolean isExported;
 
     Copy(EntryCursor entry, long signature, Part part) {
       keyHash = entry.computeHash();
@@ -177,19 +178,14 @@ final class WorkingSet {
    * Appends the new parts and a directory to {@code bundle}. Returns the directory, then all parts.
    */
   List<ObjectRange> bundleParts(Bundle bundle, boolean needsDirectory) {
-    var signaturesByPart = new LinkedHashMap<Part, Encoder>();
     for (Copy copy : copiesByKey.values()) {
-      signaturesByPart.computeIfAbsent(copy.part, _ -> new Encoder()).writeLong(copy.signature);
+      Part part = copy.part;
+      if (part.range == null) {
+        part.range = bundle.appendBytes(WorkingSetFormat.PART.encode(part.content.asBytes()));
+        part.content = new Encoder();
+      }
     }
-    var directory = new ArrayList<PartListing>();
-    signaturesByPart.forEach(
-        (part, signatures) -> {
-          if (part.range == null) {
-            part.range = bundle.appendBytes(WorkingSetFormat.PART.encode(part.content.asBytes()));
-            part.content = new Encoder();
-          }
-          directory.add(new PartListing(part.range, part.entryCount, signatures.asBytes()));
-        });
+    List<PartListing> directory = listStoredParts();
     openPart = new Part();
     hasChanges = false;
     // A part that a checkpoint omits may be deleted.
@@ -201,6 +197,32 @@ final class WorkingSet {
       ranges.addFirst(bundle.appendBytes(WorkingSetFormat.DIRECTORY.encode(directory)));
     }
     return ranges;
+  }
+
+  /** Returns a directory of the stored copies, which {@link #isExported} accepts from now on. */
+  Bytes exportDirectory() {
+    copiesByKey.values().forEach(copy -> copy.isExported = copy.part.range != null);
+    return Bytes.wrap(WorkingSetFormat.LISTINGS.toByteArray(listStoredParts()));
+  }
+
+  boolean isExported(Bytes key) {
+    Copy copy = copiesByKey.get(key);
+    return copy != null && copy.isExported;
+  }
+
+  private List<PartListing> listStoredParts() {
+    var signaturesByPart = new LinkedHashMap<Part, Encoder>();
+    for (Copy copy : copiesByKey.values()) {
+      signaturesByPart.computeIfAbsent(copy.part, _ -> new Encoder()).writeLong(copy.signature);
+    }
+    var directory = new ArrayList<PartListing>();
+    signaturesByPart.forEach(
+        (part, signatures) -> {
+          if (part.range != null) {
+            directory.add(new PartListing(part.range, part.entryCount, signatures.asBytes()));
+          }
+        });
+    return directory;
   }
 
   private void putCopy(EntryCursor entry, long signature, Part part) {

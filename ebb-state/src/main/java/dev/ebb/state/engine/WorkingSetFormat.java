@@ -1,6 +1,7 @@
 package dev.ebb.state.engine;
 
 import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.io.ObjectFormat;
 import dev.ebb.cluster.io.ObjectRange;
@@ -18,11 +19,12 @@ final class WorkingSetFormat {
 
   private static final int VERSION = 2;
 
+  static final Codec<List<PartListing>> LISTINGS =
+      Codecs.ofList(Codecs.ofRecord(PartListing.class));
   static final ObjectFormat<Bytes> PART =
       new ObjectFormat<>("a working set's part", VERSION, Codecs.BYTES);
   static final ObjectFormat<List<PartListing>> DIRECTORY =
-      new ObjectFormat<>(
-          "a working set's directory", VERSION, Codecs.ofList(Codecs.ofRecord(PartListing.class)));
+      new ObjectFormat<>("a working set's directory", VERSION, LISTINGS);
 
   private WorkingSetFormat() {}
 

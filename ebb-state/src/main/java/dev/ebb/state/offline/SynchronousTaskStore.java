@@ -7,6 +7,7 @@ import dev.ebb.state.KeyBatch;
 import dev.ebb.state.StateExport;
 import dev.ebb.state.StoredState;
 import dev.ebb.state.TaskStore;
+import dev.ebb.state.TransferPacer;
 import dev.ebb.state.UploadBacklog;
 import dev.ebb.state.format.DistinctKeys;
 import dev.ebb.state.format.KeyHash;
@@ -117,6 +118,11 @@ public abstract class SynchronousTaskStore implements TaskStore {
 
   @Override
   public void adoptWorkingSet(List<ObjectRange> parts) {}
+
+  @Override
+  public void importWorkingSet(Bytes directory, TransferPacer pacer, Runnable onDone) {
+    throw createNoFilesException();
+  }
 
   @Override
   public boolean hasChanges() {

@@ -2,10 +2,10 @@ package dev.ebb.worker.migration;
 
 import dev.ebb.cluster.background.BackgroundJob;
 import dev.ebb.cluster.background.BackgroundScheduler;
+import dev.ebb.state.TransferPacer;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.PriorityQueue;
-import java.util.concurrent.Executor;
 
 /**
  * Paces the chunks of all copies from and to a worker, as one background job. The oldest copy goes
@@ -13,40 +13,40 @@ import java.util.concurrent.Executor;
  */
 final class CopyPacer {
   /** Guarantees 5 MB/s, however small the background budget is. */
-  private static final Duration MAX_CHUNK_INTERVAL = Duration.ofMillis(50);
+  private static final long MAX_NANOS_PER_BYTE = 200;
 
-  private static final long CHUNK_COST_NANOS =
-      StateCopy.CHUNK_BYTES * BackgroundJob.TRANSFER_NANOS_PER_BYTE;
-
-  private record Step(long copyNumber, Runnable action) {}
+  private record Step(long copyNumber, int byteCount, Runnable action) {}
 
   private final BackgroundJob job;
   private final PriorityQueue<Step> steps =
       new PriorityQueue<>(Comparator.comparingLong(Step::copyNumber));
   private long copyCount;
+  private int lastByteCount;
 
   CopyPacer(BackgroundScheduler scheduler) {
     job = scheduler.createJob(BackgroundScheduler.Priority.MIGRATION);
   }
 
-  /** Returns the executor of a new copy. Each of its actions counts as one chunk. */
-  Executor createChunkExecutor() {
+  TransferPacer addCopy() {
     long copyNumber = copyCount++;
-    return action -> {
-      steps.add(new Step(copyNumber, action));
+    return (byteCount, action) -> {
+      steps.add(new Step(copyNumber, byteCount, action));
       if (steps.size() == 1) {
         scheduleStep();
       }
     };
   }
 
+  /** Waits for the previous step's bytes, since an older copy may yet submit the next step. */
   private void scheduleStep() {
-    job.setDeadline(MAX_CHUNK_INTERVAL, CHUNK_COST_NANOS);
-    job.submitStep(CHUNK_COST_NANOS, this::runStep);
+    long costNanos = lastByteCount * BackgroundJob.TRANSFER_NANOS_PER_BYTE;
+    job.setDeadline(Duration.ofNanos(lastByteCount * MAX_NANOS_PER_BYTE), costNanos);
+    job.submitStep(costNanos, this::runStep);
   }
 
   private void runStep() {
     Step step = steps.remove();
+    lastByteCount = step.byteCount;
     if (!steps.isEmpty()) {
       scheduleStep();
     }

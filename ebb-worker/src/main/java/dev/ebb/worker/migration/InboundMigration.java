@@ -1,15 +1,16 @@
 package dev.ebb.worker.migration;
 
+import dev.ebb.api.codec.DecodingException;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.state.TaskStore;
+import dev.ebb.state.TransferPacer;
 import dev.ebb.worker.ownership.OwnedTask;
 import dev.ebb.worker.ownership.TaskTable;
 import dev.ebb.worker.ownership.WorkerServices;
 import dev.ebb.worker.task.Task;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** The target's side of a migration. It builds the task's store, then commits the next epoch. */
@@ -18,7 +19,7 @@ final class InboundMigration {
   private final TaskTable table;
   private final Connection<MigrationMessage> connection;
   private final MigrationMessage.Offer offer;
-  private final Executor chunkExecutor;
+  private final TransferPacer pacer;
   private @Nullable CompletableFuture<TaskStore> opening;
   private @Nullable TaskStore store;
   private boolean isEnded;
@@ -28,12 +29,12 @@ final class InboundMigration {
       TaskTable table,
       Connection<MigrationMessage> connection,
       MigrationMessage.Offer offer,
-      Executor chunkExecutor) {
+      TransferPacer pacer) {
     this.worker = worker;
     this.table = table;
     this.connection = connection;
     this.offer = offer;
-    this.chunkExecutor = chunkExecutor;
+    this.pacer = pacer;
   }
 
   TaskId getTask() {
@@ -61,7 +62,7 @@ final class InboundMigration {
                 opened.close();
               } else {
                 store = opened;
-                connection.send(new MigrationMessage.Ready());
+                importWorkingSet(opened);
               }
             },
             failure -> {
@@ -72,6 +73,15 @@ final class InboundMigration {
             });
   }
 
+  private void importWorkingSet(TaskStore opened) {
+    try {
+      opened.importWorkingSet(
+          offer.workingSetDirectory(), pacer, () -> connection.send(new MigrationMessage.Ready()));
+    } catch (DecodingException _) {
+      cancel();
+    }
+  }
+
   void importChunk(MigrationMessage.Chunk chunk) {
     if (store == null) {
       return;
@@ -79,7 +89,7 @@ final class InboundMigration {
     store.importChunk(chunk.entries());
     Runnable answer = () -> connection.send(new MigrationMessage.Ready());
     if (chunk.pace() == MigrationMessage.Pace.PACED) {
-      store.whenWritable(() -> chunkExecutor.execute(answer));
+      store.whenWritable(() -> pacer.submitStep(chunk.entries().length(), answer));
     } else if (chunk.pace() == MigrationMessage.Pace.UNPACED) {
       store.whenWritable(answer);
     }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** The messages of one migration, which has a connection of its own. Closing it aborts. */
 sealed interface MigrationMessage {
   Protocol<MigrationMessage> PROTOCOL =
-      new Protocol<>("migration", 6, Codecs.ofSealed(MigrationMessage.class));
+      new Protocol<>("migration", 7, Codecs.ofSealed(MigrationMessage.class));
 
   /**
    * Asks the target to open the task's store. It can fetch the runs from {@code source}.
@@ -27,6 +27,7 @@ sealed interface MigrationMessage {
       Incarnation target,
       Address source,
       StoredState state,
+      Bytes workingSetDirectory,
       boolean isUrgent)
       implements MigrationMessage {}
 

@@ -76,7 +76,7 @@ public final class Migrations implements AutoCloseable {
               owned,
               target,
               () -> saturatedReportCount >= MIN_SATURATED_REPORTS,
-              pacer.createChunkExecutor(),
+              pacer.addCopy(),
               attempt);
       attempt.migration.start(Duration.ofMillis(request.timeoutMs()));
     }
@@ -208,8 +208,7 @@ public final class Migrations implements AutoCloseable {
         warmUp.endWarmUp();
       }
       cancelInbound(earlier -> earlier.getTask().equals(offer.task()));
-      var migration =
-          new InboundMigration(worker, table, connection, offer, pacer.createChunkExecutor());
+      var migration = new InboundMigration(worker, table, connection, offer, pacer.addCopy());
       inbound.put(connection, migration);
       warmUp.whenEnded(migration::start);
     }

@@ -9,6 +9,7 @@ import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.state.StateExport;
 import dev.ebb.state.StoredState;
+import dev.ebb.state.TransferPacer;
 import dev.ebb.worker.format.TaskSnapshot;
 import dev.ebb.worker.migration.MigrationMessage.Pace;
 import dev.ebb.worker.ownership.OwnedTask;
@@ -21,7 +22,6 @@ import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,7 +46,7 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
   private enum State {
     /** Uploads the runs that the target will open. */
     PREPARING,
-    /** Waits until the target is warm and has opened them. */
+    /** Waits until the target is warm, has opened them, and has loaded the working set. */
     OFFERING,
     /** Sends cached entries in the background. The task runs, and takes checkpoints. */
     COPYING,
@@ -73,7 +73,7 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
   private final Task task;
   private final Member target;
   private final BooleanSupplier isSaturated;
-  private final Executor chunkExecutor;
+  private final TransferPacer pacer;
   private final Listener listener;
 
   private final Map<State, Long> entryNanos = new EnumMap<>(State.class);
@@ -91,14 +91,14 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
       OwnedTask owned,
       Member target,
       BooleanSupplier isSaturated,
-      Executor chunkExecutor,
+      TransferPacer pacer,
       Listener listener) {
     this.worker = worker;
     this.table = table;
     this.owned = owned;
     this.target = target;
     this.isSaturated = isSaturated;
-    this.chunkExecutor = chunkExecutor;
+    this.pacer = pacer;
     this.listener = listener;
     task = owned.getTask();
   }
@@ -194,6 +194,7 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
             target.getIncarnation(),
             worker.network().getAddress(),
             new StoredState(export.getRuns(), export.getWorkingSet()),
+            export.omitWorkingSet(),
             isSaturated.getAsBoolean()));
     releaseLock();
   }
@@ -208,7 +209,7 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
           || worker.loop().getNanoTime() - backgroundEndNanos > 0) {
         acquireLock(this::startConvergence);
       } else {
-        chunkExecutor.execute(this::copyInBackground);
+        pacer.submitStep(StateCopy.CHUNK_BYTES, this::copyInBackground);
       }
     }
   }

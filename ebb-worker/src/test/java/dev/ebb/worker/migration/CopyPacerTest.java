@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.cluster.background.BackgroundScheduler;
 import dev.ebb.simulation.Simulation;
+import dev.ebb.state.TransferPacer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executor;
 import org.junit.jupiter.api.Test;
 
 final class CopyPacerTest {
@@ -19,21 +19,25 @@ final class CopyPacerTest {
     var scheduler = new BackgroundScheduler(simulation.addMachine("worker").getLoop());
     scheduler.setWorkerLoad(1);
     var pacer = new CopyPacer(scheduler);
-    Executor older = pacer.createChunkExecutor();
-    sendChunks(pacer.createChunkExecutor(), "newer", 3);
+    TransferPacer older = pacer.addCopy();
+    sendChunks(pacer.addCopy(), "newer", 3);
     sendChunks(older, "older", 3);
 
-    simulation.runFor(Duration.ofMillis(175));
+    simulation.runFor(Duration.ofMillis(75));
 
-    assertThat(chunks).containsExactly("older", "older", "older", "newer");
+    assertThat(chunks).containsExactly("older", "older", "older");
+
+    simulation.runFor(Duration.ofMillis(150));
+    assertThat(chunks).endsWith("newer", "newer", "newer");
   }
 
-  private void sendChunks(Executor executor, String copyName, int chunkCount) {
+  private void sendChunks(TransferPacer copy, String copyName, int chunkCount) {
     if (chunkCount > 0) {
-      executor.execute(
+      copy.submitStep(
+          StateCopy.CHUNK_BYTES,
           () -> {
             chunks.add(copyName);
-            sendChunks(executor, copyName, chunkCount - 1);
+            sendChunks(copy, copyName, chunkCount - 1);
           });
     }
   }

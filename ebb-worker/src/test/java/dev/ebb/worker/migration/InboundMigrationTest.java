@@ -2,6 +2,7 @@ package dev.ebb.worker.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
@@ -73,8 +74,9 @@ class InboundMigrationTest {
             new Incarnation(new NodeId(2), 0),
             source,
             new StoredState(List.of(run), List.of()),
+            Bytes.EMPTY,
             /* isUrgent= */ false),
-        Runnable::run);
+        (_, step) -> step.run());
   }
 
   private ObjectStore createEmptyStore() {

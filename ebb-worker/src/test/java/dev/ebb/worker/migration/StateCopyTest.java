@@ -58,6 +58,11 @@ class StateCopyTest {
     }
 
     @Override
+    public Bytes omitWorkingSet() {
+      return Bytes.EMPTY;
+    }
+
+    @Override
     public List<RunFile> getRuns() {
       return List.of();
     }
