@@ -2,6 +2,7 @@ package dev.ebb.worker.migration;
 
 import dev.ebb.cluster.background.BackgroundJob;
 import dev.ebb.cluster.background.BackgroundScheduler;
+import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.state.TransferPacer;
 import java.time.Duration;
 import java.util.Comparator;
@@ -17,13 +18,17 @@ final class CopyPacer {
 
   private record Step(long copyNumber, int byteCount, Runnable action) {}
 
+  private final EventLoop loop;
   private final BackgroundJob job;
   private final PriorityQueue<Step> steps =
       new PriorityQueue<>(Comparator.comparingLong(Step::copyNumber));
   private long copyCount;
   private int lastByteCount;
+  private long resumeNanos;
 
-  CopyPacer(BackgroundScheduler scheduler) {
+  CopyPacer(EventLoop loop, BackgroundScheduler scheduler) {
+    this.loop = loop;
+    resumeNanos = loop.getNanoTime();
     job = scheduler.createJob(BackgroundScheduler.Priority.MIGRATION);
   }
 
@@ -37,6 +42,10 @@ final class CopyPacer {
     };
   }
 
+  void suspendCopies(Duration duration) {
+    resumeNanos = loop.getNanoTime() + duration.toNanos();
+  }
+
   /** Waits for the previous step's bytes, since an older copy may yet submit the next step. */
   private void scheduleStep() {
     long costNanos = lastByteCount * BackgroundJob.TRANSFER_NANOS_PER_BYTE;
@@ -45,6 +54,11 @@ final class CopyPacer {
   }
 
   private void runStep() {
+    long suspensionNanos = resumeNanos - loop.getNanoTime();
+    if (suspensionNanos > 0) {
+      loop.schedule(Duration.ofNanos(suspensionNanos), this::runStep);
+      return;
+    }
     Step step = steps.remove();
     lastByteCount = step.byteCount;
     if (!steps.isEmpty()) {

@@ -30,6 +30,9 @@ public final class Migrations implements AutoCloseable {
   /** One report may show only a burst. */
   private static final int MIN_SATURATED_REPORTS = 2;
 
+  /** A worker's first task of a chain needs its core for new connections and cold code. */
+  private static final Duration FIRST_TASK_DURATION = Duration.ofSeconds(1);
+
   private final WorkerServices worker;
   private final TaskTable table;
   private final Map<TaskId, Attempt> attempts = new LinkedHashMap<>();
@@ -45,7 +48,7 @@ public final class Migrations implements AutoCloseable {
     this.table = table;
     this.warmUp = warmUp;
 
-    pacer = new CopyPacer(worker.background());
+    pacer = new CopyPacer(worker.loop(), worker.background());
     listener =
         worker.network().listen(MigrationMessage.PROTOCOL, worker.loop(), new InboundReceiver());
   }
@@ -166,6 +169,10 @@ public final class Migrations implements AutoCloseable {
 
         case MigrationMessage.Handover handover when migration != null -> {
           inbound.remove(connection);
+          int chain = migration.getTask().chain();
+          if (table.listTasks().stream().noneMatch(task -> task.getId().chain() == chain)) {
+            pacer.suspendCopies(FIRST_TASK_DURATION);
+          }
           migration.commit(handover);
         }
         default -> refuse(connection);

@@ -16,9 +16,10 @@ final class CopyPacerTest {
 
   @Test
   void saturatedWorkerFinishesOneCopyAfterTheOtherAtTheGuaranteedRate() {
-    var scheduler = new BackgroundScheduler(simulation.addMachine("worker").getLoop());
+    var loop = simulation.addMachine("worker").getLoop();
+    var scheduler = new BackgroundScheduler(loop);
     scheduler.setWorkerLoad(1);
-    var pacer = new CopyPacer(scheduler);
+    var pacer = new CopyPacer(loop, scheduler);
     TransferPacer older = pacer.addCopy();
     sendChunks(pacer.addCopy(), "newer", 3);
     sendChunks(older, "older", 3);
