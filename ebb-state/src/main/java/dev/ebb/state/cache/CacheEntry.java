@@ -148,6 +148,11 @@ public final class CacheEntry {
         entry + USAGE_OFFSET, (time << TIME_SHIFT) | (count << COUNT_SHIFT) | getKeyLength(entry));
   }
 
+  static void setAccessTime(long entry, int time) {
+    NativeMemory.setInt(
+        entry + USAGE_OFFSET, (time << TIME_SHIFT) | (getUsage(entry) & ((1 << TIME_SHIFT) - 1)));
+  }
+
   static void clearAccessCount(long entry) {
     NativeMemory.setInt(entry + USAGE_OFFSET, getUsage(entry) & ~(MAX_ACCESS_COUNT << COUNT_SHIFT));
   }

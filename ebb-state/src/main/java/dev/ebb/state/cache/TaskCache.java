@@ -46,6 +46,9 @@ public final class TaskCache {
       entry = index.find(key);
     }
     if (entry != CacheEntry.NONE) {
+      if (export != null) {
+        markHot(key, entry);
+      }
       recordAccess(entry);
     }
     return entry;
@@ -54,6 +57,33 @@ public final class TaskCache {
   /** Returns whether {@code key} is cached, without counting an access. */
   public boolean contains(Encoder key) {
     return index.find(key) != CacheEntry.NONE;
+  }
+
+  /**
+   * Has exports include {@code key}, which the task begins to use, even if it was cached as unused.
+   * Returns false if it is not cached.
+   */
+  public boolean tryMarkHot(Encoder key) {
+    long entry = index.find(key);
+    if (entry != CacheEntry.NONE) {
+      markHot(key, entry);
+    }
+    return entry != CacheEntry.NONE;
+  }
+
+  /** A running export's scan may already have skipped {@code entry} as cold. */
+  private void markHot(Encoder key, long entry) {
+    if (!CacheEntry.isDirty(entry)
+        && CacheEntry.getIdleTime(entry, shared.getTime()) >= CacheExport.HOT_TIME_UNITS) {
+      CacheEntry.setAccessTime(entry, shared.getTime());
+      addToExport(key, entry);
+    }
+  }
+
+  private void addToExport(Encoder key, long entry) {
+    if (export != null) {
+      export.addLoadedEntry(key, CacheEntry.getSize(entry));
+    }
   }
 
   /** Lets the next sweep evict {@code key}, unless it is dirty or is accessed again. */
@@ -85,9 +115,7 @@ public final class TaskCache {
     long entry = createEntry(key, length, shared.getTime());
     CacheEntry.setValue(entry, value, offset, length);
     index.insert(key, entry);
-    if (export != null) {
-      export.addLoadedEntry(key, CacheEntry.getSize(entry));
-    }
+    addToExport(key, entry);
     return entry;
   }
 

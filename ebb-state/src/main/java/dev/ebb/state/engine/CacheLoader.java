@@ -55,7 +55,7 @@ final class CacheLoader {
 
   /** Starts to load {@code key} unless it is cached. No task waits for that. */
   void preloadEntry(Encoder key) {
-    if (!cache.contains(key)) {
+    if (!cache.tryMarkHot(key)) {
       memory.enforceBudgetIfGrown();
       tryLoadEntry(key, this::preloadWindow);
     }

@@ -50,6 +50,22 @@ final class ExportTest {
   }
 
   @Test
+  void sendsColdEntriesThatTheTaskReadsOrPreloadsAfterTheScan() throws IOException {
+    source.putRange(0, 1000, 2048);
+    source.checkpoint();
+    StateExport export = cluster.simulation.await(source.store.startExport());
+    StoreClient target = openTarget(export);
+    drainExport(export, target);
+
+    source.assertRange(0, 100, 2048);
+    source.store.preload(StoreClient.encodeKey(100));
+    drainExport(export, target);
+
+    target.assertRange(0, 101, 2048);
+    assertThat(target.retryCount).isZero();
+  }
+
+  @Test
   void finalDeltaHoldsOnlyRecentWritesDespiteHotKeys() throws IOException {
     source.putRange(0, 5000, 40);
     StateExport export = cluster.simulation.await(source.store.startExport());
