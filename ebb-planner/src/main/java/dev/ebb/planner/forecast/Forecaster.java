@@ -15,7 +15,6 @@ public final class Forecaster {
   private @Nullable RatePattern pattern;
   private double backlogRecords;
   private double backlogGrowth;
-
   private double rampStartRate;
   private double lastRiseSeconds = Double.NEGATIVE_INFINITY;
 

@@ -60,7 +60,7 @@ public final class Candidates {
   /**
    * Returns the packing of {@code placement} that costs least, with a count between that of {@code
    * initial} and {@code limitCount}. The step doubles while the cost falls, and then halves. It
-   * starts at 2, since indivisible tasks make the cost uneven.
+   * starts with two steps, since indivisible tasks make the cost uneven.
    */
   public static Placement searchCount(Placement placement, Placement initial, int limitCount) {
     Placement best = initial;

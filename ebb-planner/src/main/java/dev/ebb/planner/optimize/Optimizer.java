@@ -82,7 +82,6 @@ public final class Optimizer {
       scaling = selectScaling(located, placement, problem).orElse(null);
     }
     if (scaling != null) {
-
       workerCount = scaling.after().countBins() + (scaling.action() == Action.SWAP ? 1 : 0);
       if (workerCount < placement.countBins()) {
         placement = scaling.after().copyWithModel(placement.getModel());
@@ -154,6 +153,7 @@ public final class Optimizer {
     double rate = problem.forecast().sizingRate();
     boolean isSettled = workerCount == located.countBins();
     var candidates = new ArrayList<Candidate>();
+    // A further worker costs 1, and saves at most the present risk.
     if (workerCount < problem.maxCount() && Objective.sumRisks(intended.copyAtRate(rate)) > 1) {
       candidates.add(createScaling(Action.SCALE_OUT, located.copyAtRate(rate), problem.maxCount()));
     }

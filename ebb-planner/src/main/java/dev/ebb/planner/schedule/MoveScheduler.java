@@ -14,10 +14,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.ToDoubleFunction;
 
 /**
  * Paces the moves to each worker. A task that has just moved runs cold code and reads its files
@@ -46,33 +44,22 @@ public final class MoveScheduler {
       Bin intendedBin = Objects.requireNonNull(intended.findBin(task));
       NodeId node = getNode(intendedBin);
       Bin target = Objects.requireNonNull(next.findBin(node));
-      Bin source = next.findBin(task);
-      // A move that waits for a new worker's warm-up keeps its source from making another. A
-      // saturated source ends the warm-up.
-      if (source != null
-          && next.predictLoad(source) < 1
-          && !target.isEmpty()
-          && estimate.isWarmingUp(node)) {
-        continue;
-      }
+      double sourceLoad = predictSourceLoad(next, task);
       double extraLoad = extraLoads.getOrDefault(node, 0.0);
       double warmUpLoad = Objective.predictWarmUpLoad(next.getModel(), task, target);
       double lastingLoad =
           next.predictLoad(target)
               + next.getModel().computeWork(task) / target.getMachine().speed();
       double peakLoad = lastingLoad * estimate.computeSlowdown(target) + extraLoad + warmUpLoad;
-      // A warm-up is short, so it may exceed the load that the worker is meant to have.
-      double loadLimit =
-          Math.max(next.getModel().getTargetLoad(), intended.predictLoad(intendedBin))
-              + 2 * Tuning.LOAD_TOLERANCE;
       // Some target always has no more work than intended, so every sequence of moves ends.
       boolean isSettled =
           extraLoad < Tuning.LOAD_TOLERANCE / 2 && target.getWork() <= intendedBin.getWork();
-      // Waiting gives a target that will be saturated no room.
-      if (source == null
-          || isSettled
-          || intended.predictLoad(intendedBin) >= 1
-          || peakLoad <= Math.max(loadLimit, next.predictLoad(source))) {
+      boolean hasRoom =
+          isSettled || peakLoad <= Math.max(computeLoadLimit(intended, intendedBin), sourceLoad);
+      // Moves that wait for a new worker's warm-up keep their source from making others. A
+      // saturated source ends the warm-up.
+      boolean wouldBlockSource = estimate.isWarmingUp(node) && !target.isEmpty() && sourceLoad < 1;
+      if (hasRoom && !wouldBlockSource) {
         next.assignTask(task, target);
         extraLoads.put(node, extraLoad + warmUpLoad);
         releasedMoves.add(new Move(task.index(), node, warmUpLoad));
@@ -88,18 +75,29 @@ public final class MoveScheduler {
    * come first, as in a packing, since a worker's first task decides its chain in the next one.
    */
   private static List<TaskProfile> listMovingTasks(Placement present, Placement intended) {
-    ToDoubleFunction<TaskProfile> sourceLoad =
-        task ->
-            Optional.ofNullable(present.findBin(task))
-                .map(present::predictLoad)
-                .orElse(Double.POSITIVE_INFINITY);
     return intended.getBins().stream()
         .flatMap(bin -> bin.listTasks().stream().filter(task -> !task.isLocatedOn(bin)))
         .sorted(
-            Comparator.comparingDouble(sourceLoad)
+            Comparator.<TaskProfile>comparingDouble(task -> predictSourceLoad(present, task))
                 .reversed()
                 .thenComparing(TaskProfile::id, Comparator.reverseOrder()))
         .toList();
+  }
+
+  private static double predictSourceLoad(Placement present, TaskProfile task) {
+    Bin source = present.findBin(task);
+    return source == null ? Double.POSITIVE_INFINITY : present.predictLoad(source);
+  }
+
+  /**
+   * A warm-up is short, so it may exceed the load that {@code bin} is meant to have. Waiting gives
+   * a worker that will be saturated no room.
+   */
+  private static double computeLoadLimit(Placement intended, Bin bin) {
+    double load = intended.predictLoad(bin);
+    return load < 1
+        ? Math.max(intended.getModel().getTargetLoad(), load) + 2 * Tuning.LOAD_TOLERANCE
+        : Double.POSITIVE_INFINITY;
   }
 
   private void updateWarmUpLoads(Placement present, double elapsedSeconds) {
