@@ -94,12 +94,11 @@ public final class Estimator {
         hasOrphans ? null : estimateDemand(nowNanos, snapshot, placement));
   }
 
-  /** If few workers are saturated, their machines have changed. If many are, the load has. */
   private void restartSlowMachines() {
-    List<MachineStatistics> saturated =
-        machines.values().stream().filter(MachineStatistics::isSaturated).toList();
-    if (saturated.size() < Math.sqrt(machines.size())) {
-      saturated.forEach(MachineStatistics::restartMeans);
+    if (!areManyWorkersSaturated()) {
+      machines.values().stream()
+          .filter(MachineStatistics::isSaturated)
+          .forEach(MachineStatistics::restartMeans);
     }
   }
 
@@ -210,7 +209,10 @@ public final class Estimator {
     double rate = sumOverTasks(TaskStatistics::getOfferedRate);
     boolean isSaturated = isAnyWorkerSaturated();
     // While the others have room, the backlog of a slow worker calls for moves only.
-    if (!isSaturated || placement.predictMeanLoad() < Tuning.MAX_TARGET_LOAD) {
+    boolean hasRoom =
+        !areManyWorkersSaturated()
+            && placement.predictMeanLoad() < placement.getModel().getTargetLoad();
+    if (!isSaturated || hasRoom) {
       return new Demand(rate, 0, 0, isSaturated, isThrottled);
     }
     return new Demand(
@@ -260,6 +262,12 @@ public final class Estimator {
 
   private double sumOverTasks(ToDoubleFunction<TaskStatistics> metric) {
     return tasks.stream().flatMap(List::stream).mapToDouble(metric).sum();
+  }
+
+  /** If few workers are saturated, their machines have changed. If many are, the load has. */
+  private boolean areManyWorkersSaturated() {
+    return machines.values().stream().filter(MachineStatistics::isSaturated).count()
+        >= Math.sqrt(machines.size());
   }
 
   private boolean isAnyWorkerSaturated() {
