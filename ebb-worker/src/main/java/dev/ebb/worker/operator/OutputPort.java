@@ -18,6 +18,9 @@ final class OutputPort {
   private static final Object[] NO_RECORDS = {};
   private static final int MIN_CAPACITY = 16;
 
+  /** Any other header counts the unpacked records that follow, as release 0.1.0 logged them. */
+  private static final long PACKED_HEADER = 1L << Integer.SIZE;
+
   private final List<Router> routers = new ArrayList<>();
   private Object[] records = NO_RECORDS;
   private int[] keyIndexes = {};
@@ -73,24 +76,35 @@ final class OutputPort {
 
   /** Appends the batch so far, unless no stage reads it. */
   void encodeBatch(Encoder encoder) {
-    RecordPacker packer = RecordPacker.getEmptyPacker();
     Codec<Object> codec = findCodec();
-    if (codec != null) {
-      for (int index = 0; index < size; index++) {
-        packer.addRecord(codec, records[index]);
-      }
+    if (codec == null || size == 0) {
+      encoder.writeVarLong(0);
+      return;
     }
+    RecordPacker packer = RecordPacker.getEmptyPacker();
+    for (int index = 0; index < size; index++) {
+      packer.addRecord(codec, records[index]);
+    }
+    encoder.writeVarLong(PACKED_HEADER);
     packer.writeRecords(encoder);
   }
 
   /** Adds what {@link #encodeBatch} wrote, without keys, and returns the number of records. */
   int decodeBatch(Decoder decoder) {
+    long header = decoder.readVarLong();
+    if (header != PACKED_HEADER) {
+      int recordCount = Math.toIntExact(header);
+      for (int index = 0; index < recordCount; index++) {
+        addDecodedRecord(decoder);
+      }
+      return recordCount;
+    }
     UnpackedRecords unpacked = UnpackedRecords.readRecords(decoder);
     int recordCount = unpacked.getRecordCount();
-    var records = new Decoder(unpacked.getRecords(0, recordCount));
+    var encodedRecords = new Decoder(unpacked.getRecords(0, recordCount));
     for (int index = 0; index < recordCount; index++) {
-      records.readLength();
-      add(routers.getFirst().getCodec().decode(records), BatchKeys.NO_KEY, 0);
+      encodedRecords.readLength();
+      addDecodedRecord(encodedRecords);
     }
     return recordCount;
   }
@@ -105,6 +119,10 @@ final class OutputPort {
     for (int index = 0; index < routers.size(); index++) {
       routers.get(index).route(batch, index == routers.size() - 1);
     }
+  }
+
+  private void addDecodedRecord(Decoder decoder) {
+    add(routers.getFirst().getCodec().decode(decoder), BatchKeys.NO_KEY, 0);
   }
 
   private void grow() {
