@@ -18,10 +18,14 @@ public final class FenceFile {
     for (Fence fence : fences) {
       ObjectNode feature = features.addObject().put("type", "Feature");
       feature.putObject("properties").put("id", fence.id()).put("limit", fence.limit());
-      ArrayNode polygons =
-          feature.putObject("geometry").put("type", "MultiPolygon").putArray("coordinates");
+      boolean isSingle = fence.polygons().size() == 1;
+      ArrayNode coordinates =
+          feature
+              .putObject("geometry")
+              .put("type", isSingle ? "Polygon" : "MultiPolygon")
+              .putArray("coordinates");
       for (Fence.Polygon polygon : fence.polygons()) {
-        ArrayNode rings = polygons.addArray();
+        ArrayNode rings = isSingle ? coordinates : coordinates.addArray();
         addRing(rings, polygon.shell());
         polygon.holes().forEach(hole -> addRing(rings, hole));
       }
