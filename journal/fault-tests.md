@@ -256,3 +256,10 @@ No campaign used relays, which now need 37 workers.
 | The planner's `PlacementTest` and `ScalingTest` | Rewritten for a noisier model. Looser: 10 moves at steady load instead of none, orphans on 2 workers instead of 6, and 10,000 tasks instead of 20,000. |
 | `PackerTest` | Deleted, and with it the comparison with an exact solver. |
 | Eight other deleted classes, and one case each of `WorkingSetTest` and `MigrationSchedulerTest` | They went with the code or the pacing that they tested. |
+
+## After the fourth check
+
+- **`--failing-records` had accepted every exit of a node.** The pipeline now prints a marker before a call that must end its process, and only
+  such a process may exit. Seed 910803 passed with that and the new rule for sequence gaps.
+- **Two of four deploys had failed in seed 910811.** Each failed before the cluster had confirmed its proposal: one 0.4 s after the leader's kill, and one 0.2 s
+  after that of the node in its `--url`. Both commands said so. Only the wait after a proposal outlasts such faults.
