@@ -30,7 +30,7 @@ final class SparePlan {
         member ->
             member.status() == Member.Status.ACTIVE
                 && peers.isUsable(member.getIncarnation())
-                && !silentZones.contains(getZoneName(member))
+                && !silentZones.contains(member.descriptor().getZoneName())
                 && !peers.isQuarantined(member.getIncarnation());
     List<Member> preferred = placement.chooseMembers(List.of(), Placement.REPLICA_COUNT, isHealthy);
     // A draining or quarantined replica is better than stopping.
@@ -47,7 +47,11 @@ final class SparePlan {
     var sets = new ArrayList<List<Member>>();
     sets.add(preferred);
     for (Member excluded : preferred) {
-      List<Member> alternative = replaceMember(placement, preferred, excluded, isHealthy);
+      List<Member> alternative =
+          placement.chooseMembers(
+              preferred.stream().filter(member -> !member.equals(excluded)).toList(),
+              Placement.REPLICA_COUNT,
+              isHealthy.and(member -> !member.equals(excluded)));
       if (alternative.size() == Placement.REPLICA_COUNT) {
         sets.add(alternative);
       }
@@ -70,31 +74,12 @@ final class SparePlan {
         .toList();
   }
 
-  /**
-   * Avoids the whole zone of {@code excluded}, which may fail with it, if two other zones remain.
-   */
-  private static List<Member> replaceMember(
-      Placement placement, List<Member> members, Member excluded, Predicate<Member> isHealthy) {
-    List<Member> chosen = members.stream().filter(member -> !member.equals(excluded)).toList();
-    if (members.stream().map(SparePlan::getZoneName).distinct().count()
-        == Placement.REPLICA_COUNT) {
-      chosen =
-          placement.chooseMembers(
-              chosen,
-              Placement.REPLICA_COUNT,
-              isHealthy.and(member -> !getZoneName(member).equals(getZoneName(excluded))));
-    }
-    return placement.chooseMembers(
-        chosen, Placement.REPLICA_COUNT, isHealthy.and(member -> !member.equals(excluded)));
-  }
-
-  private static String getZoneName(Member member) {
-    return member.descriptor().getZoneName();
-  }
-
   /** Returns the other zones with two silent replicas. Trying each of their nodes would be slow. */
   private static Set<String> findSilentZones(Placement placement, Peers peers) {
-    List<String> zones = peers.listSilentReplicas().stream().map(SparePlan::getZoneName).toList();
+    List<String> zones =
+        peers.listSilentReplicas().stream()
+            .map(member -> member.descriptor().getZoneName())
+            .toList();
     return zones.stream()
         .filter(
             zone ->
