@@ -1,5 +1,7 @@
 # One optimizer instead of the planner's rules
 
+[The packing](planner-packing.md) has since replaced the search and the target load of this entry.
+
 **Problem.** The planner of 0.1.0 had 158 constants and about 40 rules. Late outputs lowered its target load, which added
 workers, which added messages. Its tests saw none of this, because their cluster moved tasks at once and had no queues.
 

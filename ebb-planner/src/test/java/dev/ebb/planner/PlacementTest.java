@@ -181,7 +181,7 @@ class PlacementTest {
     List<TaskId> orphans = cluster.workers.get(failedNode).listTasks();
     cluster.failWorker(failedNode);
     if (isLeaderReplaced) {
-      cluster.replaceLeader(Set.of());
+      cluster.replaceLeader();
     }
 
     Plan plan = cluster.requestPlan();
@@ -205,7 +205,7 @@ class PlacementTest {
       cluster.runAtRate(1, 20_000);
     }
 
-    cluster.replaceLeader(Set.of());
+    cluster.replaceLeader();
 
     assertThat(cluster.requestPlan().placement()).isEqualTo(cluster.getPlacement());
   }

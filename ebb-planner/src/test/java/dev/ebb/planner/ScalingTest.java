@@ -88,7 +88,7 @@ class ScalingTest {
     IntToDoubleFunction rate = second -> second % 200 < 120 ? 250_000 : 900_000;
     cluster.runProfile(400, rate);
     cluster.policy = createPolicy(3, 8);
-    cluster.replaceLeader(Set.of());
+    cluster.replaceLeader();
 
     cluster.runProfile(75, rate);
     int lowCount = cluster.getPlan().workerCount();
@@ -107,7 +107,7 @@ class ScalingTest {
     int workerCount = cluster.runAtRate(600, 800_000).getFinalWorkerCount();
     CostModel costs = cluster.getPlan().explanation().costs();
 
-    cluster.replaceLeader(Set.of());
+    cluster.replaceLeader();
 
     assertThat(costs.baseLoad()).isNotCloseTo(initialCosts.baseLoad(), withinPercentage(10));
     assertThat(cluster.requestPlan().explanation().costs().baseLoad())

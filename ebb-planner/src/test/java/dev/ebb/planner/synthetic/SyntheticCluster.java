@@ -88,7 +88,7 @@ public final class SyntheticCluster {
       }
     }
     IntStream.range(0, minWorkers).forEach(index -> addWorker(index < COORDINATOR_COUNT));
-    replaceLeader(Set.of());
+    replaceLeader();
     executePlan();
   }
 
@@ -109,9 +109,8 @@ public final class SyntheticCluster {
         minWorkers, maxWorkers, Duration.ofMillis(300), Duration.ofSeconds(PROVISIONING_SECONDS));
   }
 
-  /** Starts a new planner, whose model lacks {@code omittedTerms}. */
-  public void replaceLeader(Set<CostTerm> omittedTerms) {
-    planner = new CostBasedPlanner(workload.createDeployment(), omittedTerms);
+  public void replaceLeader() {
+    planner = new CostBasedPlanner(workload.createDeployment());
   }
 
   public SyntheticWorker getWorker(int nodeId) {
