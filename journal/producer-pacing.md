@@ -69,3 +69,10 @@ The extra ticks cost 28% and still missed 300 ms. On 11 nearly saturated workers
 With four partitions per worker, the generators' machines were saturated, with or without pacing, for a reason that was not found.
 So pacing showed no gain for librdkafka.
 Not tried: advertising a worker as several brokers, each with a port and so a window of its own.
+
+## The backoff held full batches
+
+A producer that needed a little more than one full batch per interval sent a small rest after each. That started the backoff of one second, during
+which it got one batch per interval, and its records queued. A batch of 64 KiB or more now ignores the backoff. In one run each of
+`bin/ebb bench fleet --workers 3 --trucks 50000 --legs 1 --rate 450000`, the p99 fell from 578 to 178 ms, for 2% more CPU time.
+A producer with a smaller `batch.size` can still be held in this way.

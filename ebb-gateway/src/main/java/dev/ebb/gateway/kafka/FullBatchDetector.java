@@ -13,6 +13,9 @@ final class FullBatchDetector {
   /** After a batch that only seemed full, none counts as full for this long. */
   private static final long BACKOFF_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** A further request costs little beside a batch of this size, so no backoff applies to it. */
+  private static final int LARGE_BATCH_BYTES = 64 << 10;
+
   private int largestBatchBytes;
   private long fullRequestCount;
   private long backoffEndNanos = Long.MIN_VALUE;
@@ -26,7 +29,7 @@ final class FullBatchDetector {
     }
     boolean isFull =
         batchBytes >= Math.max(MIN_FULL_BATCH_BYTES, largestBatchBytes / 2)
-            && nowNanos >= backoffEndNanos;
+            && (nowNanos >= backoffEndNanos || batchBytes >= LARGE_BATCH_BYTES);
     fullRequestCount = isFull ? fullRequestCount + 1 : 0;
     return fullRequestCount;
   }

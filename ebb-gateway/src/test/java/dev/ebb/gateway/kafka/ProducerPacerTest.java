@@ -112,6 +112,22 @@ class ProducerPacerTest {
   }
 
   @Test
+  void opensTheWindowAfterEachVeryLargeBatch() {
+    pacer.setSoftwareName("apache-kafka-java");
+    streamRequests(2);
+    runInputActions();
+    assertThat(takeResponses()).isEqualTo(1);
+    pacer.addRequest(new RequestContent(true, 2000, 120_000, null));
+    sendRequests(takeResponses());
+    runInputActions();
+    assertThat(takeResponses()).isEqualTo(1);
+
+    pacer.addRequest(new RequestContent(true, 2000, 120_000, null));
+
+    assertThat(takeResponses()).isEqualTo(1);
+  }
+
+  @Test
   void releasesTheLastResponseOfAProducerThatHasStopped() {
     pacer.setSoftwareName("apache-kafka-java");
     streamRequests(2);
