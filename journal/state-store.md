@@ -15,6 +15,7 @@ The alternatives below were rejected by reasoning. None was built or measured.
 - **Runs are sorted by hash, not by key.** There are no scans, so key order buys only locality. Hash
   order makes the index 12 bytes a block for any key length, and the sort a radix sort of longs. The
   price is that consecutive list items fall into different blocks, and each costs a read when cold.
+  [A later hash](read-ahead.md) keeps them together.
 - **Appended pages with CLOCK, not slab classes.** Slabs strand memory when value sizes shift, and
   closing a task would visit each entry. Pages belong to one task and are freed whole.
 - **Addresses from `malloc`, not a `MemorySegment` per page.** A segment object adds dependent loads
