@@ -62,6 +62,11 @@ final class CampaignCommand implements Callable<Integer> {
       description = "Make some records slow, endless, or exhaust the stack or the heap.")
   private boolean hasFailingRecords;
 
+  @Option(
+      names = "--filler-records",
+      description = "Send large records that later chains discard, so that those log effects.")
+  private boolean hasFillerRecords;
+
   @Option(names = "--min-workers", paramLabel = "N", description = "The fewest workers.")
   private int minWorkerCount = 3;
 
@@ -119,7 +124,8 @@ final class CampaignCommand implements Callable<Integer> {
                 maxWorkerCount,
                 hasDedicatedCoordinators || hasCoordinatorOutage,
                 hasIngressChain),
-            hasFailingRecords);
+            hasFailingRecords,
+            hasFillerRecords);
     Path historyFile = directory.resolve("history.jsonl");
     try (var history = new History(historyFile)) {
       cluster.startNodes();

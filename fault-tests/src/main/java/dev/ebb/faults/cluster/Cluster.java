@@ -1,5 +1,6 @@
 package dev.ebb.faults.cluster;
 
+import dev.ebb.faults.pipeline.FillerRecords;
 import dev.ebb.faults.pipeline.HashChainPipeline;
 import dev.ebb.faults.pipeline.RecordFailures;
 import java.io.IOException;
@@ -20,17 +21,24 @@ public final class Cluster {
   private final Path directory;
   private final ClusterSize size;
   private final boolean hasFailingRecords;
+  private final boolean hasFillerRecords;
   private final VirtualNetwork network = new VirtualNetwork();
   private final AdminClient admin;
   private final List<NodeProcess> nodes = new ArrayList<>();
 
   /** Prepares the nodes, without starting them. */
-  public Cluster(Path ebbHome, Path directory, ClusterSize size, boolean hasFailingRecords)
+  public Cluster(
+      Path ebbHome,
+      Path directory,
+      ClusterSize size,
+      boolean hasFailingRecords,
+      boolean hasFillerRecords)
       throws IOException {
     this.ebbHome = ebbHome;
     this.directory = directory;
     this.size = size;
     this.hasFailingRecords = hasFailingRecords;
+    this.hasFillerRecords = hasFillerRecords;
     Path credentials = directory.resolve("credentials");
     runEbb("credentials", List.of("create", "--no-tls", credentials.toString()));
     admin = new AdminClient(Files.readString(getAdminCredentials().resolve("token")).strip());
@@ -85,6 +93,7 @@ public final class Cluster {
     return List.of(
         "--pipeline=" + HashChainPipeline.NAME,
         "--param=" + RecordFailures.PARAMETER + "=" + (hasFailingRecords ? 1 : 0),
+        "--param=" + FillerRecords.PARAMETER + "=" + (hasFillerRecords ? 1 : 0),
         "--jar=" + ebbHome.resolve("fault-tests/target/hash-chain-pipeline.jar"));
   }
 

@@ -3,16 +3,19 @@ package dev.ebb.faults.pipeline;
 import dev.ebb.api.KeyType;
 import dev.ebb.api.KeyedContext;
 import dev.ebb.api.KeyedProcessFunction;
+import dev.ebb.api.KeyedStream;
 import dev.ebb.api.Message;
 import dev.ebb.api.Parameters;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.PipelineDefinition;
+import dev.ebb.api.Stream;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.state.ListState;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 
 /**
  * Passes each event through three stages with different keys, each of which appends it to a hash
@@ -52,26 +55,36 @@ public final class HashChainPipeline implements PipelineDefinition {
         new ChainFunction(
             revision,
             isAlternate ? AlternateCodecs.CHAIN_STATE : Codecs.ofRecord(ChainState.class));
-    pipeline
-        .readFrom(INPUT_TOPIC)
-        .<Trace>flatMap(
-            PARSING_STAGE,
-            (message, context) -> {
-              Trace trace = parseMessage(message);
-              context.emit(trace);
-              if (hasFailingRecords) {
-                RecordFailures.disturbCall(trace, context);
-              }
-            },
-            codec)
-        .keyBy(trace -> getStageKey(0, trace.event()), KeyType.INT)
-        .process("first", chainFunction, codec)
-        .keyBy(trace -> getStageKey(1, trace.event()), KeyType.INT)
-        .process("second", chainFunction, codec)
-        .process("delay", new DelayFunction(codec), codec)
-        .keyBy(trace -> getStageKey(2, trace.event()), KeyType.INT)
+    Stream<Trace> first =
+        pipeline
+            .readFrom(INPUT_TOPIC)
+            .<Trace>flatMap(
+                PARSING_STAGE,
+                (message, context) -> {
+                  Trace trace = parseMessage(message);
+                  context.emit(trace);
+                  if (hasFailingRecords) {
+                    RecordFailures.disturbCall(trace, context);
+                  }
+                },
+                codec)
+            .keyBy(trace -> getStageKey(0, trace.event()), KeyType.INT)
+            .process("first", chainFunction, codec);
+    Stream<Trace> second =
+        keyForStage(1, first, codec, parameters)
+            .process("second", chainFunction, codec)
+            .process("delay", new DelayFunction(codec), codec);
+    keyForStage(2, second, codec, parameters)
         .process(LAST_STAGE, chainFunction, codec)
         .sinkTo(OUTPUT_TOPIC, trace -> new Message(null, Bytes.encodeUtf8(trace.toString())));
+  }
+
+  private static KeyedStream<Integer, Trace> keyForStage(
+      int stageIndex, Stream<Trace> traces, Codec<Trace> codec, Parameters parameters) {
+    Function<Trace, Integer> keySelector = trace -> getStageKey(stageIndex, trace.event());
+    return parameters.getInt(FillerRecords.PARAMETER, 0) == 0
+        ? traces.keyBy(keySelector, KeyType.INT)
+        : FillerRecords.keyWithFillers("fillers-" + stageIndex, traces, keySelector, codec);
   }
 
   private static Trace parseMessage(Message message) {
