@@ -250,8 +250,14 @@ final class StateModelTest {
       CompletableFuture<StateExport> started = client.store.startExport();
       runTransactions(random.nextInt(10), false);
       StateExport export = simulation.await(started);
+      Bytes directory = export.omitWorkingSet();
       Node targetNode = choose(nodes);
       StoreClient target = targetNode.openInactive(id, ++epoch, export.getRuns(), node);
+      var imported = new CompletableFuture<Boolean>();
+      target.store.importWorkingSet(
+          directory, (_, step) -> step.run(), () -> imported.complete(true));
+      runTransactions(random.nextInt(50), true);
+      simulation.await(imported);
       for (int remaining = random.nextInt(60); remaining > 0; remaining--) {
         target.store.importChunk(export.readChunk(random.nextInt(4000)));
         runTransactions(random.nextInt(3), random.nextBoolean());
