@@ -152,7 +152,7 @@ public final class Checker {
       report.addViolation(Promise.P3_EXPLICIT_BACKPRESSURE, "never answered: " + event.send);
       return "unanswered";
     }
-    if (!failure.isRefusal()) {
+    if (timeoutChecker.allowsEffect(failure)) {
       return event.receipt != null ? "timed out and applied" : "timed out and not applied";
     }
     if (event.receipt != null) {

@@ -1,6 +1,7 @@
 package dev.ebb.faults.checker;
 
 import dev.ebb.faults.history.Entry;
+import dev.ebb.faults.pipeline.EventId;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -35,6 +36,7 @@ final class TimeoutChecker {
   private final Set<Integer> partitionsWithGap = new HashSet<>();
 
   private final Set<Batch> batchesAfterGap = new HashSet<>();
+  private final Set<EventId> eventsAfterGap = new HashSet<>();
   private long lastTimeoutMs = Long.MIN_VALUE;
 
   TimeoutChecker(Report report) {
@@ -55,14 +57,20 @@ final class TimeoutChecker {
     }
   }
 
+  /**
+   * Returns false if the event never left the client, or only a sequence gap explains its error.
+   */
+  boolean allowsEffect(Entry.Failure failure) {
+    return !failure.isRefusal() && !eventsAfterGap.contains(failure.event());
+  }
+
   private boolean isExpected(Entry.Send send, Entry.Failure failure) {
     long elapsedMs = failure.timeMs() - failure.batchStartMs();
     if (failure.isRefusal()) {
       return REFUSAL_ERRORS.contains(failure.error()) && elapsedMs >= Entry.Send.MAX_BLOCK_MS;
     }
     if (failure.error().equals(UNKNOWN_OUTCOME_ERROR)) {
-      return send.hasShortTimeout()
-          && (followsGap(failure) || failure.batchStartMs() <= lastTimeoutMs);
+      return send.hasShortTimeout() && followsTimeout(failure);
     }
     boolean isTimeout =
         send.hasShortTimeout()
@@ -73,6 +81,15 @@ final class TimeoutChecker {
       partitionsWithGap.add(failure.partition());
     }
     return isTimeout;
+  }
+
+  private boolean followsTimeout(Entry.Failure failure) {
+    boolean followsGap = followsGap(failure);
+    boolean wasInFlight = failure.batchStartMs() <= lastTimeoutMs;
+    if (followsGap && !wasInFlight) {
+      eventsAfterGap.add(failure.event());
+    }
+    return followsGap || wasInFlight;
   }
 
   /** The error makes the client raise its epoch, so a gap explains the failure of one batch. */

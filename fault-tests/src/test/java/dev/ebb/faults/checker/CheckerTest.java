@@ -205,6 +205,16 @@ class CheckerTest {
     }
   }
 
+  @Test
+  void reportsAnAppliedBatchAfterASequenceGap() throws IOException {
+    addAcknowledged(FIRST);
+    addOutputs(FIRST);
+    addFailed(SECOND, false, "TimeoutException");
+    addUnknownOutcome(OTHER);
+    addOutputs(OTHER);
+    assertViolations(Promise.P3_EXPLICIT_BACKPRESSURE);
+  }
+
   @ParameterizedTest
   @CsvSource({"none, true", "acknowledgement, false", "unknown, false"})
   void acceptsUnknownOutcomeOnlyForThePartitionsNextBatchAfterATimeout(
