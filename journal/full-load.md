@@ -152,7 +152,7 @@ java tools/CompareMovedKeys.java START_INSTANT END_INSTANT trace.csv WORKER_LOG.
 
 ## The days with common ticks and the optimizer
 
-[The manual](../docs/full-load.md) has two days on commit `0b3e6604`: 6.05 and 6.98 core-hours, with 80 and 85 late windows. The release
+Two days ran on commit `0b3e6604`: 6.05 and 6.98 core-hours, with 80 and 85 late windows. The release
 had 7.0 and 7.2, with 52 and 46. The two pairs are not alike. The release's days had ten producers, each writing to a tenth of the
 partitions, and a separate, uncounted coordinator. The release was not run on the present workload, so neither a gain nor a
 regression is established.
@@ -178,3 +178,25 @@ What the days showed:
 
 Next, in the order of expected gain: keep each chain on workers of its own, which saved a quarter [by hand](ticks.md); log a received frame
 as it arrived, or only its order; trace from a batch's oldest record; and load the working set before a failover's replay.
+
+## The peak with waves and packed chains
+
+Four runs on the same 24 VMs, beside 130 to 220 other busy ones. Only the second and the fourth ran to their verdicts, which were correct.
+
+| Run | Result | Finding |
+| --- | --- | --- |
+| A morning with 24 legs, at `77e5a59c` | Saturated from 1,700,000/s, with a p99 of up to 40 s | Saturated workers downloaded 52 MB/s, read ahead 30 MB/s and uploaded 30 to 50 MB/s, together as much as the producers sent. Downloads now wait until reads have paid for them. |
+| 18 fixed workers, one leg | 9.4 cores at 1,000,000/s and 12.0 at 1,500,000/s; saturated at 2,000,000/s | A further event costs 5.2 µs, and a worker 0.23. The planner took a catch-up for the offered rate. |
+| The same at 1,400,000/s, switching the interval every 40 s | About 11.3 cores at 100 ms, 12.4 at 75 and 13.3 at 55 | The longest interval also had the lowest p99, 262 to 286 ms. |
+| A morning to 1,500,000/s with 12 legs, shortly before `d3159a3d` | 5 to 24 workers, 15.1 cores at the end, and 21 of 40 windows late, the worst 1.3 s | The night still uploads 50 bytes per event. |
+
+**Wrong guess:** that a shorter interval would let busier workers hold 300 ms, since a wave takes less time to process. Its fixed cost
+outweighed that.
+
+**A saturated VM gives its loop only 0.4 of the core.** The tunnel takes 0.22, the JVM's other threads 0.10, and stolen time rises to 0.2.
+Windows are late once any worker passes about 0.7. One VM's loop needs twice the time of another's, and one had 47% stolen. A
+coordinator on such a machine is never released.
+
+**The generator was part of the tail.** On one machine its collections paused it for 35 to 70 ms. With a pause goal of 10 ms they took
+about 20, and p99 fell from 265 to 220 ms, in one run each. ZGC fell 3 s behind while its heap grew to 26 GB, probably in page faults.
+Its young generation now has a fixed size near the one that G1 chose for that goal.
