@@ -70,6 +70,32 @@ With four partitions per worker, the generators' machines were saturated, with o
 So pacing showed no gain for librdkafka.
 Not tried: advertising a worker as several brokers, each with a port and so a window of its own.
 
+## With waves
+
+[Waves](waves.md) removed the lead. A request that has waited for its window now starts a round, so librdkafka gets up to three commits per interval.
+That alone gained nothing. Its debug log showed why: four of five responses took two commits. librdkafka 2.0.2 leaves Nagle's algorithm on, so the
+rest of a burst waited for the first request's delayed TCP acknowledgement. The gateway now sets `TCP_QUICKACK`, only for such clients.
+With `linger.ms=80`, a partition that has just been sent no longer takes another's turn.
+
+Four VMs at 100,000 events/s, with nine partitions on each of two source workers. Each row is one checked run of five windows.
+
+| Producers | Machines | Cores | p99 of the windows, ms |
+|---|---|---|---|
+| librdkafka, `linger.ms=10`, common ticks | A | 1.83 | 706 to 790 |
+| The same with waves | A | 2.13 | 709 to 880 |
+| And `TCP_QUICKACK` | B | 2.04 | 386 to 701 |
+| And `linger.ms=80`, now the documented setting | A | 2.09 | 198 to 254 |
+| librdkafka, default settings | A | 2.72 | 665 to 966 |
+| Java, documented settings | A; B | 1.47; 1.39 | 151 to 204, and once 543; 160 to 182 |
+| Java, default settings | A | 2.10 | 176 to 200 |
+| Java, with TLS | B | 1.47 | 168 to 180 |
+| 100 Java producers, which saturated their machine | B | 2.19 | 768 to 1,260 |
+
+librdkafka's defaults remain the worst. On one machine at 8,000 events/s, their p99 fell from 965 to 409 ms.
+
+Reading found two further faults, whose gains were not measured. On a connection without an earlier bulk load, every paced batch over 4 KiB counted as full.
+And a worker that was two intervals late took its own delay for a pause of the client.
+
 ## The backoff held full batches
 
 A producer that needed a little more than one full batch per interval sent a small rest after each. That started the backoff of one second, during

@@ -49,3 +49,12 @@ excludes the encoding and the transfer of traces in frames.
 other nodes also listened on port 0. In 20,000 trials of that pattern, 201 had a collision, after which a node exits. The original log
 is gone, so this is the likely cause. Ports now come from below the ephemeral range, and the chooser holds the UDP port of the same
 number against other choosers.
+
+## Seeing what clients see
+
+Traces saw 77 of two days' 165 late windows, because a producer's wait counted from its batch's newest record. It now counts from a random one.
+In a run on six VMs, the consumer had 13 late windows of 15, and the traces had the same 13. Their p99s differed by at most 10% in 13 windows, and by 11% and 32% in the others.
+The four strata then became eight, since a stall that delayed under 5% of a second's records was nearly invisible.
+
+A commit's wait was blamed on the replica that answered last. After a writer has left a slow replica, that is a healthy one of the next segment.
+Resent entries now name the replica that was left.
