@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
@@ -61,18 +60,17 @@ class PlacementTest {
     assertThat(run.countLateWindows()).isZero();
   }
 
+  @Test
+  void learnsTheCostOfLinks() {
+    assertThat(fitMessageNanos(450_000)).isGreaterThan(1.5 * fitMessageNanos(110_000));
+  }
+
   /** Each of 36 workers that have every chain spends half its core on links. */
   @ParameterizedTest
   @CsvSource({"true, 0", "false, 6"})
   void repacksWhereAnEvenSpreadIsSaturatedByItsLinks(
       boolean isMigrationEnabled, int expectedLateWindows) {
-    var cluster =
-        new SyntheticCluster(
-            Workload.createHeavy(160),
-            Platform.LOW_OVERHEAD.withNoise(0.5).withLinkNanos(450_000),
-            36,
-            36,
-            1);
+    var cluster = createEvenCluster(450_000);
     cluster.isMigrationEnabled = isMigrationEnabled;
 
     Run run = cluster.runAtRate(180, 207_000);
@@ -248,6 +246,21 @@ class PlacementTest {
     cluster.runAtRate(5, 1_000_000);
 
     assertThat(new TreeSet<>(cluster.getPlan().placement().values())).hasSize(1_000);
+  }
+
+  private static SyntheticCluster createEvenCluster(double linkNanos) {
+    return new SyntheticCluster(
+        Workload.createHeavy(160),
+        Platform.LOW_OVERHEAD.withNoise(0.5).withLinkNanos(linkNanos),
+        36,
+        36,
+        1);
+  }
+
+  private static double fitMessageNanos(double linkNanos) {
+    var cluster = createEvenCluster(linkNanos);
+    cluster.runAtRate(180, 207_000);
+    return cluster.getPlan().explanation().costs().messageNanos();
   }
 
   private static int countHostedChains(SyntheticCluster cluster) {
