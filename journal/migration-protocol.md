@@ -28,6 +28,7 @@ Each row is one run on one-core VMs with 400,000 trucks and 28 shards. The hosts
 The goals of 100 ms at p99 and no late window are missed. In late windows, the traces mostly name a queue on a worker whose core is full.
 A pause has four message hops that each wait for such a loop.
 
-## Not tried
+## Later
 
-Most of a fleet task's 33 MB are its trucks' current legs. The target could load those from the object store, which would spare a busy source.
+Most of a fleet task's 33 MB are its trucks' current legs. The target now loads those from the object store: see
+[moves-as-clients-see-them.md](moves-as-clients-see-them.md).

@@ -94,7 +94,7 @@ final class ProducerRedirects {
       }
     }
 
-    /** A redirect is final, as librdkafka fails on an acknowledgement that follows one. */
+    /** A redirect is final, as clients expect no acknowledgement behind a failed batch. */
     private boolean tryRedirect(long sessionId) {
       long elapsedNanos = loop.getNanoTime() - startNanos;
       if (redirectsAll || elapsedNanos >= MAX_DELAY_NANOS) {
