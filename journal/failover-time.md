@@ -1,7 +1,6 @@
 # Failover time
 
-**Target.** Alerts flow again within 2 s of a kill and 3 s of a pause, and the backlog is gone within 15 s. The last is met, the
-first in one run of three, and the second never. [Performance](../docs/performance.md#failover) has the current figures.
+**Target.** No alert is later than 2 s after a power loss, 4 s after a pause, or 5 s after a zone's loss. None is met reliably. [Performance](../docs/performance.md#failover) has the current figures.
 
 The first round was about detection. Its runs: one 8-core AMD EPYC VM, one CPU per worker, a directory store, every answer correct, and
 `bin/ebb bench fleet --workers 4 --rate 100000 --duration 110s --fault 10:kill-worker --fault 40:kill-leader
@@ -129,3 +128,44 @@ to use that network, so the worker is fenced, here after 4.6 s. Alerts were on t
 
 **Half of a worker's CPU.** With a fixed placement, up to 13% of a second's alerts were late throughout. With the planner and a later build, no
 10 s window was late.
+
+## Fourth round: sizeable state
+
+Six one-core VMs with 10 to 20% stolen time when busy, 80,000 trucks, 24 source tasks, and one generator with four cores. Each figure is one
+fault. Other work changed the engine between runs, so the counts say more than the times. Runs marked * were stopped before their verdict.
+
+| Step done, in seconds after the fault | First build: 12 GB, 400,000/s, 13 tasks* | Later: 4 GB, 220,000/s, 4 tasks, checkpoints 2 s apart |
+|---|---|---|
+| Fence | 0.24 | 0.35 |
+| Seal and assignment | 0.5 | 0.4 |
+| Manifests and run indexes | 0.7 to 1.2 | 0.5 |
+| Working set, log and replay | 11.8 to 14.6 | 1.0 to 1.5 |
+| Latest alert | Not recorded | 2.0 |
+
+| Cause | Change | Effect |
+|---|---|---|
+| The survivors made 55,000 small reads, about one per truck. By the code, a busy worker's saves got no time, and every merge invalidated the signatures. | Each checkpoint adds the newly read entries, a flush removes exactly what it supersedes, and the next owner inherits the parts. | 1,100 reads for four source tasks. At 6 GB and 300,000/s, 16.3 s* fell to 7.6 s*. It takes 0.1 to 2.4% of a JVM's samples. |
+| A machine that has lost power dropped the only probe, so the fence took 2.2 s. | Probes repeat every 100 ms. | 0.35 s |
+| Followers held an idle connection to the leader, which a restarted machine does not reset. | They send on it. | A leader is fenced 0.5 s after its power loss. |
+| A task that had replayed 1 ms of work took 30 s to serve, evidently behind other tasks' sealed blocks. | Replays have a queue of their own. | Not measured by itself. Other keys still exceed 300 ms, with every second turn and with every fifth. |
+| The spread counted tasks, and gave the slowest machine two, which took 4.7 s against 1 to 2.3 s. | It uses loads and the planner's speeds. | That machine now gets one or none. With one, it still set the time in three faults. |
+| With 3 s timeouts, the workers were idle for a second after their recovery, while the generator was saturated. The Java producer seems to stop draining a worker's batches behind one that waits for a request to the dead worker. | The documented timeout is 1.5 s. | No such gap. A 3.5-fold overload took 95 s instead of about 87 s to drain, in one local pair. |
+| A client that reconnected to a paused worker seems to have doubled its setup timeout, and returned 1.5 s after the recovery. | The documented maximum is 1 s. | Not measured by itself. |
+
+- **Wrong guess: run indexes.** They took 0.04 to 0.3 s a task, and up to 0.9 s on the slowest machine. They stay eager.
+- **Checkpoints 2 s apart** raised their share of a JVM's samples from 5% to 6 to 8%, without the kernel's part, and make five times the uploads. So that is an option.
+- **A fence after 0.6 s without a TCP handshake** would tell a dead machine from a paused process. It would also end the tolerance of a 1.8 s partition, and was not built.
+  A machine that stays silent thus counts as cut off.
+- **Spares outside the failed replica's zone** let writers go on without Raft after a zone's loss. They also leave a log in two zones after one node's failure, so they were reverted.
+- **Waiting for all three replicas,** at 30 to 50% load: the second acknowledgement took 3 to 5 ms at the median and 8 to 16 ms at p99. The third added 1 to 4 ms and 6 to 18 ms.
+- **A lossy worker*** was fenced after 5 s, and alerts were on time again 10 s into the fault.
+
+### What is left
+
+A survivor is saturated throughout its recovery. A source task costs it 0.4 to 1.2 s of CPU time: the replay, 11 to 18 MB of downloads, slices that
+their targets discard, and compilation. In a local profile of the later chains' recovery, compilation was 27% of all samples.
+
+The planner keeps chains on separate workers, so one worker can hold all later chains, whose code no survivor has compiled. Its 36 tasks took 5 s
+to recover, each reading the log parts that they share. The backlog then grew to 24 s while the workers were partly idle, and the generator was saturated.
+After a similar loss, a source's outbox throttled for 38 s. That run had a build that waited 8 s before it took a recovered target for an overloaded one,
+so that change was dropped. Next: find what starts the throttling, read a shared part once per worker, and send only the last replayed slice of a channel.
