@@ -46,3 +46,19 @@ faults and scaling were left out.
 | The planner estimated that 1,125 to 1,176 workers were needed, and moved tasks throughout: 1,077 moves, the longest pause 1,815 ms. | A lower rate first |
 | 81 moves exceeded the 800 ms timeout after their handover. | The cause is not established. A first packet between two of these machines can be delayed. |
 | Seven generators did not report their counters. | Not investigated |
+
+## A thousand workers on eighty machines
+
+The simulation counts messages but no CPU time, and a thousand machines are costly. So 12 or 13 unchanged workers ran in one JVM on each one-core VM, with
+`--max-workers 1000`, 6,250 tasks and 300 positions/s. That loads the leader like a real cluster, and says nothing about latency. Both runs were correct.
+
+| Run | Leader's machine | Of which Raft's threads | Handovers that timed out |
+| --- | --- | --- | --- |
+| 960 workers, one coordinator | 1.1 to 1.2 cores | 0.17 | 137, for 2,368 moves |
+| 975 to 985 workers, three coordinators, both changes below | 0.9 cores, and 2.2 during a failover and hundreds of moves | 0.03 | 3, for 2,132 moves |
+
+- **Snapshots.** I had blamed the network for the timeouts. But Ratis's `AtomicFileOutputStream` makes a system call per byte, and no entry is applied meanwhile.
+  A snapshot had 870 kB, came every 10 s, and took 19% of the JVM's samples. It is now written at once.
+- **Segment changes.** Each worker closes and registers a segment every 5 s, and each of those started a Raft entry: 200 entries a second. They now share the periodic one.
+
+The gains were not measured separately. Two thirds of what remains is the machines' tunnel, and planning takes 0.15 cores.
