@@ -25,7 +25,16 @@ import org.jspecify.annotations.Nullable;
 final class SwapPlanner implements Planner {
   private static final int ROUND_COUNT = 4;
 
-  private record Host(NodeId node, double speed, List<TaskId> tasks) {}
+  private record Host(NodeId node, double speed, List<TaskId> tasks) {
+    int getFirstChain() {
+      return tasks.isEmpty() ? -1 : tasks.getFirst().chain();
+    }
+
+    /** Alternates, so that one chain's fastest worker is not adjacent to the next one's slowest. */
+    double getSpeedRank() {
+      return getFirstChain() % 2 == 0 ? speed : -speed;
+    }
+  }
 
   private final Measurements measurements;
   private final int parity;
@@ -72,9 +81,7 @@ final class SwapPlanner implements Planner {
                     predictor.getSpeed(index),
                     tasksByOwner.getOrDefault(workers.get(index), List.of())))
         .sorted(
-            Comparator.<Host>comparingInt(
-                    host -> host.tasks.isEmpty() ? -1 : host.tasks.getFirst().chain())
-                .thenComparingDouble(Host::speed))
+            Comparator.comparingInt(Host::getFirstChain).thenComparingDouble(Host::getSpeedRank))
         .toList();
   }
 
