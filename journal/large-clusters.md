@@ -62,3 +62,15 @@ The simulation counts messages but no CPU time, and a thousand machines are cost
 - **Segment changes.** Each worker closes and registers a segment every 5 s, and each of those started a Raft entry: 200 entries a second. They now share the periodic one.
 
 The gains were not measured separately. Two thirds of what remains is the machines' tunnel, and planning takes 0.15 cores.
+
+## Two hundred workers with exchanges
+
+[The manual](../docs/scaling.md#measured-on-virtual-machines) has the figures. What the runs left open:
+
+| Finding | Next |
+| --- | --- |
+| On 63 workers, nearly all late traces had queued on one worker, which had 144 tasks of the last chains. Its stalls delay a large share of all alerts. | A lower target load for workers with many outputs |
+| The second swap left three workers overloaded. It sorted them by chain and speed, and so could pair one chain's fastest with the next one's slowest. | The order now alternates. That cause is inferred, and the change has not run on machines. |
+| A moved ingress task delayed its producers by up to 1.2 s. Probably each of five retries waits behind other partitions' acknowledgements. | Answer all but one of the redirected batches for the new owner. |
+| A scale-out by five workers cost 6 s. Queues formed on a new worker first, and then on old ones. | Not investigated |
+| Two minutes after the restart, the cluster took only 210,000 positions/s, and later 490,000. The planner made over 4,000 moves meanwhile. | Not investigated |
