@@ -45,7 +45,7 @@ The day's highest count fell from 20.9 to 16.4. The late windows that were exami
 | `SURPLUS_HOST_PRICE` 0 | 3.03, 1.6 | 1.83, 8 |
 | `SWAP_FACTOR` 9 | 3.09, 2.5 | 1.88, 4 |
 
-Other seeds changed the first row by up to 0.05 core-hours and four steady moves. The last three constants act on a slow machine or at a fixed count,
+Other seeds changed the first row by up to 0.05 core-hours and four steady moves. The last three constants show no gain here. They are meant for a slow machine or a fixed count,
 which these scenarios lack. In an earlier version, fixed targets of 0.65, 0.70 and 0.75 gave 3.23, 3.00 and 2.81 core-hours, with 0.8, 2.0 and 12.6 late windows.
 
 ## What the recordings showed
@@ -72,6 +72,9 @@ which these scenarios lack. In an earlier version, fixed targets of 0.65, 0.70 a
 
 ## Open
 
+- **A large scale-in can go too far.** After a fall to 280,000/s, the planner went from 11 workers to 4, for which it predicted a highest load of 0.60. They
+  saturated, with 20% of their time stolen, and p99 was over 3 s for 80 s. It took back one draining worker after 36 s, and the other three after 81 s.
+  That run has no recording. Likely causes are that drains continue onto a saturated target, and that the throttled rate hides the overload.
 - A ramp's reserve is sized with the night's costs per record. At 400,000/s the real planner had 20 workers for 870,000/s, which then loaded 21 to 0.53.
 - A small cluster that has just scaled in cannot hold the first 20 s of a ramp. A saturated source then ends the new workers' warm-up, and p99 is seconds for several windows.
 - The day in `ScalingTest` runs at half the VMs' noise, where 6 of 8 other seeds also have no late window. At their full noise, 1 of 8 has none.

@@ -12,7 +12,6 @@ import dev.ebb.planner.synthetic.Platform;
 import dev.ebb.planner.synthetic.Run;
 import dev.ebb.planner.synthetic.SyntheticCluster;
 import dev.ebb.planner.synthetic.Workload;
-import java.util.Set;
 import java.util.function.IntToDoubleFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
