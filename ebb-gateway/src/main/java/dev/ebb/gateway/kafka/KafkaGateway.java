@@ -194,7 +194,6 @@ public final class KafkaGateway implements AutoCloseable {
     }
   }
 
-  /** After an error code instead, a client would ask this same worker for metadata. */
   private void onLeadershipChanged(TopicService service) {
     // Only after a failover are the producers' retries new batches, which each await a commit.
     if (service.getTopics().stream().anyMatch(topic -> isRecoveringInput(service, topic))) {
@@ -212,6 +211,7 @@ public final class KafkaGateway implements AutoCloseable {
             .anyMatch(partition -> service.isRecovering(topic, partition));
   }
 
+  /** After an error code instead, a client would ask this same worker for metadata. */
   private void disconnectIfIsolated() {
     if (isIsolated.getAsBoolean() && !connections.isEmpty()) {
       LOG.warn("Disconnecting all clients: neither a leader nor the log responds");

@@ -52,7 +52,7 @@ final class CachedTaskStore implements TaskStore {
   private final Merger merger;
   private final Uploader uploader;
   private final UploadLimiter.Account uploads;
-  private final WorkingSet copies = new WorkingSet();
+  private final WorkingSet copies;
   private final WorkingSetWriter workingSet;
   private final WorkingSetLoader workingSetLoader;
   private final List<Runnable> blockedWriters = new ArrayList<>();
@@ -83,6 +83,7 @@ final class CachedTaskStore implements TaskStore {
     uploader = new Uploader(services, this::getUploadBacklog);
     uploads =
         services.uploadLimiter().openAccount(() -> flusher.getTotalBytes() + cache.getDirtyBytes());
+    copies = new WorkingSet(services.workingSetHeapBytes());
     workingSet = new WorkingSetWriter(services, cache.createHotEntries(), runSet, copies);
     workingSetLoader = new WorkingSetLoader(services, memory, cache, copies);
   }

@@ -44,9 +44,7 @@ public final class StateEngine implements AutoCloseable {
   private static final int MAX_INDEX_READ_COUNT = 4;
   private static final int MAX_WORKING_SET_READ_COUNT = 6;
 
-  /** A save waits after each upload, so concurrent ones would upload in bursts. */
   private final StateServices services;
-
   private final SharedCache cache;
   private final MemoryManager memory;
   private final Downloader downloader;
@@ -96,6 +94,7 @@ public final class StateEngine implements AutoCloseable {
             new AsyncSemaphore(MAX_MERGE_COUNT),
             new AsyncSemaphore(MAX_UPLOAD_COUNT),
             new AsyncSemaphore(MAX_WORKING_SET_READ_COUNT),
+            new AtomicLong(),
             new AtomicLong(),
             new ParallelAccess(cache),
             maxRunBytes);

@@ -28,6 +28,7 @@ record StateServices(
     AsyncSemaphore uploadPermits,
     AsyncSemaphore workingSetReadPermits,
     AtomicLong unbundledWorkingSetBytes,
+    AtomicLong workingSetHeapBytes,
     ParallelAccess parallelAccess,
     int maxRunBytes) {
   /** Returns the size from which a run is an object by itself: 8 MiB, except in tests. */

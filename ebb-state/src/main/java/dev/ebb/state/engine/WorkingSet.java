@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,12 @@ final class WorkingSet {
 
   private static final int MAX_ENTRY_COUNT = 100_000;
   private static final long MAX_BYTES = 64 << 20;
+
+  /** For all of a worker's tasks. The copies' keys are on the heap, which is small. */
+  static final long MAX_WORKER_HEAP_BYTES = 128 << 20;
+
+  /** The size of a {@link Copy}, its map entry and its key's objects. */
+  private static final int COPY_OVERHEAD_BYTES = 128;
 
   /** By then, most parts have become garbage and need no relocation. */
   private static final int MAX_PASSES_IN_SPARSE_BUNDLE = 3;
@@ -54,6 +61,7 @@ final class WorkingSet {
     final long keyHash;
     final long signature;
     final int sizeBytes;
+    final int heapBytes;
     final Part part;
     boolean isHot = true;
     boolean isExported;
@@ -61,6 +69,7 @@ final class WorkingSet {
     Copy(EntryCursor entry, long signature, Part part) {
       keyHash = entry.computeHash();
       sizeBytes = entry.getEntryBytes();
+      heapBytes = COPY_OVERHEAD_BYTES + entry.getKeyLength();
       this.signature = signature;
       this.part = part;
     }
@@ -71,11 +80,17 @@ final class WorkingSet {
   /** The parts of the previous owner, by signature. They are reused for equal entries. */
   private final Long2ObjectOpenHashMap<Part> inheritedParts = new Long2ObjectOpenHashMap<>();
 
+  private final AtomicLong workerHeapBytes;
   private Part openPart = new Part();
   private long sizeBytes;
   private int passCount;
   private boolean hasChanges;
   private boolean hasCheckpointed;
+  private boolean isClosed;
+
+  WorkingSet(AtomicLong workerHeapBytes) {
+    this.workerHeapBytes = workerHeapBytes;
+  }
 
   boolean hasChanges() {
     return hasChanges;
@@ -96,7 +111,8 @@ final class WorkingSet {
   }
 
   /**
-   * Lists an inherited copy of {@code entry}, which the runs hold. Returns false if there is none.
+   * Lists an inherited copy of {@code entry}, which the runs hold, unless the set is full. Returns
+   * false if there is none.
    */
   boolean tryInheritEntry(EntryCursor entry) {
     if (inheritedParts.isEmpty()) {
@@ -104,7 +120,7 @@ final class WorkingSet {
     }
     long signature = WorkingSetFormat.computeSignature(entry);
     Part part = inheritedParts.remove(signature);
-    if (part != null) {
+    if (part != null && !isFull()) {
       putCopy(entry, signature, part);
     }
     return part != null;
@@ -122,7 +138,7 @@ final class WorkingSet {
   /** Copies {@code entry}, which the runs hold, unless the set is full. Returns the added bytes. */
   int addEntry(EntryCursor entry) {
     removeCopy(copiesByKey.remove(getKey(entry)));
-    if (copiesByKey.size() >= MAX_ENTRY_COUNT || sizeBytes >= MAX_BYTES) {
+    if (isFull()) {
       return 0;
     }
     if (openPart.content.getSize() >= MAX_PART_BYTES) {
@@ -210,6 +226,19 @@ final class WorkingSet {
     return copy != null && copy.isExported;
   }
 
+  /** Returns the copies' share of the heap to the worker. */
+  void close() {
+    isClosed = true;
+    copiesByKey.values().removeIf(this::removeCopy);
+  }
+
+  private boolean isFull() {
+    return isClosed
+        || copiesByKey.size() >= MAX_ENTRY_COUNT
+        || sizeBytes >= MAX_BYTES
+        || workerHeapBytes.get() >= MAX_WORKER_HEAP_BYTES;
+  }
+
   private List<PartListing> listStoredParts() {
     var signaturesByPart = new LinkedHashMap<Part, Encoder>();
     for (Copy copy : copiesByKey.values()) {
@@ -230,6 +259,7 @@ final class WorkingSet {
     removeCopy(copiesByKey.put(Bytes.wrap(getKey(entry).toByteArray()), copy));
     part.currentCount++;
     sizeBytes += copy.sizeBytes;
+    workerHeapBytes.addAndGet(copy.heapBytes);
     hasChanges = true;
   }
 
@@ -238,6 +268,7 @@ final class WorkingSet {
     if (copy != null) {
       copy.part.currentCount--;
       sizeBytes -= copy.sizeBytes;
+      workerHeapBytes.addAndGet(-copy.heapBytes);
       hasChanges = true;
     }
     return copy != null;

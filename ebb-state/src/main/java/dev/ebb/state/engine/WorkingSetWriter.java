@@ -127,6 +127,7 @@ final class WorkingSetWriter {
 
   void close() {
     isClosed = true;
+    workingSet.close();
     releaseUnbundledBytes();
   }
 
