@@ -258,3 +258,6 @@ packing, and 2.7 µs for all chains under a profiler. Every step slows about ali
 - **Wrong guess: calls are the overhead.** Unlimited inlining gained 3%.
 - With 3,600 trucks, whose state and fences stay in the CPU's cache, the source part costs 28% less. That bounds what any prefetching can gain.
 - The remaining gap is spread over a dozen steps. Closing it takes generated code per chain, with fixed-width rows and no objects between stages.
+
+Against the peers, the pass changed little, since they use the same JSON reader and codecs. A first series, at commit `e6a02b5a`, gave 344,438, 308,682 and 313,163 events
+per CPU-second, against Jet's 230,934, and 150,782 in a run that other guests disturbed. Its p99 of 715 to 737 ms showed a [fault in pacing](producer-pacing.md#the-backoff-held-full-batches).
