@@ -102,3 +102,9 @@ A producer that needed a little more than one full batch per interval sent a sma
 which it got one batch per interval, and its records queued. A batch of 64 KiB or more now ignores the backoff. In one run each of
 `bin/ebb bench fleet --workers 3 --trucks 50000 --legs 1 --rate 450000`, the p99 fell from 578 to 178 ms, for 2% more CPU time.
 A producer with a smaller `batch.size` can still be held in this way.
+
+## Full batches of the default size
+
+The backoff after a batch that only seemed full also held a default Java producer, whose 16 KiB batches really were. Two such batches
+within 10 ms now end it. With one producer at 100,000 events/s and three workers on a busy machine, the p99 of three windows fell from
+374-388 ms to 132-180 ms, in one run each. Before the change, that producer could not sustain 250,000/s, which was not measured again.

@@ -16,9 +16,13 @@ final class FullBatchDetector {
   /** A further request costs little beside a batch of this size, so no backoff applies to it. */
   private static final int LARGE_BATCH_BYTES = 64 << 10;
 
+  /** Consecutive large batches within this time come from a queue, and end the backoff. */
+  private static final long MAX_BURST_GAP_NANOS = Duration.ofMillis(10).toNanos();
+
   private int largestBatchBytes;
   private long fullRequestCount;
   private long backoffEndNanos = Long.MIN_VALUE;
+  private long burstEndNanos = Long.MIN_VALUE;
 
   /** Adds a request's largest batch, and returns how many requests in a row have had a full one. */
   long countFullRequests(int batchBytes, long nowNanos) {
@@ -27,9 +31,12 @@ final class FullBatchDetector {
     if (fullRequestCount == 1 && batchBytes < largestBatchBytes / 4) {
       backoffEndNanos = nowNanos + BACKOFF_NANOS;
     }
-    boolean isFull =
-        batchBytes >= Math.max(MIN_FULL_BATCH_BYTES, largestBatchBytes / 2)
-            && (nowNanos >= backoffEndNanos || batchBytes >= LARGE_BATCH_BYTES);
+    boolean seemsFull = batchBytes >= Math.max(MIN_FULL_BATCH_BYTES, largestBatchBytes / 2);
+    if (seemsFull && nowNanos < burstEndNanos) {
+      backoffEndNanos = nowNanos;
+    }
+    burstEndNanos = seemsFull ? nowNanos + MAX_BURST_GAP_NANOS : nowNanos;
+    boolean isFull = seemsFull && (nowNanos >= backoffEndNanos || batchBytes >= LARGE_BATCH_BYTES);
     fullRequestCount = isFull ? fullRequestCount + 1 : 0;
     return fullRequestCount;
   }
