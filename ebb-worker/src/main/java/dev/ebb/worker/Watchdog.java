@@ -55,6 +55,7 @@ final class Watchdog implements AutoCloseable {
   private final AtomicLong tickCount = new AtomicLong();
   private final Cancellable checks;
   private volatile @Nullable Candidate candidate;
+  private volatile boolean hasCallFailed;
   private @Nullable Progress progress;
   private double initialHeapUsage;
   private Duration blockedTime = Duration.ZERO;
@@ -73,6 +74,11 @@ final class Watchdog implements AutoCloseable {
   /** Shows that the worker's loop, which must be the caller, is not blocked. */
   void recordTick() {
     tickCount.incrementAndGet();
+  }
+
+  /** Shows that the worker reports an error itself, with the stack of its cause. */
+  void recordCallFailure() {
+    hasCallFailed = true;
   }
 
   void setCandidate(@Nullable Candidate next) {
@@ -124,12 +130,16 @@ final class Watchdog implements AutoCloseable {
                   .formatted(turn.task(), describeCall(guard), blockedTime.toSeconds()));
       return;
     }
+    StackTraceElement[] stack = turn.stackSampler().get();
+    if (hasCallFailed && blockedTime.compareTo(timeout) < 0) {
+      return;
+    }
     var failure =
         new CallFailure(
             turn.task(),
             guard.findCall(),
             hasFilledHeap ? "was about to cause an OutOfMemoryError" : describeTimeout(timeout),
-            turn.stackSampler().get(),
+            stack,
             Command.RecordFailedCall.Action.STOP,
             guard.listRecordsToSkip(),
             guard.findUnmatchedRequest());

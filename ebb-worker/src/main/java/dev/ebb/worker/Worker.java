@@ -257,6 +257,7 @@ public final class Worker implements AutoCloseable {
 
   /** The error may have interrupted any update, so nothing but the report follows it. */
   private void reportCrash(TaskId task, Error error) {
+    watchdog.recordCallFailure();
     var failure =
         CallFailure.ofError(
             task, Objects.requireNonNull(table.getTask(task)).getCallGuard(), error);
