@@ -155,8 +155,10 @@ final class CampaignCommand implements Callable<Integer> {
             history);
     var nemesis = new Nemesis(cluster, workload, history, options.seed, timeout);
     var operator = new Operator(cluster, history, options.seed);
+    // Records can fail until the last one is processed, so this operator outlasts the other.
+    var skippingOperator = new Operator(cluster, history, options.seed);
     if (hasFailingRecords) {
-      operator.startSkippingRecords();
+      skippingOperator.startSkippingRecords();
     }
     try {
       if (scalingCycleCount > 0) {
@@ -185,6 +187,7 @@ final class CampaignCommand implements Callable<Integer> {
     List<Operator.Backup> backups = operator.stopOperations();
     cluster.getAdmin().fetchStatus().ifPresent(status -> System.out.println(status.migrations()));
     workload.finishRun(timeout);
+    skippingOperator.stopOperations();
     cluster.getNodes().forEach(NodeProcess::killProcess);
     new Restorer(cluster, history, timeout).restoreBackups(backups);
   }
