@@ -29,6 +29,7 @@ public final class NodeProcess {
   private final File logFile;
   private @Nullable Process process;
   private long processOutputOffset;
+  private boolean isTerminating;
 
   NodeProcess(int id, Path directory, List<String> command) throws IOException {
     this.id = id;
@@ -62,6 +63,7 @@ public final class NodeProcess {
     if (process == null || !process.isAlive()) {
       try {
         processOutputOffset = logFile.length();
+        isTerminating = false;
         process = builder.start();
       } catch (IOException failure) {
         throw new UncheckedIOException(failure);
@@ -71,10 +73,14 @@ public final class NodeProcess {
 
   /** Restarts a process that a failing record has ended, as a supervisor would. */
   public synchronized void restartAfterFatalCall() {
-    if (FATAL_CALL_EXIT_CODES.contains(findExitCode().orElse(0))
-        && readProcessOutput().contains(RecordFailures.FATAL_CALL_MARKER)) {
+    if (!isTerminating && hasExitedAfterFatalCall()) {
       startProcess();
     }
+  }
+
+  public synchronized boolean hasExitedAfterFatalCall() {
+    return FATAL_CALL_EXIT_CODES.contains(findExitCode().orElse(0))
+        && readProcessOutput().contains(RecordFailures.FATAL_CALL_MARKER);
   }
 
   /** Restarts a process that has exited, and returns its code unless a failing record caused it. */
@@ -95,7 +101,9 @@ public final class NodeProcess {
     }
   }
 
-  public void terminateProcess() {
+  /** Sends SIGTERM. The caller checks the exit code, and restarts the process. */
+  public synchronized void terminateProcess() {
+    isTerminating = true;
     sendSignal("TERM");
   }
 

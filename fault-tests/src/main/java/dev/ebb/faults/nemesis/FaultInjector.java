@@ -196,7 +196,7 @@ final class FaultInjector {
               .formatted(node, DRAIN_TIMEOUT, cluster.getAdmin().fetchStatus()));
     }
     int exitCode = node.findExitCode().orElseThrow();
-    if (exitCode != SIGTERM_EXIT_CODE) {
+    if (exitCode != SIGTERM_EXIT_CODE && !node.hasExitedAfterFatalCall()) {
       history.appendError(node + " exited with code " + exitCode + " after SIGTERM");
     }
     node.startProcess();
