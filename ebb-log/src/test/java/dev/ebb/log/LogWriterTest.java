@@ -62,6 +62,20 @@ class LogWriterTest {
   }
 
   @Test
+  void drainingWriterContinuesOnTwoWorkersWithoutTheCoordinatorNode() {
+    var cluster = new TestCluster(3, 3);
+    TestCluster.Node coordinator = cluster.addNode(false);
+    TestWriter writer = cluster.getNode(0).startWriter();
+    cluster.getNode(0).setStatus(Member.Status.DRAINING);
+    cluster.runForMs(2000);
+    cluster.metadata.setAvailable(false);
+    coordinator.crash();
+    cluster.runForMs(10_000);
+
+    cluster.waitUntilDurable(writer, Duration.ofMillis(50));
+  }
+
+  @Test
   void usesTwoReplicasButNeverOneAndReturnsToThree() {
     var cluster = new TestCluster(4, 3);
     TestWriter writer = cluster.getNode(0).startWriter();

@@ -62,8 +62,7 @@ final class SparePlan {
             List.of(),
             Placement.REPLICA_COUNT,
             isHealthy.and(member -> !member.descriptor().isCoordinator()));
-    if (independent.size() == Placement.MIN_REPLICA_COUNT
-        && independent.getFirst().getIncarnation().equals(writer)) {
+    if (independent.size() == Placement.MIN_REPLICA_COUNT && !isCoordinator(placement, writer)) {
       sets.add(independent);
     }
     List<Incarnation> preferredSet = toSortedIncarnations(preferred);
@@ -72,6 +71,13 @@ final class SparePlan {
         .filter(set -> !placement.isLessSpread(set, preferredSet))
         .distinct()
         .toList();
+  }
+
+  private static boolean isCoordinator(Placement placement, Incarnation node) {
+    return placement
+        .chooseMembers(List.of(), 1, member -> member.getIncarnation().equals(node))
+        .stream()
+        .anyMatch(member -> member.descriptor().isCoordinator());
   }
 
   /** Returns the other zones with two silent replicas. Trying each of their nodes would be slow. */
