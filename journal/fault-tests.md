@@ -263,3 +263,49 @@ No campaign used relays, which now need 37 workers.
   such a process may exit. Seed 910803 passed with that and the new rule for sequence gaps.
 - **Two of four deploys had failed in seed 910811.** Each failed before the cluster had confirmed its proposal: one 0.4 s after the leader's kill, and one 0.2 s
   after that of the node in its `--url`. Both commands said so. Only the wait after a proposal outlasts such faults.
+
+## A fifth independent check
+
+It followed the logging of effects, waves, run format 2, the incremental working set and the forwarding of batches. It found no wrong answer
+and no lost event.
+
+| Failure | Cause | Fix |
+|---|---|---|
+| The parsed batches in a log of release 0.1.0 were unreadable. `ExactValuesIT` showed it too. | The new packer had replaced their format. | `4584d8d2` |
+| In seed 92100133, outputs stopped during a coordinator outage. | With two active workers, only those two kept a spare on their pair. A draining third had none without a coordinator. The rule was old; slow calls made the drain long enough. | `d4e7043b`, with a case in `LogWriterTest` |
+| Campaign 920802 ended without a quorum. | The campaign stopped skipping records and restarting nodes before its last events. One of them exhausted three heaps. | `7fc8ac15`, in the campaign |
+| Its next run reported exit code 1 after SIGTERM. | An endless call halted a draining node. The rule for SIGTERM lacked the exception for marked calls. | `d280364e`, in the campaign |
+
+| Passed | Commit | Size |
+|---|---|---|
+| `campaign --seed 920801 --faults 40 --deploys --backups --filler-records` | `4dff5bd6` | 141,108 events |
+| `campaign --seed 920803 --faults 10 --scaling-cycles 2 --coordinator-outage --store-outage --slow-consumers` | `4dff5bd6` | 431,364 events |
+| `campaign --seed 920805 --faults 50 --deploys --dedicated-coordinators --filler-records`, with `--kinds` mostly in migrations | `4dff5bd6` | 220,292 events |
+| `campaign --seed 920802 --faults 20 --deploys --failing-records --filler-records --ingress-chain` | `d280364e` | 115,902 events |
+| `campaign --seed 920807 --faults 25 --deploys --backups` | `d280364e` | 130,102 events |
+| `client`, while release 0.1.0 is killed and this build takes over its files | `4584d8d2` | 119,061 events |
+| `ebb bench fleet --seed 920804 --memory 64m`, with all four faults | `4bf3ba95` | 25,519,709 positions |
+| `ebb bench fleet --seed 920806` through kcat, with a rolling restart and two kills | `4bf3ba95` | 7,407,263 positions |
+| Seeds from 92,080,000 and from 1,092,080,000 | `4dff5bd6` | 1,600 and 600 |
+| Seeds from 92,090,000 | `4bf3ba95` | 2,000 |
+| Seeds from 92,100,000 | `d4e7043b` | 2,000 |
+| Planted bugs | `4a05e143` | 31 of 31; `collect-uploads-of-later-epochs` only at seed 2478 |
+
+Two shorter fleet runs had no verdict, since their load ended before the rolling restart. During rolling restarts on a busy machine, kcat's
+alerts took up to 1.6 and 2.0 s, and p99 reached 3.6 s in one of the shorter runs. The first two had no pause above 249 ms. I did not isolate the cause.
+
+**Coverage.** The campaign's pipeline did not reduce its input, hence `--filler-records`. Counters in a temporary build showed that 200 seeds
+replay 1,747 blocks from effects and read 43,465 entries ahead, but load no working set, since their state is too small. So I forced effects on every
+task, which 2,900 seeds passed. In 2,100 of them every task also had a working set. No permanent test combines effects with windows, TTLs or tables.
+No campaign used relays or output proxies.
+
+| Changed test | Verdict |
+|---|---|
+| The rule for sequence gaps | Looser by one batch per timeout, as the client requires. That batch must now have no effect. |
+| The rule for nodes' exits | Stricter. |
+| `PlacementTest` | Stricter on moves and orphans. It lost the comparison with a model of execution alone, which the new packer also rescues. A new case checks that the cost of links is learned. |
+| `MergeTest`, `SelectablePlannerTest` | Looser, for the new policies: 30 runs instead of 20, and 5 s instead of 3. |
+| `FailoverSpreadTest` | It checks loads instead of chains. |
+| `RollbackIT` | It starts with the field instead of adding it, and checks more kinds of state. |
+| `ScalingTest`, `WorkingSetTest`, `RemoteReadTest`, `MessageFuzzTest`, `ProducerTableTest`, `ProducerPacerTest` | At least as strict. |
+| Five deleted classes | Three have successors. `FlushIntervalTest` and `NarrowChainsTest` went with their code. |
