@@ -154,8 +154,28 @@ java tools/CompareMovedKeys.java START_INSTANT END_INSTANT trace.csv WORKER_LOG.
 
 Two days ran on commit `0b3e6604`: 6.05 and 6.98 core-hours, with 80 and 85 late windows. The release
 had 7.0 and 7.2, with 52 and 46. The two pairs are not alike. The release's days had ten producers, each writing to a tenth of the
-partitions, and a separate, uncounted coordinator. The release was not run on the present workload, so neither a gain nor a
-regression is established.
+partitions, and a separate, uncounted coordinator. The release's day on the present workload is in [the manual](../docs/full-load.md).
+
+| Over 1,246 million events | Seed 8102 | Seed 8101 |
+| --- | --- | --- |
+| Alert latency | p50 149 ms, p99 395 ms | p50 121 ms, p99 901 ms |
+| Late windows, with a p99 of 300 ms or more | 80 of 144, the worst 1.2 s | 85 of 144, the worst 41 s, after the lost machine |
+| Core-hours, against 14.0 for 35 static workers | 6.05 | 6.98 |
+| Moves, and the longest pause since the cluster's start | 1,043, and 921 ms | 1,534, and 1,213 ms |
+
+| Hours of the first run | Workers | Late windows | Median and worst window p99 |
+| --- | --- | --- | --- |
+| 0 to 4, the night | 8 to 4 | 14 of 24 | 329 and 479 ms |
+| 4 to 7, the ramp | up to 35 | 17 of 18 | 381 and 1,205 ms |
+| 7 to 9, the peak | 28 to 33 | 12 of 12 | 446 and 721 ms |
+| 9 to 16 | 28 to 14 | 26 of 42 | 316 and 934 ms |
+| 16 to 24 | 16 to 5 | 11 of 48 | 268 and 513 ms |
+
+| At the first run's peak | |
+| --- | --- |
+| Busy cores | 20.0: the workers' loops 9.1, the tunnel and kernel workers 6.3, stolen 0.8 |
+| Bytes per event | 62 from clients, 69 between workers, 7 from the object store and 3 to it |
+| Object-store requests per second | 3,895 GET and 5 PUT |
 
 | Earlier run | Result |
 | --- | --- |
@@ -200,3 +220,15 @@ coordinator on such a machine is never released.
 **The generator was part of the tail.** On one machine its collections paused it for 35 to 70 ms. With a pause goal of 10 ms they took
 about 20, and p99 fell from 265 to 220 ms, in one run each. ZGC fell 3 s behind while its heap grew to 26 GB, probably in page faults.
 Its young generation now has a fixed size near the one that G1 chose for that goal.
+
+## The days with waves
+
+[The manual](../docs/full-load.md) has the three runs. On the same workload the day costs 44 to 47% of the release's, and is late about as often.
+
+- **The worst windows follow the scale-in after the peak**, and no longer the ramp. In one run the planner predicted a load of 0.64 for
+  11 workers at 1,100,000/s. A minute later they saturated, and it went to 25 workers. The other run stopped at 14, and one of them saturated for 30 s.
+- **The synthetic cluster is still not honest.** It predicts 3.1 core-hours and two late windows.
+- **The peak is 15.5 to 16 cores.** The loops take 7, and the tunnel with its kernel workers 5. Thirteen workers at 0.7 have 9.
+
+Next, in the order of expected gain: calibrate the synthetic cluster against these days; scale in by steps, and undo a step when waits
+rise; take tasks from a machine within a second of its slowing down; and move a coordinator off a slow machine.
