@@ -232,3 +232,6 @@ Its young generation now has a fixed size near the one that G1 chose for that go
 
 Next, in the order of expected gain: calibrate the synthetic cluster against these days; scale in by steps, and undo a step when waits
 rise; take tasks from a machine within a second of its slowing down; and move a coordinator off a slow machine.
+
+One run of `bin/ebb demo` on `6889c02f` was exact, but 2 of 14 windows were late, the worst 1,340 ms. Before waves and packed chains, the worst
+was 296 ms. The cause is not investigated.
