@@ -3,7 +3,7 @@ package dev.ebb.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ebb.api.codec.LegacyReplay;
+import dev.ebb.api.codec.Revision;
 import org.junit.jupiter.api.Test;
 
 class FormatTest {
@@ -26,7 +26,7 @@ class FormatTest {
 
   @Test
   void replacesUnpairedSurrogateInLegacyReplay() {
-    assertThat(LegacyReplay.call(() -> Format.TEXT.toMessage(UNPAIRED, UNPAIRED)))
+    assertThat(Revision.V1.call(() -> Format.TEXT.toMessage(UNPAIRED, UNPAIRED)))
         .isEqualTo(Format.TEXT.toMessage("a?", "a?"));
   }
 }

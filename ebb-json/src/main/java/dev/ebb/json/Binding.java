@@ -3,7 +3,7 @@ package dev.ebb.json;
 import dev.ebb.api.Format;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.DecodingException;
-import dev.ebb.api.codec.LegacyReplay;
+import dev.ebb.api.codec.Revision;
 import dev.ebb.api.codec.StaleFields;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -41,7 +41,7 @@ final class Binding<T> {
 
   private final Function<Bytes, JsonParser> parserFactory;
 
-  /** Replaces the reader and the writer during a {@link LegacyReplay}. */
+  /** Replaces the reader and the writer under {@link Revision#V1}. */
   private final ObjectMapper legacyMapper;
 
   private Binding(
@@ -106,7 +106,7 @@ final class Binding<T> {
   }
 
   private byte[] writeValue(T value) {
-    if (LegacyReplay.isActive()) {
+    if (Revision.getCurrent() == Revision.V1) {
       return legacyMapper.writerFor(type).writeValueAsBytes(value);
     }
     return (value == null || value.getClass() == type ? writer : subclassWriter)
@@ -139,7 +139,7 @@ final class Binding<T> {
   }
 
   private @Nullable T readValueOrNull(ObjectReader valueReader, Bytes json) {
-    if (LegacyReplay.isActive()) {
+    if (Revision.getCurrent() == Revision.V1) {
       return legacyMapper.readValue(json.toByteArray(), type);
     }
     try (JsonParser parser = new ExactDecimalParser(parserFactory.apply(json))) {

@@ -1,7 +1,7 @@
 package dev.ebb.json;
 
 import dev.ebb.api.Format;
-import dev.ebb.api.codec.LegacyReplay;
+import dev.ebb.api.codec.Revision;
 import java.lang.reflect.RecordComponent;
 import java.math.BigDecimal;
 import java.util.Arrays;
@@ -96,7 +96,8 @@ public final class Json {
         type,
         parser -> {
           try {
-            return parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT) && !LegacyReplay.isActive()
+            return parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT)
+                    && Revision.getCurrent() != Revision.V1
                 ? exactConverter.apply(parser.getDecimalValue())
                 : null;
           } catch (ArithmeticException _) {

@@ -10,7 +10,7 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.ebb.api.Format;
 import dev.ebb.api.codec.Codecs;
-import dev.ebb.api.codec.LegacyReplay;
+import dev.ebb.api.codec.Revision;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.sql.Timestamp;
@@ -247,7 +247,7 @@ class StoredFormTest {
 
     assertThat(format.toMessage(new Truck()))
         .isEqualTo(Format.TEXT.toMessage("{\"loadKg\":7,\"wheelCount\":4}"));
-    assertThat(LegacyReplay.call(() -> format.toMessage(new Truck())))
+    assertThat(Revision.V1.call(() -> format.toMessage(new Truck())))
         .isEqualTo(Format.TEXT.toMessage("{\"wheelCount\":4}"));
   }
 
@@ -281,7 +281,7 @@ class StoredFormTest {
   private static <T> void assertPlainJson(Class<T> type, T value, String expectedJson) {
     Format<T> format = Json.createFormat(type);
     assertThat(Format.TEXT.readValue(format.toMessage(value))).isEqualTo(expectedJson);
-    assertThat(Codecs.STRING.fromByteArray(LegacyReplay.call(() -> format.toByteArray(value))))
+    assertThat(Codecs.STRING.fromByteArray(Revision.V1.call(() -> format.toByteArray(value))))
         .isEqualTo(expectedJson);
   }
 }

@@ -31,7 +31,7 @@ public record Bytes(byte[] array, int offset, int length) {
    */
   public static Bytes encodeUtf8Exact(String text) {
     int index = StringCodec.findUnpairedSurrogate(text, 0);
-    if (index >= 0 && !LegacyReplay.isActive()) {
+    if (index >= 0 && Revision.getCurrent() != Revision.V1) {
       throw new IllegalArgumentException(
           "text has the unpaired surrogate U+%04X at index %s, which UTF-8 cannot encode"
               .formatted((int) text.charAt(index), index));

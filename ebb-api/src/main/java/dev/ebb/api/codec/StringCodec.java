@@ -24,7 +24,7 @@ record StringCodec() implements Codec<String> {
       return;
     }
     encoder.truncate(startSize);
-    boolean isUtf8 = findUnpairedSurrogate(text, 0) < 0 || LegacyReplay.isActive();
+    boolean isUtf8 = findUnpairedSurrogate(text, 0) < 0 || Revision.getCurrent() == Revision.V1;
     encoder.writeBytes(isUtf8 ? Bytes.encodeUtf8(text) : encodeWithSurrogates(text));
   }
 

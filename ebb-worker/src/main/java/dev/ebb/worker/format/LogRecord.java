@@ -3,6 +3,7 @@ package dev.ebb.worker.format;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.Revision;
 import dev.ebb.worker.operator.SkippedCall;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,7 @@ public record LogRecord(List<Block> blocks, List<Checksums> checksums) {
   /**
    * A checksum of each stage's outputs from one block, and the version of the pipeline that ran it.
    *
-   * @param isLegacy whether release 0.1.0 ran the block, so that a replay must follow its semantics
+   * @param revision the behavior that ran the block, which a replay must follow
    * @param effects if present, the logged block's slices may lack their records
    */
   public record Checksums(
@@ -26,13 +27,13 @@ public record LogRecord(List<Block> blocks, List<Checksums> checksums) {
       int version,
       int[] values,
       List<SkippedCall> skippedCalls,
-      boolean isLegacy,
+      Revision revision,
       @Nullable BlockEffects effects) {}
 
   private record LegacyChecksums(long blockNumber, int version, int[] values) {
     Checksums upgrade() {
       return new Checksums(
-          blockNumber, version, values, List.of(), /* isLegacy= */ true, /* effects= */ null);
+          blockNumber, version, values, List.of(), Revision.V1, /* effects= */ null);
     }
   }
 

@@ -1,7 +1,7 @@
 package dev.ebb.worker.keyed;
 
 import dev.ebb.api.codec.Codec;
-import dev.ebb.api.codec.LegacyReplay;
+import dev.ebb.api.codec.Revision;
 import dev.ebb.api.state.ValueState;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -97,7 +97,7 @@ final class StoredValue<V> implements ValueState<V> {
 
   private boolean isSetToNull(int cell) {
     return (cell != ValueRows.NO_CELL || selectOwnEntry().getRaw() != null)
-        && !LegacyReplay.isActive();
+        && Revision.getCurrent() != Revision.V1;
   }
 
   private void removeFromRow() {

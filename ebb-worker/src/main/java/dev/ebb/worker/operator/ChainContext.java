@@ -5,7 +5,7 @@ import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.api.codec.LegacyReplay;
+import dev.ebb.api.codec.Revision;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.worker.deploy.Edge;
 import dev.ebb.worker.deploy.Topology;
@@ -44,8 +44,8 @@ final class ChainContext {
   /** Whether every call is undone, and only serves to find out which state it reads. */
   boolean isSpeculative;
 
-  /** Whether release 0.1.0 first ran the current block, whose outputs a replay must repeat. */
-  boolean isLegacyBlock;
+  /** The revision that first ran the current block, whose outputs a replay must repeat. */
+  Revision revision = Revision.LATEST;
 
   /** Receives each key that a selector returns, with the selector's edge. */
   @Nullable BiConsumer<Edge, Object> keyObserver;
@@ -120,7 +120,7 @@ final class ChainContext {
 
   /** Runs {@code step} with the semantics of the release that first ran the current block. */
   <T> T callInBlockScope(Supplier<T> step) {
-    return isLegacyBlock ? LegacyReplay.call(step) : step.get();
+    return revision.call(step);
   }
 
   Edge getEdge(int id) {

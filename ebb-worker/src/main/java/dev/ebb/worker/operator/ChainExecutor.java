@@ -5,6 +5,7 @@ import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
+import dev.ebb.api.codec.Revision;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.Counters;
 import dev.ebb.cluster.control.TaskProgress;
@@ -121,9 +122,9 @@ public final class ChainExecutor {
     stageObserver = observer;
   }
 
-  /** Sets whether the following blocks run with the semantics of release 0.1.0. */
-  public void setLegacyBlock(boolean isLegacyBlock) {
-    chain.isLegacyBlock = isLegacyBlock;
+  /** Sets the revision that the following blocks run with. */
+  public void setRevision(Revision revision) {
+    chain.revision = revision;
   }
 
   /** Calls {@code step} with the codecs and formats of the release that first ran the block. */
@@ -351,7 +352,8 @@ public final class ChainExecutor {
   }
 
   private boolean fireTimers(BooleanSupplier shouldYield) {
-    if ((!chain.isLegacyBlock && fireOverdueTimers(shouldYield)) || deleteExpiredEntries()) {
+    if ((chain.revision != Revision.V1 && fireOverdueTimers(shouldYield))
+        || deleteExpiredEntries()) {
       return true;
     }
     for (Operator operator : operators) {

@@ -2,6 +2,7 @@ package dev.ebb.worker.operator;
 
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Revision;
 import dev.ebb.worker.keyed.TaskValue;
 import dev.ebb.worker.topic.SourceReport;
 import java.util.ArrayList;
@@ -85,7 +86,7 @@ final class EventTimeOperator extends Operator implements WatermarkSource {
   @Override
   void process(Object record, int keyIndex) {
     long timeMs = Math.max(0, settings.timeSelector().applyAsLong(record));
-    if (timeMs - chain.timeMs <= maxSkewMs || chain.isLegacyBlock) {
+    if (timeMs - chain.timeMs <= maxSkewMs || chain.revision == Revision.V1) {
       timeMs = Math.min(timeMs, chain.timeMs);
       batchMaxTimeMs = Math.max(batchMaxTimeMs, timeMs);
       SourceReport source = chain.sourceReport;
@@ -167,6 +168,6 @@ final class EventTimeOperator extends Operator implements WatermarkSource {
   }
 
   private long getMaxLagMs() {
-    return chain.isLegacyBlock ? Long.MAX_VALUE : limits.maxLagMs();
+    return chain.revision == Revision.V1 ? Long.MAX_VALUE : limits.maxLagMs();
   }
 }

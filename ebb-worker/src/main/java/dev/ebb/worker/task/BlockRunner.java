@@ -209,7 +209,7 @@ final class BlockRunner {
     reader = created;
     blockStartNanos = services.loop().getNanoTime();
     isDrained = false;
-    executor.setLegacyBlock(task.getReplay().isLegacyBlock(block));
+    executor.setRevision(task.getReplay().getRevision(block));
     task.getCallGuard().beginBlock(task.getReplay().findSkippedCalls(block));
     executor.beginBlock(block.number(), block.timeMs());
     if (compactor != null) {

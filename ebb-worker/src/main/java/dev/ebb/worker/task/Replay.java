@@ -1,5 +1,6 @@
 package dev.ebb.worker.task;
 
+import dev.ebb.api.codec.Revision;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.Waiver;
 import dev.ebb.worker.deploy.Chain;
@@ -112,10 +113,10 @@ public final class Replay {
     return checksums == null ? defaultVersion : checksums.version();
   }
 
-  /** See {@link LogRecord.Checksums#isLegacy}. */
-  boolean isLegacyBlock(Block block) {
+  /** Returns the revision that ran {@code block} according to the log, or else the latest. */
+  Revision getRevision(Block block) {
     LogRecord.Checksums checksums = findChecksums(block);
-    return checksums != null && checksums.isLegacy();
+    return checksums == null ? Revision.LATEST : checksums.revision();
   }
 
   /** Returns null unless an earlier owner has logged the block's checksums. */

@@ -1,5 +1,6 @@
 package dev.ebb.worker.task;
 
+import dev.ebb.api.codec.Revision;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.state.TaskStore;
@@ -430,7 +431,7 @@ public final class Task {
               binding.getVersion(),
               actual,
               callGuard.listSkippedCalls(),
-              /* isLegacy= */ false,
+              Revision.LATEST,
               effects.finishBlock(block, binding::takeSnapshot)));
       if (effects.canOmitSlices() && block.hasSlice()) {
         inbox.replaceUnlogged(block.removeSliceRecords());

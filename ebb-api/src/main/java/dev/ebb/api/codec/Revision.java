@@ -1,0 +1,45 @@
+package dev.ebb.api.codec;
+
+import java.util.function.Supplier;
+
+/**
+ * A generation of the behavior that determines a block's outputs. The log records the revision that
+ * ran each block, and a replay follows it, defects included, so as to repeat those outputs.
+ * Pipelines have no use for this class.
+ */
+public enum Revision {
+  // The log stores the ordinal, in the byte that V2 always wrote as 0. Append new constants.
+
+  /** The second release. */
+  V2(2),
+
+  /** Release 0.1.0. */
+  V1(1),
+
+  V3(3);
+
+  /** The revision of everything but the replay of a block that an earlier release ran. */
+  public static final Revision LATEST = V3;
+
+  private static final ScopedValue<Revision> CURRENT = ScopedValue.newInstance();
+
+  private final int number;
+
+  Revision(int number) {
+    this.number = number;
+  }
+
+  /** Returns the revision of the enclosing {@link #call}, or else {@link #LATEST}. */
+  public static Revision getCurrent() {
+    return CURRENT.orElse(LATEST);
+  }
+
+  public boolean isBefore(Revision other) {
+    return number < other.number;
+  }
+
+  /** Returns the result of {@code step}, during which {@link #getCurrent} returns this revision. */
+  public <T> T call(Supplier<T> step) {
+    return getCurrent() == this ? step.get() : ScopedValue.where(CURRENT, this).call(step::get);
+  }
+}
