@@ -56,6 +56,14 @@ public record SchemaHistory(List<Revision> revisions) {
         .toList();
   }
 
+  /** Returns the schemas and projections of the versions after {@code version}, oldest first. */
+  public List<Schema> listSchemasAfter(int version) {
+    return revisions.stream()
+        .filter(revision -> revision.firstVersion > version)
+        .map(Revision::schema)
+        .toList();
+  }
+
   /** Returns the revisions of both histories, which come from tasks of one cluster. */
   public SchemaHistory mergeWith(SchemaHistory other) {
     var revisionsByVersion = new TreeMap<>(groupByVersion());

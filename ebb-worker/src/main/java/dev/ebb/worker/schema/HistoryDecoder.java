@@ -28,6 +28,7 @@ public final class HistoryDecoder<T> {
           Function<Decoder, T> reader =
               SchemaConversion.createReader(
                   history.getSchema(version),
+                  history.listSchemasAfter(version),
                   history.listProjections(version),
                   StaleFields.NONE,
                   codec);

@@ -3,7 +3,9 @@ package dev.ebb.worker.schema;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.codec.Revision;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.api.codec.Schema.Document;
 import dev.ebb.api.codec.Schema.ListOf;
@@ -20,6 +22,7 @@ import dev.ebb.cluster.metadata.SchemaHistory;
 import dev.ebb.worker.schema.Change.Severity;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -47,6 +50,9 @@ public final class SchemaConversion {
   /** The written fields that count as absent. */
   private final Set<Field> discardedFields;
 
+  /** The schemas of the versions after the one that wrote the value, oldest first. */
+  private final List<Schema> laterRoots;
+
   private final Set<Field> removedFields = new HashSet<>();
   private final DocumentReset documentReset = new DocumentReset();
   private final List<Change> changes = new ArrayList<>();
@@ -59,7 +65,7 @@ public final class SchemaConversion {
   private final Transcoder transcoder;
 
   public SchemaConversion(Schema written, Schema expected) {
-    this(written, written, expected, expected, Set.of());
+    this(written, written, expected, expected, Set.of(), List.of());
     if (!changes.isEmpty()
         && findIncompatibility().isEmpty()
         && Schemas.listParts(written).anyMatch(Opaque.class::isInstance)) {
@@ -76,7 +82,9 @@ public final class SchemaConversion {
       Schema written,
       Schema expectedRoot,
       Schema expected,
-      Set<Field> discardedFields) {
+      Set<Field> discardedFields,
+      List<Schema> laterRoots) {
+    this.laterRoots = laterRoots;
     this.discardedFields = discardedFields;
     this.writtenRoot = writtenRoot;
     this.expectedRoot = expectedRoot;
@@ -88,15 +96,38 @@ public final class SchemaConversion {
    * written}.
    */
   public static <T> Function<Decoder, T> createReader(Schema written, Codec<T> codec) {
-    return createReader(written, List.of(), StaleFields.NONE, codec);
+    return createReader(written, List.of(), List.of(), StaleFields.NONE, codec);
   }
 
   /**
    * Like {@link #createReader(Schema, Codec)}, but keeps only the fields of all {@code
-   * projections}, and discards the {@code staleFields} of records.
+   * projections}, and discards the {@code staleFields} of records. An added field has the default
+   * of the one among {@code laterSchemas} that added it.
    */
   static <T> Function<Decoder, T> createReader(
-      Schema written, List<Schema> projections, StaleFields staleFields, Codec<T> codec) {
+      Schema written,
+      List<Schema> laterSchemas,
+      List<Schema> projections,
+      StaleFields staleFields,
+      Codec<T> codec) {
+    var readers = new EnumMap<Revision, Function<Decoder, T>>(Revision.class);
+    Function<Revision, Function<Decoder, T>> readerFactory =
+        revision ->
+            createReaderForCurrentRevision(
+                written,
+                revision.isBefore(Revision.V3) ? List.of() : laterSchemas,
+                projections,
+                staleFields,
+                codec);
+    return input -> readers.computeIfAbsent(Revision.getCurrent(), readerFactory).apply(input);
+  }
+
+  private static <T> Function<Decoder, T> createReaderForCurrentRevision(
+      Schema written,
+      List<Schema> laterSchemas,
+      List<Schema> projections,
+      StaleFields staleFields,
+      Codec<T> codec) {
     var discardedFields = new HashSet<Field>();
     projections.forEach(
         projection -> discardedFields.addAll(findRemovedFields(written, projection)));
@@ -108,15 +139,14 @@ public final class SchemaConversion {
       }
     }
     Schema expected = codec.getSchema();
-    var conversion = new SchemaConversion(written, written, expected, expected, discardedFields);
+    var conversion =
+        new SchemaConversion(written, written, expected, expected, discardedFields, laterSchemas);
     if (conversion.changes.isEmpty()) {
       return input -> conversion.documentReset.resetFields(codec.decode(input));
     }
-    return input -> {
-      var converted = new Encoder();
-      conversion.transcoder.transcode(input, converted);
-      return conversion.documentReset.resetFields(codec.decode(new Decoder(converted.asBytes())));
-    };
+    return input ->
+        conversion.documentReset.resetFields(
+            codec.decode(new Decoder(conversion.convertValue(input))));
   }
 
   /** Returns whether {@code next} has a field that {@code history} had, and no longer has. */
@@ -192,7 +222,8 @@ public final class SchemaConversion {
 
   private Transcoder compareRecords(RecordOf written, RecordOf expected) {
     String prefix = "field " + Schemas.describeType(expected) + ".";
-    int[] indexes = matchMembers(written.fields(), expected.fields(), expected);
+    int[] indexes = matchNames(written.fields(), expected.fields());
+    checkOrder(indexes, expected);
     Arrays.setAll(
         indexes,
         index -> isDiscarded(written, written.fields().get(index).name()) ? -1 : indexes[index]);
@@ -208,19 +239,23 @@ public final class SchemaConversion {
         changes.add(new Change(Severity.COMPATIBLE, prefix + field.name() + " is removed"));
         removedFields.add(new Field(written, field.name()));
         fields.add(
-            new SchemaConversion(writtenRoot, field.schema(), writtenRoot, field.schema(), Set.of())
+            new SchemaConversion(
+                    writtenRoot, field.schema(), writtenRoot, field.schema(), Set.of(), List.of())
                 .transcoder);
       }
     }
     var defaults = new ArrayList<Bytes>();
     Transcoder failure = null;
     for (Member field : expected.fields()) {
-      Optional<Bytes> defaultValue = Schemas.encodeDefault(field.schema());
-      defaults.add(defaultValue.orElse(Bytes.EMPTY));
       if (listNames(written.fields()).contains(field.name())
           && !isDiscarded(written, field.name())) {
+        defaults.add(Bytes.EMPTY);
         continue;
       }
+      Optional<Bytes> defaultValue =
+          encodeOriginalDefault(written, expected, field)
+              .or(() -> Schemas.encodeDefault(field.schema()));
+      defaults.add(defaultValue.orElse(Bytes.EMPTY));
       if (defaultValue.isPresent()) {
         changes.add(new Change(Severity.COMPATIBLE, prefix + field.name() + " is added"));
       } else {
@@ -233,12 +268,57 @@ public final class SchemaConversion {
     return failure != null ? failure : Transcoder.ofRecord(fields, indexes, defaults);
   }
 
+  /**
+   * Returns the default that {@code field} had in the version that added it, unless that variant is
+   * gone. The first variant of a later version may be another.
+   */
+  private Optional<Bytes> encodeOriginalDefault(RecordOf written, RecordOf expected, Member field) {
+    Schema original = null;
+    int index = laterRoots.size();
+    for (; index > 0; index--) {
+      Optional<Schema> earlier =
+          Schemas.findRecord(laterRoots.get(index - 1), expected, written)
+              .flatMap(record -> Schemas.findField(record, field.name()));
+      if (earlier.isEmpty()) {
+        break;
+      }
+      original = earlier.get();
+    }
+    if (original == null) {
+      return Optional.empty();
+    }
+    var conversion =
+        new SchemaConversion(
+            laterRoots.get(index),
+            original,
+            expectedRoot,
+            field.schema(),
+            Set.of(),
+            laterRoots.subList(index + 1, laterRoots.size()));
+    try {
+      return Schemas.encodeDefault(original)
+          .map(value -> conversion.convertValue(new Decoder(value)));
+    } catch (DecodingException _) {
+      return Optional.empty();
+    }
+  }
+
+  private Bytes convertValue(Decoder input) {
+    var converted = new Encoder();
+    transcoder.transcode(input, converted);
+    return converted.asBytes();
+  }
+
   private boolean isDiscarded(Schema owner, String fieldName) {
     return discardedFields.contains(new Field(owner, fieldName));
   }
 
   private Transcoder compareUnions(UnionOf written, UnionOf expected) {
-    int[] tags = matchMembers(written.variants(), expected.variants(), expected);
+    int[] tags =
+        Revision.getCurrent().isBefore(Revision.V3)
+            ? matchNames(written.variants(), expected.variants())
+            : VariantMatcher.matchVariants(written, expected);
+    checkOrder(tags, expected);
     var variants = new ArrayList<Transcoder>();
     for (Member variant : written.variants()) {
       int tag = tags[variants.size()];
@@ -300,13 +380,15 @@ public final class SchemaConversion {
   }
 
   /** Returns the index in {@code expected} of each of {@code written}, or -1. */
-  private int[] matchMembers(List<Member> written, List<Member> expected, Schema owner) {
-    int[] indexes = listNames(written).stream().mapToInt(listNames(expected)::indexOf).toArray();
+  private static int[] matchNames(List<Member> written, List<Member> expected) {
+    return listNames(written).stream().mapToInt(listNames(expected)::indexOf).toArray();
+  }
+
+  private void checkOrder(int[] indexes, Schema owner) {
     int[] retained = Arrays.stream(indexes).filter(index -> index >= 0).toArray();
     if (!Arrays.equals(retained, Arrays.stream(retained).sorted().toArray())) {
       addReordering(owner);
     }
-    return indexes;
   }
 
   private void addReordering(Schema owner) {

@@ -16,6 +16,7 @@ import dev.ebb.api.codec.Schema.UnionOf;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** What follows from one schema alone. */
@@ -47,6 +48,30 @@ public final class Schemas {
             .findFirst()
             .orElseThrow()
         : schema;
+  }
+
+  /** Returns the record in {@code root} that is another version of the two given ones. */
+  static Optional<RecordOf> findRecord(Schema root, RecordOf later, RecordOf earlier) {
+    List<RecordOf> records =
+        listParts(root).filter(RecordOf.class::isInstance).map(RecordOf.class::cast).toList();
+    return Stream.<Function<RecordOf, Object>>of(
+            RecordOf::typeName,
+            Schemas::describeType,
+            record -> record.fields().stream().map(Member::name).toList())
+        .flatMap(
+            identity ->
+                Stream.of(later, earlier)
+                    .map(identity)
+                    .flatMap(
+                        id -> records.stream().filter(each -> identity.apply(each).equals(id))))
+        .findFirst();
+  }
+
+  static Optional<Schema> findField(RecordOf record, String name) {
+    return record.fields().stream()
+        .filter(field -> field.name().equals(name))
+        .map(Member::schema)
+        .findFirst();
   }
 
   /** Returns the encoding of zero, empty, null or the first variant, or nothing if none applies. */

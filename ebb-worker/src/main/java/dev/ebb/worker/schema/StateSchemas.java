@@ -77,7 +77,11 @@ public final class StateSchemas {
     StaleFields staleRecordFields = declared.revisions().isEmpty() ? staleFields : StaleFields.NONE;
     Function<Decoder, V> reader =
         SchemaConversion.createReader(
-            history.getSchema(tag), projections, staleRecordFields, codec);
+            history.getSchema(tag),
+            (declared.revisions().isEmpty() ? history : declared).listSchemasAfter(tag),
+            projections,
+            staleRecordFields,
+            codec);
     return decoder -> staleFields.callDecoder(() -> reader.apply(decoder));
   }
 
