@@ -109,6 +109,7 @@ public final class OfflineTask {
       reader.offerBatch(executor);
       executor.drain(() -> false);
     }
+    executor.finishBlock();
     partitions.values().forEach(partition -> partition.finishBlock(block.timeMs()).run());
     handoffs.forEach(
         (target, buffer) ->

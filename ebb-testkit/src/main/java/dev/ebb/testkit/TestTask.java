@@ -61,6 +61,7 @@ final class TestTask {
     block.handoffs.forEach(
         handoff -> executor.offerHandoff(handoff, executor.getTopology().getVersion()));
     drainExecutor();
+    executor.finishBlock();
     return executor.getChecksums();
   }
 

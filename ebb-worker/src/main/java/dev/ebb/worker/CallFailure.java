@@ -8,8 +8,10 @@ import dev.ebb.cluster.metadata.FailedRecord;
 import dev.ebb.worker.operator.Call;
 import dev.ebb.worker.operator.CallGuard;
 import dev.ebb.worker.operator.OutputLimit;
+import dev.ebb.worker.operator.UserCode;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  * Why a task has ended its worker's incarnation.
  *
  * @param call null if the task was not in user code
- * @param unmatchedRequest the last of {@code recordsToSkip}, or null if a call has matched it
  */
 record CallFailure(
     TaskId task,
@@ -25,75 +26,64 @@ record CallFailure(
     String reason,
     StackTraceElement[] stack,
     Action action,
-    List<FailedRecord> recordsToSkip,
-    @Nullable FailedRecord unmatchedRequest) {
+    List<FailedRecord> recordsToSkip) {
   private static final int MAX_FRAME_COUNT = 20;
+  private static final int MAX_REASON_LENGTH = 500;
+  private static final int MAX_ERROR_LENGTH = 10_000;
 
-  static CallFailure ofError(TaskId task, CallGuard guard, Error error) {
+  /** Counts the pending requests for one stage and key. */
+  private static final int MAX_AUTOMATIC_SKIP_COUNT = 2;
+
+  static CallFailure ofError(TaskId task, CallGuard guard, Throwable thrown) {
     Action action =
-        switch (error) {
+        switch (thrown) {
           case OutputLimit.ExceededError _ -> Action.STOP;
           case StackOverflowError _ when !guard.isRepeatingBlock() -> Action.SKIP;
           default -> Action.RETRY;
         };
+    Throwable failure = UserCode.copyFailure(thrown);
     String reason =
         action == Action.STOP
-            ? String.valueOf(error.getMessage())
-            : "threw %.500s".formatted(error);
+            ? String.valueOf(thrown.getMessage())
+            : "threw " + UserCode.truncateText(failure.toString(), MAX_REASON_LENGTH);
     return new CallFailure(
-        task,
-        guard.findCall(),
-        reason,
-        error.getStackTrace(),
-        action,
-        guard.listRecordsToSkip(),
-        guard.findUnmatchedRequest());
+        task, guard.findCall(), reason, failure.getStackTrace(), action, guard.listRecordsToSkip());
   }
 
-  /** Runs the record's codec. */
   Command createCommand(Incarnation worker) {
     if (call == null) {
-      return createCommandWithoutRecord(worker);
+      return new Command.RecordCrash(task, worker, describeError(worker));
     }
-    var record =
-        new FailedRecord(
-            call.computeFingerprint(),
-            call.hasInitialFingerprint() ? null : call.toString(),
-            reason);
+    var record = new FailedRecord(call.position(), call.toString(), reason);
     return new Command.RecordFailedCall(
-        task, worker, describeError(worker), record, chooseAction(call, record), recordsToSkip);
-  }
-
-  Command createCommandWithoutRecord(Incarnation worker) {
-    return new Command.RecordCrash(task, worker, describeError(worker));
+        task, worker, describeError(worker), record, chooseAction(record), recordsToSkip);
   }
 
   String describeError(Incarnation worker) {
-    return "on %s, %s %s".formatted(worker, call == null ? "it" : call, reason)
-        + Arrays.stream(stack)
-            .limit(MAX_FRAME_COUNT)
-            .map(
-                frame ->
-                    "%n    at %s.%s(%s:%d)"
-                        .formatted(
-                            frame.getClassName(),
-                            frame.getMethodName(),
-                            frame.getFileName(),
-                            frame.getLineNumber()))
-            .collect(Collectors.joining());
+    String error =
+        "on %s, %s %s".formatted(worker, call == null ? "it" : call, reason)
+            + Arrays.stream(stack)
+                .limit(MAX_FRAME_COUNT)
+                .map(
+                    frame ->
+                        "%n    at %s.%s(%s:%d)"
+                            .formatted(
+                                frame.getClassName(),
+                                frame.getMethodName(),
+                                frame.getFileName(),
+                                frame.getLineNumber()))
+                .collect(Collectors.joining());
+    return UserCode.truncateText(error, MAX_ERROR_LENGTH);
   }
 
-  private Action chooseAction(Call failedCall, FailedRecord record) {
-    // A request that misses a repeat of its own failure has the hash of a mutated record.
-    if (unmatchedRequest != null
-        && failedCall.hasInitialFingerprint()
-        && failedCall.toString().equals(unmatchedRequest.startedCall())
-        && reason.equals(unmatchedRequest.reason())) {
-      return Action.REPLACE_SKIP;
-    }
-    // If skipping the record has not prevented the failure, it would recur without end.
-    boolean wasSkipped =
-        recordsToSkip.stream().anyMatch(other -> other.fingerprint() == record.fingerprint());
-    return action == Action.SKIP && wasSkipped ? Action.RETRY : action;
+  /**
+   * An automatic skip that has missed its record, or has not helped, must not recur without end.
+   */
+  private Action chooseAction(FailedRecord record) {
+    long earlierCount =
+        recordsToSkip.stream().filter(other -> Objects.equals(other.call(), record.call())).count();
+    return action == Action.SKIP && earlierCount >= MAX_AUTOMATIC_SKIP_COUNT
+        ? Action.RETRY
+        : action;
   }
 }

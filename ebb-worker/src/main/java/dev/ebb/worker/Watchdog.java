@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Watchdog implements AutoCloseable {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
-  private static final Duration FINGERPRINT_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(15);
 
   /** Lets the worker replace its own session, which the leader may have closed as idle. */
@@ -141,17 +140,9 @@ final class Watchdog implements AutoCloseable {
             hasFilledHeap ? "was about to cause an OutOfMemoryError" : describeTimeout(timeout),
             stack,
             Command.RecordFailedCall.Action.STOP,
-            guard.listRecordsToSkip(),
-            guard.findUnmatchedRequest());
-    var exit = new Exit(turn.task() + " failed " + failure.describeError(worker));
-    // The codec is user code too, and may be what does not return.
-    Runnable reportWithoutRecord =
-        () -> exit.submitReport(failure.createCommandWithoutRecord(worker));
-    loop.schedule(FINGERPRINT_TIMEOUT, reportWithoutRecord);
-    loop.whenComplete(
-        loop.offload(() -> failure.createCommand(worker)),
-        exit::submitReport,
-        _ -> reportWithoutRecord.run());
+            guard.listRecordsToSkip());
+    new Exit(turn.task() + " failed " + failure.describeError(worker))
+        .submitReport(failure.createCommand(worker));
   }
 
   /** A deploy runs recent records through the candidate, outside the tasks' turns. */
@@ -197,7 +188,6 @@ final class Watchdog implements AutoCloseable {
   private final class Exit {
     private final String message;
     private final WatchdogSession reportSession = control.openWatchdogSession(loop);
-    private boolean hasReport;
 
     Exit(String message) {
       this.message = message;
@@ -206,10 +196,7 @@ final class Watchdog implements AutoCloseable {
     }
 
     void submitReport(Command report) {
-      if (!hasReport) {
-        hasReport = true;
-        reportSession.submit(report, this::endProcess);
-      }
+      reportSession.submit(report, this::endProcess);
     }
 
     private void endProcess() {

@@ -5,10 +5,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * A record on which user code has neither returned nor thrown an exception.
  *
- * @param fingerprint a hash of the stage, the key and the content; the record has no position,
- *     since it may not have been logged
- * @param startedCall the stage and the key if the hash was computed after the call began, which may
- *     have mutated the record; null if it was computed before
+ * @param position a hash of the input that led to the call and of the path from it, which is the
+ *     same when a producer or a sender retries that input
+ * @param call the stage and the key; null only in what an earlier release stored
  * @param reason the text for its dead letter
  */
-public record FailedRecord(long fingerprint, @Nullable String startedCall, String reason) {}
+public record FailedRecord(long position, @Nullable String call, String reason) {}

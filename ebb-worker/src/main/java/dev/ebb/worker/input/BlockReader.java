@@ -7,13 +7,19 @@ import dev.ebb.api.codec.DecodingException;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.operator.ChainExecutor;
+import dev.ebb.worker.operator.RecordPositions;
+import dev.ebb.worker.operator.RecordPositions.Origin;
 import dev.ebb.worker.topic.BatchDecoder;
+import dev.ebb.worker.topic.ProducerBatch;
 import dev.ebb.worker.topic.ReplayBatch;
 import dev.ebb.worker.topic.SourceBatch;
 import dev.ebb.worker.topic.SourcePayload;
 import dev.ebb.worker.topic.SourceReport;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +34,9 @@ public final class BlockReader {
 
   /** Null unless {@link #messages} has further records of a source. */
   private @Nullable SourceReport sourceReport;
+
+  /** The occurrences of each content hash among {@link #messages}. Null if they are numbered. */
+  private @Nullable Long2IntMap anonymousCounts;
 
   private int maxBatchSize = ChainExecutor.BATCH_SIZE;
   private int nextInputIndex;
@@ -65,7 +74,7 @@ public final class BlockReader {
       if (sourceReport != null) {
         return count > 0 ? count : offerSourceRecords(sourceReport, executor, maxCount);
       } else if (messages.hasNext()) {
-        executor.offerMessage(messages.next());
+        offerNextMessage(executor);
         count++;
       } else if (handoffs.getRemaining() > 0) {
         executor.offerHandoff(handoffs.readBytes(), sliceVersion);
@@ -73,6 +82,8 @@ public final class BlockReader {
       } else if (nextInputIndex < block.inputs().size()) {
         Input input = block.inputs().get(nextInputIndex++);
         if (input instanceof Input.Parsed) {
+          executor.setInputPosition(
+              Origin.PARSED_BATCH.createPosition(block.number(), nextInputIndex), 0);
           return executor.offerParsed(input.payload());
         }
         if (input instanceof Input.BatchLimit limit) {
@@ -96,10 +107,41 @@ public final class BlockReader {
     executor.offerSourceReport(report);
     int count = 0;
     for (; count < maxCount && messages.hasNext(); count++) {
-      executor.offerMessage(messages.next());
+      offerNextMessage(executor);
     }
     sourceReport = messages.hasNext() ? report : null;
     return count;
+  }
+
+  /** A retry without a producer id has nothing in common with the original but its content. */
+  private void offerNextMessage(ChainExecutor executor) {
+    Message message = messages.next();
+    if (anonymousCounts != null) {
+      long contentHash =
+          Origin.ANONYMOUS_PRODUCER.createPosition(
+              computeChecksum(message.key()), computeChecksum(message.value()));
+      executor.setInputPosition(
+          contentHash, anonymousCounts.mergeInt(contentHash, 1, Integer::sum));
+    }
+    executor.offerMessage(message);
+  }
+
+  private void setBatchPosition(ProducerBatch batch, boolean isSource, ChainExecutor executor) {
+    anonymousCounts =
+        batch.producerId() == ProducerBatch.NO_PRODUCER_ID ? new Long2IntOpenHashMap() : null;
+    // A source's heartbeats use sequence numbers too, but its fingerprint is its end offset.
+    executor.setInputPosition(
+        Origin.PRODUCER.createPosition(batch.producerId(), batch.producerEpoch()),
+        isSource ? batch.fingerprint() - batch.recordCount() : batch.baseSequence());
+  }
+
+  private static long computeChecksum(@Nullable Bytes bytes) {
+    if (bytes == null) {
+      return -1;
+    }
+    var checksum = new CRC32C();
+    checksum.update(bytes.array(), bytes.offset(), bytes.length());
+    return checksum.getValue();
   }
 
   /** Returns the number of records that it has offered at once. */
@@ -107,6 +149,8 @@ public final class BlockReader {
     Bytes payload = input.payload();
     if (input instanceof Input.Slice slice) {
       sliceVersion = slice.version();
+      long channel = Origin.SLICE.createPosition(slice.source().chain(), slice.source().shard());
+      executor.setInputPosition(RecordPositions.derivePosition(channel, slice.sequence()), 0);
       handoffs.reset(payload.array(), payload.offset(), payload.length());
       return 0;
     }
@@ -122,6 +166,9 @@ public final class BlockReader {
     }
     if (payload.length() == 0) {
       return 0;
+    }
+    if (input instanceof Input.Produced produced) {
+      setBatchPosition(produced.batch(), content instanceof SourceBatch, executor);
     }
     try {
       messages = batchDecoder.decodeBatch(payload).iterator();

@@ -18,10 +18,11 @@ public final class CallGuard {
   /** A producer may have given up on the record, and the search for it slows every call. */
   private static final int MAX_SEARCHED_BLOCKS = 5000;
 
+  /** Ends the logged reason of a record that was named twice, since its first skip failed. */
+  private static final String DEAD_LETTER_FAILURE = "; writing its dead letter failed too";
+
   /** Identifies a call among all of the task. An aborted call does not use up its number. */
   public record Position(long blockCount, long abortCount, int siteId, long callNumber) {}
-
-  private record CheckedCall(Position position, Call call) {}
 
   private static final class SkipException extends RuntimeException {
     SkipException(String reason) {
@@ -41,8 +42,8 @@ public final class CallGuard {
   private final List<FailedRecord> recordsSkippedInBlock = new ArrayList<>();
   private final List<SkippedCall> skippedCalls = new ArrayList<>();
   private @Nullable CallSite site;
-  private @Nullable CheckedCall checkedCall;
   private long blockCount;
+  private long searchedBlockCount;
   private long abortCount;
   private boolean isReplay;
   private boolean mayDiverge;
@@ -55,7 +56,7 @@ public final class CallGuard {
     this.largeStack = largeStack;
   }
 
-  /** Skips the next new call on each of {@code records}. */
+  /** Skips the new call at the position of each of {@code records}. */
   public void addRecordsToSkip(List<FailedRecord> records) {
     recordsToSkip.addAll(records);
     hasSkips |= !records.isEmpty();
@@ -64,11 +65,6 @@ public final class CallGuard {
   /** Returns the requests that no finished block has met. */
   public List<FailedRecord> listRecordsToSkip() {
     return Stream.concat(recordsSkippedInBlock.stream(), recordsToSkip.stream()).toList();
-  }
-
-  /** Returns the latest request that no call has matched, or null. */
-  public @Nullable FailedRecord findUnmatchedRequest() {
-    return recordsToSkip.isEmpty() ? null : recordsToSkip.getLast();
   }
 
   /** Announces that the replay will reach a skipped call, which no speculation may run earlier. */
@@ -85,10 +81,10 @@ public final class CallGuard {
   /** {@code loggedSkips} is null unless an earlier owner has logged the block's outcome. */
   public void beginBlock(@Nullable List<SkippedCall> loggedSkips) {
     blockCount++;
-    if (blockCount > MAX_SEARCHED_BLOCKS) {
+    isReplay = loggedSkips != null;
+    if (!isReplay && !recordsToSkip.isEmpty() && ++searchedBlockCount > MAX_SEARCHED_BLOCKS) {
       recordsToSkip.clear();
     }
-    isReplay = loggedSkips != null;
     hasLoggedSkips &= isReplay;
     skippedCalls.clear();
     if (loggedSkips != null) {
@@ -100,7 +96,6 @@ public final class CallGuard {
   public void finishBlock() {
     recordsSkippedInBlock.clear();
     site = null;
-    checkedCall = null;
   }
 
   void recordAbort() {
@@ -114,10 +109,6 @@ public final class CallGuard {
 
   /** See {@link CallSite#describeCall}. */
   public @Nullable Call findCall() {
-    CheckedCall checked = checkedCall;
-    if (checked != null && checked.position.equals(getPosition())) {
-      return checked.call;
-    }
     CallSite current = site;
     return current == null ? null : current.describeCall();
   }
@@ -135,9 +126,14 @@ public final class CallGuard {
     return isReplay && !mayDiverge;
   }
 
-  /** Returns whether the error may have left the engine's own data half updated. */
-  static boolean hasInterruptedEngine(StackOverflowError overflow) {
-    return Arrays.stream(overflow.getStackTrace())
+  /** Returns whether the dead letter for {@code cause} must not run its record's code. */
+  static boolean hasDeadLetterFailed(Throwable cause) {
+    return cause instanceof SkipException && cause.toString().endsWith(DEAD_LETTER_FAILURE);
+  }
+
+  /** Returns whether {@code failure} may have left the engine's own data half updated. */
+  public static boolean hasInterruptedEngine(Throwable failure) {
+    return Arrays.stream(UserCode.copyFailure(failure).getStackTrace())
         .filter(frame -> frame.getModuleName() == null)
         .map(StackTraceElement::getClassName)
         .filter(name -> !name.startsWith("dev.ebb.api.") && !name.startsWith("it.unimi."))
@@ -169,9 +165,10 @@ public final class CallGuard {
             .findFirst()
             .orElse(null);
     if (decision != null || !isRepeatingBlock()) {
-      FailedRecord requested = takeRecordToSkip(caller);
-      if (decision == null && requested != null) {
-        decision = addDecision(caller, requested.reason());
+      List<FailedRecord> requests = takeRequests(caller);
+      if (decision == null && !requests.isEmpty()) {
+        String reason = requests.getFirst().reason();
+        decision = addDecision(caller, requests.size() > 1 ? reason + DEAD_LETTER_FAILURE : reason);
       }
     }
     if (decision != null) {
@@ -192,7 +189,7 @@ public final class CallGuard {
       if (isRepeatingBlock()) {
         largeStack.execute(retry);
       } else {
-        addDecision(caller, overflow.toString());
+        addDecision(caller, UserCode.copyFailure(overflow).toString());
         retry.run();
       }
     } finally {
@@ -206,19 +203,15 @@ public final class CallGuard {
     return skippedCalls.getLast();
   }
 
-  private @Nullable FailedRecord takeRecordToSkip(CallSite caller) {
+  private List<FailedRecord> takeRequests(CallSite caller) {
     if (recordsToSkip.isEmpty()) {
-      return null;
+      return List.of();
     }
-    Call call = Objects.requireNonNull(caller.describeCall());
-    long fingerprint = call.captureFingerprint();
-    checkedCall = new CheckedCall(getPosition(), call);
-    for (int index = 0; index < recordsToSkip.size(); index++) {
-      if (recordsToSkip.get(index).fingerprint() == fingerprint) {
-        recordsSkippedInBlock.add(recordsToSkip.remove(index));
-        return recordsSkippedInBlock.getLast();
-      }
-    }
-    return null;
+    long position = Objects.requireNonNull(caller.describeCall()).position();
+    List<FailedRecord> requests =
+        recordsToSkip.stream().filter(request -> request.position() == position).toList();
+    recordsToSkip.removeAll(requests);
+    recordsSkippedInBlock.addAll(requests);
+    return requests;
   }
 }

@@ -7,7 +7,8 @@ interface CallSite {
   enum Kind {
     STAGE(0),
     ROUTER(1),
-    HANDOFF_READER(2);
+    HANDOFF_READER(2),
+    COMBINE_GROUPS(3);
     private final int tag;
 
     Kind(int tag) {

@@ -7,6 +7,7 @@ import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.Revision;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.state.TaskStore;
 import dev.ebb.worker.deploy.Edge;
 import dev.ebb.worker.deploy.Topology;
 import dev.ebb.worker.keyed.BatchKeys;
@@ -26,7 +27,10 @@ import org.jspecify.annotations.Nullable;
 /** What the operators of one task share: the current block, and the exits from the chain. */
 final class ChainContext {
   /** Keeps any record within a network message, with room for others beside it. */
-  private static final int MAX_RECORD_BYTES = 16 << 20;
+  static final int MAX_RECORD_BYTES = 16 << 20;
+
+  /** Leaves room for the other records of its chunk, which is one value in the store. */
+  private static final int MAX_DEAD_LETTER_BYTES = TaskStore.MAX_VALUE_BYTES - (1 << 20);
 
   final TaskId task;
   final Topology topology;
@@ -60,9 +64,12 @@ final class ChainContext {
   /** The time through which timers are due. It steps through the due times up to {@code timeMs}. */
   long timerClockMs;
 
+  private final @Nullable KeyType<Object> keyType;
   private final @Nullable BatchKeys keys;
   private final ChainOutput output;
   private final Encoder scratch = new Encoder();
+  private long inputParentPosition;
+  private long nextInputIndex;
 
   ChainContext(
       TaskId task, Topology topology, TaskState state, ChainOutput output, boolean isSpeculative) {
@@ -73,7 +80,7 @@ final class ChainContext {
     this.output = output;
     state.getSchemas().setLayout(topology.layout());
     sources = topology.getChain(task).isSource() ? new SourceTable(state) : null;
-    KeyType<Object> keyType = topology.getChain(task).findKeyType();
+    keyType = topology.getChain(task).findKeyType();
     keys = keyType == null ? null : new BatchKeys(state, keyType.codec());
     expiry = keys == null ? null : new StateExpiry(state, keys, () -> timeMs);
   }
@@ -136,6 +143,33 @@ final class ChainContext {
     return keyIndex == BatchKeys.NO_KEY ? null : getKeys().get(keyIndex);
   }
 
+  /** Returns the text form of a key of this chain, or a description if that fails. */
+  @Nullable String formatKey(@Nullable Object key) {
+    return key == null
+        ? null
+        : UserCode.tryCall(() -> Objects.requireNonNull(keyType).formatKey(key))
+            .orElseGet(() -> UserCode.describeObject(key, MAX_RECORD_BYTES));
+  }
+
+  /** Returns the position of the timer for {@code timerTimeMs} of a key of {@code stage}. */
+  long getTimerPosition(Stage stage, Object key, long timerTimeMs) {
+    int keyHash =
+        UserCode.tryCall(() -> shardSelector.computeHash(Objects.requireNonNull(keyType), key))
+            .orElse(0);
+    return RecordPositions.derivePosition(
+        RecordPositions.Origin.TIMER.createPosition(stage.index(), keyHash), timerTimeMs);
+  }
+
+  void setInputPosition(long parent, long firstIndex) {
+    inputParentPosition = parent;
+    nextInputIndex = firstIndex;
+  }
+
+  /** Returns the position of the record that is being offered. */
+  long takeInputPosition() {
+    return RecordPositions.derivePosition(inputParentPosition, nextInputIndex++);
+  }
+
   void reportKey(Edge edge, Object key) {
     if (keyObserver != null && edge.input().keySelector() != null) {
       keyObserver.accept(edge, key);
@@ -179,9 +213,14 @@ final class ChainContext {
     output.appendMessage(sink.name(), timestampMs, scratch);
   }
 
-  void appendDeadLetter(Message deadLetter) {
-    long timestampMs = encodeMessage(deadLetter, null, null);
+  /** Returns false if {@code deadLetter} cannot be encoded, or is too large to be stored. */
+  boolean tryAppendDeadLetter(Message deadLetter) {
+    Long timestampMs = UserCode.tryCall(() -> encodeMessage(deadLetter, null, null)).orElse(null);
+    if (timestampMs == null || scratch.getSize() > MAX_DEAD_LETTER_BYTES) {
+      return false;
+    }
     output.appendMessage(Pipeline.DEAD_LETTER_TOPIC, timestampMs, scratch);
+    return true;
   }
 
   boolean ownsKey(KeyType<Object> keyType, Object key) {

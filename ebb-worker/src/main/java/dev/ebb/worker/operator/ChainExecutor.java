@@ -48,7 +48,7 @@ public final class ChainExecutor {
   private final boolean isSource;
   private final @Nullable ParsePrefix prefix;
   private final Decoder decoder = new Decoder(Bytes.EMPTY);
-  private List<CombineBuffer> unrestoredBuffers;
+  private final CombineStages combineStages;
   private Consumer<String> stageObserver = _ -> {};
 
   public ChainExecutor(
@@ -100,7 +100,7 @@ public final class ChainExecutor {
     isSource = topology.getChain(chain.task).isSource();
     prefix = isSource ? ParsePrefix.find(operators, topology.graph().getEdges()) : null;
     replayer = new DeadLetterReplayer(chain, operatorsByStage, routers);
-    unrestoredBuffers = combineBuffers;
+    combineStages = new CombineStages(chain, operators, combineBuffers);
   }
 
   public Topology getTopology() {
@@ -142,12 +142,29 @@ public final class ChainExecutor {
       operator.beginBlock();
     }
 
+    combineStages.beginBlock();
     routers.forEach(Router::beginBlock);
     for (HandoffReader reader : readersByLink) {
       if (reader != null) {
         reader.beginBlock();
       }
     }
+  }
+
+  /** Ends a block whose last {@link #drain} has returned true. It may write dead letters. */
+  public void finishBlock() {
+    callInBlock(
+        () -> {
+          combineStages.finishBlock();
+          return true;
+        });
+  }
+
+  /**
+   * Gives the next offered records the positions from {@code firstIndex} on within {@code parent}.
+   */
+  public void setInputPosition(long parent, long firstIndex) {
+    chain.setInputPosition(parent, firstIndex);
   }
 
   /** Starts a batch whose records, if it has any, all come from the source of {@code report}. */
@@ -172,7 +189,7 @@ public final class ChainExecutor {
       chain.deadLetters.addOrphanedRecord(REMOVED_SOURCE_NAME, message);
       return;
     }
-    operators[0].addMessage(message);
+    operators[0].addMessage(message, chain.takeInputPosition());
   }
 
   /** Returns null unless the chain starts with stages whose outputs can replace its inputs. */
@@ -191,6 +208,7 @@ public final class ChainExecutor {
     long header = decoder.readVarLong();
     int linkIndex = (int) HandoffHeader.getLinkIndex(header);
     HandoffReader reader = readersByLink[linkIndex];
+    long position = chain.takeInputPosition();
     if (reader == null) {
       if (!HandoffHeader.isWatermark(header)) {
         chain.deadLetters.addOrphanedRecord(
@@ -206,7 +224,8 @@ public final class ChainExecutor {
             encoded.array(),
             encoded.offset() + encoded.length() - decoder.getRemaining(),
             decoder.getRemaining(),
-            senderVersion);
+            senderVersion,
+            position);
       }
     } catch (Exception | AssertionError e) {
       reader.getTarget().rejectInput(encoded, e);
@@ -241,8 +260,7 @@ public final class ChainExecutor {
   }
 
   private boolean drainOperators(BooleanSupplier shouldYield) {
-    unrestoredBuffers.forEach(this::restoreBuffer);
-    unrestoredBuffers = List.of();
+    combineStages.restoreBuffers();
     chain.storeSourceReport();
     replayer.replayPending();
 
@@ -270,7 +288,7 @@ public final class ChainExecutor {
 
   /** Returns a time before which no timer is due. */
   public long getWakeupTimeMs() {
-    if (!unrestoredBuffers.isEmpty()) {
+    if (combineStages.hasUnrestoredBuffers()) {
       return 0;
     }
     long earliest = getEarliestTimerMs();
@@ -312,13 +330,7 @@ public final class ChainExecutor {
 
   /** Returns what the operators hold outside the store. Call it between blocks. */
   public List<CombineBuffer> takeSnapshot() {
-    if (!unrestoredBuffers.isEmpty()) {
-      return unrestoredBuffers;
-    }
-    return Arrays.stream(operators)
-        .filter(CombineOperator.class::isInstance)
-        .map(operator -> ((CombineOperator) operator).takeSnapshot())
-        .toList();
+    return combineStages.takeSnapshot();
   }
 
   /** Returns a time before which no state expires, and no timer of the task's time is due. */
@@ -370,22 +382,6 @@ public final class ChainExecutor {
       }
     }
     return false;
-  }
-
-  /** Runs within a block, since it can cause dead letters. */
-  private void restoreBuffer(CombineBuffer buffer) {
-    for (Operator operator : operators) {
-      if (operator instanceof CombineOperator combiner
-          && combiner.stage.name().equals(buffer.stageName())) {
-        combiner.restore(buffer);
-        return;
-      }
-    }
-    buffer
-        .records()
-        .forEach(
-            record ->
-                chain.deadLetters.addOrphanedRecord(buffer.stageName(), new Message(null, record)));
   }
 
   private static Operator createOperator(ChainContext chain, Stage stage) {

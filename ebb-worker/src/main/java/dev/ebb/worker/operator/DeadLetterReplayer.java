@@ -79,7 +79,11 @@ final class DeadLetterReplayer {
             : keyType.codec().decode(new Decoder(header.key()));
     Operator target = operatorsByStage.get(edge.target().index());
     var batch = new RecordBatch(1);
-    batch.add(record, key == null ? BatchKeys.NO_KEY : chain.getKeys().add(key), edge);
+    batch.add(
+        record,
+        key == null ? BatchKeys.NO_KEY : chain.getKeys().add(key),
+        getPosition(header.id()),
+        edge);
     if (target != null && (keyType == null || (key != null && chain.ownsKey(keyType, key)))) {
       target.addInputs(batch, edge, /* isLastReader= */ true);
     } else {
@@ -91,6 +95,12 @@ final class DeadLetterReplayer {
           .orElseThrow(chain.deadLetters::createOrphanError)
           .route(batch, /* isLastReader= */ true);
     }
+  }
+
+  private static long getPosition(ReplayHeader.Id id) {
+    return RecordPositions.derivePosition(
+        RecordPositions.Origin.DEAD_LETTER.createPosition(id.shard(), id.blockNumber()),
+        id.index());
   }
 
   /** All inputs of a stage have one type, so any will do if a deploy has renamed the original. */

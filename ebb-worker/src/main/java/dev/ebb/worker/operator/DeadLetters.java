@@ -7,17 +7,22 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.worker.deploy.Edge;
 import dev.ebb.worker.topic.ReplayHeader;
 import java.util.Arrays;
+import java.util.List;
 import java.util.StringJoiner;
+import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes a task's failed records to the dead-letter topic. An exception's text may vary in a
- * replay.
+ * Writes a task's failed records to the dead-letter topic. That cannot fail: a record that cannot
+ * be stored whole is described instead. An exception's text may vary in a replay.
  */
 final class DeadLetters {
-  private static final int MAX_CAUSE_COUNT = 5;
   private static final int MAX_FRAME_COUNT = 30;
+  private static final int MAX_STACK_LENGTH = 32_000;
+
+  /** Applies to the key and to the value of a dead letter that only describes its record. */
+  private static final int MAX_EXCERPT_BYTES = 64 << 10;
 
   private final ChainContext chain;
   private int countInBlock;
@@ -36,53 +41,64 @@ final class DeadLetters {
       return;
     }
     Stage stage = edge.target();
-    Codec<Object> codec = edge.input().codec();
     checksum.update(stage.index());
-    Message original = new Call(stage.name(), key, record, codec).toMessage();
-    Message deadLetter = describeFailure(stage.name(), original, cause);
-    try {
-      Bytes encodedKey =
-          key == null || stage.keyType() == null
-              ? null
-              : Bytes.wrap(stage.keyType().codec().toByteArray(key));
-      if (record instanceof Message
-          || Bytes.wrap(codec.toByteArray(record)).equals(original.value())) {
-        deadLetter =
-            new ReplayHeader(
-                    createId(),
-                    stage.name(),
-                    edge.getOutputName(),
-                    encodedKey,
-                    record instanceof Message ? null : codec.getSchema(),
-                    original.headers().size())
-                .appendTo(deadLetter);
-      }
-    } catch (RuntimeException | StackOverflowError _) {
-      // A codec is what failed, so the dead letter only describes the record.
+    String keyText = chain.formatKey(key);
+    Bytes messageKey = keyText == null ? null : Bytes.encodeUtf8(keyText);
+    if (CallGuard.hasDeadLetterFailed(cause)) {
+      Bytes className = Bytes.encodeUtf8(record.getClass().getName());
+      writeDeadLetter(stage.name(), new Message(messageKey, className), cause, () -> null);
+      return;
     }
-    chain.appendDeadLetter(deadLetter);
+    Codec<Object> codec = edge.input().codec();
+    Message original =
+        record instanceof Message message
+            ? message
+            : UserCode.tryCall(() -> new Message(messageKey, Bytes.wrap(codec.toByteArray(record))))
+                .orElse(null);
+    if (original == null) {
+      writeDeadLetter(
+          stage.name(), new Message(messageKey, describeRecord(record)), cause, () -> null);
+      return;
+    }
+    writeDeadLetter(
+        stage.name(),
+        original,
+        cause,
+        () -> {
+          Bytes encodedKey =
+              key == null || stage.keyType() == null
+                  ? null
+                  : Bytes.wrap(stage.keyType().codec().toByteArray(key));
+          return new ReplayHeader(
+              createId(),
+              stage.name(),
+              edge.getOutputName(),
+              encodedKey,
+              record instanceof Message ? null : codec.getSchema(),
+              original.headers().size());
+        });
   }
 
   /** Writes {@code original}, which is no record that {@code stage} could take again. */
   void addMessage(Stage stage, Message original, Throwable cause, CRC32C checksum) {
     if (!chain.isSpeculative) {
       checksum.update(stage.index());
-      chain.appendDeadLetter(describeFailure(stage.name(), original, cause));
+      writeDeadLetter(stage.name(), original, cause, () -> null);
     }
   }
 
   /** Writes a record whose stage or link this version lacks. */
   void addOrphanedRecord(String removedName, Message original) {
-    chain.appendDeadLetter(describeFailure(removedName, original, createOrphanError()));
+    writeDeadLetter(removedName, original, createOrphanError(), () -> null);
   }
 
   /** Writes a dead letter again that could not be given to its stage. */
   void addFailedReplay(Message deadLetter, ReplayHeader header, Throwable cause) {
-    chain.appendDeadLetter(
-        header
-            .withId(createId())
-            .appendTo(
-                describeFailure(header.stage(), header.removeFailureHeaders(deadLetter), cause)));
+    writeDeadLetter(
+        header.stage(),
+        header.removeFailureHeaders(deadLetter),
+        cause,
+        () -> header.withId(createId()));
   }
 
   IllegalStateException createOrphanError() {
@@ -90,44 +106,89 @@ final class DeadLetters {
         "version " + chain.topology.getVersion() + " has no stage that reads this record");
   }
 
+  /** Returns the value of the dead letter of a record that its codec rejects. */
+  static Bytes describeRecord(Object record) {
+    return Bytes.encodeUtf8(UserCode.describeObject(record, ChainContext.MAX_RECORD_BYTES));
+  }
+
+  /** Writes the first form that can be stored: replayable, whole, without headers, an excerpt. */
+  private void writeDeadLetter(
+      String stageName,
+      Message original,
+      Throwable cause,
+      Supplier<@Nullable ReplayHeader> headerFactory) {
+    Throwable failure = UserCode.copyFailure(cause);
+    Message whole =
+        UserCode.tryCall(() -> describeFailure(stageName, original, failure)).orElse(null);
+    if (whole != null) {
+      Message replayable =
+          UserCode.tryCall(headerFactory)
+              .flatMap(header -> UserCode.tryCall(() -> header.appendTo(whole)))
+              .orElse(null);
+      if ((replayable != null && chain.tryAppendDeadLetter(replayable))
+          || chain.tryAppendDeadLetter(whole)) {
+        return;
+      }
+    }
+    if (!chain.tryAppendDeadLetter(describeFailure(stageName, removeHeaders(original), failure))
+        && !chain.tryAppendDeadLetter(
+            describeFailure(stageName, createExcerpt(original), failure))) {
+      throw new IllegalStateException("cannot encode a dead letter of stage '" + stageName + "'");
+    }
+  }
+
   private ReplayHeader.Id createId() {
     return new ReplayHeader.Id(chain.task.shard(), chain.blockNumber, chain.timeMs, countInBlock++);
   }
 
-  private static Message describeFailure(String stageName, Message original, Throwable cause) {
-    return original
-        .withHeader("stage", stageName)
-        .withHeader("error", replaceUnpairedSurrogates(cause.toString()))
-        .withHeader("stack", replaceUnpairedSurrogates(formatStack(cause)));
+  private static Message removeHeaders(Message original) {
+    return new Message(original.key(), original.value(), List.of(), original.timestampMs())
+        .withHeader("omitted", "the record's headers");
   }
 
-  /** An exception's message may quote any text, and the dead letter must still be written. */
-  private static String replaceUnpairedSurrogates(String text) {
-    return Bytes.encodeUtf8(text).decodeUtf8();
+  private static Message createExcerpt(Message original) {
+    return new Message(
+            truncateBytes(original.key()),
+            truncateBytes(original.value()),
+            List.of(),
+            original.timestampMs())
+        .withHeader(
+            "omitted",
+            "the record's headers, and its key and value after " + MAX_EXCERPT_BYTES + " bytes");
+  }
+
+  private static @Nullable Bytes truncateBytes(@Nullable Bytes bytes) {
+    return bytes == null
+        ? null
+        : new Bytes(bytes.array(), bytes.offset(), Math.min(bytes.length(), MAX_EXCERPT_BYTES));
+  }
+
+  private static Message describeFailure(String stageName, Message original, Throwable failure) {
+    return original
+        .withHeader("stage", stageName)
+        .withHeader("error", failure.toString())
+        .withHeader("stack", UserCode.truncateText(formatStack(failure), MAX_STACK_LENGTH));
   }
 
   /** Omits the engine's frames below the call, which differ in a replay. */
   private static String formatStack(Throwable failure) {
     var lines = new StringJoiner("\n");
-    Throwable cause = failure;
-    for (int depth = 0; cause != null && depth < MAX_CAUSE_COUNT; depth++) {
-      if (depth > 0) {
-        lines.add("Caused by: " + cause);
-      }
-      Arrays.stream(cause.getStackTrace())
-          .limit(MAX_FRAME_COUNT)
-          .takeWhile(frame -> !frame.getClassName().startsWith(DeadLetters.class.getPackageName()))
-          .forEach(
-              frame ->
-                  lines.add(
-                      "at %s.%s(%s:%s)"
-                          .formatted(
-                              frame.getClassName(),
-                              frame.getMethodName(),
-                              frame.getFileName(),
-                              frame.getLineNumber())));
-      cause = cause.getCause();
+    Arrays.stream(failure.getStackTrace())
+        .limit(MAX_FRAME_COUNT)
+        .takeWhile(frame -> !frame.getClassName().startsWith(DeadLetters.class.getPackageName()))
+        .forEach(
+            frame ->
+                lines.add(
+                    "at %s.%s(%s:%s)"
+                        .formatted(
+                            frame.getClassName(),
+                            frame.getMethodName(),
+                            frame.getFileName(),
+                            frame.getLineNumber())));
+    Throwable cause = failure.getCause();
+    if (cause != null) {
+      lines.add("Caused by: " + cause).add(formatStack(cause));
     }
-    return lines.toString();
+    return lines.toString().stripTrailing();
   }
 }

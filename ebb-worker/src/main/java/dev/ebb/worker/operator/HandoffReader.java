@@ -3,7 +3,6 @@ package dev.ebb.worker.operator;
 import dev.ebb.api.KeyType;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
-import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.worker.deploy.Edge;
 import dev.ebb.worker.keyed.BatchKeys;
@@ -29,6 +28,7 @@ final class HandoffReader implements CallSite {
   private byte[] array = new byte[0];
   private int offset;
   private int length;
+  private long position;
 
   HandoffReader(ChainContext chain, Edge edge, Operator target, int linkIndex) {
     this.chain = chain;
@@ -57,7 +57,7 @@ final class HandoffReader implements CallSite {
 
   @Override
   public Call describeCall() {
-    return new Call(edge.target().name(), null, new Bytes(array, offset, length), Codecs.BYTES);
+    return Call.create(this, edge.target().name(), null, null, position);
   }
 
   void beginBlock() {
@@ -65,12 +65,14 @@ final class HandoffReader implements CallSite {
   }
 
   @SuppressWarnings("ReferenceEquality")
-  void readRecord(byte[] source, int sourceOffset, int sourceLength, int senderVersion) {
+  void readRecord(
+      byte[] source, int sourceOffset, int sourceLength, int senderVersion, long recordPosition) {
     if (array != source) {
       array = source; // The store costs a write barrier.
     }
     offset = sourceOffset;
     length = sourceLength;
+    position = recordPosition;
     chain.guard.enterSite(this);
     try {
       decodeRecord(senderVersion);
@@ -98,7 +100,9 @@ final class HandoffReader implements CallSite {
         requireOwnKey(key);
       }
     }
-    target.getInputs().add(record, key == null ? BatchKeys.NO_KEY : chain.getKeys().add(key), edge);
+    target
+        .getInputs()
+        .add(record, key == null ? BatchKeys.NO_KEY : chain.getKeys().add(key), position, edge);
   }
 
   void readWatermark(Decoder handoff) {
@@ -111,7 +115,11 @@ final class HandoffReader implements CallSite {
   private void requireOwnKey(Object key) {
     if (!chain.ownsKey(Objects.requireNonNull(keyType), key)) {
       throw new IllegalStateException(
-          "version " + version + " selects the key " + key + ", which differs from the sender's");
+          "version "
+              + version
+              + " selects the key "
+              + chain.formatKey(key)
+              + ", which differs from the sender's");
     }
   }
 }

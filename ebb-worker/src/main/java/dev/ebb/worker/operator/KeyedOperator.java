@@ -6,7 +6,6 @@ import dev.ebb.api.Message;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
-import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
@@ -84,10 +83,9 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
 
   @Override
   public @Nullable Call describeCall() {
-    if (nextWakeupIndex
-        < wakeups.size()) { // Without the time, which differs if the record that set the timer is
-      // retried.
-      return new Call(stage.name(), keys.get(nextWakeupIndex), "timer", Codecs.STRING);
+    if (nextWakeupIndex < wakeups.size()) {
+      return Call.create(
+          this, stage.name(), chain.formatKey(keys.get(nextWakeupIndex)), null, getCallPosition());
     }
     return prefetchIndex < 0 ? super.describeCall() : describeInput(prefetchIndex);
   }
@@ -196,7 +194,6 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
 
   private void fireNextTimer() {
     keys.select(nextWakeupIndex);
-    beginCall(nextWakeupIndex);
     OptionalLong timeMs = timers.takeTimer(wakeups.get(nextWakeupIndex));
     if (timeMs.isPresent()) {
       runTimer(timeMs.getAsLong());
@@ -208,6 +205,7 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
   }
 
   private void runTimer(long timeMs) {
+    beginCall(nextWakeupIndex, chain.getTimerPosition(stage, getKey(), timeMs));
     try {
       chain.checkCall(this);
       function.onTimer(timeMs, this);
@@ -216,7 +214,7 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
       keys.select(nextWakeupIndex);
       timers.remove(timeMs);
       var failed =
-          new Message(Bytes.encodeUtf8(getKey().toString()), null)
+          new Message(Bytes.encodeUtf8(Objects.requireNonNull(chain.formatKey(getKey()))), null)
               .withHeader("timer", Long.toString(timeMs));
       chain.deadLetters.addMessage(stage, failed, e, checksum);
     }

@@ -44,6 +44,8 @@ abstract class Operator implements Context<Object>, CallSite {
   private int inputCapacity;
   private int nextInputIndex;
   private int keyIndex = BatchKeys.NO_KEY;
+  private long callPosition;
+  private int callOutputCount;
   private long callNumber;
   private long failureCount;
   private boolean mustRoute;
@@ -143,8 +145,15 @@ abstract class Operator implements Context<Object>, CallSite {
   }
 
   /** Starts a call whose outputs carry the key at {@code newKeyIndex}. */
-  final void beginCall(int newKeyIndex) {
+  final void beginCall(int newKeyIndex, long position) {
     keyIndex = newKeyIndex;
+    callPosition = position;
+    callOutputCount = 0;
+  }
+
+  /** Returns the position from which those of the current call's outputs derive. */
+  final long getCallPosition() {
+    return callPosition;
   }
 
   @Override
@@ -161,11 +170,12 @@ abstract class Operator implements Context<Object>, CallSite {
     RecordBatch batch = inputs;
     return batch == null || index >= batch.size()
         ? null
-        : new Call(
+        : Call.create(
+            this,
             stage.name(),
-            chain.findKey(batch.getKeyIndex(index)),
+            chain.formatKey(chain.findKey(batch.getKeyIndex(index))),
             batch.getRecord(index),
-            chain.getEdge(batch.getEdgeId(index)).input().codec());
+            batch.getPositionOnEdge(index));
   }
 
   @Override
@@ -192,8 +202,8 @@ abstract class Operator implements Context<Object>, CallSite {
   }
 
   /** Adds a record of the input topic to the outputs of its source stage. */
-  final void addMessage(Message message) {
-    mainOutput.add(message, BatchKeys.NO_KEY, callNumber);
+  final void addMessage(Message message, long position) {
+    mainOutput.add(message, BatchKeys.NO_KEY, position, callNumber);
     routeAtNextDrain();
   }
 
@@ -290,13 +300,14 @@ abstract class Operator implements Context<Object>, CallSite {
   }
 
   private void addOutput(OutputPort port, Object record) {
-    if (port.add(record, keyIndex, callNumber) > OutputLimit.UNMEASURED_RECORD_COUNT) {
+    long position = RecordPositions.derivePosition(callPosition, callOutputCount++);
+    if (port.add(record, keyIndex, position, callNumber) > OutputLimit.UNMEASURED_RECORD_COUNT) {
       outputLimit.addRecord(record, port, callNumber);
     }
   }
 
   private void call(RecordBatch batch, int index) {
-    beginCall(batch.getKeyIndex(index));
+    beginCall(batch.getKeyIndex(index), batch.getPositionOnEdge(index));
     try {
       chain.checkCall(this);
       process(batch.getRecord(index), keyIndex);

@@ -11,6 +11,7 @@ import dev.ebb.worker.schema.Schemas;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A stage's main output or one of its side outputs. It gathers a batch, and then routes it. */
@@ -24,6 +25,7 @@ final class OutputPort {
   private final List<Router> routers = new ArrayList<>();
   private Object[] records = NO_RECORDS;
   private int[] keyIndexes = {};
+  private long[] positions = {};
   private int size;
   private int previousSize;
   private long lastCallNumber = -1;
@@ -34,7 +36,7 @@ final class OutputPort {
   }
 
   /** Returns the number of records that the call has added. */
-  int add(Object record, int keyIndex, long callNumber) {
+  int add(Object record, int keyIndex, long position, long callNumber) {
     if (size == records.length) {
       grow();
     }
@@ -45,6 +47,7 @@ final class OutputPort {
     }
     int callRecordCount = size - sizeBeforeLastCall;
     keyIndexes[index] = keyIndex;
+    positions[index] = position;
     records[index] = record;
     return callRecordCount;
   }
@@ -71,7 +74,11 @@ final class OutputPort {
   boolean preservesOrder() {
     return routers.stream()
         .flatMap(router -> Schemas.listParts(router.getCodec().getSchema()))
-        .noneMatch(part -> part instanceof Schema.MapOf || part instanceof Schema.Document);
+        .noneMatch(
+            part ->
+                part instanceof Schema.MapOf
+                    || part instanceof Schema.Document
+                    || part instanceof Schema.Opaque);
   }
 
   /** Appends the batch so far, unless no stage reads it. */
@@ -90,12 +97,12 @@ final class OutputPort {
   }
 
   /** Adds what {@link #encodeBatch} wrote, without keys, and returns the number of records. */
-  int decodeBatch(Decoder decoder) {
+  int decodeBatch(Decoder decoder, LongSupplier nextPosition) {
     long header = decoder.readVarLong();
     if (header != PACKED_HEADER) {
       int recordCount = Math.toIntExact(header);
       for (int index = 0; index < recordCount; index++) {
-        addDecodedRecord(decoder);
+        addDecodedRecord(decoder, nextPosition);
       }
       return recordCount;
     }
@@ -104,7 +111,7 @@ final class OutputPort {
     var encodedRecords = new Decoder(unpacked.getRecords(0, recordCount));
     for (int index = 0; index < recordCount; index++) {
       encodedRecords.readLength();
-      addDecodedRecord(encodedRecords);
+      addDecodedRecord(encodedRecords, nextPosition);
     }
     return recordCount;
   }
@@ -113,7 +120,7 @@ final class OutputPort {
     if (records.length == 0) {
       return;
     }
-    var batch = new RecordBatch(records, keyIndexes, size);
+    var batch = new RecordBatch(records, keyIndexes, positions, size);
     previousSize = size;
     discardBatch();
     for (int index = 0; index < routers.size(); index++) {
@@ -121,8 +128,12 @@ final class OutputPort {
     }
   }
 
-  private void addDecodedRecord(Decoder decoder) {
-    add(routers.getFirst().getCodec().decode(decoder), BatchKeys.NO_KEY, 0);
+  private void addDecodedRecord(Decoder decoder, LongSupplier nextPosition) {
+    add(
+        routers.getFirst().getCodec().decode(decoder),
+        BatchKeys.NO_KEY,
+        nextPosition.getAsLong(),
+        0);
   }
 
   private void grow() {
@@ -130,5 +141,6 @@ final class OutputPort {
         size > 0 ? 2 * size : Math.clamp(2L * previousSize, MIN_CAPACITY, ChainExecutor.BATCH_SIZE);
     records = Arrays.copyOf(records, capacity);
     keyIndexes = size > 0 ? Arrays.copyOf(keyIndexes, capacity) : new int[capacity];
+    positions = size > 0 ? Arrays.copyOf(positions, capacity) : new long[capacity];
   }
 }

@@ -68,7 +68,7 @@ public final class ParsePrefix {
     var decoder = new Decoder(batch);
     int recordCount = 0;
     for (OutputPort port : last.listOutputs()) {
-      recordCount += port.decodeBatch(decoder);
+      recordCount += port.decodeBatch(decoder, last.chain::takeInputPosition);
     }
     if (decoder.getRemaining() > 0) {
       last.chain.sourceReport = SourceReport.CODEC.decode(decoder);
@@ -85,7 +85,7 @@ public final class ParsePrefix {
     var encoder = new Encoder(previousBatchBytes + 64);
     try {
       last.listOutputs().forEach(port -> port.encodeBatch(encoder));
-    } catch (Exception | AssertionError _) {
+    } catch (Exception | AssertionError | StackOverflowError _) {
       recordedBatches = null; // Only a handoff may fail for a codec.
       return;
     }

@@ -5,13 +5,14 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Records on their way from one stage to the next, each with the index of its key and the id of its
- * edge. An instance is used once: a store into a new array skips the fence in the collector's write
- * barrier, which would otherwise be paid twice per record and stage.
+ * Records on their way from one stage to the next, each with its position, the index of its key and
+ * the id of its edge. An instance is used once: a store into a new array skips the fence in the
+ * collector's write barrier, which would otherwise be paid twice per record and stage.
  */
 final class RecordBatch {
   private Object[] records;
   private int[] keyIndexes;
+  private long[] positions;
   private int commonEdgeId;
 
   /** Null while all records have {@link #commonEdgeId}. */
@@ -20,18 +21,20 @@ final class RecordBatch {
   private int size;
 
   RecordBatch(int capacity) {
-    this(new Object[capacity], new int[capacity], 0);
+    this(new Object[capacity], new int[capacity], new long[capacity], 0);
   }
 
   /** Creates a batch of outputs, which have no edge yet. */
-  RecordBatch(Object[] records, int[] keyIndexes, int size) {
+  RecordBatch(Object[] records, int[] keyIndexes, long[] positions, int size) {
+    this.positions = positions;
     this.records = records;
     this.keyIndexes = keyIndexes;
     this.size = size;
   }
 
-  void add(Object record, int keyIndex, Edge edge) {
+  void add(Object record, int keyIndex, long position, Edge edge) {
     reserve(1);
+    positions[size] = position;
     keyIndexes[size] = keyIndex;
     records[size++] = record;
     if (edge.id() != commonEdgeId || edgeIds != null) {
@@ -43,6 +46,7 @@ final class RecordBatch {
     reserve(outputs.size);
     System.arraycopy(outputs.records, 0, records, size, outputs.size);
     System.arraycopy(outputs.keyIndexes, 0, keyIndexes, size, outputs.size);
+    System.arraycopy(outputs.positions, 0, positions, size, outputs.size);
     size += outputs.size;
     setEdge(size - outputs.size, edge);
   }
@@ -57,6 +61,16 @@ final class RecordBatch {
 
   int getKeyIndex(int index) {
     return keyIndexes[index];
+  }
+
+  /** See {@link RecordPositions}. */
+  long getPosition(int index) {
+    return positions[index];
+  }
+
+  /** Distinguishes the copies of a record that reach one stage on several edges. */
+  long getPositionOnEdge(int index) {
+    return RecordPositions.derivePosition(positions[index], getEdgeId(index));
   }
 
   int getEdgeId(int index) {
@@ -93,5 +107,6 @@ final class RecordBatch {
     int capacity = Math.max(minCapacity, Math.max(2 * size, 16));
     records = Arrays.copyOf(records, capacity);
     keyIndexes = Arrays.copyOf(keyIndexes, capacity);
+    positions = Arrays.copyOf(positions, capacity);
   }
 }

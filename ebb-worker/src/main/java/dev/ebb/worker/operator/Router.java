@@ -62,11 +62,12 @@ final class Router implements CallSite {
     RecordBatch batch = currentBatch;
     return batch == null
         ? null
-        : new Call(
+        : Call.create(
+            this,
             edge.target().name(),
-            chain.findKey(batch.getKeyIndex(currentIndex)),
+            chain.formatKey(chain.findKey(batch.getKeyIndex(currentIndex))),
             batch.getRecord(currentIndex),
-            codec);
+            batch.getPosition(currentIndex));
   }
 
   void beginBlock() {
@@ -82,25 +83,25 @@ final class Router implements CallSite {
     currentBatch = batch;
     for (int index = 0; index < batch.size(); index++) {
       currentIndex = index;
-      tryRouteRecord(batch.getRecord(index), batch.getKeyIndex(index));
+      tryRouteRecord(batch.getRecord(index), batch.getKeyIndex(index), batch.getPosition(index));
     }
     currentBatch = null;
     firstCallNumber += batch.size();
   }
 
-  private void tryRouteRecord(Object record, int keyIndex) {
+  private void tryRouteRecord(Object record, int keyIndex, long position) {
     try {
       chain.checkCall(this);
-      routeRecord(record, keyIndex);
+      routeRecord(record, keyIndex, position);
     } catch (Exception | AssertionError e) {
       chain.deadLetters.addRecord(
           edge, keySelector == null ? chain.findKey(keyIndex) : null, record, e, checksum);
     } catch (StackOverflowError e) {
-      chain.handleOverflow(this, e, () -> tryRouteRecord(record, keyIndex));
+      chain.handleOverflow(this, e, () -> tryRouteRecord(record, keyIndex, position));
     }
   }
 
-  private void routeRecord(Object record, int keyIndex) {
+  private void routeRecord(Object record, int keyIndex, long position) {
     if (keyType == null) {
       routeUnkeyedRecord(record);
       return;
@@ -110,7 +111,7 @@ final class Router implements CallSite {
     chain.reportKey(edge, key);
     int shard = chain.shardSelector.selectShard(keyType, key, shardCount);
     if (localTarget != null && shard == chain.task.shard()) {
-      localTarget.getInputs().add(record, chain.getKeys().add(key), edge);
+      localTarget.getInputs().add(record, chain.getKeys().add(key), position, edge);
     } else {
       Encoder handoff = beginHandoff();
       if (keySelector == null) {

@@ -200,6 +200,9 @@ final class BlockRunner {
     recordCount += batchSize;
     boolean isFinished = batchSize == 0 && current.isAtEnd() && inbox.hasSealedBlock();
     isDrained = isFinished;
+    if (isFinished) {
+      executor.finishBlock();
+    }
     return isFinished ? Outcome.BLOCK_PROCESSED : Outcome.IN_PROGRESS;
   }
 
