@@ -32,6 +32,10 @@ public final class Quantities {
 
   /** Parses {@code 300ms}, {@code 1.5s}, {@code 2m}, {@code 1h} or {@code 0}. */
   public static Duration parseDuration(String text) {
+    if (text.matches("[\\d.]+ ?M")) {
+      throw new TypeConversionException(
+          "'" + text + "' is ambiguous: write minutes as in 6m, and months in days, as in 180d");
+    }
     return text.equals("0")
         ? Duration.ZERO
         : Duration.ofNanos(
@@ -52,6 +56,9 @@ public final class Quantities {
       throw new TypeConversionException("'" + text + "' is not " + expected);
     }
     var value = new BigDecimal(matcher.group(1)).multiply(BigDecimal.valueOf(unit));
-    return value.toBigInteger().longValueExact();
+    if (value.compareTo(BigDecimal.valueOf(Long.MAX_VALUE)) > 0) {
+      throw new TypeConversionException("'" + text + "' is too large");
+    }
+    return value.longValue();
   }
 }
