@@ -79,7 +79,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
           "location '" + location + "' is not of the form s3://bucket/prefix");
     }
     String path = location.getPath().replaceAll("^/+|/+$", "");
-    AwsCredentialsProvider credentials = () -> resolveCredentials(provider);
+    var credentials = new SanitizedCredentials(provider);
     S3Client client = createClient(endpoint, region, credentials);
     var store =
         new S3ObjectStore(
@@ -221,16 +221,6 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
       builder.endpointOverride(endpoint).forcePathStyle(true);
     }
     return builder.build();
-  }
-
-  /** A provider that renews credentials fails with an exception that is not the SDK's own. */
-  private static AwsCredentials resolveCredentials(AwsCredentialsProvider provider) {
-    try {
-      return provider.resolveCredentials();
-    } catch (IllegalStateException e) {
-      throw SdkClientException.create(
-          "no credentials: " + Objects.requireNonNullElse(e.getCause(), e).getMessage(), e);
-    }
   }
 
   /** The SDK resolves only the URLs of objects, so this takes one and removes its key. */
