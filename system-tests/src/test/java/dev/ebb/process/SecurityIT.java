@@ -3,6 +3,8 @@ package dev.ebb.process;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import javax.net.ssl.SSLSocket;
+import java.io.IOException;
 import dev.ebb.benchmarks.cluster.CpuSet;
 import dev.ebb.benchmarks.cluster.Credentials;
 import dev.ebb.benchmarks.cluster.LocalCluster;
@@ -209,6 +211,7 @@ class SecurityIT {
   @ParameterizedTest
   @CsvSource({
     "GET, /, monitor",
+    "GET, /dashboard/index.html, monitor",
     "GET, /overview, monitor",
     "GET, /history, monitor",
     "GET, /metrics, monitor",
@@ -249,6 +252,32 @@ class SecurityIT {
     assertThat(renderDashboard("producer"))
         .contains("lacks the monitor right")
         .doesNotContain("node-1");
+  }
+
+  @Test
+  void listsTheRoutesOnlyToAUser() throws Exception {
+    assertThat(sendHttp(null, "/unknown", null).statusCode()).isEqualTo(401);
+    assertThat(sendHttp("producer", "/unknown", null).statusCode()).isEqualTo(404);
+  }
+
+  @Test
+  void refusesTls12OnTheHttpPort() throws Exception {
+    SSLContext context = Tls.loadClientContext(credentials.resolve("admin"));
+    int port = cluster.getAdminUri().getPort();
+    try (var socket = (SSLSocket) context.getSocketFactory().createSocket("127.0.0.1", port)) {
+      socket.setEnabledProtocols(new String[] {"TLSv1.2"});
+      assertThatThrownBy(socket::startHandshake).isInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
+  void showsOneTopicToAMonitor() throws Exception {
+    String url = "--url=" + cluster.getAdminUri();
+    String monitor = "--credentials=" + credentials.resolve("monitor");
+    Result result = runEbb("topics", "rejects", url, monitor);
+    assertThat(result.exitCode()).as(result.output()).isZero();
+    assertThat(result.output()).contains("rejects").doesNotContain("telemetry");
+    assertThat(runEbb("topics", "unknown", url, monitor).exitCode()).isNotZero();
   }
 
   @Test

@@ -70,14 +70,23 @@ public final class AccessPolicy {
     if (right == Right.NONE || !credentials.isAuthenticationRequired()) {
       return;
     }
-    Headers headers = exchange.getRequestHeaders();
-    User user =
-        findBearer(headers)
-            .or(() -> findBasicUser(headers))
-            .orElseThrow(AccessPolicy::createUnauthorized);
+    User user = authenticateUser(exchange);
     if (!user.rights().contains(right)) {
       throw createForbidden("user '" + user.name() + "' lacks the " + right + " right");
     }
+  }
+
+  void checkAuthentication(HttpExchange exchange) {
+    if (credentials.isAuthenticationRequired()) {
+      authenticateUser(exchange);
+    }
+  }
+
+  private User authenticateUser(HttpExchange exchange) {
+    Headers headers = exchange.getRequestHeaders();
+    return findBearer(headers)
+        .or(() -> findBasicUser(headers))
+        .orElseThrow(AccessPolicy::createUnauthorized);
   }
 
   /** A deploy runs code as this process's user, so the machine's other users must not make one. */

@@ -1,5 +1,7 @@
 package dev.ebb.admin.http;
 
+import javax.net.ssl.SSLParameters;
+import com.sun.net.httpserver.HttpsParameters;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
@@ -49,7 +51,15 @@ public final class HttpServers {
   private static HttpsServer createTlsServer(InetSocketAddress address, Tls tls)
       throws IOException {
     HttpsServer server = HttpsServer.create(address, 0);
-    server.setHttpsConfigurator(new HttpsConfigurator(tls.getServerContext()));
+    server.setHttpsConfigurator(
+        new HttpsConfigurator(tls.getServerContext()) {
+          @Override
+          public void configure(HttpsParameters parameters) {
+            SSLParameters settings = getSSLContext().getDefaultSSLParameters();
+            settings.setProtocols(new String[] {Tls.PROTOCOL});
+            parameters.setSSLParameters(settings);
+          }
+        });
     return server;
   }
 }

@@ -33,7 +33,7 @@ public final class Router implements HttpHandler {
     try {
       policy.checkOrigin(exchange);
       String path = exchange.getRequestURI().getPath();
-      Route route = findRoute(exchange.getRequestMethod(), path);
+      Route route = findRoute(exchange, path);
       policy.checkRight(exchange, route.right());
       return route
           .handler()
@@ -43,12 +43,13 @@ public final class Router implements HttpHandler {
     }
   }
 
-  private Route findRoute(String method, String path) {
+  private Route findRoute(HttpExchange exchange, String path) {
     for (Route route : routes) {
-      if (route.method().equals(method) && route.matchesPath(path)) {
+      if (route.method().equals(exchange.getRequestMethod()) && route.matchesPath(path)) {
         return route;
       }
     }
+    policy.checkAuthentication(exchange);
     String routeNames =
         routes.stream()
             .map(route -> route.method() + " " + route.path())

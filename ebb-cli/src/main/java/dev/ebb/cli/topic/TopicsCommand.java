@@ -1,5 +1,6 @@
 package dev.ebb.cli.topic;
 
+import java.util.stream.Stream;
 import dev.ebb.admin.http.Json;
 import dev.ebb.admin.topics.TopicRoutes;
 import dev.ebb.admin.topics.TopicRoutes.TopicView;
@@ -64,20 +65,27 @@ public final class TopicsCommand implements Callable<Integer> {
             parseLimit(retention, text -> Quantities.parseDuration(text).toMillis()),
             parseLimit(retentionSize, Quantities::parseByteCount),
             deletesUnread);
-    if (topic == null && !change.equals(new TopicRoutes.SettingsChange(null, null, null, null))) {
+    boolean hasChange = !change.equals(new TopicRoutes.SettingsChange(null, null, null, null));
+    if (topic == null && hasChange) {
       throw new ConfigurationException("name the topic whose settings to change");
     }
     try (AdminClient client = urlOption.createClient()) {
-      Iterable<JsonNode> topics =
-          topic == null
-              ? client.getJson("/topics")
-              : List.of(
+      Stream<JsonNode> topics =
+          topic != null && hasChange
+              ? Stream.of(
                   client.postBytes(
                       "/topic-settings/" + RetryingClient.encodeText(topic),
                       Json.CONTENT_TYPE,
-                      Json.MAPPER.writeValueAsBytes(change)));
-      topics.forEach(
-          each -> System.out.println(formatTopic(Json.MAPPER.treeToValue(each, TopicView.class))));
+                      Json.MAPPER.writeValueAsBytes(change)))
+              : client.getJson("/topics").valueStream();
+      List<TopicView> views = topics.map(each -> Json.MAPPER.treeToValue(each, TopicView.class)).toList();
+      List<String> names = views.stream().map(TopicView::name).toList();
+      if (topic != null && !names.contains(topic)) {
+        throw new IOException("the pipeline has no topic '" + topic + "'; its topics are " + names);
+      }
+      views.stream()
+          .filter(view -> topic == null || view.name().equals(topic))
+          .forEach(view -> System.out.println(formatTopic(view)));
     }
     return 0;
   }
@@ -88,7 +96,7 @@ public final class TopicsCommand implements Callable<Integer> {
     }
     try {
       return text.equalsIgnoreCase(UNLIMITED) ? -1 : parser.applyAsLong(text);
-    } catch (TypeConversionException | ArithmeticException e) {
+    } catch (TypeConversionException e) {
       throw new ConfigurationException("invalid retention limit: " + e.getMessage(), e);
     }
   }

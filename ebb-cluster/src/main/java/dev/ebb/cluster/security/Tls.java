@@ -19,7 +19,7 @@ public final class Tls {
   public static final String KEY_FILE = "tls.key";
   public static final String CERTIFICATE_FILE = "tls.crt";
   public static final String AUTHORITY_FILE = "ca.crt";
-  private static final String PROTOCOL = "TLSv1.3";
+  public static final String PROTOCOL = "TLSv1.3";
 
   private final JdkSslContext serverContext;
   private final JdkSslContext clientContext;
