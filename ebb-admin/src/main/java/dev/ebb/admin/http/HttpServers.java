@@ -1,10 +1,9 @@
 package dev.ebb.admin.http;
 
-import javax.net.ssl.SSLParameters;
-import com.sun.net.httpserver.HttpsParameters;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsParameters;
 import com.sun.net.httpserver.HttpsServer;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.security.Tls;
@@ -13,6 +12,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.Executors;
+import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 
 /** Starts the JDK's HTTP server. */

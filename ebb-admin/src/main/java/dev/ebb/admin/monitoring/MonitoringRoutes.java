@@ -36,7 +36,8 @@ public final class MonitoringRoutes {
         new Route("GET", "/ready", Right.NONE, _ -> checkReadiness(subject)),
         new Route("GET", "/metrics", Right.MONITOR, _ -> exportMetrics(subject)),
         new Route("GET", "/", Right.MONITOR, _ -> readAsset("index.html")),
-        new Route("GET", "/dashboard/*", Right.MONITOR, request -> readAsset(request.pathSuffix())));
+        new Route(
+            "GET", "/dashboard/*", Right.MONITOR, request -> readAsset(request.pathSuffix())));
   }
 
   private static Response checkHealth(Observable subject) {

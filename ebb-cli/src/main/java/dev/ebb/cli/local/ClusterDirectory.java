@@ -66,7 +66,8 @@ record ClusterDirectory(Path root) {
 
   /** Returns the nodes that have a data directory, by ascending id. */
   List<NodeId> listNodes() throws IOException {
-    try (var directories = Files.list(Files.createDirectories(root.resolve("nodes")))) {
+    try (var directories =
+        Files.list(FileOperations.createPrivateDirectory(root.resolve("nodes")))) {
       return directories
           .map(directory -> directory.getFileName().toString())
           .filter(name -> name.matches("node-\\d{1,9}"))

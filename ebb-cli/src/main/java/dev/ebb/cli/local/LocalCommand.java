@@ -19,12 +19,12 @@ import dev.ebb.cli.options.TaskOptions;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.io.ObjectStore;
+import dev.ebb.cluster.system.FileOperations;
 import dev.ebb.cluster.system.NettyEventLoop;
 import dev.ebb.cluster.system.NettyNetwork;
 import dev.ebb.coordinator.ClusterStatus;
 import dev.ebb.state.objects.DirectoryObjectStore;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -173,7 +173,8 @@ public final class LocalCommand implements Callable<Integer> {
   private ObjectStore openStore(ClusterDirectory directory) throws IOException {
     return storeOptions.hasLocation()
         ? storeOptions.openStore()
-        : new DirectoryObjectStore(Files.createDirectories(directory.getStoreDirectory()));
+        : new DirectoryObjectStore(
+            FileOperations.createPrivateDirectory(directory.getStoreDirectory()));
   }
 
   private static ClusterStatus awaitReady(AdminServer admin, Supervisor supervisor)

@@ -3,13 +3,14 @@ package dev.ebb.cli.local;
 import dev.ebb.cli.options.Failures;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.system.ConfigurationException;
+import dev.ebb.cluster.system.FileOperations;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -117,7 +118,7 @@ final class NodeProcess {
     if (stopRequest.getCount() == 0) {
       return null;
     }
-    Files.createDirectories(logFile.getParent());
+    FileOperations.createPrivateDirectory(Objects.requireNonNull(logFile.getParent()));
     // Standard input stays a pipe, whose end tells the node that the supervisor is gone.
     process = new ProcessBuilder(command).redirectErrorStream(true).start();
 

@@ -1,6 +1,5 @@
 package dev.ebb.cli.topic;
 
-import java.util.stream.Stream;
 import dev.ebb.admin.http.Json;
 import dev.ebb.admin.topics.TopicRoutes;
 import dev.ebb.admin.topics.TopicRoutes.TopicView;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -78,7 +78,8 @@ public final class TopicsCommand implements Callable<Integer> {
                       Json.CONTENT_TYPE,
                       Json.MAPPER.writeValueAsBytes(change)))
               : client.getJson("/topics").valueStream();
-      List<TopicView> views = topics.map(each -> Json.MAPPER.treeToValue(each, TopicView.class)).toList();
+      List<TopicView> views =
+          topics.map(each -> Json.MAPPER.treeToValue(each, TopicView.class)).toList();
       List<String> names = views.stream().map(TopicView::name).toList();
       if (topic != null && !names.contains(topic)) {
         throw new IOException("the pipeline has no topic '" + topic + "'; its topics are " + names);

@@ -7,10 +7,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 
 /** The operations that {@link Files} lacks. */
 public final class FileOperations {
+  public static final FileAttribute<?> PRIVATE_DIRECTORY =
+      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
+
   private FileOperations() {}
 
   public static void writeAtomically(Path file, String content) throws IOException {
@@ -27,9 +31,7 @@ public final class FileOperations {
 
   /** Creates {@code directory} for its owner alone. An existing one keeps its permissions. */
   public static Path createPrivateDirectory(Path directory) throws IOException {
-    return Files.createDirectories(
-        directory,
-        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    return Files.createDirectories(directory, PRIVATE_DIRECTORY);
   }
 
   /** Makes a file's content durable, or a directory's entries. */

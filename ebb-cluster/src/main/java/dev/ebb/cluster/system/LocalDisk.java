@@ -102,7 +102,7 @@ public final class LocalDisk implements Disk {
     Path parent = directory.getParent();
     if (parent != null && !Files.isDirectory(directory)) {
       createDurably(parent);
-      Files.createDirectories(directory);
+      FileOperations.createPrivateDirectory(directory);
       FileOperations.syncFile(parent);
     }
   }

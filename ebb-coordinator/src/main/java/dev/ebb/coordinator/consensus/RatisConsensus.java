@@ -5,6 +5,7 @@ import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
+import dev.ebb.cluster.system.FileOperations;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -152,6 +153,7 @@ public final class RatisConsensus implements Consensus {
 
   private Server startServer(Replica replica) throws IOException {
     RaftDirectory.quarantineIfCorrupt(config);
+    FileOperations.createPrivateDirectory(config.directory());
     var stateMachine = new RatisStateMachine(loop, replica, () -> loop.execute(this::publishRole));
     RaftServer raft =
         RaftServer.newBuilder()

@@ -50,7 +50,7 @@ public final class DirectoryObjectStore implements ObjectStore {
       FileOperations.createPrivateDirectory(root);
       FileOperations.syncFile(Objects.requireNonNull(root.getParent()));
     }
-    Files.createDirectories(marker);
+    FileOperations.createPrivateDirectory(marker);
     FileOperations.syncFile(root);
   }
 
@@ -181,7 +181,7 @@ public final class DirectoryObjectStore implements ObjectStore {
       Path parent = Objects.requireNonNull(directory.getParent());
       createDirectoryDurably(parent);
       try {
-        Files.createDirectory(directory);
+        Files.createDirectory(directory, FileOperations.PRIVATE_DIRECTORY);
       } catch (FileAlreadyExistsException _) {
         // A concurrent write has created it.
       }

@@ -5,6 +5,7 @@ import dev.ebb.api.Pipeline;
 import dev.ebb.api.PipelineDefinition;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.metadata.Deployment;
+import dev.ebb.cluster.system.FileOperations;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.URL;
@@ -29,7 +30,7 @@ public final class JarLoader implements LoadedPipeline.Loader {
   /** Deletes the jars that an earlier process has left in {@code scratchDirectory}. */
   public JarLoader(ObjectStore store, Path scratchDirectory, int instanceCount) throws IOException {
     this.store = new ContentStore(store);
-    this.scratchDirectory = Files.createDirectories(scratchDirectory);
+    this.scratchDirectory = FileOperations.createPrivateDirectory(scratchDirectory);
     this.instanceCount = instanceCount;
     try (var jars = Files.newDirectoryStream(scratchDirectory, "*.jar")) {
       for (Path jar : jars) {
