@@ -60,6 +60,15 @@ public interface TaskStore extends AutoCloseable {
   /** Starts to bring {@code key} into the cache, without waiting. A hint only. */
   void preload(Encoder key);
 
+  /**
+   * Has {@link #whenReadsComplete} also wait for the entries of {@code read}, which then stay
+   * available until the next commit. Call it after a miss. A hint only.
+   */
+  default void requestEntries(BulkRead read) {}
+
+  /** Opens a scan of the committed entries whose keys start with the non-empty {@code prefix}. */
+  PrefixScan openScan(Bytes prefix);
+
   /** Ends the transaction and keeps its writes. */
   void commit();
 

@@ -1,5 +1,7 @@
 package dev.ebb.testkit;
 
+import java.util.function.BiConsumer;
+import dev.ebb.state.BulkRead;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.state.StateUnavailableException;
 import dev.ebb.state.offline.SynchronousTaskStore;
@@ -30,6 +32,23 @@ final class InMemoryTaskStore extends SynchronousTaskStore {
     return entries.entrySet().stream()
         .mapToLong(entry -> (long) entry.getKey().length() + entry.getValue().length)
         .sum();
+  }
+
+  @Override
+  public void requestEntries(BulkRead read) {
+    for (int index = 0; cachedKeys != null && index < read.keyCount(); index++) {
+      Bytes key = read.keysByIndex().apply(index);
+      cachedKeys.add(key);
+      byte[] value = entries.get(key);
+      if (value != null && read.referencedKeys() != null) {
+        cachedKeys.add(read.referencedKeys().apply(Bytes.wrap(value)));
+      }
+    }
+  }
+
+  @Override
+  protected void forEachCommitted(BiConsumer<Bytes, Bytes> consumer) {
+    entries.forEach((key, value) -> consumer.accept(key, Bytes.wrap(value)));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.ebb.state.cache;
 
+import java.util.function.LongConsumer;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.Encoder;
@@ -188,6 +189,32 @@ public final class TaskCache {
     finishedFlushCount++;
   }
 
+  /** Passes each entry that the runs may lack to {@code consumer}. Call it between transactions. */
+  public void forEachUnflushedEntry(Consumer<EntryCursor> consumer) {
+    var encoded = new Encoder();
+    var cursor = new EntryCursor();
+    LongConsumer visitor =
+        entry -> {
+          encoded.clear();
+          CacheEntry.encode(entry, encoded);
+          cursor.reset(encoded.getArray(), 0, encoded.getSize());
+          cursor.advance();
+          consumer.accept(cursor);
+        };
+    for (int position = 0; position < dirty.getEntryCount(); position++) {
+      visitor.accept(dirty.getEntry(position));
+    }
+    if (finishedFlushCount < startedFlushCount) {
+      for (Page page : pages.listPages()) {
+        for (long entry = page.address; entry < page.end; entry += CacheEntry.getSize(entry)) {
+          if (!CacheEntry.isDead(entry) && isBeingFlushed(entry)) {
+            visitor.accept(entry);
+          }
+        }
+      }
+    }
+  }
+
   /** Starts an export. */
   public CacheExport startExport() {
     export = new CacheExport(shared, pages.listPages(), index, dirty);
@@ -307,7 +334,11 @@ public final class TaskCache {
     return !CacheEntry.isDead(entry)
         && (CacheEntry.getAccessCount(entry) > 0
             || CacheEntry.isDirty(entry)
-            || ~CacheEntry.getState(entry) > finishedFlushCount);
+            || isBeingFlushed(entry));
+  }
+
+  private boolean isBeingFlushed(long entry) {
+    return ~CacheEntry.getState(entry) > finishedFlushCount;
   }
 
   private void moveEntry(long entry) {

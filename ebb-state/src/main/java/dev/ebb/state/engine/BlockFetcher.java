@@ -35,8 +35,8 @@ final class BlockFetcher {
   private final List<Runnable> waiters = new ArrayList<>();
 
   /**
-   * Least recently used first. Blocks are kept apart from the cache, and the limit applies only at
-   * a commit, so a transaction that is retried finds every block that it has asked for.
+   * Least recently used first. Blocks are kept apart from the cache, and the limit applies only after
+   * progress, so a transaction that is retried finds every block that it has asked for.
    */
   private final LinkedHashMap<BlockId, FetchedBlock> fetchedBlocks = new LinkedHashMap<>();
 
@@ -112,7 +112,16 @@ final class BlockFetcher {
   }
 
   void onCommit() {
+    renewFetchBudget();
+    releaseExcessBlocks();
+  }
+
+  /** Admits further speculative fetches. */
+  void renewFetchBudget() {
     requestedBytesSinceCommit = 0;
+  }
+
+  void releaseExcessBlocks() {
     while (fetchedBytes > maxFetchedBytes) {
       dropBlock(fetchedBlocks.firstEntry().getKey());
     }

@@ -1,5 +1,9 @@
 package dev.ebb.state.engine;
 
+import java.util.function.Consumer;
+import java.util.Optional;
+import java.util.HashMap;
+import java.util.Map;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.state.StateUnavailableException;
@@ -23,6 +27,9 @@ final class CacheLoader {
   private final ReadAhead readAhead;
   private final EntryCursor cursor = new EntryCursor();
   private final Encoder successor = new Encoder();
+
+  /** The committed values of bulk reads, which the cache may evict before the transaction's retry. */
+  private Map<Bytes, Optional<Bytes>> retainedValues = new HashMap<>();
 
   CacheLoader(
       StateServices services,
@@ -53,6 +60,39 @@ final class CacheLoader {
     return entry;
   }
 
+  /**
+   * Keeps the value of {@code key} available until {@link #releaseRetainedValues}, and passes it to
+   * {@code onValue} if there is one. Returns false if a block must be fetched first. Call it between
+   * transactions.
+   */
+  boolean tryRetainEntry(Encoder key, Consumer<Bytes> onValue) {
+    memory.enforceBudgetIfGrown();
+    long entry = cache.find(key);
+    if (entry == CacheEntry.NONE) {
+      entry = tryLoadEntry(key, this::fetchWindow);
+    }
+    if (entry == CacheEntry.NONE) {
+      return false;
+    }
+    Optional<Bytes> value = Optional.empty();
+    int length = CacheEntry.getValueLength(entry);
+    if (length != EntryCursor.TOMBSTONE) {
+      byte[] content = new byte[length];
+      CacheEntry.readValue(entry, 0, content, length);
+      value = Optional.of(Bytes.wrap(content));
+    }
+    retainedValues.put(Bytes.wrap(key.toByteArray()), value);
+    value.ifPresent(onValue);
+    return true;
+  }
+
+  /** Call it at each commit, which may outdate the retained values. */
+  void releaseRetainedValues() {
+    if (!retainedValues.isEmpty()) {
+      retainedValues = new HashMap<>();
+    }
+  }
+
   /** Starts to load {@code key} unless it is cached. No task waits for that. */
   void preloadEntry(Encoder key) {
     if (!cache.tryMarkHot(key)) {
@@ -71,6 +111,12 @@ final class CacheLoader {
   /** Returns {@link CacheEntry#NONE} after passing a read that must wait to {@code onMiss}. */
   private long tryLoadEntry(Encoder key, BiConsumer<Encoder, Window> onMiss) {
     Bytes keyBytes = key.asBytes();
+    Optional<Bytes> retained = retainedValues.isEmpty() ? null : retainedValues.get(keyBytes);
+    if (retained != null) {
+      Bytes value = retained.orElse(Bytes.EMPTY);
+      return cache.insertClean(
+          key, value.array(), 0, retained.isPresent() ? value.length() : EntryCursor.TOMBSTONE);
+    }
     long hash = KeyOrder.computeHash(key);
     List<Run> runs = runSet.getRuns();
     for (int index = runs.size() - 1; index >= 0; index--) {

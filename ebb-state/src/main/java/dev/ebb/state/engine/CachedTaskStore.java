@@ -1,5 +1,7 @@
 package dev.ebb.state.engine;
 
+import dev.ebb.state.PrefixScan;
+import dev.ebb.state.BulkRead;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
@@ -48,6 +50,7 @@ final class CachedTaskStore implements TaskStore {
   private final RunSet runSet;
   private final BlockFetcher fetcher;
   private final CacheLoader loader;
+  private final BulkLoader bulkLoader;
   private final Flusher flusher;
   private final Merger merger;
   private final Uploader uploader;
@@ -76,6 +79,9 @@ final class CachedTaskStore implements TaskStore {
     this.services = services;
     fetcher = new BlockFetcher(services, runSet, this::onRemoteRead);
     loader = new CacheLoader(services, memory, cache, runSet, fetcher);
+    bulkLoader =
+        new BulkLoader(
+            loader, fetcher, step -> services.parallelAccess().runOnLoop(() -> runLater(step)));
     merger = new Merger(services, runSet, memory::getMergeBacklog);
     flusher =
         new Flusher(
@@ -145,8 +151,19 @@ final class CachedTaskStore implements TaskStore {
   }
 
   @Override
+  public void requestEntries(BulkRead read) {
+    bulkLoader.addRead(read);
+  }
+
+  @Override
+  public PrefixScan openScan(Bytes prefix) {
+    return new RunSetScan(services.loop(), cache, runSet, fetcher, prefix);
+  }
+
+  @Override
   public void commit() {
     cache.commit();
+    loader.releaseRetainedValues();
     fetcher.onCommit();
     memory.enforceBudgetIfGrown();
   }
@@ -164,7 +181,7 @@ final class CachedTaskStore implements TaskStore {
 
   @Override
   public void whenReadsComplete(Runnable action) {
-    fetcher.whenIdle(() -> runLater(action));
+    bulkLoader.whenIdle(() -> fetcher.whenIdle(() -> runLater(action)));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.ebb.state.format;
 
+import org.jspecify.annotations.Nullable;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
@@ -82,6 +83,13 @@ public final class EntryCursor {
   /** Returns a view of the current key. */
   public Bytes getKey() {
     return new Bytes(array, keyOffset, keyLength);
+  }
+
+  /** Returns a copy of the current value, or null for a tombstone. */
+  public @Nullable Bytes copyValue() {
+    return valueLength == TOMBSTONE
+        ? null
+        : Bytes.wrap(Arrays.copyOfRange(array, getValueOffset(), end));
   }
 
   public byte[] getArray() {

@@ -1,5 +1,6 @@
 package dev.ebb.state.format;
 
+import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
 
 /**
@@ -13,7 +14,36 @@ public final class KeyOrder {
   private static final int DIGIT_BIT_COUNT = 7;
   private static final int MAX_NUMBER_BYTES = LOW_BIT_COUNT / DIGIT_BIT_COUNT;
 
+  /** A key with its hash. Keys of equal hashes are ordered by their bytes. */
+  public record HashedKey(long hash, Bytes bytes) implements Comparable<HashedKey> {
+    public HashedKey(Bytes bytes) {
+      this(computeHash(bytes.array(), bytes.offset(), bytes.length()), bytes);
+    }
+
+    @Override
+    public int compareTo(HashedKey other) {
+      return hash != other.hash
+          ? Long.compare(hash, other.hash)
+          : bytes.toByteBuffer().compareTo(other.bytes.toByteBuffer());
+    }
+  }
+
   private KeyOrder() {}
+
+  public static boolean hasPrefix(Bytes key, Bytes prefix) {
+    return key.length() >= prefix.length()
+        && prefix.equals(new Bytes(key.array(), key.offset(), prefix.length()));
+  }
+
+  /** Returns a lower bound of the hashes of the keys with the non-empty {@code prefix}. */
+  public static long getMinHash(Bytes prefix) {
+    return (long) prefix.array()[prefix.offset()] << LOW_BIT_COUNT;
+  }
+
+  /** Returns an upper bound of the hashes of the keys with the non-empty {@code prefix}. */
+  public static long getMaxHash(Bytes prefix) {
+    return getMinHash(prefix) | LOW_MASK;
+  }
 
   public static long computeHash(Encoder key) {
     return computeHash(key.getArray(), 0, key.getSize());

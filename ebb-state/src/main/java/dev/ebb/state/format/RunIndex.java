@@ -125,6 +125,11 @@ public final class RunIndex {
         || sortHash > lastHashes[lastHashes.length - 1]) {
       return NO_BLOCK;
     }
+    return countBlocksBefore(sortHash);
+  }
+
+  /** Returns the number of blocks whose hashes are all below {@code sortHash}. */
+  public int countBlocksBefore(long sortHash) {
     int index = Arrays.binarySearch(lastHashes, sortHash);
     return index >= 0 ? index : -index - 1;
   }

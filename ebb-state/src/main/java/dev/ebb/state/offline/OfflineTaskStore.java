@@ -1,5 +1,7 @@
 package dev.ebb.state.offline;
 
+import java.util.function.BiConsumer;
+import dev.ebb.state.format.KeyOrder.HashedKey;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.io.DiskFile;
@@ -33,12 +35,6 @@ public final class OfflineTaskStore extends SynchronousTaskStore {
   @FunctionalInterface
   public interface EntryConsumer {
     void accept(Bytes key, Bytes value) throws IOException;
-  }
-
-  private record HashedKey(long hash, Bytes bytes) {
-    HashedKey(Bytes bytes) {
-      this(KeyOrder.computeHash(bytes.array(), bytes.offset(), bytes.length()), bytes);
-    }
   }
 
   private final ObjectStore store;
@@ -76,7 +72,7 @@ public final class OfflineTaskStore extends SynchronousTaskStore {
     scanRuns(newerRuns, List.of(), consumer);
     for (var change : changes.entrySet()) {
       if (change.getValue().isPresent()) {
-        consumer.accept(change.getKey().bytes, Bytes.wrap(change.getValue().get()));
+        consumer.accept(change.getKey().bytes(), Bytes.wrap(change.getValue().get()));
       }
     }
   }
@@ -88,11 +84,11 @@ public final class OfflineTaskStore extends SynchronousTaskStore {
   public void flushChanges(String name, DiskFile file) throws IOException {
     var writer = new RunWriter(file, changes.size());
     var sorted = new ArrayList<>(changes.entrySet());
-    sorted.sort(Comparator.comparingLong(change -> change.getKey().hash));
+    sorted.sort(Comparator.comparingLong(change -> change.getKey().hash()));
     var encoded = new Encoder();
     var cursor = new EntryCursor();
     for (var change : sorted) {
-      Bytes key = change.getKey().bytes;
+      Bytes key = change.getKey().bytes();
       encoded.clear();
       EntryCursor.writeHeader(
           encoded,
@@ -102,7 +98,7 @@ public final class OfflineTaskStore extends SynchronousTaskStore {
       change.getValue().ifPresent(value -> encoded.writeRaw(value, 0, value.length));
       cursor.reset(encoded.getArray(), 0, encoded.getSize());
       cursor.advance();
-      writer.add(change.getKey().hash, cursor);
+      writer.add(change.getKey().hash(), cursor);
     }
     RunIndex index = writer.finish();
     Bytes encodedIndex = index.encode();
@@ -128,11 +124,17 @@ public final class OfflineTaskStore extends SynchronousTaskStore {
     }
     try {
       EntryCursor entry = findEntry(openRuns(), hashed);
-      if (entry == null || entry.getValueLength() == EntryCursor.TOMBSTONE) {
-        return null;
-      }
-      int offset = entry.getValueOffset();
-      return Arrays.copyOfRange(entry.getArray(), offset, offset + entry.getValueLength());
+      Bytes value = entry == null ? null : entry.copyValue();
+      return value == null ? null : value.array();
+    } catch (IOException e) {
+      throw new IOError(e);
+    }
+  }
+
+  @Override
+  protected void forEachCommitted(BiConsumer<Bytes, Bytes> consumer) {
+    try {
+      forEachEntry(consumer::accept);
     } catch (IOException e) {
       throw new IOError(e);
     }
@@ -164,7 +166,7 @@ public final class OfflineTaskStore extends SynchronousTaskStore {
           && !changes.containsKey(key)
           && findEntry(newerRuns, key) == null) {
         consumer.accept(
-            key.bytes, new Bytes(entry.getArray(), entry.getValueOffset(), entry.getValueLength()));
+            key.bytes(), new Bytes(entry.getArray(), entry.getValueOffset(), entry.getValueLength()));
       }
       keysWithLastHash.add(key);
     }
@@ -173,7 +175,7 @@ public final class OfflineTaskStore extends SynchronousTaskStore {
   private static @Nullable EntryCursor findEntry(List<StoredRun> runs, HashedKey key)
       throws IOException {
     for (StoredRun run : runs.reversed()) {
-      EntryCursor entry = run.findEntry(key.bytes, key.hash);
+      EntryCursor entry = run.findEntry(key.bytes(), key.hash());
       if (entry != null) {
         return entry;
       }

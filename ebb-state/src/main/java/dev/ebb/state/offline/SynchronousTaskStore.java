@@ -1,5 +1,9 @@
 package dev.ebb.state.offline;
 
+import java.util.function.BiConsumer;
+import java.util.TreeMap;
+import dev.ebb.state.format.KeyOrder;
+import dev.ebb.state.PrefixScan;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.io.ObjectRange;
@@ -30,6 +34,35 @@ public abstract class SynchronousTaskStore implements TaskStore {
 
   /** Stores {@code value}, or removes the entry if it is null. */
   protected abstract void writeCommitted(Bytes key, byte @Nullable [] value);
+
+  /** Passes each key and value to {@code consumer}. They are valid only during the call. */
+  protected abstract void forEachCommitted(BiConsumer<Bytes, Bytes> consumer);
+
+  @Override
+  public PrefixScan openScan(Bytes prefix) {
+    return new PrefixScan() {
+      private boolean isFinished;
+
+      @Override
+      public boolean isFinished() {
+        return isFinished;
+      }
+
+      @Override
+      public List<Entry> readEntries() {
+        var entries = new TreeMap<KeyOrder.HashedKey, Entry>();
+        forEachCommitted(
+            (key, value) -> {
+              if (KeyOrder.hasPrefix(key, prefix)) {
+                var copy = new Entry(Bytes.wrap(key.toByteArray()), Bytes.wrap(value.toByteArray()));
+                entries.put(new KeyOrder.HashedKey(copy.key()), copy);
+              }
+            });
+        isFinished = true;
+        return List.copyOf(entries.values());
+      }
+    };
+  }
 
   @Override
   public boolean get(Encoder key, Encoder value) {

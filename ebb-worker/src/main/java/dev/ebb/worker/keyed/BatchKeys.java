@@ -32,6 +32,7 @@ public final class BatchKeys {
   private int size;
   private int previousSize;
   private int currentIndex;
+  private int elementReadCount;
 
   public BatchKeys(TaskState state, Codec<Object> keyCodec) {
     this.state = state;
@@ -73,11 +74,13 @@ public final class BatchKeys {
 
   /** Like {@link TaskStore#commit}, for a transaction that may have used a key's values. */
   public void commit() {
+    elementReadCount = 0;
     rows.commit(state.takeAccessFlag());
   }
 
   /** Like {@link TaskStore#rollback}, for a transaction that may have used a key's values. */
   public void rollback() {
+    elementReadCount = 0;
     state.getStore().rollback();
     rows.rollback();
   }
@@ -85,6 +88,16 @@ public final class BatchKeys {
   /** Passes the committed values on to the store, as {@link #clear} does. */
   public void storeRows() {
     rows.storeRows();
+  }
+
+  /** Counts a read of one element of a list or map. */
+  void countElementRead() {
+    elementReadCount++;
+  }
+
+  /** Returns the count of the current transaction. */
+  int getElementReadCount() {
+    return elementReadCount;
   }
 
   Codec<Object> getCodec() {

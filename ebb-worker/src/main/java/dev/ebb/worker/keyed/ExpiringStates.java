@@ -9,13 +9,13 @@ import dev.ebb.api.state.ValueState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Handles that restart an entry's time to live at each write. Other states pay nothing for it. */
+/** Handles that keep the deadlines of the entries that they write. Other states pay nothing for it. */
 final class ExpiringStates {
   private static final byte[] NO_NAME = {};
 
   private ExpiringStates() {}
 
-  record ExpiringValue<V>(ValueState<V> stored, StateExpiry.Ttl ttl) implements ValueState<V> {
+  record ExpiringValue<V>(StoredValue<V> stored, StateExpiry.Ttl ttl) implements ValueState<V> {
     @Override
     public V get() {
       return stored.get();
@@ -23,8 +23,7 @@ final class ExpiringStates {
 
     @Override
     public void set(V value) {
-      stored.set(value);
-      ttl.renewEntry(NO_NAME);
+      ttl.writeEntry(NO_NAME, stored::isSet, () -> stored.set(value));
     }
 
     @Override
@@ -33,7 +32,7 @@ final class ExpiringStates {
     }
   }
 
-  record ExpiringMap<M, V>(MapState<M, V> stored, Codec<M> keyCodec, StateExpiry.Ttl ttl)
+  record ExpiringMap<M, V>(StoredMap<M, V> stored, Codec<M> keyCodec, StateExpiry.Ttl ttl)
       implements MapState<M, V> {
     @Override
     public @Nullable V get(M mapKey) {
@@ -42,8 +41,10 @@ final class ExpiringStates {
 
     @Override
     public void put(M mapKey, V value) {
-      stored.put(mapKey, value);
-      ttl.renewEntry(keyCodec.toByteArray(mapKey));
+      ttl.writeEntry(
+          keyCodec.toByteArray(mapKey),
+          () -> stored.selectMapping(mapKey).getRaw() != null,
+          () -> stored.put(mapKey, value));
     }
 
     @Override
@@ -70,8 +71,8 @@ final class ExpiringStates {
   record ExpiringList<V>(StoredList<V> stored, StateExpiry.Ttl ttl) implements ListState<V> {
     @Override
     public void add(V element) {
-      stored.add(element);
-      ttl.renewEntry(Codecs.LONG.toByteArray(stored.getLastPosition()));
+      ttl.writeEntry(
+          Codecs.LONG.toByteArray(stored.getEndPosition()), () -> false, () -> stored.add(element));
     }
 
     @Override
@@ -103,8 +104,10 @@ final class ExpiringStates {
   record ExpiringBlobs<M>(StoredBlobs<M> stored, StateExpiry.Ttl ttl) implements BlobState<M> {
     @Override
     public void put(M name, byte[] content) {
-      stored.put(name, content);
-      ttl.renewEntry(stored.nameCodec().toByteArray(name));
+      ttl.writeEntry(
+          stored.nameCodec().toByteArray(name),
+          () -> stored.read(name, 0, new byte[0], 0) >= 0,
+          () -> stored.put(name, content));
     }
 
     @Override

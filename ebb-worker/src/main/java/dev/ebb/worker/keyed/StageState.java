@@ -99,6 +99,12 @@ public final class StageState implements StatePrefetcher {
     }
   }
 
+  <V> StoredList<V> openList(ListState.Descriptor<V> descriptor) {
+    return new StoredList<>(
+        openTable("list", descriptor.name()),
+        addTag("list", descriptor.name(), descriptor.codec()));
+  }
+
   private <V> StoredValue<V> openValue(ValueState.Descriptor<V> descriptor) {
     return new StoredValue<>(
         state,
@@ -111,11 +117,11 @@ public final class StageState implements StatePrefetcher {
 
   private <V> ValueState<V> createHandle(ValueState.Descriptor<V> descriptor) {
     StoredValue<V> stored = openValue(descriptor);
-    Duration ttl = descriptor.ttl();
+    StateExpiry.Ttl ttl = findTtl(StateExpiry.Kind.VALUE, descriptor.name(), descriptor.ttl());
     return ttl == null
         ? stored
         : new ExpiringStates.ExpiringValue<>(
-            stored, openTtl(StateExpiry.Kind.VALUE, descriptor.name(), ttl));
+            stored, ttl);
   }
 
   private <M, V> MapState<M, V> createHandle(MapState.Descriptor<M, V> descriptor) {
@@ -125,33 +131,30 @@ public final class StageState implements StatePrefetcher {
             openTable("map", descriptor.name()),
             descriptor.keyCodec(),
             addTag("map", descriptor.name(), descriptor.valueCodec()));
-    Duration ttl = descriptor.ttl();
+    StateExpiry.Ttl ttl = findTtl(StateExpiry.Kind.MAP, descriptor.name(), descriptor.ttl());
     return ttl == null
         ? stored
         : new ExpiringStates.ExpiringMap<>(
-            stored, descriptor.keyCodec(), openTtl(StateExpiry.Kind.MAP, descriptor.name(), ttl));
+            stored, descriptor.keyCodec(), ttl);
   }
 
   private <V> ListState<V> createHandle(ListState.Descriptor<V> descriptor) {
-    var stored =
-        new StoredList<>(
-            openTable("list", descriptor.name()),
-            addTag("list", descriptor.name(), descriptor.codec()));
-    Duration ttl = descriptor.ttl();
+    StoredList<V> stored = openList(descriptor);
+    StateExpiry.Ttl ttl = findTtl(StateExpiry.Kind.LIST, descriptor.name(), descriptor.ttl());
     return ttl == null
         ? stored
         : new ExpiringStates.ExpiringList<>(
-            stored, openTtl(StateExpiry.Kind.LIST, descriptor.name(), ttl));
+            stored, ttl);
   }
 
   private <M> BlobState<M> createHandle(BlobState.Descriptor<M> descriptor) {
     checkKeyCodec("blob", descriptor.name(), descriptor.nameCodec());
     var stored = new StoredBlobs<>(openTable("blob", descriptor.name()), descriptor.nameCodec());
-    Duration ttl = descriptor.ttl();
+    StateExpiry.Ttl ttl = findTtl(StateExpiry.Kind.BLOB, descriptor.name(), descriptor.ttl());
     return ttl == null
         ? stored
         : new ExpiringStates.ExpiringBlobs<>(
-            stored, openTtl(StateExpiry.Kind.BLOB, descriptor.name(), ttl));
+            stored, ttl);
   }
 
   /** Expiry moves stored values as they are, with their tags. */
@@ -177,7 +180,15 @@ public final class StageState implements StatePrefetcher {
     return new KeyedTable(state, table, keys, openHistory(table));
   }
 
-  private StateExpiry.Ttl openTtl(StateExpiry.Kind kind, String stateName, Duration ttl) {
+  private StateExpiry.@Nullable Ttl findTtl(
+      StateExpiry.Kind kind, String stateName, @Nullable Duration ttl) {
+    StateExpiry.Ttl removedTtl = expiry.findRemovedTtl(kind, stageName, stateName);
+    if (ttl == null) {
+      return removedTtl;
+    }
+    if (removedTtl == null) {
+      recentHandleCount = 0; // Another descriptor's handle may ignore this state's deadlines.
+    }
     return expiry.openTtl(kind, stageName, stateName, ttl, this::openHistory);
   }
 

@@ -1,5 +1,8 @@
 package dev.ebb.worker.keyed;
 
+import dev.ebb.api.codec.Revision;
+import java.util.function.BooleanSupplier;
+import java.util.List;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
@@ -38,20 +41,27 @@ public final class StateExpiry {
     BLOB
   }
 
-  /** The time to live of one state. */
-  final class Ttl {
+  /** Keeps the deadlines of one state's entries. */
+  interface Ttl {
+    /** Runs {@code write}, which sets the current key's entry {@code encodedName}. */
+    void writeEntry(byte[] encodedName, BooleanSupplier isPresent, Runnable write);
+  }
+
+  /** Restarts an entry's time to live at each write. */
+  private final class ActiveTtl implements Ttl {
     private final int deadlineTable;
     private final long ttlMs;
     private final AccessHistory history;
 
-    private Ttl(int deadlineTable, long ttlMs, AccessHistory history) {
+    private ActiveTtl(int deadlineTable, long ttlMs, AccessHistory history) {
       this.history = history;
       this.deadlineTable = deadlineTable;
       this.ttlMs = ttlMs;
     }
 
-    /** Restarts the time to live of the current key's entry {@code encodedName}. */
-    void renewEntry(byte[] encodedName) {
+    @Override
+    public void writeEntry(byte[] encodedName, BooleanSupplier isPresent, Runnable write) {
+      write.run();
       var entry = new Entry(deadlineTable, Bytes.wrap(encodedName));
       long deadlineMs = clock.getAsLong() + ttlMs;
       history.recordAccess(keys.getCurrent().hashCode(), encodeDeadlineKey(entry), 0);
@@ -67,6 +77,10 @@ public final class StateExpiry {
 
   static final String QUEUE_NAME = "/ttl"; // No stage's name has a slash.
   private static final String TABLE_PREFIX = "ttl/";
+
+  /** A table without entries, which marks a task whose deadlines all have a wakeup. */
+  private static final String REPAIRED_TABLE = "ttl-repaired";
+
   private static final Codec<Entry> ENTRY_CODEC = Codecs.ofRecord(Entry.class);
 
   /** Stands in for any codec whose value ends a store key or a stored value. */
@@ -92,13 +106,42 @@ public final class StateExpiry {
   /** Null until the task has a state with a time to live. */
   private @Nullable WakeupQueue queue;
 
+  private @Nullable ExpiryRepair repair;
+
   public StateExpiry(TaskState state, BatchKeys keys, LongSupplier clock) {
     this.state = state;
     this.keys = keys;
     this.clock = clock;
-    if (state.getTableNames().stream().anyMatch(name -> name.startsWith(TABLE_PREFIX))) {
+    List<String> deadlineTables =
+        state.getTableNames().stream().filter(name -> name.startsWith(TABLE_PREFIX)).toList();
+    if (!deadlineTables.isEmpty()) {
       queue = new WakeupQueue(state, QUEUE_NAME);
+      if (!state.getTable(REPAIRED_TABLE).exists()) {
+        repair = new ExpiryRepair(state, keys, queue, deadlineTables);
+      }
     }
+  }
+
+  public boolean needsRepair() {
+    return repair != null;
+  }
+
+  /**
+   * Continues the {@link ExpiryRepair}, and returns false if {@code shouldYield} cut that short.
+   * Call it at the start of a block.
+   */
+  public boolean repairWakeups(BooleanSupplier shouldYield) {
+    if (repair == null || Revision.getCurrent().isBefore(Revision.V3)) {
+      return true;
+    }
+    while (repair.runStep()) {
+      if (shouldYield.getAsBoolean()) {
+        return false;
+      }
+    }
+    repair = null;
+    state.openTable(REPAIRED_TABLE);
+    return true;
   }
 
   /** Returns a time before which nothing expires. */
@@ -114,6 +157,8 @@ public final class StateExpiry {
     if (queue == null) {
       return false;
     }
+    // Otherwise clear() would commit the chunk's removal with the rows, before a read can miss.
+    keys.storeRows();
     try {
       WakeupQueue.Chunk chunk = queue.takeDueChunk(timeMs);
       if (chunk == null) {
@@ -135,7 +180,12 @@ public final class StateExpiry {
   /** Copies what follows the key in a wakeup, for a task whose tables have other numbers. */
   static void copyWakeupEntry(Decoder source, Encoder target, int[] tableNumbers) {
     Entry entry = ENTRY_CODEC.decode(source);
-    ENTRY_CODEC.encode(new Entry(tableNumbers[entry.deadlineTable], entry.encodedName), target);
+    writeWakeupEntry(tableNumbers[entry.deadlineTable], entry.encodedName, target);
+  }
+
+  /** Writes what follows the key in a wakeup. */
+  static void writeWakeupEntry(int deadlineTable, Bytes encodedName, Encoder target) {
+    ENTRY_CODEC.encode(new Entry(deadlineTable, encodedName), target);
   }
 
   Ttl openTtl(
@@ -146,10 +196,34 @@ public final class StateExpiry {
       IntFunction<AccessHistory> historiesByTable) {
     if (queue == null) {
       queue = new WakeupQueue(state, QUEUE_NAME);
+      state.openTable(REPAIRED_TABLE);
     }
-    String tableName = TABLE_PREFIX + kind.name() + "/" + stageName + "/" + stateName;
-    int table = state.openTable(tableName);
-    return new Ttl(table, ttl.toMillis(), historiesByTable.apply(table));
+    int table = getDeadlineTable(kind, stageName, stateName).open();
+    return new ActiveTtl(table, ttl.toMillis(), historiesByTable.apply(table));
+  }
+
+  /**
+   * Returns null unless the state has had a time to live. A deadline outlives an entry that user
+   * code removes, and must not pass to a new entry of the same name.
+   */
+  @Nullable Ttl findRemovedTtl(Kind kind, String stageName, String stateName) {
+    TaskState.Table table = getDeadlineTable(kind, stageName, stateName);
+    if (!table.exists()) {
+      return null;
+    }
+    return (encodedName, isPresent, write) -> {
+      var entry = new Entry(table.getNumber(), Bytes.wrap(encodedName));
+      if (!Revision.getCurrent().isBefore(Revision.V3)
+          && selectDeadline(entry).getRaw() != null
+          && !isPresent.getAsBoolean()) {
+        selectDeadline(entry).remove();
+      }
+      write.run();
+    };
+  }
+
+  private TaskState.Table getDeadlineTable(Kind kind, String stageName, String stateName) {
+    return state.getTable(TABLE_PREFIX + kind.name() + "/" + stageName + "/" + stateName);
   }
 
   private void expireEntry(Entry entry, long timeMs) {
@@ -181,9 +255,8 @@ public final class StateExpiry {
           stage.getHandle(new MapState.Descriptor<>(name, REMAINING_BYTES, REMAINING_BYTES))
               ::remove;
       case LIST -> {
-        var list =
-            (StoredList<?>) stage.getHandle(new ListState.Descriptor<>(name, REMAINING_BYTES));
-        yield position -> list.removeThrough(Codecs.LONG.decode(new Decoder(position)));
+        var list = stage.openList(new ListState.Descriptor<>(name, REMAINING_BYTES));
+        yield position -> list.removeAt(Codecs.LONG.decode(new Decoder(position)));
       }
       case BLOB -> stage.getHandle(new BlobState.Descriptor<>(name, REMAINING_BYTES))::remove;
     };

@@ -1,5 +1,7 @@
 package dev.ebb.worker.keyed;
 
+import java.util.stream.LongStream;
+import dev.ebb.state.StateUnavailableException;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
@@ -22,6 +24,9 @@ final class StoredMap<M, V> implements MapState<M, V> {
   private final KeyedTable table;
   private final Codec<M> keyCodec;
   private final Codec<Mapping<V>> mappingCodec;
+
+  /** The slot of the mapping that was read last, near which a loop probably goes on. */
+  private int recentSlot;
 
   StoredMap(KeyedTable table, Codec<M> keyCodec, Codec<V> valueCodec) {
     this.table = table;
@@ -60,10 +65,21 @@ final class StoredMap<M, V> implements MapState<M, V> {
 
   @Override
   public void remove(M mapKey) {
+    table.keys().countElementRead();
+    try {
+      removeMapping(mapKey);
+    } catch (StateUnavailableException e) {
+      requestWindow(e);
+      throw e;
+    }
+  }
+
+  private void removeMapping(M mapKey) {
     Mapping<V> removed = selectMapping(mapKey).get(mappingCodec);
     if (removed == null) {
       return;
     }
+    recentSlot = removed.slot;
     int lastSlot = size() - 1;
     if (removed.slot != lastSlot) {
       M lastKey = selectSlot(lastSlot).getExisting(keyCodec);
@@ -83,9 +99,15 @@ final class StoredMap<M, V> implements MapState<M, V> {
 
   @Override
   public List<M> getKeys() {
-    return IntStream.range(0, size())
-        .mapToObj(slot -> selectSlot(slot).getExisting(keyCodec))
-        .toList();
+    int size = size();
+    try {
+      return IntStream.range(0, size)
+          .mapToObj(slot -> selectSlot(slot).getExisting(keyCodec))
+          .toList();
+    } catch (StateUnavailableException e) {
+      table.requestEntries(e, SLOTS, LongStream.range(0, size).toArray());
+      throw e;
+    }
   }
 
   @Override
@@ -99,7 +121,33 @@ final class StoredMap<M, V> implements MapState<M, V> {
   }
 
   private @Nullable Mapping<V> findMapping(M mapKey) {
-    return table.selectAndRecord(MAPPINGS, keyCodec, mapKey, 0).get(mappingCodec);
+    table.keys().countElementRead();
+    try {
+      Mapping<V> mapping = table.selectAndRecord(MAPPINGS, keyCodec, mapKey, 0).get(mappingCodec);
+      if (mapping != null) {
+        recentSlot = mapping.slot;
+      }
+      return mapping;
+    } catch (StateUnavailableException e) {
+      requestWindow(e);
+      throw e;
+    }
+  }
+
+  /** Requests the mappings around the recent one, and the last ones, which removals move. */
+  private void requestWindow(StateUnavailableException miss) {
+    long window = table.getReadWindow();
+    if (window == 0) {
+      return;
+    }
+    int size = size();
+    long end = Math.min(recentSlot + window, size);
+    long[] slots =
+        LongStream.concat(
+                LongStream.range(Math.max(recentSlot - window, 0), end),
+                LongStream.range(Math.max(size - window, end), size))
+            .toArray();
+    table.requestEntries(miss, SLOTS, slots, MAPPINGS);
   }
 
   private void setSize(int size) {

@@ -71,6 +71,10 @@ final class StoredValue<V> implements ValueState<V> {
     removeOwnEntry();
   }
 
+  boolean isSet() {
+    return findCell() != ValueRows.NO_CELL || (table.exists() && selectOwnEntry().getRaw() != null);
+  }
+
   boolean hasOwnEntries() {
     return table.exists();
   }

@@ -260,6 +260,9 @@ public final class ChainExecutor {
   }
 
   private boolean drainOperators(BooleanSupplier shouldYield) {
+    if (!chain.isSpeculative && chain.expiry != null && !chain.expiry.repairWakeups(shouldYield)) {
+      return false;
+    }
     combineStages.restoreBuffers();
     chain.storeSourceReport();
     replayer.replayPending();
@@ -288,7 +291,7 @@ public final class ChainExecutor {
 
   /** Returns a time before which no timer is due. */
   public long getWakeupTimeMs() {
-    if (combineStages.hasUnrestoredBuffers()) {
+    if (combineStages.hasUnrestoredBuffers() || (chain.expiry != null && chain.expiry.needsRepair())) {
       return 0;
     }
     long earliest = getEarliestTimerMs();

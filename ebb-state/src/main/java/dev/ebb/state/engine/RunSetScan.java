@@ -1,0 +1,139 @@
+package dev.ebb.state.engine;
+
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.state.PrefixScan;
+import dev.ebb.state.StateUnavailableException;
+import dev.ebb.state.cache.TaskCache;
+import dev.ebb.state.format.EntryCursor;
+import dev.ebb.state.format.KeyOrder;
+import dev.ebb.state.format.KeyOrder.HashedKey;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Scans a task's cache and runs one <em>page</em> at a time: the lowest keys after the previous
+ * page, collected from the newest source to the oldest.
+ */
+final class RunSetScan implements PrefixScan {
+  private static final int MAX_PAGE_KEYS = 16_384;
+  private static final int MAX_EXTENT_BYTES = 256 << 10;
+
+  private final EventLoop loop;
+  private final TaskCache cache;
+  private final RunSet runSet;
+  private final BlockFetcher fetcher;
+  private final Bytes prefix;
+
+  /** A tombstone is an empty value, and hides the key in older runs. */
+  private final TreeMap<HashedKey, Optional<Bytes>> page = new TreeMap<>();
+
+  private final ArrayDeque<Run> unreadRuns = new ArrayDeque<>();
+  private @Nullable HashedKey previousPageEnd;
+  private int nextBlock;
+  private boolean isPageOpen;
+  private boolean isFinished;
+
+  RunSetScan(EventLoop loop, TaskCache cache, RunSet runSet, BlockFetcher fetcher, Bytes prefix) {
+    this.loop = loop;
+    this.cache = cache;
+    this.runSet = runSet;
+    this.fetcher = fetcher;
+    this.prefix = prefix;
+  }
+
+  @Override
+  public boolean isFinished() {
+    return isFinished;
+  }
+
+  @Override
+  public List<Entry> readEntries() {
+    if (!isPageOpen || unreadRuns.stream().anyMatch(run -> run.isReleased)) {
+      openPage();
+    } else if (unreadRuns.isEmpty()) {
+      return closePage();
+    } else {
+      readExtent(unreadRuns.getFirst());
+    }
+    return List.of();
+  }
+
+  private void openPage() {
+    page.clear();
+    cache.forEachUnflushedEntry(this::addEntry);
+    unreadRuns.clear();
+    unreadRuns.addAll(runSet.getRuns().reversed());
+    nextBlock = 0;
+    isPageOpen = true;
+  }
+
+  private List<Entry> closePage() {
+    isPageOpen = false;
+    isFinished = page.size() < MAX_PAGE_KEYS;
+    previousPageEnd = isFinished ? null : page.lastKey();
+    var entries = new ArrayList<Entry>();
+    page.forEach(
+        (key, value) -> value.ifPresent(present -> entries.add(new Entry(key.bytes(), present))));
+    return entries;
+  }
+
+  private void readExtent(Run run) {
+    int endBlock = run.index.getBlockCount();
+    if (!run.index.isLegacy()) {
+      long firstHash =
+          previousPageEnd == null ? KeyOrder.getMinHash(prefix) : previousPageEnd.hash();
+      long lastHash =
+          page.size() < MAX_PAGE_KEYS ? KeyOrder.getMaxHash(prefix) : page.lastKey().hash();
+      nextBlock = Math.max(nextBlock, run.index.countBlocksBefore(firstHash));
+      endBlock = Math.min(endBlock, run.index.countBlocksBefore(lastHash) + 1);
+    }
+    if (nextBlock >= endBlock) {
+      unreadRuns.removeFirst();
+      nextBlock = 0;
+      return;
+    }
+    var extent =
+        new Extent(
+            run,
+            nextBlock,
+            Math.min(endBlock, run.index.findEndBlock(nextBlock, MAX_EXTENT_BYTES)));
+    Bytes content = extent.isLocal() ? extent.tryRead(loop) : null;
+    if (content == null) {
+      fetcher.releaseExcessBlocks();
+      fetcher.fetchExtent(extent, fetched -> addExtent(extent, fetched));
+      throw StateUnavailableException.READS_PENDING;
+    }
+    addExtent(extent, content);
+  }
+
+  private void addExtent(Extent extent, Bytes content) {
+    if (!extent.run().equals(unreadRuns.peekFirst()) || extent.firstBlock() != nextBlock) {
+      return; // The scan has moved on during the fetch.
+    }
+    var entry = new EntryCursor();
+    for (; nextBlock < extent.endBlock(); nextBlock++) {
+      entry.resetToBlock(extent.sliceBlock(content, nextBlock));
+      while (entry.advance()) {
+        addEntry(entry);
+      }
+    }
+  }
+
+  private void addEntry(EntryCursor entry) {
+    if (!KeyOrder.hasPrefix(entry.getKey(), prefix)) {
+      return;
+    }
+    var key = new HashedKey(Bytes.wrap(entry.getKey().toByteArray()));
+    if (previousPageEnd == null || key.compareTo(previousPageEnd) > 0) {
+      page.putIfAbsent(key, Optional.ofNullable(entry.copyValue()));
+      if (page.size() > MAX_PAGE_KEYS) {
+        page.pollLastEntry();
+      }
+    }
+  }
+}
