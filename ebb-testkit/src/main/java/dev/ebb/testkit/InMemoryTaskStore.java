@@ -1,14 +1,14 @@
 package dev.ebb.testkit;
 
-import java.util.function.BiConsumer;
-import dev.ebb.state.BulkRead;
 import dev.ebb.api.codec.Bytes;
+import dev.ebb.state.BulkRead;
 import dev.ebb.state.StateUnavailableException;
 import dev.ebb.state.offline.SynchronousTaskStore;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A store on the heap, which can behave as if its content had to be fetched. */

@@ -1,12 +1,12 @@
 package dev.ebb.state.cache;
 
-import java.util.function.LongConsumer;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.state.AccessHistory;
 import dev.ebb.state.format.EntryCursor;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -35,8 +35,8 @@ final class BlockFetcher {
   private final List<Runnable> waiters = new ArrayList<>();
 
   /**
-   * Least recently used first. Blocks are kept apart from the cache, and the limit applies only after
-   * progress, so a transaction that is retried finds every block that it has asked for.
+   * Least recently used first. Blocks are kept apart from the cache, and the limit applies only
+   * after progress, so a transaction that is retried finds every block that it has asked for.
    */
   private final LinkedHashMap<BlockId, FetchedBlock> fetchedBlocks = new LinkedHashMap<>();
 

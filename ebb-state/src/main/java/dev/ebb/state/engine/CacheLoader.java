@@ -1,9 +1,5 @@
 package dev.ebb.state.engine;
 
-import java.util.function.Consumer;
-import java.util.Optional;
-import java.util.HashMap;
-import java.util.Map;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.state.StateUnavailableException;
@@ -13,8 +9,12 @@ import dev.ebb.state.engine.ReadAhead.Window;
 import dev.ebb.state.format.EntryCursor;
 import dev.ebb.state.format.KeyOrder;
 import dev.ebb.state.format.RunIndex;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Brings entries from a task's runs into its cache. It never waits for the disk or the network. */
@@ -28,7 +28,9 @@ final class CacheLoader {
   private final EntryCursor cursor = new EntryCursor();
   private final Encoder successor = new Encoder();
 
-  /** The committed values of bulk reads, which the cache may evict before the transaction's retry. */
+  /**
+   * The committed values of bulk reads, which the cache may evict before the transaction's retry.
+   */
   private Map<Bytes, Optional<Bytes>> retainedValues = new HashMap<>();
 
   CacheLoader(
@@ -62,8 +64,8 @@ final class CacheLoader {
 
   /**
    * Keeps the value of {@code key} available until {@link #releaseRetainedValues}, and passes it to
-   * {@code onValue} if there is one. Returns false if a block must be fetched first. Call it between
-   * transactions.
+   * {@code onValue} if there is one. Returns false if a block must be fetched first. Call it
+   * between transactions.
    */
   boolean tryRetainEntry(Encoder key, Consumer<Bytes> onValue) {
     memory.enforceBudgetIfGrown();

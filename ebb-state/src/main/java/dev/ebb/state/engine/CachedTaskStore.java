@@ -1,13 +1,13 @@
 package dev.ebb.state.engine;
 
-import dev.ebb.state.PrefixScan;
-import dev.ebb.state.BulkRead;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.state.AccessHistory;
+import dev.ebb.state.BulkRead;
 import dev.ebb.state.KeyBatch;
+import dev.ebb.state.PrefixScan;
 import dev.ebb.state.RunFile;
 import dev.ebb.state.StateExport;
 import dev.ebb.state.StoredState;

@@ -1,11 +1,11 @@
 package dev.ebb.state.format;
 
-import org.jspecify.annotations.Nullable;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.Encoder;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Iterates over encoded entries. An entry is the key's length and the value's length plus one, both

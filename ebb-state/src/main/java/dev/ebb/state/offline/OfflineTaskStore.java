@@ -1,7 +1,5 @@
 package dev.ebb.state.offline;
 
-import java.util.function.BiConsumer;
-import dev.ebb.state.format.KeyOrder.HashedKey;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.io.DiskFile;
@@ -9,19 +7,19 @@ import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.state.RunFile;
 import dev.ebb.state.engine.StoredRun;
 import dev.ebb.state.format.EntryCursor;
-import dev.ebb.state.format.KeyOrder;
+import dev.ebb.state.format.KeyOrder.HashedKey;
 import dev.ebb.state.format.MergedSource;
 import dev.ebb.state.format.RunIndex;
 import dev.ebb.state.format.RunWriter;
 import java.io.IOError;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -166,7 +164,8 @@ public final class OfflineTaskStore extends SynchronousTaskStore {
           && !changes.containsKey(key)
           && findEntry(newerRuns, key) == null) {
         consumer.accept(
-            key.bytes(), new Bytes(entry.getArray(), entry.getValueOffset(), entry.getValueLength()));
+            key.bytes(),
+            new Bytes(entry.getArray(), entry.getValueOffset(), entry.getValueLength()));
       }
       keysWithLastHash.add(key);
     }

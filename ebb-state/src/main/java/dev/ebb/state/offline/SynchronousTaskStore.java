@@ -1,13 +1,10 @@
 package dev.ebb.state.offline;
 
-import java.util.function.BiConsumer;
-import java.util.TreeMap;
-import dev.ebb.state.format.KeyOrder;
-import dev.ebb.state.PrefixScan;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.state.KeyBatch;
+import dev.ebb.state.PrefixScan;
 import dev.ebb.state.StateExport;
 import dev.ebb.state.StoredState;
 import dev.ebb.state.TaskStore;
@@ -15,13 +12,16 @@ import dev.ebb.state.TransferPacer;
 import dev.ebb.state.UploadBacklog;
 import dev.ebb.state.format.DistinctKeys;
 import dev.ebb.state.format.KeyHash;
+import dev.ebb.state.format.KeyOrder;
 import dev.ebb.state.storage.Bundle;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +54,8 @@ public abstract class SynchronousTaskStore implements TaskStore {
         forEachCommitted(
             (key, value) -> {
               if (KeyOrder.hasPrefix(key, prefix)) {
-                var copy = new Entry(Bytes.wrap(key.toByteArray()), Bytes.wrap(value.toByteArray()));
+                var copy =
+                    new Entry(Bytes.wrap(key.toByteArray()), Bytes.wrap(value.toByteArray()));
                 entries.put(new KeyOrder.HashedKey(copy.key()), copy);
               }
             });

@@ -9,7 +9,9 @@ import dev.ebb.api.state.ValueState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Handles that keep the deadlines of the entries that they write. Other states pay nothing for it. */
+/**
+ * Handles that keep the deadlines of the entries that they write. Other states pay nothing for it.
+ */
 final class ExpiringStates {
   private static final byte[] NO_NAME = {};
 

@@ -1,13 +1,13 @@
 package dev.ebb.worker.keyed;
 
-import org.jspecify.annotations.Nullable;
-import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Bytes;
-import dev.ebb.state.StateUnavailableException;
-import dev.ebb.state.BulkRead;
 import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.state.AccessHistory;
+import dev.ebb.state.BulkRead;
+import dev.ebb.state.StateUnavailableException;
+import org.jspecify.annotations.Nullable;
 
 /** A table whose entries each belong to a key of the stream. */
 record KeyedTable(TaskState state, int table, BatchKeys keys, AccessHistory history) {

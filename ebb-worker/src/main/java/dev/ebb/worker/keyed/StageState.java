@@ -118,10 +118,7 @@ public final class StageState implements StatePrefetcher {
   private <V> ValueState<V> createHandle(ValueState.Descriptor<V> descriptor) {
     StoredValue<V> stored = openValue(descriptor);
     StateExpiry.Ttl ttl = findTtl(StateExpiry.Kind.VALUE, descriptor.name(), descriptor.ttl());
-    return ttl == null
-        ? stored
-        : new ExpiringStates.ExpiringValue<>(
-            stored, ttl);
+    return ttl == null ? stored : new ExpiringStates.ExpiringValue<>(stored, ttl);
   }
 
   private <M, V> MapState<M, V> createHandle(MapState.Descriptor<M, V> descriptor) {
@@ -134,27 +131,20 @@ public final class StageState implements StatePrefetcher {
     StateExpiry.Ttl ttl = findTtl(StateExpiry.Kind.MAP, descriptor.name(), descriptor.ttl());
     return ttl == null
         ? stored
-        : new ExpiringStates.ExpiringMap<>(
-            stored, descriptor.keyCodec(), ttl);
+        : new ExpiringStates.ExpiringMap<>(stored, descriptor.keyCodec(), ttl);
   }
 
   private <V> ListState<V> createHandle(ListState.Descriptor<V> descriptor) {
     StoredList<V> stored = openList(descriptor);
     StateExpiry.Ttl ttl = findTtl(StateExpiry.Kind.LIST, descriptor.name(), descriptor.ttl());
-    return ttl == null
-        ? stored
-        : new ExpiringStates.ExpiringList<>(
-            stored, ttl);
+    return ttl == null ? stored : new ExpiringStates.ExpiringList<>(stored, ttl);
   }
 
   private <M> BlobState<M> createHandle(BlobState.Descriptor<M> descriptor) {
     checkKeyCodec("blob", descriptor.name(), descriptor.nameCodec());
     var stored = new StoredBlobs<>(openTable("blob", descriptor.name()), descriptor.nameCodec());
     StateExpiry.Ttl ttl = findTtl(StateExpiry.Kind.BLOB, descriptor.name(), descriptor.ttl());
-    return ttl == null
-        ? stored
-        : new ExpiringStates.ExpiringBlobs<>(
-            stored, ttl);
+    return ttl == null ? stored : new ExpiringStates.ExpiringBlobs<>(stored, ttl);
   }
 
   /** Expiry moves stored values as they are, with their tags. */

@@ -1,19 +1,19 @@
 package dev.ebb.worker.keyed;
 
-import dev.ebb.api.codec.Revision;
-import java.util.stream.LongStream;
-import dev.ebb.state.StateUnavailableException;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.codec.Revision;
 import dev.ebb.api.state.ListState;
+import dev.ebb.state.StateUnavailableException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,7 +104,8 @@ record StoredList<V>(KeyedTable table, Codec<V> codec) implements ListState<V> {
             }
           });
     } catch (StateUnavailableException e) {
-      table.requestEntries(e, CHUNKS, listFullChunks(header, header.start(), header.end()).toArray());
+      table.requestEntries(
+          e, CHUNKS, listFullChunks(header, header.start(), header.end()).toArray());
       throw e;
     }
     listFullChunks(header, header.start(), header.end())
@@ -140,7 +141,10 @@ record StoredList<V>(KeyedTable table, Codec<V> codec) implements ListState<V> {
     var elements = new ArrayList<V>(1);
     try {
       visitCells(
-          header, position, position + 1, (_, content) -> elements.add(decodeCell(position, content)));
+          header,
+          position,
+          position + 1,
+          (_, content) -> elements.add(decodeCell(position, content)));
     } catch (StateUnavailableException e) {
       long window = table.getReadWindow();
       requestElements(e, header, position - window, position + window);
@@ -208,7 +212,8 @@ record StoredList<V>(KeyedTable table, Codec<V> codec) implements ListState<V> {
             range ->
                 LongStream.range(
                     range.start() / CHUNK_LENGTH,
-                    Math.min(Math.ceilDiv(range.end(), CHUNK_LENGTH), header.end() / CHUNK_LENGTH)));
+                    Math.min(
+                        Math.ceilDiv(range.end(), CHUNK_LENGTH), header.end() / CHUNK_LENGTH)));
   }
 
   private void visitElements(ListHeader header, CellVisitor visitor) {

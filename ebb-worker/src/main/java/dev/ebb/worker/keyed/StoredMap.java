@@ -1,14 +1,14 @@
 package dev.ebb.worker.keyed;
 
-import java.util.stream.LongStream;
-import dev.ebb.state.StateUnavailableException;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.state.MapState;
+import dev.ebb.state.StateUnavailableException;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**

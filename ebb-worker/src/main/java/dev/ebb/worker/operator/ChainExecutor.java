@@ -291,7 +291,8 @@ public final class ChainExecutor {
 
   /** Returns a time before which no timer is due. */
   public long getWakeupTimeMs() {
-    if (combineStages.hasUnrestoredBuffers() || (chain.expiry != null && chain.expiry.needsRepair())) {
+    if (combineStages.hasUnrestoredBuffers()
+        || (chain.expiry != null && chain.expiry.needsRepair())) {
       return 0;
     }
     long earliest = getEarliestTimerMs();

@@ -3,7 +3,6 @@ package dev.ebb.worker.keyed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.codec.Bytes;
-import dev.ebb.state.PrefixScan;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Revision;
@@ -11,6 +10,7 @@ import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
 import dev.ebb.api.state.ValueState;
+import dev.ebb.state.PrefixScan;
 import dev.ebb.state.StateUnavailableException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -72,7 +72,8 @@ class StateExpiryTest {
     keys.clear();
     List<String> releasedTableNames =
         state.getTableNames().stream().map(name -> name.replace("ttl-repaired", "unused")).toList();
-    openStage(new TaskState(state.getStore(), releasedTableNames, state.getSchemas().takeSnapshot()));
+    openStage(
+        new TaskState(state.getStore(), releasedTableNames, state.getSchemas().takeSnapshot()));
 
     advanceTime(TTL.toMillis() - 1);
     assertThat(countValues(keyCount)).isEqualTo(keyCount / 2 + 100);
@@ -98,8 +99,7 @@ class StateExpiryTest {
         runCall(0, stage -> stage.getHandle(descriptor).clear());
       } else if (choice < 200 && !expected.isEmpty()) {
         String first = callWithKey(0, stage -> stage.getHandle(descriptor).removeFirst());
-        assertThat(first)
-            .isEqualTo(expected.removeFirst().text);
+        assertThat(first).isEqualTo(expected.removeFirst().text);
       } else {
         String text = step + "x".repeat(random.nextInt(120));
         expected.add(new Element(text, ttlMs == 0 ? Long.MAX_VALUE : timeMs + ttlMs));
@@ -176,7 +176,9 @@ class StateExpiryTest {
 
   private int countEntries(String tableName) {
     PrefixScan scan =
-        state.getStore().openScan(Bytes.wrap(state.beginKey(state.openTable(tableName)).toByteArray()));
+        state
+            .getStore()
+            .openScan(Bytes.wrap(state.beginKey(state.openTable(tableName)).toByteArray()));
     int count = 0;
     while (!scan.isFinished()) {
       count += scan.readEntries().size();
