@@ -1,9 +1,16 @@
 package dev.ebb.backup;
 
+import dev.ebb.api.KeyType;
+import dev.ebb.api.Message;
+import dev.ebb.api.Pipeline;
+import dev.ebb.api.codec.Decoder;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.catalog.CommittedOffset;
 import dev.ebb.worker.deploy.Topology;
+import dev.ebb.worker.keyed.ShardSelector;
+import dev.ebb.worker.operator.UserCode;
 import dev.ebb.worker.output.OutputPartition;
+import dev.ebb.worker.topic.ReplayHeader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -75,7 +82,10 @@ final class OffsetTranslator {
           range.startOffset,
           range.endOffset,
           record -> {
-            int shard = record.selectShard(shardCount);
+            int shard =
+                topic.equals(Pipeline.DEAD_LETTER_TOPIC)
+                    ? selectDeadLetterShard(record, range.task.id(), shardCount)
+                    : record.selectShard(shardCount);
             spill.addItem(shard, new SpillFiles.OutputRecord(topic, record));
             recordCounts[shard][rangeIndex]++;
           });
@@ -97,6 +107,24 @@ final class OffsetTranslator {
             .add(new CommittedOffset(topic, partition, offsets[shard], metadata));
       }
     }
+  }
+
+  /** A dead letter is replayed by the task that holds it, which must own its record's key. */
+  private int selectDeadLetterShard(
+      OutputPartition.StoredRecord record, TaskId task, int shardCount) {
+    KeyType<Object> keyType = oldTopology.getChain(task).findKeyType();
+    return ReplayHeader.find(Message.CODEC.decode(new Decoder(record.content())))
+        .map(ReplayHeader::key)
+        .flatMap(
+            key ->
+                UserCode.tryCall(
+                    () ->
+                        keyType == null
+                            ? null
+                            : new ShardSelector()
+                                .selectShard(
+                                    keyType, keyType.codec().decode(new Decoder(key)), shardCount)))
+        .orElseGet(() -> record.selectShard(shardCount));
   }
 
   /**

@@ -11,7 +11,6 @@ import dev.ebb.worker.operator.OutputLimit;
 import dev.ebb.worker.operator.UserCode;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -30,15 +29,16 @@ record CallFailure(
   private static final int MAX_FRAME_COUNT = 20;
   private static final int MAX_REASON_LENGTH = 500;
   private static final int MAX_ERROR_LENGTH = 10_000;
-
-  /** Counts the pending requests for one stage and key. */
   private static final int MAX_AUTOMATIC_SKIP_COUNT = 2;
 
   static CallFailure ofError(TaskId task, CallGuard guard, Throwable thrown) {
+    Call call = guard.findCall();
     Action action =
         switch (thrown) {
           case OutputLimit.ExceededError _ -> Action.STOP;
-          case StackOverflowError _ when !guard.isRepeatingBlock() -> Action.SKIP;
+          case StackOverflowError _
+              when !guard.isRepeatingBlock() && call != null && !hasExhaustedSkips(guard, call) ->
+              Action.SKIP;
           default -> Action.RETRY;
         };
     Throwable failure = UserCode.copyFailure(thrown);
@@ -47,7 +47,7 @@ record CallFailure(
             ? String.valueOf(thrown.getMessage())
             : "threw " + UserCode.truncateText(failure.toString(), MAX_REASON_LENGTH);
     return new CallFailure(
-        task, guard.findCall(), reason, failure.getStackTrace(), action, guard.listRecordsToSkip());
+        task, call, reason, failure.getStackTrace(), action, guard.listRecordsToSkip());
   }
 
   Command createCommand(Incarnation worker) {
@@ -56,7 +56,7 @@ record CallFailure(
     }
     var record = new FailedRecord(call.position(), call.toString(), reason);
     return new Command.RecordFailedCall(
-        task, worker, describeError(worker), record, chooseAction(record), recordsToSkip);
+        task, worker, describeError(worker), record, action, recordsToSkip);
   }
 
   String describeError(Incarnation worker) {
@@ -76,14 +76,16 @@ record CallFailure(
     return UserCode.truncateText(error, MAX_ERROR_LENGTH);
   }
 
-  /**
-   * An automatic skip that has missed its record, or has not helped, must not recur without end.
-   */
-  private Action chooseAction(FailedRecord record) {
-    long earlierCount =
-        recordsToSkip.stream().filter(other -> Objects.equals(other.call(), record.call())).count();
-    return action == Action.SKIP && earlierCount >= MAX_AUTOMATIC_SKIP_COUNT
-        ? Action.RETRY
-        : action;
+  /** An automatic skip that keeps failing, or missing its record, must not recur without end. */
+  private static boolean hasExhaustedSkips(CallGuard guard, Call call) {
+    long failedCount =
+        guard.listRecordsToSkip().stream()
+            .filter(request -> request.position() == call.position())
+            .count();
+    long missedCount =
+        guard.listUnmatchedRequests().stream()
+            .filter(request -> call.toString().equals(request.call()))
+            .count();
+    return failedCount + missedCount >= MAX_AUTOMATIC_SKIP_COUNT;
   }
 }

@@ -1,17 +1,21 @@
 package dev.ebb.worker;
 
+import dev.ebb.cluster.Outcome;
 import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.metadata.Candidate;
 import dev.ebb.cluster.metadata.Command;
+import dev.ebb.cluster.metadata.Member;
 import dev.ebb.worker.deploy.LoadedPipeline;
 import dev.ebb.worker.deploy.PipelineVersions;
+import dev.ebb.worker.operator.UserCode;
 import dev.ebb.worker.ownership.TaskTable;
 import dev.ebb.worker.ownership.WorkerServices;
 import dev.ebb.worker.task.KeyComparison;
 import dev.ebb.worker.task.Task;
 import dev.ebb.worker.task.TaskServices;
+import dev.ebb.worker.task.TrialRun;
 import dev.ebb.worker.task.WarmUp;
 import java.time.Duration;
 import java.util.List;
@@ -19,6 +23,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,10 +46,12 @@ final class Rollout implements AutoCloseable {
   private final PipelineVersions versions;
   private final TaskTable table;
   private final Runnable onVersionChanged;
+  private final Runnable closeWorker;
   private final Cancellable steps;
   private @Nullable Candidate candidate;
 
-  Rollout(WorkerServices worker, TaskTable table, Runnable onVersionChanged) {
+  Rollout(WorkerServices worker, TaskTable table, Runnable onVersionChanged, Runnable closeWorker) {
+    this.closeWorker = closeWorker;
     this.table = table;
     this.onVersionChanged = onVersionChanged;
     loop = worker.loop();
@@ -82,30 +89,57 @@ final class Rollout implements AutoCloseable {
     loop.whenComplete(
         versions.loadCandidate(next.deployment()),
         loaded -> compareKeys(next, loaded),
-        failure -> reportFailure(next, failure));
+        failure -> reportLoad(next, describeFailure(next, failure)));
   }
 
   private void compareKeys(Candidate next, LoadedPipeline loaded) {
-    loop.whenComplete(
+    awaitTrial(
+        next,
         next.mayChangeKeys()
             ? CompletableFuture.completedFuture(Optional.<KeyComparison.Mismatch>empty())
             : KeyComparison.findMismatch(
                 services, table::listTasks, loaded, () -> isReplaced(next)),
         mismatch ->
             mismatch.ifPresentOrElse(
-                found -> reportMismatch(next, found), () -> warmUpCandidate(next, loaded)),
-        failure -> reportFailure(next, failure));
+                found -> reportMismatch(next, found), () -> warmUpCandidate(next, loaded)));
   }
 
   private void warmUpCandidate(Candidate next, LoadedPipeline loaded) {
     long deadlineNanos = loop.getNanoTime() + WARM_UP_TIMEOUT.toNanos();
     BooleanSupplier isCancelled = () -> isReplaced(next) || loop.getNanoTime() - deadlineNanos >= 0;
     if (!isCancelled.getAsBoolean()) {
-      loop.whenComplete(
+      awaitTrial(
+          next,
           WarmUp.runCandidate(services, table.listTasks(), loaded, isCancelled),
-          _ -> reportLoad(next, null),
-          failure -> reportFailure(next, failure));
+          _ -> reportLoad(next, null));
     }
+  }
+
+  /** A worker whose stores the trial may have corrupted stops at once, and joins again. */
+  private <T extends @Nullable Object> void awaitTrial(
+      Candidate next, CompletableFuture<T> trial, Consumer<T> onSuccess) {
+    var _ =
+        trial.whenComplete(
+            (_, failure) -> {
+              if (failure != null && TrialRun.hasCorruptedWorker(failure)) {
+                closeWorker.run();
+              }
+            });
+    loop.whenComplete(
+        trial,
+        onSuccess,
+        failure -> {
+          CompletableFuture<Outcome> report = submitLoad(next, describeFailure(next, failure));
+          if (TrialRun.hasCorruptedWorker(failure)) {
+            loop.whenSucceeded(report, _ -> fenceWorker());
+          }
+        });
+  }
+
+  private void fenceWorker() {
+    var _ =
+        control.submit(
+            new Command.SetStatus(control.getSelf().getIncarnation(), Member.Status.FENCED));
   }
 
   private boolean isReplaced(Candidate next) {
@@ -123,17 +157,21 @@ final class Rollout implements AutoCloseable {
             .formatted(version, mismatch.linkName()));
   }
 
-  private void reportFailure(Candidate failed, Throwable failure) {
+  private static String describeFailure(Candidate failed, Throwable thrown) {
     int version = failed.deployment().getVersion();
-    LOG.warn("Cannot load version {} of the pipeline", version, failure);
     // A user's exception may quote a whole file, and the report must fit in a Raft entry.
-    reportLoad(failed, "cannot load version %d: %.2000s".formatted(version, failure));
+    Throwable failure = UserCode.copyFailure(thrown);
+    LOG.warn("Cannot load version {} of the pipeline", version, failure);
+    return "cannot load version %d: %s".formatted(version, failure);
   }
 
   private void reportLoad(Candidate loaded, @Nullable String error) {
-    var _ =
-        control.submit(
-            new Command.RecordLoad(loaded.id(), control.getSelf().getIncarnation(), error));
+    var _ = submitLoad(loaded, error);
+  }
+
+  private CompletableFuture<Outcome> submitLoad(Candidate loaded, @Nullable String error) {
+    return control.submit(
+        new Command.RecordLoad(loaded.id(), control.getSelf().getIncarnation(), error));
   }
 
   private void runStep() {

@@ -18,7 +18,9 @@ import dev.ebb.worker.deploy.PipelineVersions;
 import dev.ebb.worker.format.Compression;
 import dev.ebb.worker.handoff.Handoffs;
 import dev.ebb.worker.migration.Migrations;
+import dev.ebb.worker.operator.CallGuard;
 import dev.ebb.worker.operator.OutputLimit;
+import dev.ebb.worker.operator.UserCode;
 import dev.ebb.worker.output.Channel;
 import dev.ebb.worker.ownership.CheckpointStore;
 import dev.ebb.worker.ownership.CutService;
@@ -27,6 +29,7 @@ import dev.ebb.worker.ownership.WorkerServices;
 import dev.ebb.worker.task.BufferLimits;
 import dev.ebb.worker.task.GroupCommit;
 import dev.ebb.worker.task.ParallelExecutor;
+import dev.ebb.worker.task.Task;
 import dev.ebb.worker.task.TaskScheduler;
 import dev.ebb.worker.task.TaskServices;
 import dev.ebb.worker.task.Ticker;
@@ -37,7 +40,6 @@ import dev.ebb.worker.warmup.WarmUpController;
 import dev.ebb.worker.warmup.WarmUpRunner;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -112,7 +114,7 @@ public final class Worker implements AutoCloseable {
         new WorkerTopicService(
             loop, control, table, isolation, taskServices.metrics(), ticker, taskServices.tracer());
     reporting = new AlignedTimer(loop, REPORT_INTERVAL, this::publishReport);
-    rollout = new Rollout(services, table, topicService::updateTopics);
+    rollout = new Rollout(services, table, topicService::updateTopics, this::close);
     rollout.followDeployment();
     watchdog =
         new Watchdog(environment, control, taskServices.scheduler().getCores().getRunningTasks());
@@ -256,15 +258,16 @@ public final class Worker implements AutoCloseable {
   }
 
   /** The error may have interrupted any update, so nothing but the report follows it. */
-  private void reportCrash(TaskId task, Error error) {
+  private void reportCrash(Task task, Throwable error) {
     watchdog.recordCallFailure();
-    var failure =
-        CallFailure.ofError(
-            task, Objects.requireNonNull(table.getTask(task)).getCallGuard(), error);
-    // The command fences this worker. That ends the process, unless the JVM has had no error.
+    var failure = CallFailure.ofError(task.getId(), task.getCallGuard(), error);
+    // The command fences this worker, which joins again unless the JVM or the engine is at fault.
     var _ = control.submit(failure.createCommand(control.getSelf().getIncarnation()));
-    if (!(error instanceof OutputLimit.ExceededError)) {
-      crash = new IllegalStateException(task + " failed with " + error, error);
+    if (error instanceof Error
+        ? !(error instanceof OutputLimit.ExceededError)
+        : CallGuard.hasInterruptedEngine(error)) {
+      Throwable cause = UserCode.copyFailure(error);
+      crash = new IllegalStateException(task.getId() + " failed with " + cause, cause);
       loop.schedule(CRASH_REPORT_TIMEOUT, this::throwIfCrashed);
     }
     close();

@@ -1,13 +1,16 @@
 package dev.ebb.cli.deadletter;
 
+import dev.ebb.admin.topics.SourceRoute;
 import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Schema;
+import dev.ebb.gateway.relay.SourceWriter;
 import dev.ebb.worker.schema.Schemas;
 import dev.ebb.worker.topic.ReplayHeader;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A record of the dead-letter topic. */
@@ -28,7 +31,18 @@ record DeadLetter(int partition, long offset, Message message) {
   }
 
   boolean isReplayable() {
-    return ReplayHeader.find(message).isPresent();
+    return createReplay().isPresent();
+  }
+
+  /** Returns what a replay sends, or nothing if no stage or no request can take the record. */
+  Optional<DeadLetter> createReplay() {
+    return ReplayHeader.find(message)
+        .map(header -> header.appendTo(header.removeFailureHeaders(message)))
+        .filter(
+            replay ->
+                SourceRoute.BATCH_CODEC.toByteArray(List.of(replay)).length
+                    <= SourceWriter.MAX_BATCH_BYTES)
+        .map(replay -> new DeadLetter(partition, offset, replay));
   }
 
   /**

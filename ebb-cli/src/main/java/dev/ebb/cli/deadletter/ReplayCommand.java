@@ -9,8 +9,10 @@ import dev.ebb.gateway.batch.BatchEncoder;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -35,34 +37,41 @@ final class ReplayCommand implements Callable<Integer> {
     }
     try (var client = new RetryingClient(urlOption.createClient())) {
       // All are read first, or one that fails again would be replayed without end.
-      var chosen = new ArrayList<DeadLetter>();
-      filter.readDeadLetters(client, chosen::add);
-      var remaining = new ArrayDeque<>(chosen.stream().filter(DeadLetter::isReplayable).toList());
+      var remaining = new ArrayDeque<DeadLetter>();
+      var excludedCount = new AtomicLong();
+      filter.readDeadLetters(
+          client,
+          chosen ->
+              chosen
+                  .createReplay()
+                  .ifPresentOrElse(remaining::add, excludedCount::incrementAndGet));
       int replayableCount = remaining.size();
       while (!remaining.isEmpty()) {
-        sendBatch(client, remaining);
+        int partition = remaining.element().partition();
+        client.post(
+            "/replays?partition=" + partition,
+            SourceRoute.CONTENT_TYPE,
+            SourceRoute.BATCH_CODEC.toByteArray(takeBatch(remaining)));
       }
       System.out.printf(
           "%d dead letters are replayed, now or earlier; %d cannot be%n",
-          replayableCount, chosen.size() - replayableCount);
+          replayableCount, excludedCount.get());
     }
     return 0;
   }
 
-  private static void sendBatch(RetryingClient client, Queue<DeadLetter> remaining)
-      throws IOException, InterruptedException {
+  /** Removes the next dead letters of one partition. One over {@link #BATCH_BYTES} goes alone. */
+  static List<Message> takeBatch(Queue<DeadLetter> remaining) {
     int partition = remaining.element().partition();
     var batch = new ArrayList<Message>();
-    for (int sizeBytes = 0;
-        sizeBytes < BATCH_BYTES
-            && !remaining.isEmpty()
-            && remaining.element().partition() == partition; ) {
+    long sizeBytes = 0;
+    while (!remaining.isEmpty() && remaining.element().partition() == partition) {
+      sizeBytes += BatchEncoder.estimateSize(remaining.element().message());
+      if (sizeBytes > BATCH_BYTES && !batch.isEmpty()) {
+        break;
+      }
       batch.add(remaining.remove().message());
-      sizeBytes += BatchEncoder.estimateSize(batch.getLast());
     }
-    client.post(
-        "/replays?partition=" + partition,
-        SourceRoute.CONTENT_TYPE,
-        SourceRoute.BATCH_CODEC.toByteArray(batch));
+    return batch;
   }
 }

@@ -21,6 +21,10 @@ public final class Discontinuity {
     return hasSkipped(targetIngressOffset) || sequence % STRIDE == 0;
   }
 
+  public static long countSkips(long nextNumber) {
+    return nextNumber / STRIDE;
+  }
+
   public static long countSinceSkip(long nextNumber) {
     return nextNumber % STRIDE;
   }

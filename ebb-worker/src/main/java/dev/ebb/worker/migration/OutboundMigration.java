@@ -265,14 +265,23 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
     if (!isIn(State.CONVERGING)) {
       return;
     }
-    if (task.getQueuedBytes() > MAX_QUEUED_BYTES) {
-      abort("its queues hold " + task.getQueuedBytes() + " bytes, over " + MAX_QUEUED_BYTES);
-      return;
-    }
     enterState(State.FROZEN);
     limitWait(MAX_PAUSE);
     task.freeze();
-    sendLastDelta(task.takeSnapshot());
+    TaskSnapshot snapshot = task.takeSnapshot();
+    long sizeBytes = task.getQueuedBytes() + countCombinedBytes(snapshot);
+    if (sizeBytes > MAX_QUEUED_BYTES) {
+      abort("its queues and buffers hold " + sizeBytes + " bytes, over " + MAX_QUEUED_BYTES);
+    } else {
+      sendLastDelta(snapshot);
+    }
+  }
+
+  private static long countCombinedBytes(TaskSnapshot snapshot) {
+    return snapshot.combineBuffers().stream()
+        .flatMap(buffer -> buffer.records().stream())
+        .mapToLong(Bytes::length)
+        .sum();
   }
 
   private void sendLastDelta(TaskSnapshot snapshot) {

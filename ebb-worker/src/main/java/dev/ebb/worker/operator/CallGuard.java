@@ -67,6 +67,11 @@ public final class CallGuard {
     return Stream.concat(recordsSkippedInBlock.stream(), recordsToSkip.stream()).toList();
   }
 
+  /** Returns the requests that no call has matched. */
+  public List<FailedRecord> listUnmatchedRequests() {
+    return List.copyOf(recordsToSkip);
+  }
+
   /** Announces that the replay will reach a skipped call, which no speculation may run earlier. */
   public void expectLoggedSkips() {
     hasLoggedSkips = true;

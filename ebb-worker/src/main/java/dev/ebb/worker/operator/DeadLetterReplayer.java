@@ -66,12 +66,16 @@ final class DeadLetterReplayer {
   }
 
   private void deliverRecord(Message deadLetter, ReplayHeader header) {
-    Edge edge = findEdge(header);
+    List<Edge> edges = new ReplayInputs(chain).listCandidates(header);
+    Edge edge = edges.getFirst();
     Object record =
         header.schema() == null
             ? header.removeFailureHeaders(deadLetter)
             : SchemaConversion.createReader(header.schema(), edge.input().codec())
                 .apply(new Decoder(Objects.requireNonNull(deadLetter.value())));
+    if (header.key() == null) {
+      ReplayInputs.requireOneKey(edges, record, header);
+    }
     KeyType<Object> keyType = edge.getKeyType();
     Object key =
         header.key() == null || keyType == null
@@ -101,18 +105,5 @@ final class DeadLetterReplayer {
     return RecordPositions.derivePosition(
         RecordPositions.Origin.DEAD_LETTER.createPosition(id.shard(), id.blockNumber()),
         id.index());
-  }
-
-  /** All inputs of a stage have one type, so any will do if a deploy has renamed the original. */
-  private Edge findEdge(ReplayHeader header) {
-    List<Edge> inputs =
-        chain.topology.graph().getEdges().stream()
-            .filter(edge -> edge.target().name().equals(header.stage()))
-            .toList();
-    return inputs.stream()
-        .filter(edge -> edge.getOutputName().equals(header.input()))
-        .findAny()
-        .or(() -> inputs.stream().findFirst())
-        .orElseThrow(chain.deadLetters::createOrphanError);
   }
 }

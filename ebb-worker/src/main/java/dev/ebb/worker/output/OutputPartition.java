@@ -2,6 +2,7 @@ package dev.ebb.worker.output;
 
 import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.io.Cancellable;
@@ -58,6 +59,11 @@ public final class OutputPartition {
   private long maxTimestampMs;
   private long readableEndOffset;
   private long readableChunkCount;
+
+  /** The number of records before the first {@link #countedSkipCount} discontinuities. */
+  private long earlierRecordCount;
+
+  private long countedSkipCount;
 
   public OutputPartition(TaskState state, TaskSnapshot.OutputPosition position) {
     this.state = state;
@@ -211,7 +217,22 @@ public final class OutputPartition {
     maxTimestampMs = Math.max(maxTimestampMs, timestampMs);
   }
 
+  /**
+   * Returns the number of readable records that were ever written, whatever offsets they have.
+   *
+   * @throws dev.ebb.state.StateUnavailableException if a count must be fetched first
+   */
+  public long countRecords() {
+    for (; countedSkipCount < Discontinuity.countSkips(readableEndOffset); countedSkipCount++) {
+      earlierRecordCount += selectRecordCount(countedSkipCount).getOrDefault(Codecs.LONG, 0L);
+    }
+    return earlierRecordCount + Discontinuity.countSinceSkip(readableEndOffset);
+  }
+
   public void skipAhead() {
+    selectRecordCount(Discontinuity.countSkips(endOffset))
+        .put(Codecs.LONG, Discontinuity.countSinceSkip(endOffset));
+    state.getStore().commit();
     endOffset = Discontinuity.skipAhead(endOffset);
     readableEndOffset = endOffset;
   }
@@ -284,6 +305,11 @@ public final class OutputPartition {
 
   private OutputChunk readChunk(long chunk) {
     return new OutputChunk(Bytes.wrap(Objects.requireNonNull(selectChunk(chunk).getRaw())));
+  }
+
+  /** Selects the number of records that the discontinuity {@code skipIndex} has ended. */
+  private TaskState selectRecordCount(long skipIndex) {
+    return selectChunk(-1 - skipIndex);
   }
 
   private TaskState selectChunk(long chunk) {

@@ -2,11 +2,11 @@ package dev.ebb.worker.task;
 
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.state.TaskStore;
 import dev.ebb.worker.deploy.LoadedPipeline;
 import dev.ebb.worker.deploy.PipelineVersions;
 import dev.ebb.worker.deploy.Topology;
 import dev.ebb.worker.format.Block;
-import dev.ebb.worker.operator.OutputLimit;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -54,7 +54,7 @@ public final class KeyComparison {
     deadlineNanos = services.loop().getNanoTime() + DURATION_NANOS;
   }
 
-  /** Compares in the background. The future fails if a record needs a missing class or method. */
+  /** Compares in the background. The future fails with whatever the next version throws. */
   public static CompletableFuture<Optional<Mismatch>> findMismatch(
       TaskServices services,
       Supplier<List<Task>> tasks,
@@ -72,13 +72,17 @@ public final class KeyComparison {
       result.complete(Optional.empty());
       return;
     }
-    if (jobs.isEmpty()) {
-      tasks.get().forEach(this::addJob);
-    }
-    while (!jobs.isEmpty()
-        && !result.isDone()
-        && loop.getNanoTime() - startNanos < TIME_SLICE_NANOS) {
-      runStep(jobs.removeFirst());
+    try {
+      if (jobs.isEmpty()) {
+        tasks.get().forEach(this::addJob);
+      }
+      while (!jobs.isEmpty()
+          && !result.isDone()
+          && loop.getNanoTime() - startNanos < TIME_SLICE_NANOS) {
+        runStep(jobs.removeFirst());
+      }
+    } catch (Throwable e) {
+      result.completeExceptionally(e);
     }
     if (!result.isDone()) {
       long elapsedNanos = Math.max(loop.getNanoTime() - startNanos, TIME_SLICE_NANOS);
@@ -108,16 +112,20 @@ public final class KeyComparison {
     if (job.current.isAtEnd() || !isReadable(job.task)) {
       return;
     }
+    TaskStore store = job.task.getStore();
+    Map<Integer, Set<String>> nextKeys = TrialRun.callOnStore(store, job.next::traceRecord);
+    Map<Integer, Set<String>> currentKeys;
     try {
-      Map<Integer, Set<String>> nextKeys = job.next.traceRecord();
-      job.current
-          .traceRecord()
-          .forEach((link, keys) -> compareKeys(link, keys, nextKeys.getOrDefault(link, Set.of())));
-      jobs.add(job);
-    } catch (LinkageError | OutputLimit.ExceededError e) {
-      job.task.getStore().rollback();
-      result.completeExceptionally(e);
+      currentKeys = TrialRun.callOnStore(store, job.current::traceRecord);
+    } catch (Throwable e) {
+      if (TrialRun.hasCorruptedWorker(e)) {
+        throw e;
+      }
+      return; // The next version may be the repair.
     }
+    currentKeys.forEach(
+        (link, keys) -> compareKeys(link, keys, nextKeys.getOrDefault(link, Set.of())));
+    jobs.add(job);
   }
 
   /** A version may filter out more records or emit more, but not replace one key by another. */

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * journal/multi-core-workers.md}.
  */
 public final class ParallelExecutor {
-  /** A JVM error that a task has thrown. */
-  record Crash(TaskExecution task, Error error) {}
+  /** What a task has thrown. */
+  record Crash(TaskExecution task, Throwable error) {}
 
   private final EventLoop loop;
   private final int coreCount;
@@ -116,7 +116,7 @@ public final class ParallelExecutor {
           long startNanos = endNanos;
           endNanos = loop.getNanoTime();
           results.add(new Result(task, endNanos - startNanos, outcome));
-        } catch (Error error) {
+        } catch (Throwable error) {
           crash = new Crash(task, error);
           return;
         } finally {

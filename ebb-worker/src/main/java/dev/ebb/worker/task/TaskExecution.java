@@ -51,6 +51,10 @@ final class TaskExecution {
     runner = new BlockRunner(task, services, state, inbox, this::isBoundFor);
   }
 
+  Task getTask() {
+    return task;
+  }
+
   TaskId getId() {
     return task.getId();
   }

@@ -6,6 +6,7 @@ import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.TaskProgress;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.trace.Trace;
+import dev.ebb.state.StateUnavailableException;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.Discontinuity;
 import dev.ebb.worker.format.TaskSnapshot;
@@ -55,6 +56,7 @@ final class TaskOutputs implements ChainOutput {
         .outputs()
         .forEach(
             position -> partitions.put(position.topic(), new OutputPartition(state, position)));
+    partitions.values().forEach(TaskOutputs::countRecords); // Ready for the first report.
   }
 
   @Override
@@ -86,16 +88,14 @@ final class TaskOutputs implements ChainOutput {
         (topic, partition) ->
             outputs.add(
                 new TaskProgress.Output(
-                    topic,
-                    Discontinuity.countSinceSkip(partition.getEndOffset()),
-                    newRecordCounts.getOrDefault(topic, 0L))));
+                    topic, countRecords(partition), newRecordCounts.getOrDefault(topic, 0L))));
     newRecordCounts.clear();
     return outputs;
   }
 
   long countDeadLetters() {
     OutputPartition partition = partitions.get(Pipeline.DEAD_LETTER_TOPIC);
-    return partition == null ? 0 : Discontinuity.countSinceSkip(partition.getEndOffset());
+    return partition == null ? 0 : countRecords(partition);
   }
 
   /**
@@ -161,6 +161,14 @@ final class TaskOutputs implements ChainOutput {
     heldBlocks.clear();
     outbox.close();
     partitions.values().forEach(this::notifyWatchers);
+  }
+
+  private static long countRecords(OutputPartition partition) {
+    try {
+      return partition.countRecords();
+    } catch (StateUnavailableException _) {
+      return Discontinuity.countSinceSkip(partition.getEndOffset()); // The read has started.
+    }
   }
 
   private void notifyWatchers(OutputPartition partition) {

@@ -1,6 +1,5 @@
 package dev.ebb.worker.task;
 
-import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.EventLoop;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -27,7 +26,7 @@ public final class TaskScheduler {
   private final ParallelExecutor cores;
   private final Supplier<Duration> flushInterval;
   private final BooleanSupplier committer;
-  private final BiConsumer<TaskId, Error> onError;
+  private final BiConsumer<Task, Throwable> onError;
   private final LinkedHashSet<TaskExecution> urgentTasks = new LinkedHashSet<>();
   private final LinkedHashSet<TaskExecution> otherTasks = new LinkedHashSet<>();
   private final LinkedHashSet<TaskExecution> replayingTasks = new LinkedHashSet<>();
@@ -42,7 +41,7 @@ public final class TaskScheduler {
    * Creates an idle scheduler.
    *
    * @param committer runs after each turn, and returns whether it has committed a round
-   * @param onError receives a JVM error that a task threw; no task runs after that
+   * @param onError receives whatever a task has thrown; no task runs after that
    */
   public TaskScheduler(
       EventLoop loop,
@@ -50,7 +49,7 @@ public final class TaskScheduler {
       ParallelExecutor cores,
       Supplier<Duration> flushInterval,
       BooleanSupplier committer,
-      BiConsumer<TaskId, Error> onError) {
+      BiConsumer<Task, Throwable> onError) {
     this.loop = loop;
     this.metrics = metrics;
     this.cores = cores;
@@ -167,7 +166,7 @@ public final class TaskScheduler {
     int coreIndex = cores.getRunningTasks().beginTurn(task);
     try {
       steps.run();
-    } catch (Error error) {
+    } catch (Throwable error) {
       reportCrash(task, error);
     } finally {
       cores.getRunningTasks().endTurn(coreIndex);
@@ -181,9 +180,9 @@ public final class TaskScheduler {
     otherTasks.remove(task);
   }
 
-  private void reportCrash(TaskExecution task, Error error) {
+  private void reportCrash(TaskExecution task, Throwable error) {
     hasCrashed = true;
-    onError.accept(task.getId(), error);
+    onError.accept(task.getTask(), error);
   }
 
   private boolean hasRunnableTasks() {

@@ -9,7 +9,6 @@ import dev.ebb.worker.deploy.Topology;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.keyed.TaskState;
 import dev.ebb.worker.operator.CallGuard;
-import dev.ebb.worker.operator.OutputLimit;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -54,8 +53,8 @@ public final class WarmUp {
   }
 
   /**
-   * Runs the latest inputs of {@code tasks} through the next version. The future fails if that
-   * needs a missing class or method, which would otherwise crash the worker.
+   * Runs the latest inputs of {@code tasks} through the next version. The future fails with
+   * whatever that throws, which would otherwise stop the tasks.
    */
   public static CompletableFuture<Void> runCandidate(
       TaskServices services,
@@ -112,11 +111,15 @@ public final class WarmUp {
           job.code, Math.max(job.block.countRecords(), MIN_BLOCK_RECORDS), Long::sum);
     }
     try {
-      while (job.lookahead.hasWork() && !shouldYield.getAsBoolean()) {
-        job.lookahead.runBatch(shouldYield);
-      }
-    } catch (LinkageError | OutputLimit.ExceededError e) {
-      job.store.rollback();
+      TrialRun.callOnStore(
+          job.store,
+          () -> {
+            while (job.lookahead.hasWork() && !shouldYield.getAsBoolean()) {
+              job.lookahead.runBatch(shouldYield);
+            }
+            return true;
+          });
+    } catch (Throwable e) {
       jobs.clear();
       completion.completeExceptionally(e);
       return;
