@@ -7,6 +7,7 @@ import dev.ebb.cluster.catalog.CatalogChange;
 import dev.ebb.cluster.catalog.CommittedOffset;
 import dev.ebb.cluster.catalog.Generation;
 import dev.ebb.cluster.catalog.GroupRecord;
+import dev.ebb.cluster.catalog.SinkGroups;
 import dev.ebb.cluster.catalog.TopicSettings;
 import dev.ebb.cluster.metadata.ClusterDescription;
 import dev.ebb.cluster.metadata.Deployment;
@@ -15,7 +16,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
 /** The topic settings and consumer groups of a backup. The groups lose their members. */
@@ -76,6 +79,38 @@ final class RestoredCatalog {
         committed.metadata());
   }
 
+  /** A sink must not skip records unnoticed, and its restored offsets are past the deleted ones. */
+  private List<CommittedOffset> markLoss(GroupRecord group, List<CommittedOffset> restored) {
+    if (!SinkGroups.isSinkGroup(group.id()) || !hasDeletedUnreadRecords(group)) {
+      return restored;
+    }
+    return restored.stream()
+        .map(
+            each ->
+                new CommittedOffset(
+                    each.topic(),
+                    each.partition(),
+                    each.offset(),
+                    each.metadata().replace(SinkGroups.LOSS_MARKER, "") + SinkGroups.LOSS_MARKER))
+        .toList();
+  }
+
+  private boolean hasDeletedUnreadRecords(GroupRecord group) {
+    var offsets = new HashMap<Partition, Long>();
+    group
+        .offsets()
+        .forEach(each -> offsets.put(new Partition(each.topic(), each.partition()), each.offset()));
+    Set<String> topics =
+        offsets.keySet().stream().map(Partition::topic).collect(Collectors.toSet());
+    return group.offsets().stream()
+            .anyMatch(each -> each.metadata().endsWith(SinkGroups.LOSS_MARKER))
+        || startOffsets.entrySet().stream()
+            .anyMatch(
+                start ->
+                    topics.contains(start.getKey().topic)
+                        && start.getValue() > offsets.getOrDefault(start.getKey(), 0L));
+  }
+
   /** Returns the changes that create the catalog, with {@code offsetsByGroup} as its offsets. */
   List<CatalogChange> createChanges(Map<String, List<CommittedOffset>> offsetsByGroup) {
     Catalog.Snapshot catalog = source.catalog();
@@ -95,7 +130,7 @@ final class RestoredCatalog {
       long revision = GroupRecord.ABSENT_REVISION;
       var generation = new Generation(0, group.generation().protocolType(), "", List.of());
       for (List<CommittedOffset> offsets :
-          offsetsByGroup.getOrDefault(group.id(), List.of()).stream()
+          markLoss(group, offsetsByGroup.getOrDefault(group.id(), List.of())).stream()
               .gather(Gatherers.windowFixed(OFFSETS_PER_CHANGE))
               .toList()) {
         changes.add(

@@ -10,7 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -44,12 +44,16 @@ final class KafkaOptions {
   private boolean isLossAllowed;
 
   /** Makes {@code consumer} resume at {@code offset}, and fail if that is deleted. */
-  void resumeAt(KafkaConsumer<?, ?> consumer, TopicPartition partition, long offset) {
+  void resumeAt(Consumer<?, ?> consumer, TopicPartition partition, long offset) {
     long minOffset =
         isLossAllowed
             ? consumer.beginningOffsets(List.of(partition)).getOrDefault(partition, 0L)
             : 0;
     consumer.seek(partition, Math.max(offset, minOffset));
+  }
+
+  boolean isLossAllowed() {
+    return isLossAllowed;
   }
 
   String getTopic() {

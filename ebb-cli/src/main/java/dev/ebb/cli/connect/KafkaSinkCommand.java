@@ -1,6 +1,5 @@
 package dev.ebb.cli.connect;
 
-import dev.ebb.cluster.system.ConfigurationException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -64,14 +63,20 @@ final class KafkaSinkCommand implements Callable<Integer> {
       ebbConfig.put("group.id", progress.getSinkId());
       var producerConfig = new HashMap<>(kafkaConfig);
       producerConfig.put("transactional.id", progress.getSinkId());
-      try (var consumer = KafkaClients.createConsumer(ebbConfig);
+      var clusterCheck = new ClusterCheck(progress.clusterId());
+      try (var consumer = KafkaClients.createConsumer(ebbConfig, clusterCheck);
           var producer =
               new KafkaProducer<>(
                   producerConfig, new ByteArraySerializer(), new ByteArraySerializer())) {
         producer.initTransactions();
+        SequencedMap<String, SinkProgress.Position> positions =
+            progress.readPositions(kafkaAdmin, kafkaConfig);
         Map<Integer, Long> offsets =
-            findOffsets(
-                progress.getSinkId(), progress.readOffsets(kafkaAdmin, kafkaConfig), ebbAdmin);
+            new SinkStart(
+                    group -> readGroupOffsets(ebbAdmin, group),
+                    allowsDuplicates,
+                    kafka.isLossAllowed())
+                .findOffsets(progress.getSinkId(), positions);
         consumer.assign(partitions);
         if (offsets.isEmpty()) {
           consumer.seekToBeginning(partitions);
@@ -79,7 +84,9 @@ final class KafkaSinkCommand implements Callable<Integer> {
           partitions.forEach(
               each -> kafka.resumeAt(consumer, each, offsets.getOrDefault(each.partition(), 0L)));
         }
-        new KafkaSink(consumer, producer, progress, targetPartitionCount).copyUntilFailure();
+        new KafkaSink(consumer, clusterCheck, producer, kafkaAdmin, progress, targetPartitionCount)
+            .copyUntilFailure(
+                positions.getOrDefault(progress.getSinkId(), SinkProgress.Position.ABSENT));
         return 0;
       }
     } catch (KafkaException e) {
@@ -89,36 +96,12 @@ final class KafkaSinkCommand implements Callable<Integer> {
     }
   }
 
-  /**
-   * Returns the offsets to resume at by partition, or none for a first run. A restored cluster has
-   * the group of the earlier cluster's sink, with offsets that are valid here.
-   */
-  private Map<Integer, Long> findOffsets(
-      String sinkId, SequencedMap<String, Map<Integer, Long>> offsetsBySink, Admin ebbAdmin)
-      throws ExecutionException, InterruptedException {
-    if (offsetsBySink.isEmpty() || offsetsBySink.containsKey(sinkId)) {
-      return offsetsBySink.getOrDefault(sinkId, Map.of());
+  private static Map<TopicPartition, OffsetAndMetadata> readGroupOffsets(
+      Admin admin, String groupId) throws IOException, InterruptedException {
+    try {
+      return admin.listConsumerGroupOffsets(groupId).partitionsToOffsetAndMetadata().get();
+    } catch (ExecutionException e) {
+      throw new IOException("cannot read the group " + groupId + ": " + e.getMessage(), e);
     }
-    var predecessor = offsetsBySink.lastEntry();
-    Map<TopicPartition, OffsetAndMetadata> restored =
-        ebbAdmin
-            .listConsumerGroupOffsets(predecessor.getKey())
-            .partitionsToOffsetAndMetadata()
-            .get();
-    String expectedMetadata = KafkaSink.createMetadata(predecessor.getValue().values());
-    if (!allowsDuplicates
-        && (restored.isEmpty()
-            || !restored.values().stream()
-                .allMatch(each -> each.metadata().equals(expectedMetadata)))) {
-      throw new ConfigurationException(
-          "the sink "
-              + predecessor.getKey()
-              + " of another cluster has copied records that this one may repeat;"
-              + " --allow-duplicates resumes at its offsets in the backup, or else at the oldest"
-              + " record");
-    }
-    var offsets = new HashMap<Integer, Long>();
-    restored.forEach((partition, offset) -> offsets.put(partition.partition(), offset.offset()));
-    return offsets;
   }
 }

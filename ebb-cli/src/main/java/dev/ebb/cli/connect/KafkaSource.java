@@ -7,11 +7,14 @@ import dev.ebb.gateway.relay.SourceWriter;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.OffsetDateTime;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -24,7 +27,6 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -45,7 +47,7 @@ final class KafkaSource implements AutoCloseable {
 
   private final String inputTopic;
   private final KafkaOptions kafka;
-  private final @Nullable OffsetDateTime startTime;
+  private final SourceStart start;
   private final RetryingClient client;
   private final Admin admin;
   private final KafkaConsumer<byte[], byte[]> consumer;
@@ -65,10 +67,10 @@ final class KafkaSource implements AutoCloseable {
       KafkaConsumer<byte[], byte[]> consumer) {
     this.inputTopic = inputTopic;
     this.kafka = kafka;
-    this.startTime = startTime;
     this.client = client;
     this.admin = admin;
     this.consumer = consumer;
+    start = new SourceStart(consumer, kafka, startTime);
   }
 
   /** Returns only by an exception. */
@@ -84,11 +86,13 @@ final class KafkaSource implements AutoCloseable {
               }
             });
     while (!heartbeats.isDone()) {
-      ConsumerRecords<byte[], byte[]> records = consumer.poll(KafkaClients.POLL_TIMEOUT);
+      seekMismatchedPartitions();
+      ConsumerRecords<byte[], byte[]> records = KafkaClients.pollRecords(consumer);
       // The consumer follows the name, and a new topic's records must not get the old one's id.
       addNewPartitions(describeSameTopic(description));
       copyRecords(records);
-      updatePositions(copiers);
+      copiers.forEach(
+          (partition, copier) -> copier.setConsumerPosition(consumer.position(partition)));
     }
     awaitResult(heartbeats, "cannot report the progress of '" + description.name() + "'");
   }
@@ -124,48 +128,69 @@ final class KafkaSource implements AutoCloseable {
       return;
     }
     consumer.assign(partitions);
-    var offsets = new ConcurrentHashMap<TopicPartition, Long>();
-    runForEach(added, (partition, copier) -> offsets.put(partition, copier.loadOffset()));
-    offsets.forEach(this::seekToStart);
-    updatePositions(added);
+    seekToStoredOffsets(added);
+    // Only partitions after the last one with an offset count as added, even after a crash here.
+    TopicPartition last = findLastPartition(added);
+    sendHeartbeats(Map.of(last, Objects.requireNonNull(added.get(last))));
     sendHeartbeats(added);
     copiers.putAll(added);
   }
 
-  private void seekToStart(TopicPartition partition, long storedOffset) {
-    if (storedOffset != SourceWriter.NO_OFFSET) {
-      kafka.resumeAt(consumer, partition, storedOffset);
-    } else if (startTime == null) {
-      consumer.seekToBeginning(List.of(partition));
-    } else {
-      // The end comes first, or a record that arrives between the two requests would be skipped.
-      long endOffset =
-          Objects.requireNonNull(consumer.endOffsets(List.of(partition)).get(partition));
-      OffsetAndTimestamp first =
-          consumer
-              .offsetsForTimes(Map.of(partition, Math.max(0, startTime.toInstant().toEpochMilli())))
-              .get(partition);
-      consumer.seek(partition, first == null ? endOffset : first.offset());
+  private void seekMismatchedPartitions() throws IOException, InterruptedException {
+    var selected = new HashMap<>(copiers);
+    selected.values().removeIf(copier -> !copier.needsSeek());
+    if (!selected.isEmpty()) {
+      seekToStoredOffsets(selected);
     }
   }
 
-  private void updatePositions(Map<TopicPartition, PartitionCopier> selected) {
-    selected.forEach(
-        (partition, copier) -> copier.setConsumerPosition(consumer.position(partition)));
+  private void seekToStoredOffsets(Map<TopicPartition, PartitionCopier> selected)
+      throws IOException, InterruptedException {
+    var all = new HashMap<>(copiers);
+    all.putAll(selected);
+    loadOffsets(selected);
+    // A backup may precede the source's first run, and then the other offsets are gone as well.
+    if (selected.size() < all.size()
+        && !selected.values().stream().allMatch(KafkaSource::hasOffset)) {
+      loadOffsets(all);
+    }
+    int lastStoredIndex =
+        all.entrySet().stream()
+            .filter(entry -> hasOffset(entry.getValue()))
+            .mapToInt(entry -> entry.getKey().partition())
+            .max()
+            .orElse(Integer.MAX_VALUE);
+    for (var entry : selected.entrySet()) {
+      TopicPartition partition = entry.getKey();
+      OptionalLong awaitedTimeMs =
+          start.seekToStart(
+              partition, entry.getValue().getOffset(), partition.partition() > lastStoredIndex);
+      entry.getValue().finishSeek(consumer.position(partition), awaitedTimeMs);
+    }
+  }
+
+  /** Reads the last partition's offset last, since a second instance stores it first. */
+  private void loadOffsets(Map<TopicPartition, PartitionCopier> selected)
+      throws IOException, InterruptedException {
+    var others = new HashMap<>(selected);
+    PartitionCopier last = Objects.requireNonNull(others.remove(findLastPartition(selected)));
+    runForEach(others, (_, copier) -> copier.loadOffset());
+    last.loadOffset();
+  }
+
+  private static boolean hasOffset(PartitionCopier copier) {
+    return copier.getOffset() != SourceWriter.NO_OFFSET;
+  }
+
+  private static TopicPartition findLastPartition(Map<TopicPartition, PartitionCopier> selected) {
+    return Collections.max(selected.keySet(), Comparator.comparingInt(TopicPartition::partition));
   }
 
   private void copyRecords(ConsumerRecords<byte[], byte[]> records)
       throws IOException, InterruptedException {
     var selected = new HashMap<>(copiers);
     selected.keySet().retainAll(records.partitions());
-    var seekOffsets = new ConcurrentHashMap<TopicPartition, Long>();
-    runForEach(
-        selected,
-        (partition, copier) ->
-            copier
-                .appendRecords(records.records(partition))
-                .ifPresent(offset -> seekOffsets.put(partition, offset)));
-    seekOffsets.forEach(consumer::seek);
+    runForEach(selected, (partition, copier) -> copier.appendRecords(records.records(partition)));
   }
 
   private void sendHeartbeats(Map<TopicPartition, PartitionCopier> selected)

@@ -6,6 +6,7 @@ import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.cli.client.RetryingClient;
 import dev.ebb.gateway.batch.BatchEncoder;
+import dev.ebb.gateway.relay.SourceWriter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends one Kafka partition to Ebb, with the reports from which Ebb tells a backlog from silence.
  * Its batches and heartbeats take turns, since either fails if the other comes between.
+ *
+ * <p>Each request claims that it has all records from {@code offset} to its end, and Ebb accepts it
+ * only at that offset. The claim holds only while the consumer reads on from there. So once Ebb has
+ * another offset, from a second instance or a restore, nothing is sent until the consumer has
+ * moved.
  */
 final class PartitionCopier {
   private static final int BATCH_BYTES = 1 << 20;
@@ -36,8 +42,12 @@ final class PartitionCopier {
   private final Semaphore lock = new Semaphore(1);
 
   /** Where the next batch starts, if no other connector has advanced Ebb's offset. */
-  private long offset;
+  private volatile long offset;
 
+  /** The start time, until a record has reached it. */
+  private OptionalLong awaitedTimeMs = OptionalLong.empty();
+
+  private volatile boolean needsSeek = true;
   private long caughtUpTimeMs;
   private EndOffset pendingEnd = new EndOffset(0, 0);
   private boolean hasSentRecords;
@@ -56,13 +66,38 @@ final class PartitionCopier {
                 RetryingClient.encodeText(partition.topic()), partition.partition());
   }
 
-  /**
-   * Returns the offset up to which Ebb has the partition, or {@link SourceWriter#NO_OFFSET}. Call
-   * it first.
-   */
-  long loadOffset() throws IOException, InterruptedException {
-    offset = postBatch("", List.of());
+  /** Reads Ebb's offset, and sends nothing more until {@link #finishSeek}. */
+  void loadOffset() throws IOException, InterruptedException {
+    lock.acquire();
+    try {
+      needsSeek = true;
+      offset = postBatch("", List.of());
+      caughtUpTimeMs = 0;
+    } finally {
+      lock.release();
+    }
+  }
+
+  /** Returns the offset up to which Ebb has the partition, or {@link SourceWriter#NO_OFFSET}. */
+  long getOffset() {
     return offset;
+  }
+
+  boolean needsSeek() {
+    return needsSeek;
+  }
+
+  /**
+   * Declares that the consumer is at {@code position}, and that no record before it is to be sent.
+   * Nor is any before the first from {@code startTimeMs} on.
+   */
+  void finishSeek(long position, OptionalLong startTimeMs) throws InterruptedException {
+    lock.acquire();
+    consumerPosition = position;
+    awaitedTimeMs = startTimeMs;
+    hasSentRecords = false;
+    needsSeek = false;
+    lock.release();
   }
 
   void setLatestEnd(EndOffset end) {
@@ -74,13 +109,19 @@ final class PartitionCopier {
     consumerPosition = position;
   }
 
-  /** Returns Ebb's offset if that differs from the consumer's, which must then seek to it. */
-  OptionalLong appendRecords(List<ConsumerRecord<byte[], byte[]>> records)
+  /** Sends the consumer's next records, unless it {@link #needsSeek}. */
+  void appendRecords(List<ConsumerRecord<byte[], byte[]>> records)
       throws IOException, InterruptedException {
     lock.acquire();
     try {
-      hasSentRecords = true;
-      return tryAppendBatches(records) ? OptionalLong.empty() : OptionalLong.of(offset);
+      long minTimeMs = awaitedTimeMs.orElse(Long.MIN_VALUE);
+      List<ConsumerRecord<byte[], byte[]>> selected =
+          records.stream().dropWhile(record -> record.timestamp() < minTimeMs).toList();
+      if (!needsSeek && !selected.isEmpty()) {
+        awaitedTimeMs = OptionalLong.empty();
+        hasSentRecords = true;
+        needsSeek = !tryAppendBatches(selected);
+      }
     } finally {
       lock.release();
     }
@@ -95,18 +136,21 @@ final class PartitionCopier {
     if (!lock.tryAcquire()) {
       return Optional.empty();
     }
-    if (hasSentRecords) {
+    if (hasSentRecords || needsSeek) {
       hasSentRecords = false;
       lock.release();
       return Optional.empty();
     }
-    return Optional.of(createReport(Math.max(offset, consumerPosition)));
+    // Offset 0 makes the start time apply again after a restart.
+    boolean isBeforeStart = awaitedTimeMs.orElse(0) > System.currentTimeMillis();
+    return Optional.of(createReport(isBeforeStart ? 0 : Math.max(offset, consumerPosition)));
   }
 
   void finishHeartbeat(Heartbeat heartbeat, long storedOffset) {
-    // After a mismatch the next records fail too, and the consumer seeks then.
     if (storedOffset == heartbeat.end()) {
       offset = storedOffset;
+    } else {
+      needsSeek = true;
     }
     lock.release();
   }
@@ -145,9 +189,10 @@ final class PartitionCopier {
 
   private Heartbeat createReport(long endOffset) {
     EndOffset end = latestEnd;
+    long copiedOffset = awaitedTimeMs.isPresent() ? consumerPosition : offset;
     // Under steady load the latest end is never reached, so an earlier one stays the goal.
-    if (offset >= pendingEnd.offset) {
-      caughtUpTimeMs = (offset >= end.offset ? end : pendingEnd).timeMs;
+    if (copiedOffset >= pendingEnd.offset) {
+      caughtUpTimeMs = (copiedOffset >= end.offset ? end : pendingEnd).timeMs;
       pendingEnd = end;
     }
     return new Heartbeat(
@@ -157,7 +202,7 @@ final class PartitionCopier {
         Math.max(0, offset),
         endOffset,
         caughtUpTimeMs,
-        Math.max(0, end.offset - endOffset));
+        Math.max(0, end.offset - Math.max(copiedOffset, endOffset)));
   }
 
   private long postBatch(String parameters, List<Message> messages)

@@ -1,5 +1,6 @@
 package dev.ebb.cli.connect;
 
+import dev.ebb.cluster.catalog.SinkGroups;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
@@ -20,47 +21,67 @@ import org.apache.kafka.common.errors.TopicExistsException;
 /** One sink's offsets in Ebb, in a compacted Kafka topic that all sinks share. */
 record SinkProgress(String clusterId, String topic, String kafkaTopic) {
   private static final TopicPartition PARTITION = new TopicPartition("ebb-sink-offsets", 0);
+  private static final String START_HEADER = "start";
+
+  /**
+   * What a sink has committed.
+   *
+   * @param offsets by partition
+   * @param hasAdvanced false while it is at the offsets of its first start
+   */
+  record Position(Map<Integer, Long> offsets, boolean hasAdvanced) {
+    static final Position ABSENT = new Position(Map.of(), false);
+  }
 
   /** Returns the sink's transactional id in Kafka, and its consumer group in Ebb. */
   String getSinkId() {
-    return "ebb-sink:" + clusterId + getIdSuffix();
+    return SinkGroups.getIdPrefix(clusterId) + topic + ":" + kafkaTopic;
   }
 
-  ProducerRecord<byte[], byte[]> createRecord(int partition, long nextOffset) {
-    return new ProducerRecord<>(
-        PARTITION.topic(),
-        PARTITION.partition(),
-        (getSinkId() + "/" + partition).getBytes(StandardCharsets.UTF_8),
-        Long.toString(nextOffset).getBytes(StandardCharsets.UTF_8));
+  ProducerRecord<byte[], byte[]> createRecord(
+      int partition, long nextOffset, boolean isFirstStart) {
+    var record =
+        new ProducerRecord<>(
+            PARTITION.topic(),
+            PARTITION.partition(),
+            (getSinkId() + "/" + partition).getBytes(StandardCharsets.UTF_8),
+            Long.toString(nextOffset).getBytes(StandardCharsets.UTF_8));
+    if (isFirstStart) {
+      record.headers().add(START_HEADER, null);
+    }
+    return record;
   }
 
   /**
-   * Returns the committed offsets by partition, for each cluster's sink between the two topics,
-   * with the latest writer's id last. Call it once earlier producers are fenced.
+   * Returns the position of each cluster's sink between the two topics, with the latest writer's id
+   * last. Call it once earlier producers are fenced.
    */
-  SequencedMap<String, Map<Integer, Long>> readOffsets(Admin admin, Map<String, Object> config)
+  SequencedMap<String, Position> readPositions(Admin admin, Map<String, Object> config)
       throws IOException, InterruptedException {
     long endOffset = prepareTopic(admin);
-    var offsets = new LinkedHashMap<String, Map<Integer, Long>>();
+    var positions = new LinkedHashMap<String, Position>();
     try (var consumer = KafkaClients.createConsumer(config)) {
       consumer.assign(List.of(PARTITION));
       consumer.seekToBeginning(List.of(PARTITION));
       while (consumer.position(PARTITION) < endOffset) {
-        for (ConsumerRecord<byte[], byte[]> record : consumer.poll(KafkaClients.POLL_TIMEOUT)) {
+        for (ConsumerRecord<byte[], byte[]> record : KafkaClients.pollRecords(consumer)) {
           String[] key = new String(record.key(), StandardCharsets.UTF_8).split("/", 2);
           if (key[0].endsWith(getIdSuffix())) {
-            Map<Integer, Long> sinkOffsets = offsets.getOrDefault(key[0], new HashMap<>());
+            Position previous =
+                positions.getOrDefault(key[0], new Position(new HashMap<>(), false));
             long offset =
                 record.value() == null
                     ? 0
                     : Long.parseLong(new String(record.value(), StandardCharsets.UTF_8));
-            sinkOffsets.put(Integer.parseInt(key[1]), offset);
-            offsets.putLast(key[0], sinkOffsets);
+            previous.offsets.put(Integer.parseInt(key[1]), offset);
+            boolean hasAdvanced =
+                previous.hasAdvanced || record.headers().lastHeader(START_HEADER) == null;
+            positions.putLast(key[0], new Position(previous.offsets, hasAdvanced));
           }
         }
       }
     }
-    return offsets;
+    return positions;
   }
 
   /**

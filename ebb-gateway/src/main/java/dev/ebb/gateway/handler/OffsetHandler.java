@@ -1,6 +1,7 @@
 package dev.ebb.gateway.handler;
 
 import dev.ebb.cluster.catalog.CommittedOffset;
+import dev.ebb.cluster.catalog.SinkGroups;
 import dev.ebb.gateway.group.GroupCoordinator;
 import dev.ebb.gateway.group.MemberIdentity;
 import dev.ebb.worker.topic.TopicService.TopicDescriptor;
@@ -45,6 +46,9 @@ public final class OffsetHandler {
     var offsets = new ArrayList<CommittedOffset>();
     var validPartitions = new ArrayList<OffsetCommitResponsePartition>();
     var validator = new ReadValidator();
+    // A sink that outlives its cluster would replace the restored offsets with its own.
+    boolean isForeignSink =
+        SinkGroups.belongsToOtherCluster(request.groupId(), directory.getClusterId());
     for (OffsetCommitRequestTopic requested : request.topics()) {
       TopicDescriptor topic = directory.findTopic(requested.name());
       var topicResponse = new OffsetCommitResponseTopic().setName(requested.name());
@@ -58,6 +62,8 @@ public final class OffsetHandler {
                 : validator.checkPartition(topic, index);
         if (metadata.length() > MAX_METADATA_LENGTH) {
           error = Errors.OFFSET_METADATA_TOO_LARGE;
+        } else if (isForeignSink) {
+          error = Errors.INVALID_GROUP_ID;
         }
         var partition =
             new OffsetCommitResponsePartition().setPartitionIndex(index).setErrorCode(error.code());
@@ -74,6 +80,10 @@ public final class OffsetHandler {
           validPartitions.forEach(partition -> partition.setErrorCode(error.code()));
           exchange.sendResponse(response);
         };
+    if (isForeignSink) {
+      exchange.sendResponse(response);
+      return;
+    }
     var identity = new MemberIdentity(request.memberId(), request.groupInstanceId());
     coordinator.accessGroup(
         request.groupId(),

@@ -44,14 +44,23 @@ public final class TopicDirectory {
     return null;
   }
 
-  /** Returns an id that depends on the name alone, so that all workers agree on it. */
+  /**
+   * Returns an id that all workers agree on. A restored cluster has other ids, so that clients
+   * discard the leader epochs of its predecessor, and cannot fetch before they have its metadata.
+   */
   Uuid getTopicId(TopicDescriptor topic) {
     return topicIds.computeIfAbsent(
         topic.name(),
         name -> {
-          UUID id = UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8));
+          UUID id =
+              UUID.nameUUIDFromBytes(
+                  (service.getClusterId() + "/" + name).getBytes(StandardCharsets.UTF_8));
           return new Uuid(id.getMostSignificantBits(), id.getLeastSignificantBits());
         });
+  }
+
+  String getClusterId() {
+    return service.getClusterId();
   }
 
   /** Returns the worker that clients should use for a partition, or null while it has no owner. */

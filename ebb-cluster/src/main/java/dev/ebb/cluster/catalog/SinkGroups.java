@@ -1,0 +1,27 @@
+package dev.ebb.cluster.catalog;
+
+/**
+ * The consumer groups of {@code ebb connect sink}. Each belongs to one cluster. A restored cluster
+ * has those of its predecessors, whose offsets tell its own sink where to resume.
+ */
+public final class SinkGroups {
+  /** Ends the metadata of restored offsets if retention had deleted records after them. */
+  public static final String LOSS_MARKER = " lost";
+
+  private static final String PREFIX = "ebb-sink:";
+
+  private SinkGroups() {}
+
+  /** Returns the start of the id of each sink group that belongs to {@code clusterId}. */
+  public static String getIdPrefix(String clusterId) {
+    return PREFIX + clusterId + ":";
+  }
+
+  public static boolean isSinkGroup(String groupId) {
+    return groupId.startsWith(PREFIX);
+  }
+
+  public static boolean belongsToOtherCluster(String groupId, String clusterId) {
+    return isSinkGroup(groupId) && !groupId.startsWith(getIdPrefix(clusterId));
+  }
+}
