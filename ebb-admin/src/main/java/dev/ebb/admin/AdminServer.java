@@ -8,6 +8,7 @@ import dev.ebb.admin.http.Route;
 import dev.ebb.admin.http.Router;
 import dev.ebb.admin.topics.TopicRoutes;
 import dev.ebb.cluster.Address;
+import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.coordinator.ClusterOverview;
@@ -27,6 +28,7 @@ public final class AdminServer implements AutoCloseable {
   private final Function<AdminMessage, CompletableFuture<AdminMessage.Reply>> leader;
   private final HttpServer server;
   private final URI url;
+  private final Cancellable workerTracking;
 
   /** Starts to serve at {@code address}, where port 0 chooses a free port. */
   public AdminServer(
@@ -38,10 +40,12 @@ public final class AdminServer implements AutoCloseable {
     router = new Router(policy);
     leader = request -> LeaderRelay.send(loop, network, coordinators, request);
     addRoutes(new AdminRoutes(leader.andThen(CompletableFuture::join)).createRoutes());
-    addRoutes(TopicRoutes.createRoutes(new TopicClient(loop, network, coordinators)));
+    var topicClient = new TopicClient(loop, network, coordinators);
+    addRoutes(TopicRoutes.createRoutes(topicClient));
     server = HttpServers.startServer(address, router, policy.getTls().orElse(null));
     String scheme = policy.getTls().isPresent() ? "https://" : "http://";
     url = URI.create(scheme + new Address(address.host(), server.getAddress().getPort()));
+    workerTracking = topicClient.trackWorkers();
   }
 
   public void addRoutes(List<Route> routes) {
@@ -73,6 +77,7 @@ public final class AdminServer implements AutoCloseable {
 
   @Override
   public void close() {
+    workerTracking.cancel();
     server.stop(0);
   }
 }

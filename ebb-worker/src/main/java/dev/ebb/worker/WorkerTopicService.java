@@ -127,7 +127,9 @@ final class WorkerTopicService extends RoutingTopicService implements AutoClosea
         callback,
         output ->
             new FetchResult.Records(
-                output.findOffset(timestampMs),
+                timestampMs == Long.MAX_VALUE
+                    ? output.getEndOffset()
+                    : output.findOffset(timestampMs),
                 List.of(),
                 output.getStartOffset(),
                 output.getEndOffset()));

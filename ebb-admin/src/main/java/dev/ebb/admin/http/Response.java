@@ -2,15 +2,56 @@ package dev.ebb.admin.http;
 
 import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
+import java.io.OutputStreamWriter;
 import java.net.HttpURLConnection;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamWriteFeature;
 
 /** A response with a UTF-8 body. */
-public record Response(int statusCode, Map<String, String> headers, String body) {
-  public static Response create(int statusCode, String contentType, String body) {
-    return new Response(statusCode, Map.of("Content-Type", contentType), body);
+public record Response(int statusCode, Map<String, String> headers, Body body) {
+  /** Sends the status line, the headers and the content. It is called once. */
+  @FunctionalInterface
+  public interface Body {
+    void sendTo(HttpExchange exchange, int statusCode) throws IOException;
+  }
+
+  public static Response create(int statusCode, String contentType, String text) {
+    return new Response(
+        statusCode,
+        Map.of("Content-Type", contentType),
+        (exchange, status) -> {
+          byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+          exchange.sendResponseHeaders(status, bytes.length == 0 ? -1 : bytes.length);
+          exchange.getResponseBody().write(bytes);
+        });
+  }
+
+  /**
+   * Like {@link #createJson}, without holding the text in memory. {@code onEnd} runs once it is
+   * sent, or has failed.
+   */
+  public static Response createStreamedJson(Object value, Runnable onEnd) {
+    return new Response(
+        HttpURLConnection.HTTP_OK,
+        Map.of("Content-Type", Json.CONTENT_TYPE),
+        (exchange, status) -> {
+          try {
+            exchange.sendResponseHeaders(status, 0);
+            var output = new OutputStreamWriter(exchange.getResponseBody(), StandardCharsets.UTF_8);
+            Json.MAPPER
+                .writer()
+                .without(StreamWriteFeature.AUTO_CLOSE_TARGET)
+                .writeValue(output, value);
+            output.append('\n').flush();
+          } catch (JacksonException e) {
+            throw new IOException(e);
+          } finally {
+            onEnd.run();
+          }
+        });
   }
 
   /** Returns status 200 with {@code value} as JSON. */
@@ -29,12 +70,10 @@ public record Response(int statusCode, Map<String, String> headers, String body)
   }
 
   void sendTo(HttpExchange exchange) throws IOException {
-    byte[] bytes = body.getBytes(StandardCharsets.UTF_8);
     headers.forEach(exchange.getResponseHeaders()::set);
     exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
     exchange.getResponseHeaders().set("X-Frame-Options", "DENY");
-    exchange.sendResponseHeaders(statusCode, bytes.length == 0 ? -1 : bytes.length);
-    exchange.getResponseBody().write(bytes);
+    body.sendTo(exchange, statusCode);
   }
 
   private static String formatJson(Object value) {

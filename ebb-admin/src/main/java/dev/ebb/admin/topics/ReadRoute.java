@@ -4,28 +4,48 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.ebb.admin.http.Request;
 import dev.ebb.admin.http.Response;
 import dev.ebb.api.Message;
+import dev.ebb.api.Pipeline;
 import dev.ebb.api.codec.Bytes;
+import dev.ebb.gateway.relay.RelayException;
 import dev.ebb.gateway.relay.RelayMessage;
 import dev.ebb.gateway.relay.TopicClient;
 import dev.ebb.gateway.relay.TopicReader;
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the records of output topics as JSON. */
 public final class ReadRoute {
   private static final int MAX_CONCURRENT_READS = 8;
 
-  /** Where to read: at {@code offsets}, which an earlier response gave, or else at either end. */
+  /** The size of all pages that are being sent. It exceeds that of the largest record. */
+  private static final int MAX_UNSENT_BYTES = 48 << 20;
+
+  private static final Duration SEND_WAIT_TIMEOUT = Duration.ofSeconds(2);
+
+  /**
+   * Where to read: at {@code offsets}, which an earlier response of the cluster {@code clusterId}
+   * gave, or else at either end.
+   */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
   public record ReadRequest(
-      @Nullable List<@Nullable Long> offsets, @Nullable Boolean fromBeginning) {}
+      @Nullable List<@Nullable Long> offsets,
+      @Nullable Boolean fromBeginning,
+      @Nullable String clusterId) {}
 
   public record ReadResponse(
-      List<RecordView> records, List<Long> offsets, boolean atEnd, boolean skippedDeleted) {}
+      List<RecordView> records,
+      List<Long> offsets,
+      boolean atEnd,
+      boolean skippedDeleted,
+      String clusterId) {}
 
   /** A record. If its key or its value is not UTF-8, both are in Base64. */
   @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -59,6 +79,7 @@ public final class ReadRoute {
 
   private final TopicClient client;
   private final Semaphore reads = new Semaphore(MAX_CONCURRENT_READS, true);
+  private final Semaphore unsentBytes = new Semaphore(MAX_UNSENT_BYTES, true);
 
   ReadRoute(TopicClient client) {
     this.client = client;
@@ -67,26 +88,52 @@ public final class ReadRoute {
   Response readRecords(Request request) throws IOException {
     ReadRequest body = TopicRoutes.parseBody(request, ReadRequest.class);
     RelayMessage.Topic topic = client.getTopic(request.pathSuffix());
+    String clusterId = client.getLayout().clusterId();
+    if (body.clusterId() != null && !body.clusterId().equals(clusterId)) {
+      throw new RelayException(
+          RelayException.Kind.CONFLICT,
+          ("cluster %s has replaced cluster %s, as after a restore, and the offsets do not apply"
+                  + " to it: read from the beginning or the end")
+              .formatted(clusterId, body.clusterId()));
+    }
     if (topic.isInput()) {
       throw TopicRoutes.createInvalid(
           "topic '" + topic.getName() + "' is an input of the pipeline, and is write-only");
     }
-    List<Long> offsets = parseOffsets(body, topic.partitions().size());
+    var reader = new TopicReader(client, topic, parseOffsets(body, topic));
     reads.acquireUninterruptibly();
     try {
-      TopicReader.Page page = TopicReader.readPage(client, topic, offsets);
-      return Response.createJson(
-          new ReadResponse(
-              page.records().stream().map(ReadRoute::describeRecord).toList(),
-              page.nextOffsets(),
-              page.isAtEnd(),
-              page.hasSkippedRecords()));
+      return createResponse(
+          reader.readPage(/* mayBeForeign= */ body.clusterId() == null), clusterId);
     } finally {
       reads.release();
     }
   }
 
-  private static List<Long> parseOffsets(ReadRequest body, int partitionCount) {
+  private Response createResponse(TopicReader.Page page, String clusterId) throws IOException {
+    int sizeBytes = (int) Math.min(page.sizeBytes(), MAX_UNSENT_BYTES);
+    try {
+      if (!unsentBytes.tryAcquire(sizeBytes, SEND_WAIT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
+        throw new RelayException(
+            RelayException.Kind.OVERLOADED,
+            "backpressure: other readers have yet to receive their pages, so repeat the request");
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("the read was interrupted");
+    }
+    return Response.createStreamedJson(
+        new ReadResponse(
+            page.records().stream().map(ReadRoute::describeRecord).toList(),
+            page.nextOffsets(),
+            page.isAtEnd(),
+            page.hasSkippedRecords(),
+            clusterId),
+        () -> unsentBytes.release(sizeBytes));
+  }
+
+  private static List<Long> parseOffsets(ReadRequest body, RelayMessage.Topic topic) {
+    int partitionCount = topic.partitions().size();
     if (body.offsets() == null) {
       return Collections.nCopies(
           partitionCount,
@@ -96,12 +143,18 @@ public final class ReadRoute {
     }
     var offsets = new ArrayList<Long>();
     for (Long offset : body.offsets()) {
-      if (offset == null
-          || offset < TopicReader.EARLIEST_OFFSET
-          || body.offsets().size() != partitionCount) {
-        break;
+      if (offset == null || offset < TopicReader.EARLIEST_OFFSET) {
+        throw TopicRoutes.createInvalid("offsets must not contain " + offset);
       }
       offsets.add(offset);
+    }
+    // A deploy that adds a chain adds its partitions, and this node may learn of that last.
+    if (topic.getName().equals(Pipeline.DEAD_LETTER_TOPIC) && !offsets.isEmpty()) {
+      if (offsets.size() > partitionCount && body.clusterId() != null) {
+        throw new RelayException(
+            RelayException.Kind.UNAVAILABLE, "a deploy is adding partitions: repeat the request");
+      }
+      offsets.addAll(Collections.nCopies(Math.max(0, partitionCount - offsets.size()), 0L));
     }
     if (offsets.size() != partitionCount) {
       throw TopicRoutes.createInvalid(

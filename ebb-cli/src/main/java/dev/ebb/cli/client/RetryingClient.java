@@ -34,13 +34,16 @@ public final class RetryingClient implements AutoCloseable {
   public JsonNode post(String target, String contentType, byte[] body)
       throws IOException, InterruptedException {
     long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
-    while (true) {
+    for (boolean isRetry = false; ; isRetry = true) {
       try {
         JsonNode response = client.postBytes(target, contentType, body);
         isFirstAttempt = false;
         return response;
       } catch (IOException failure) {
         if (!isRetriable(failure) || System.nanoTime() - deadlineNanos > 0) {
+          if (failure instanceof HttpStatusException response) {
+            response.setFollowsRetry(isRetry);
+          }
           throw failure;
         }
         if (isFirstAttempt) {

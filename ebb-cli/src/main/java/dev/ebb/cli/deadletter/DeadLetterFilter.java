@@ -1,12 +1,10 @@
 package dev.ebb.cli.deadletter;
 
-import dev.ebb.admin.http.Json;
 import dev.ebb.admin.topics.ReadRoute;
 import dev.ebb.api.Pipeline;
+import dev.ebb.cli.client.PageReader;
 import dev.ebb.cli.client.RetryingClient;
 import java.io.IOException;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -15,8 +13,6 @@ import picocli.CommandLine.Option;
 
 /** The options that choose dead letters. A dead letter must match all that are given. */
 final class DeadLetterFilter {
-  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
-
   @Option(names = "--id", split = ",", paramLabel = "ID", description = "Only these, as 3:17.")
   private Set<String> ids = new HashSet<>();
 
@@ -36,21 +32,14 @@ final class DeadLetterFilter {
   /** Passes the chosen dead letters to {@code consumer}, those of each partition in order. */
   void readDeadLetters(RetryingClient client, Consumer<DeadLetter> consumer)
       throws IOException, InterruptedException {
-    var request = new ReadRoute.ReadRequest(null, true);
+    var reader = new PageReader(client, Pipeline.DEAD_LETTER_TOPIC, /* isFromBeginning= */ true);
     ReadRoute.ReadResponse page;
     do {
-      page =
-          Json.MAPPER.treeToValue(
-              client.postJson("/reads/" + Pipeline.DEAD_LETTER_TOPIC, request),
-              ReadRoute.ReadResponse.class);
+      page = reader.readPage();
       page.records().stream()
           .map(record -> new DeadLetter(record.partition(), record.offset(), record.toMessage()))
           .filter(this::isChosen)
           .forEach(consumer);
-      request = new ReadRoute.ReadRequest(new ArrayList<>(page.offsets()), null);
-      if (!page.atEnd() && page.records().isEmpty()) {
-        Thread.sleep(RETRY_DELAY);
-      }
     } while (!page.atEnd());
   }
 

@@ -2,15 +2,17 @@ package dev.ebb.cli.topic;
 
 import dev.ebb.admin.http.Json;
 import dev.ebb.admin.topics.ReadRoute;
+import dev.ebb.cli.client.PageReader;
 import dev.ebb.cli.client.RetryingClient;
 import dev.ebb.cli.client.UrlOption;
 import java.io.BufferedOutputStream;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Base64;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -20,8 +22,6 @@ import picocli.CommandLine.Parameters;
 /** {@code ebb consume}. */
 @Command(name = "consume", description = "Print the records of an output topic as they arrive.")
 public final class ConsumeCommand implements Callable<Integer> {
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
-
   @Parameters(paramLabel = "TOPIC", description = "An output topic.")
   private String topic = "";
 
@@ -38,31 +38,38 @@ public final class ConsumeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    var output = new BufferedOutputStream(System.out, 64 << 10);
-    var request = new ReadRoute.ReadRequest(null, isFromBeginning);
+    // System.out would hide why a write has failed.
+    var output = new FileOutputStream(FileDescriptor.out);
     try (var client = new RetryingClient(urlOption.createClient())) {
+      var reader = new PageReader(client, topic, isFromBeginning);
       while (true) {
-        ReadRoute.ReadResponse page =
-            Json.MAPPER.treeToValue(
-                client.postJson("/reads/" + RetryingClient.encodeText(topic), request),
-                ReadRoute.ReadResponse.class);
+        ReadRoute.ReadResponse page = reader.readPage();
         if (page.skippedDeleted()) {
           System.err.println(
               "ebb: retention deleted records of " + topic + " before they were read");
         }
-        for (ReadRoute.RecordView record : page.records()) {
-          printRecord(record, output);
-        }
-        output.flush();
-        // Standard output fails once its reader, such as head, has exited.
-        if (System.out.checkError() || (exitsAtEnd && page.atEnd())) {
+        if (!tryPrintRecords(page.records(), output) || (exitsAtEnd && page.atEnd())) {
           return 0;
         }
-        if (page.atEnd() || page.records().isEmpty()) {
-          Thread.sleep(POLL_INTERVAL);
-        }
-        request = new ReadRoute.ReadRequest(new ArrayList<>(page.offsets()), null);
       }
+    }
+  }
+
+  /** Returns false if the output is a pipe whose reader, such as head, has exited. */
+  private boolean tryPrintRecords(List<ReadRoute.RecordView> records, OutputStream output)
+      throws IOException {
+    try {
+      var buffer = new BufferedOutputStream(output, 64 << 10);
+      for (ReadRoute.RecordView record : records) {
+        printRecord(record, buffer);
+      }
+      buffer.flush();
+      return true;
+    } catch (IOException e) {
+      if ("Broken pipe".equals(e.getMessage())) {
+        return false;
+      }
+      throw new IOException("cannot write to standard output: " + e.getMessage(), e);
     }
   }
 

@@ -79,9 +79,10 @@ public final class ProduceCommand implements Callable<Integer> {
     return recordCount;
   }
 
-  private static String describeProgress(IOException failure, long lineNumber) {
+  static String describeProgress(IOException failure, long lineNumber) {
     boolean isRejected =
         failure instanceof HttpStatusException response
+            && !response.followsRetry()
             && response.getStatusCode() < HttpURLConnection.HTTP_CONFLICT;
     if (isRejected) {
       return lineNumber == 1

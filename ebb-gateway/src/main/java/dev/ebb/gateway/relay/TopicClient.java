@@ -3,6 +3,7 @@ package dev.ebb.gateway.relay;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.catalog.CatalogChange;
 import dev.ebb.cluster.control.CoordinatorClient;
+import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.metadata.ClusterDescription;
@@ -19,7 +20,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +34,8 @@ public final class TopicClient {
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(25);
   private static final Duration MAX_LAYOUT_AGE = Duration.ofMillis(500);
+  private static final Duration FIRST_REFRESH_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(10);
 
   private record CachedLayout(Layout layout, long expiryNanos) {}
 
@@ -48,6 +53,13 @@ public final class TopicClient {
     this.network = network;
     this.coordinators = List.copyOf(coordinators);
     connections = new WorkerConnections(loop, network);
+  }
+
+  /** Keeps the workers known without requests, so that the first needs no coordinator either. */
+  public Cancellable trackWorkers() {
+    var isCancelled = new AtomicBoolean();
+    loop.execute(() -> refreshWorkers(isCancelled));
+    return () -> isCancelled.set(true);
   }
 
   public Layout getLayout() {
@@ -109,6 +121,11 @@ public final class TopicClient {
     return connections.send(topic.partitions().get(partition).owner(), request);
   }
 
+  /** Returns whether the leading coordinator confirms that {@code worker} is not fenced. */
+  boolean isLiveWorker(Address worker) {
+    return fetchWorkers(Member::isRunning).exceptionally(_ -> List.of()).join().contains(worker);
+  }
+
   /** Waits briefly, and has the next {@link #getLayout} ask another worker. */
   void prepareRetry() {
     cachedLayout = null;
@@ -164,19 +181,52 @@ public final class TopicClient {
   }
 
   private List<Address> fetchWorkers() {
+    return fetchWorkers(TopicClient::isActive).exceptionally(_ -> lastKnownWorkers).join();
+  }
+
+  private CompletableFuture<List<Address>> fetchWorkers(Predicate<Member> filter) {
     return CoordinatorClient.fetchView(loop, network, coordinators)
         .orTimeout(RETRY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
         .thenApply(
             view ->
                 view.content().members().stream()
-                    .filter(
-                        member ->
-                            member.descriptor().isWorker()
-                                && member.status() == Member.Status.ACTIVE)
+                    .filter(member -> member.descriptor().isWorker() && filter.test(member))
                     .map(member -> member.descriptor().address())
-                    .toList())
-        .exceptionally(_ -> lastKnownWorkers)
-        .join();
+                    .toList());
+  }
+
+  private static boolean isActive(Member member) {
+    return member.status() == Member.Status.ACTIVE;
+  }
+
+  /** Asks a known worker for the others, and the coordinators only if it does not answer. */
+  private void refreshWorkers(AtomicBoolean isCancelled) {
+    if (isCancelled.get()) {
+      return;
+    }
+    List<Address> known = lastKnownWorkers;
+    // The same worker each time, so that an idle node keeps one connection.
+    Address worker =
+        known.isEmpty()
+            ? null
+            : known.get(Math.floorMod(network.getAddress().hashCode(), known.size()));
+    loop.whenSucceeded(
+        connections
+            .send(worker, new RelayMessage.DescribeTopics())
+            .thenCompose(
+                answer ->
+                    answer instanceof Layout layout
+                        ? CompletableFuture.completedFuture(layout.workers())
+                        : fetchWorkers(TopicClient::isActive).exceptionally(_ -> List.of())),
+        found -> {
+          if (!found.isEmpty()) {
+            lastKnownWorkers = found;
+            workers = found;
+          }
+          loop.schedule(
+              known.isEmpty() ? FIRST_REFRESH_INTERVAL : REFRESH_INTERVAL,
+              () -> refreshWorkers(isCancelled));
+        });
   }
 
   private Layout storeLayout(Layout layout) {

@@ -1,25 +1,38 @@
 package dev.ebb.gateway.relay;
 
 import dev.ebb.api.Message;
+import dev.ebb.cluster.Address;
 import dev.ebb.gateway.batch.BatchEncoder;
+import dev.ebb.gateway.relay.RelayException.Kind;
 import dev.ebb.gateway.relay.RelayMessage.Body;
 import dev.ebb.worker.topic.FetchResult;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 
-/** Reads all partitions of an output topic, a few megabytes at a time. */
+/**
+ * Reads one page of an output topic. It asks all partitions for their ends at once, but fetches
+ * from one at a time, since any answer may hold a record of the largest size.
+ */
 public final class TopicReader {
-  /** As an offset, stands for a partition's end until that is known. */
+  /** As a requested offset, stands for a partition's end. */
   public static final long LATEST_OFFSET = -1;
 
   /** As an offset, stands for a partition's first record until that is known. */
   public static final long EARLIEST_OFFSET = -2;
 
-  private static final int MAX_PAGE_BYTES = 4 << 20;
-  private static final int MAX_PARALLEL_FETCHES = 32;
+  /** Only a page of one record is larger. */
+  static final int MAX_PAGE_BYTES = 4 << 20;
+
+  /** What a record or a header adds to a response, beyond its content. */
+  private static final int OVERHEAD_BYTES = 64;
+
+  private static final Duration MAX_FETCH_TIME = Duration.ofSeconds(1);
 
   public record TopicRecord(int partition, long offset, Message message) {}
 
@@ -32,64 +45,137 @@ public final class TopicReader {
    */
   public record Page(
       List<TopicRecord> records,
+      long sizeBytes,
       List<Long> nextOffsets,
       boolean isAtEnd,
       boolean hasSkippedRecords) {}
 
+  private final TopicClient client;
   private final List<TopicRecord> records = new ArrayList<>();
   private final List<Long> offsets;
+
+  /** By partition, for those that have answered. */
+  private final Map<Integer, Long> endOffsets = new HashMap<>();
+
+  private RelayMessage.Topic topic;
   private long sizeBytes;
-  private int finishedCount;
   private boolean hasSkippedRecords;
 
-  private TopicReader(List<Long> offsets) {
+  /** Prepares a read from {@code offsets}, of which there is one for each partition. */
+  public TopicReader(TopicClient client, RelayMessage.Topic topic, List<Long> offsets) {
+    this.client = client;
+    this.topic = topic;
     this.offsets = new ArrayList<>(offsets);
   }
 
   /**
-   * Reads from {@code offsets}, of which there is one for each partition. It skips unavailable
-   * ones.
+   * Reads the partitions that are available. It throws rather than leave a {@link #LATEST_OFFSET}
+   * to a later read, which would find a later end.
+   *
+   * @param mayBeForeign whether the offsets may be those of another cluster
    */
-  public static Page readPage(TopicClient client, RelayMessage.Topic topic, List<Long> offsets) {
-    var reader = new TopicReader(offsets);
+  public Page readPage(boolean mayBeForeign) {
+    findEndOffsets();
+    if (mayBeForeign) {
+      endOffsets.forEach(this::requireExistingOffset);
+    }
     // A random start keeps busy partitions from filling every page.
     int start = ThreadLocalRandom.current().nextInt(offsets.size());
-    for (int count = 0; count < offsets.size() && reader.sizeBytes < MAX_PAGE_BYTES; ) {
-      var answers = new LinkedHashMap<Integer, CompletableFuture<Body>>();
-      for (; count < offsets.size() && answers.size() < MAX_PARALLEL_FETCHES; count++) {
-        int partition = (start + count) % offsets.size();
-        long offset = offsets.get(partition);
-        Body request =
-            offset == LATEST_OFFSET
-                ? new RelayMessage.FindOffset(topic.getName(), partition, Long.MAX_VALUE)
-                : new RelayMessage.Fetch(
-                    topic.getName(),
-                    partition,
-                    Math.max(0, offset),
-                    MAX_PAGE_BYTES / MAX_PARALLEL_FETCHES);
-        answers.put(partition, client.send(topic, partition, request));
+    long deadlineNanos = client.getNanoTime() + MAX_FETCH_TIME.toNanos();
+    for (int count = 0; count < offsets.size(); count++) {
+      if (!tryReadPartition((start + count) % offsets.size())
+          || client.getNanoTime() - deadlineNanos > 0) {
+        break;
       }
-      answers.forEach((partition, answer) -> reader.addAnswer(partition, answer.join()));
     }
-    return new Page(
-        reader.records,
-        reader.offsets,
-        reader.finishedCount == offsets.size(),
-        reader.hasSkippedRecords);
+    boolean isAtEnd =
+        IntStream.range(0, offsets.size())
+            .allMatch(each -> offsets.get(each) >= endOffsets.getOrDefault(each, Long.MAX_VALUE));
+    return new Page(records, sizeBytes, offsets, isAtEnd, hasSkippedRecords);
   }
 
-  private void addAnswer(int partition, Body answer) {
-    if (!(answer instanceof RelayMessage.Fetched(FetchResult.Records fetched))) {
-      return;
+  private void findEndOffsets() {
+    long deadlineNanos = client.getNanoTime() + TopicClient.RETRY_TIMEOUT.toNanos();
+    for (queryPartitions(); offsets.contains(LATEST_OFFSET); queryPartitions()) {
+      if (client.getNanoTime() - deadlineNanos > 0) {
+        throw new RelayException(
+            Kind.UNAVAILABLE,
+            "partition %d is moving or recovering, so its end is unknown: repeat the request"
+                .formatted(offsets.indexOf(LATEST_OFFSET)));
+      }
+      client.prepareRetry();
+      topic = client.getTopic(topic.getName());
     }
-    hasSkippedRecords |=
-        offsets.get(partition) >= 0 && offsets.get(partition) < fetched.startOffset();
-    long offset = fetched.baseOffset();
-    for (Message message : fetched.messages()) {
-      records.add(new TopicRecord(partition, offset++, message));
-      sizeBytes += BatchEncoder.estimateSize(message);
+  }
+
+  private void queryPartitions() {
+    var answers = new HashMap<Integer, CompletableFuture<Body>>();
+    for (int partition = 0;
+        partition < Math.min(offsets.size(), topic.partitions().size());
+        partition++) {
+      if (!endOffsets.containsKey(partition)) {
+        var request = new RelayMessage.FindOffset(topic.getName(), partition, Long.MAX_VALUE);
+        answers.put(partition, client.send(topic, partition, request));
+      }
     }
+    answers.forEach(
+        (partition, answer) -> {
+          if (answer.join() instanceof RelayMessage.Fetched(FetchResult.Records bounds)) {
+            endOffsets.put(partition, bounds.endOffset());
+            if (offsets.get(partition) == LATEST_OFFSET) {
+              offsets.set(partition, bounds.endOffset());
+            } else {
+              skipDeletedRecords(partition, bounds);
+            }
+          }
+        });
+  }
+
+  /** Only an owner that has been replaced without knowing it can be behind a reader. */
+  private void requireExistingOffset(int partition, long endOffset) {
+    Address owner = topic.partitions().get(partition).owner();
+    if (offsets.get(partition) > endOffset && owner != null && client.isLiveWorker(owner)) {
+      throw new RelayException(
+          Kind.CONFLICT,
+          ("offset %d is beyond the end %d of partition %d, as after a restore: read from the"
+                  + " beginning or the end")
+              .formatted(offsets.get(partition), endOffset, partition));
+    }
+  }
+
+  /** Returns false if the page is full. */
+  private boolean tryReadPartition(int partition) {
+    long offset = offsets.get(partition);
+    if (offset >= endOffsets.getOrDefault(partition, Long.MIN_VALUE)) {
+      return true;
+    }
+    var request =
+        new RelayMessage.Fetch(
+            topic.getName(), partition, offset, (int) (MAX_PAGE_BYTES - sizeBytes));
+    if (!(client.send(topic, partition, request).join()
+        instanceof RelayMessage.Fetched(FetchResult.Records fetched))) {
+      return true;
+    }
+    skipDeletedRecords(partition, fetched);
+    endOffsets.put(partition, fetched.endOffset());
+    offset = fetched.baseOffset();
     offsets.set(partition, offset);
-    finishedCount += offset >= fetched.endOffset() ? 1 : 0;
+    for (Message message : fetched.messages()) {
+      long messageBytes =
+          BatchEncoder.estimateSize(message) + OVERHEAD_BYTES * (1L + message.headers().size());
+      if (sizeBytes + messageBytes > MAX_PAGE_BYTES && !records.isEmpty()) {
+        return false;
+      }
+      records.add(new TopicRecord(partition, offset, message));
+      sizeBytes += messageBytes;
+      offsets.set(partition, ++offset);
+    }
+    return sizeBytes < MAX_PAGE_BYTES;
+  }
+
+  private void skipDeletedRecords(int partition, FetchResult.Records bounds) {
+    long offset = offsets.get(partition);
+    hasSkippedRecords |= offset >= 0 && offset < bounds.startOffset();
+    offsets.set(partition, Math.max(offset, bounds.startOffset()));
   }
 }

@@ -62,6 +62,20 @@ public final class TopicWriter {
   /** Returns once all records are acknowledged. After an exception, any part may be stored. */
   public void flush() {
     partitions.forEach(PartitionQueue::closeBatch);
+    try {
+      sendBatches();
+    } catch (RelayException failure) {
+      // These two kinds promise that nothing is stored.
+      if (failure.getKind() == Kind.INVALID || failure.getKind() == Kind.NOT_FOUND) {
+        throw new RelayException(
+            Kind.CONFLICT,
+            "a deploy has removed the input topic '" + topicName + "' during the request");
+      }
+      throw failure;
+    }
+  }
+
+  private void sendBatches() {
     var pending = new ArrayList<>(partitions);
     long progressNanos = client.getNanoTime();
     while (true) {

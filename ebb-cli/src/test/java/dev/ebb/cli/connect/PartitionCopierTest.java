@@ -1,0 +1,156 @@
+package dev.ebb.cli.connect;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.ebb.admin.http.HttpServers;
+import dev.ebb.admin.http.QueryParameters;
+import dev.ebb.admin.http.Request;
+import dev.ebb.admin.topics.SourceRoute;
+import dev.ebb.cli.client.AdminClient;
+import dev.ebb.cli.client.RetryingClient;
+import dev.ebb.cluster.Address;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.TimestampType;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Each record's timestamp is its offset, unless a test gives another. */
+class PartitionCopierTest {
+  private final AtomicLong storedOffset = new AtomicLong();
+  private final List<Long> storedTimestamps = new CopyOnWriteArrayList<>();
+  private final HttpServer server =
+      HttpServers.startServer(new Address("127.0.0.1", 0), this::appendBatch, null);
+  private final RetryingClient client =
+      new RetryingClient(
+          new AdminClient(URI.create("http://127.0.0.1:" + server.getAddress().getPort()), null));
+  private final PartitionCopier copier =
+      new PartitionCopier(client, "input", Uuid.ONE_UUID, new TopicPartition("events", 0));
+
+  @AfterEach
+  void stopServer() {
+    client.close();
+    server.stop(0);
+  }
+
+  @Test
+  void storesNoPositionOfTheConsumerAfterARefusedBatch() throws Exception {
+    seekToStoredOffset(OptionalLong.empty());
+    copyRecords(0, 4);
+    storedOffset.set(2); // A restore.
+
+    copyRecords(4, 6);
+    sendHeartbeat();
+    sendHeartbeat();
+    copyRecords(6, 8);
+
+    assertThat(storedOffset).hasValue(2);
+    seekToStoredOffset(OptionalLong.empty());
+    copyRecords(2, 8);
+    assertThat(storedTimestamps).containsExactly(0L, 1L, 2L, 3L, 2L, 3L, 4L, 5L, 6L, 7L);
+  }
+
+  @Test
+  void seeksAfterARefusedHeartbeatAndNoLongerClaimsToBeCaughtUp() throws Exception {
+    seekToStoredOffset(OptionalLong.empty());
+    copier.setLatestEnd(new PartitionCopier.EndOffset(4, 1000));
+    copyRecords(0, 4);
+    sendHeartbeat();
+    assertThat(sendHeartbeat().orElseThrow().caughtUp()).isEqualTo(1000);
+    storedOffset.set(2); // A restore.
+
+    sendHeartbeat();
+
+    assertThat(copier.needsSeek()).isTrue();
+    seekToStoredOffset(OptionalLong.empty());
+    assertThat(sendHeartbeat().orElseThrow().caughtUp()).isZero();
+  }
+
+  @Test
+  void startsAtTheFirstRecordOfAFutureStartTime() throws Exception {
+    long startTimeMs = Long.MAX_VALUE / 2;
+    seekToStoredOffset(OptionalLong.of(startTimeMs));
+
+    copyRecords(0, 4);
+    assertThat(sendHeartbeat()).isPresent();
+    assertThat(storedOffset).hasValue(0);
+    copier.appendRecords(
+        List.of(createRecord(4, 4), createRecord(5, startTimeMs), createRecord(6, 6)));
+
+    assertThat(storedTimestamps).containsExactly(startTimeMs, 6L);
+    assertThat(storedOffset).hasValue(7);
+  }
+
+  private void seekToStoredOffset(OptionalLong awaitedTimeMs) throws Exception {
+    copier.loadOffset();
+    copier.finishSeek(copier.getOffset(), awaitedTimeMs);
+  }
+
+  private void copyRecords(long startOffset, long endOffset) throws Exception {
+    copier.appendRecords(
+        LongStream.range(startOffset, endOffset)
+            .mapToObj(each -> createRecord(each, each))
+            .toList());
+    copier.setConsumerPosition(endOffset);
+  }
+
+  private Optional<SourceRoute.Heartbeat> sendHeartbeat() {
+    Optional<SourceRoute.Heartbeat> heartbeat = copier.beginHeartbeat();
+    heartbeat.ifPresent(
+        each -> {
+          storedOffset.compareAndSet(each.start(), each.end());
+          copier.finishHeartbeat(each, storedOffset.get());
+        });
+    return heartbeat;
+  }
+
+  private void appendBatch(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      var query =
+          new QueryParameters(
+              new Request(exchange, ""),
+              Set.of("source", "name", "partition", "start", "end", "caught_up", "lag"));
+      byte[] body = exchange.getRequestBody().readAllBytes();
+      if (query.find("end") != null
+          && storedOffset.compareAndSet(
+              query.getNumber("start", Long.MAX_VALUE), query.getNumber("end", Long.MAX_VALUE))) {
+        SourceRoute.BATCH_CODEC
+            .fromByteArray(body)
+            .forEach(message -> storedTimestamps.add(message.timestampMs()));
+      }
+      exchange.sendResponseHeaders(200, 0);
+      exchange
+          .getResponseBody()
+          .write(("{\"offset\":" + storedOffset + "}").getBytes(StandardCharsets.UTF_8));
+    }
+  }
+
+  private static ConsumerRecord<byte[], byte[]> createRecord(long offset, long timestampMs) {
+    return new ConsumerRecord<>(
+        "events",
+        0,
+        offset,
+        timestampMs,
+        TimestampType.CREATE_TIME,
+        -1,
+        0,
+        null,
+        new byte[0],
+        new RecordHeaders(),
+        Optional.empty());
+  }
+}
