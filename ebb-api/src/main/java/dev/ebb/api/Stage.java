@@ -34,6 +34,11 @@ public record Stage(
   public record KeyedProcess(KeyedProcessFunction<Object, Object, Object> function)
       implements Operation {}
 
+  /** The function of a {@link KeyedProcess} that may aggregate windows. */
+  public interface WindowProvider {
+    @Nullable Windows windows();
+  }
+
   /** See {@link Stream#combine}. */
   public record Combine(
       Function<Object, Object> groupSelector, BinaryOperator<Object> merger, Duration maxDelay)
@@ -92,11 +97,19 @@ public record Stage(
     return operation instanceof KeyedProcess(var function) && function.usesEventTime();
   }
 
+  /** Returns null unless this stage aggregates windows. */
+  public @Nullable Windows findWindows() {
+    return operation instanceof KeyedProcess(Object function)
+            && function instanceof WindowProvider provider
+        ? provider.windows()
+        : null;
+  }
+
   /** Returns what the times of this stage's timers mean, which a new version must not change. */
   public String describeTiming() {
-    if (operation instanceof KeyedProcess(Object function)
-        && function instanceof WindowFunction<?, ?, ?> window) {
-      return "windows " + window.windows();
+    Windows windows = findWindows();
+    if (windows != null) {
+      return "windows " + windows;
     }
     return usesEventTime() ? "event time" : "task time";
   }

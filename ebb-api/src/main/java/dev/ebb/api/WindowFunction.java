@@ -18,7 +18,7 @@ record WindowFunction<K, T, A>(
     BinaryOperator<A> merger,
     MapState.Descriptor<Window, A> aggregates,
     @Nullable OutputTag<T> lateTag)
-    implements KeyedProcessFunction<K, T, WindowResult<K, A>> {
+    implements KeyedProcessFunction<K, T, WindowResult<K, A>>, Stage.WindowProvider {
   /** The end of the year 9999. A larger time is in another unit than milliseconds. */
   private static final long MAX_TIME_MS = 253_402_300_799_999L;
 

@@ -9,6 +9,7 @@ import dev.ebb.worker.format.Input;
 import dev.ebb.worker.format.TaskSnapshot;
 import dev.ebb.worker.input.BlockReader;
 import dev.ebb.worker.keyed.TaskState;
+import dev.ebb.worker.operator.BoundedOutput;
 import dev.ebb.worker.operator.ChainExecutor;
 import dev.ebb.worker.operator.ChainOutput;
 import dev.ebb.worker.operator.CombineBuffer;
@@ -38,6 +39,7 @@ public final class OfflineTask {
   private final Map<TaskId, RecordBuffer> handoffs = new TreeMap<>();
   private final Map<String, OutputPartition> partitions = new TreeMap<>();
   private List<CombineBuffer> combineBuffers;
+  private boolean mayHaveQueuedOutputs;
   private long nextBlockNumber;
 
   /** Creates a task that passes its records for other tasks to {@code sliceConsumer}. */
@@ -57,6 +59,7 @@ public final class OfflineTask {
     blocks = new ArrayDeque<>(snapshot.blocks());
     combineBuffers = snapshot.combineBuffers();
     nextBlockNumber = snapshot.nextBlockNumber();
+    mayHaveQueuedOutputs = BoundedOutput.hasQueueTable(snapshot.tableNames());
     for (TaskSnapshot.OutputPosition position : snapshot.outputs()) {
       partitions.put(position.topic(), new OutputPartition(state, position));
     }
@@ -83,6 +86,7 @@ public final class OfflineTask {
   /** Returns whether records are queued, or held by a combining stage. */
   public boolean hasPendingRecords() {
     return !blocks.isEmpty()
+        || mayHaveQueuedOutputs
         || combineBuffers.stream().anyMatch(buffer -> !buffer.records().isEmpty());
   }
 
@@ -99,13 +103,18 @@ public final class OfflineTask {
     while (!blocks.isEmpty()) {
       runBlock(executor, blocks.remove());
     }
+    while (executor.hasUnfinishedWork()) {
+      runBlock(executor, new Block(nextBlockNumber++, timeMs, List.of()));
+    }
+    mayHaveQueuedOutputs = false;
     combineBuffers = executor.takeSnapshot();
   }
 
   private void runBlock(ChainExecutor executor, Block block) {
-    executor.beginBlock(block.number(), block.timeMs());
+    var reader = new BlockReader(block, batchDecoder);
+    reader.beginBlock(executor);
     executor.drain(() -> false);
-    for (var reader = new BlockReader(block, batchDecoder); !reader.isAtEnd(); ) {
+    while (!reader.isAtEnd()) {
       reader.offerBatch(executor);
       executor.drain(() -> false);
     }
@@ -118,7 +127,7 @@ public final class OfflineTask {
                 (count, records) ->
                     sliceConsumer.accept(
                         new Input.Slice(
-                            id, target, 0, topology.getVersion(), count, timeMs, records))));
+                            id, target, 0, executor.getOutputVersion(), count, timeMs, records))));
     handoffs.clear();
   }
 

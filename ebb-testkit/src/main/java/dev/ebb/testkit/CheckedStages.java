@@ -4,6 +4,7 @@ import dev.ebb.api.KeyType;
 import dev.ebb.api.KeyedContext;
 import dev.ebb.api.KeyedProcessFunction;
 import dev.ebb.api.Stage;
+import dev.ebb.api.Windows;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.state.StatePrefetcher;
 import java.util.Arrays;
@@ -114,7 +115,12 @@ final class CheckedStages {
       Stage stage,
       KeyedProcessFunction<Object, Object, Object> function,
       UnaryOperator<Object> outputCheck)
-      implements KeyedProcessFunction<Object, Object, Object> {
+      implements KeyedProcessFunction<Object, Object, Object>, Stage.WindowProvider {
+    @Override
+    public @Nullable Windows windows() {
+      return stage.findWindows();
+    }
+
     @Override
     public void process(Object record, KeyedContext<Object, Object> context) {
       runWithoutModification(stage, record, () -> function.process(record, wrapContext(context)));

@@ -127,8 +127,12 @@ final class TestCluster {
   }
 
   private void runBlock(TaskId task, TestTask.Block block) {
-    int[] checksums = Objects.requireNonNull(tasks.get(task)).runBlock(block);
-    log.add(new LogEntry(stepNumber, task, block, checksums));
+    TestTask target = Objects.requireNonNull(tasks.get(task));
+    log.add(new LogEntry(stepNumber, task, block, target.runBlock(block)));
+    var emptyBlock = new TestTask.Block(timeMs, null, List.of(), List.of());
+    while (target.hasUnfinishedWork()) {
+      log.add(new LogEntry(stepNumber, task, emptyBlock, target.runBlock(emptyBlock)));
+    }
   }
 
   private final class Output implements ChainOutput {

@@ -46,6 +46,10 @@ final class TestTask {
     return executor.getWakeupTimeMs();
   }
 
+  boolean hasUnfinishedWork() {
+    return executor.hasUnfinishedWork();
+  }
+
   int getStateEntryCount() {
     return store.getEntryCount();
   }
@@ -53,6 +57,9 @@ final class TestTask {
   /** Returns, for each of the chain's stages, a checksum of what it sent. */
   int[] runBlock(Block block) {
     executor.beginBlock(nextBlockNumber++, block.timeMs);
+    if (block.sourceReport == null && block.messages.isEmpty() && block.handoffs.isEmpty()) {
+      executor.releaseQueuedOutputs();
+    }
     drainExecutor();
     if (block.sourceReport != null) {
       executor.offerSourceReport(block.sourceReport);

@@ -291,6 +291,7 @@ public final class Worker implements AutoCloseable {
         migrations.onRouteChanged(route);
         table.reconcile(route.task());
       }
+      table.listTasks().forEach(Task::repeatWatermarks);
       handoffs.flush();
     }
 

@@ -13,6 +13,16 @@ public record Block(long number, long timeMs, List<Input> inputs) {
     return inputs.stream().mapToLong(Input::recordCount).sum();
   }
 
+  /** Returns false for a block that only advances the task's time. */
+  public boolean hasAdmittedInputs() {
+    for (Input input : inputs) {
+      if (!(input instanceof Input.Derived)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public boolean hasSlice() {
     return inputs.stream().anyMatch(Input.Slice.class::isInstance);
   }

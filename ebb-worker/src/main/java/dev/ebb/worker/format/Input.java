@@ -3,6 +3,7 @@ package dev.ebb.worker.format;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.worker.input.BlockCompactor;
+import dev.ebb.worker.operator.Stall;
 import dev.ebb.worker.topic.ProducerBatch;
 
 /** What a task admits and logs as a unit. */
@@ -58,27 +59,28 @@ public sealed interface Input {
     }
 
     @Override
+    default Bytes payload() {
+      return Bytes.EMPTY;
+    }
+
+    @Override
     default long originTimeMs() {
       return Long.MAX_VALUE;
     }
   }
 
   /** Ends a batch, so that it can be processed before the rest of its block has arrived. */
-  record BatchEnd() implements Derived {
-    @Override
-    public Bytes payload() {
-      return Bytes.EMPTY;
-    }
-  }
+  record BatchEnd() implements Derived {}
 
   /** One batch of what the chain's first stages made of a block. See {@link BlockCompactor}. */
   record Parsed(Bytes payload) implements Derived {}
 
   /** Starts a block whose batches may be larger than usual, so that more state reads overlap. */
-  record BatchLimit(int maxRecordCount) implements Derived {
-    @Override
-    public Bytes payload() {
-      return Bytes.EMPTY;
-    }
-  }
+  record BatchLimit(int maxRecordCount) implements Derived {}
+
+  /** Precedes the admitted inputs of the first block after a stall. */
+  record Stalled(Stall stall) implements Derived {}
+
+  /** Precedes the admitted inputs of a block that repeats the task's watermarks. */
+  record WatermarkRequest() implements Derived {}
 }

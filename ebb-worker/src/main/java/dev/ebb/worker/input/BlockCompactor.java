@@ -34,7 +34,7 @@ public final class BlockCompactor {
     isRecording =
         block.number() >= nextAttemptBlockNumber
             && inbox.isUnlogged(block)
-            && !block.inputs().isEmpty()
+            && block.hasAdmittedInputs()
             && hasNoSlice(block);
     if (isRecording) {
       prefix.startRecording();
@@ -59,6 +59,8 @@ public final class BlockCompactor {
       if (input instanceof Input.Produced(ProducerBatch batch, long originTimeMs)) {
         rawBytes += batch.payload().length();
         inputs.add(new Input.Produced(batch.removePayload(), originTimeMs));
+      } else if (input instanceof Input.Stalled || input instanceof Input.WatermarkRequest) {
+        inputs.add(input);
       }
     }
     long parsedBytes = 0;

@@ -9,6 +9,7 @@ import dev.ebb.worker.format.Input;
 import dev.ebb.worker.operator.ChainExecutor;
 import dev.ebb.worker.operator.RecordPositions;
 import dev.ebb.worker.operator.RecordPositions.Origin;
+import dev.ebb.worker.operator.Stall;
 import dev.ebb.worker.topic.BatchDecoder;
 import dev.ebb.worker.topic.ProducerBatch;
 import dev.ebb.worker.topic.ReplayBatch;
@@ -50,6 +51,21 @@ public final class BlockReader {
 
   public Block getBlock() {
     return block;
+  }
+
+  /** Starts the block in {@code executor}, which must be drained before the first batch. */
+  public void beginBlock(ChainExecutor executor) {
+    executor.beginBlock(block.number(), block.timeMs());
+    for (Input input : block.inputs()) {
+      if (input instanceof Input.Stalled(Stall stall)) {
+        executor.offerStall(stall);
+      } else if (input instanceof Input.WatermarkRequest) {
+        executor.repeatWatermarks();
+      } else if (!(input instanceof Input.Derived)) {
+        return;
+      }
+    }
+    executor.releaseQueuedOutputs();
   }
 
   public int getOpenedInputCount() {

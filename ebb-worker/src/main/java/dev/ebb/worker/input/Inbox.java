@@ -7,6 +7,7 @@ import dev.ebb.worker.operator.ChainExecutor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,7 @@ public final class Inbox {
   private final TaskClock clock = new TaskClock();
   private final ArrayDeque<Block> unprocessedBlocks = new ArrayDeque<>();
   private final List<Block> unloggedBlocks = new ArrayList<>();
+  private LongFunction<List<Input>> firstInputs = _ -> List.of();
   private @Nullable Block openBlock;
   private int openBytes;
   private int readyInputCount;
@@ -40,12 +42,17 @@ public final class Inbox {
     blockTimeMs = snapshot.blockTimeMs();
   }
 
+  /** Sets the function from a new block's time to the inputs that it starts with. */
+  public void setFirstInputs(LongFunction<List<Input>> firstInputs) {
+    this.firstInputs = firstInputs;
+  }
+
   public void add(Input input, long nowMs) {
     if (openBytes >= MAX_BLOCK_BYTES) {
       sealIfOpen();
     }
     Block block = open(nowMs);
-    if (block.inputs().isEmpty()) {
+    if (!block.hasAdmittedInputs()) {
       minBatchRecords = batchSizer.chooseBatchSize();
       if (minBatchRecords > ChainExecutor.BATCH_SIZE) {
         append(block, new Input.BatchLimit(2 * minBatchRecords));
@@ -79,6 +86,9 @@ public final class Inbox {
       blockTimeMs = readTimeMs(nowMs);
       openBlock = new Block(nextBlockNumber++, blockTimeMs, new ArrayList<>());
       unprocessedBlocks.add(openBlock);
+      for (Input input : firstInputs.apply(blockTimeMs)) {
+        append(openBlock, input);
+      }
     }
     return openBlock;
   }

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A key's timers are in its row, and the queue only has a wakeup that is no later than the
  * first. Setting a later timer, or postponing one, therefore touches nothing but the row.
+ *
+ * <p>A <em>deferred</em> timer's time has passed, but it must not fire yet. It waits in a second
+ * queue, and then enters the first at its own time, so that it fires in order with the others.
  */
 public final class StageTimers {
   /** A reason to look at a key. Only a timer that overflowed its row is named in it. */
@@ -24,6 +27,10 @@ public final class StageTimers {
   /** Follows the key in a wakeup. */
   static final Codec<@Nullable Long> OVERFLOW_TIME_CODEC = Codecs.ofNullable(Codecs.LONG);
 
+  private static final String DEFERRED_SUFFIX = "/deferred"; // No stage's name has a slash.
+
+  private final TaskState state;
+  private final String stageName;
   private final BatchKeys keys;
   private final Codec<Object> keyCodec;
   private final StoredValue<KeyTimers> keyTimers;
@@ -31,34 +38,81 @@ public final class StageTimers {
   private final WakeupQueue queue;
   private final Encoder encodedWakeup = new Encoder();
 
+  /** Null until the stage has deferred a timer. */
+  private @Nullable WakeupQueue deferredQueue;
+
   public StageTimers(TaskState state, String stageName, BatchKeys keys, Codec<Object> keyCodec) {
+    this.state = state;
+    this.stageName = stageName;
     this.keys = keys;
     this.keyCodec = keyCodec;
     keyTimers =
         new StoredValue<>(state, keys, "timers-", stageName, KeyTimers.CODEC, () -> KeyTimers.NONE);
     overflowDueTimes = new KeyedTable(state, state.openTable("timer-overflow/" + stageName), keys);
     queue = new WakeupQueue(state, stageName);
+    if (WakeupQueue.hasTables(state, stageName + DEFERRED_SUFFIX)) {
+      openDeferredQueue();
+    }
   }
 
-  /** Returns a time before which {@link #takeDueWakeups} finds nothing. */
+  /** Returns a time before which no wakeup is due, and no deferral ends. */
   public long getEarliestDueTimeMs() {
-    return queue.getEarliestDueTimeMs();
+    return Math.min(
+        queue.getEarliestDueTimeMs(),
+        deferredQueue == null ? Long.MAX_VALUE : deferredQueue.getEarliestDueTimeMs());
   }
 
-  /** Adds a timer of the current key unless it exists. It is due after {@code nowMs}. */
+  /** Like {@link #getEarliestDueTimeMs}, but a replay gets the same result. */
+  public long findEarliestDueTimeMs() {
+    return Math.min(
+        queue.findEarliestDueTimeMs(),
+        deferredQueue == null ? Long.MAX_VALUE : deferredQueue.findEarliestDueTimeMs());
+  }
+
+  /** Adds a timer of the current key unless it exists. It is due at its time, also a past one. */
+  public void add(long timeMs) {
+    add(timeMs, /* nowMs= */ -1);
+  }
+
+  /** Like {@link #add(long)}, but the timer is due after {@code nowMs}. */
   public void add(long timeMs, long nowMs) {
     KeyTimers timers = keyTimers.get();
-    if (timers.findTimer(timeMs) >= 0 || findOverflowDueTime(timers, timeMs) != null) {
+    if (containsTimer(timers, timeMs)) {
       return;
     }
     long dueTimeMs = Math.min(Math.max(timeMs, nowMs + 1), StoredTimeSet.MAX_TIME_MS);
     if (timers.isFull()) {
-      selectOverflow(timeMs).put(Codecs.LONG, dueTimeMs);
-      addWakeup(dueTimeMs, timeMs);
-      store(timers.addOverflowCount(1));
+      addOverflowTimer(timers, timeMs, dueTimeMs, queue);
     } else {
       store(ensureWakeup(timers.addTimer(new KeyTimers.Timer(timeMs, dueTimeMs - timeMs))));
     }
+  }
+
+  /** Like {@link #add(long)}, but the timer is deferred until after {@code nowMs}. */
+  public void addDeferred(long timeMs, long nowMs) {
+    KeyTimers timers = keyTimers.get();
+    if (!containsTimer(timers, timeMs)) {
+      addOverflowTimer(timers, timeMs, nowMs + 1, openDeferredQueue());
+    }
+  }
+
+  /**
+   * Ends a few of the deferrals that have passed at {@code nowMs}, and returns false if there were
+   * none. It commits, and replaces the batch's keys, so no record may be in the chain.
+   */
+  public boolean releaseDeferredTimers(long nowMs) {
+    if (deferredQueue == null || deferredQueue.getEarliestDueTimeMs() > nowMs) {
+      return false;
+    }
+    keys.clear();
+    List<Wakeup> wakeups = decodeWakeups(deferredQueue.takeDueChunk(nowMs));
+    wakeups.forEach(wakeup -> keys.add(wakeup.key));
+    for (int index = 0; index < wakeups.size(); index++) {
+      keys.select(index);
+      takeTimer(wakeups.get(index)).ifPresent(this::add);
+    }
+    keys.commit();
+    return !wakeups.isEmpty();
   }
 
   /** Removes a timer of the current key, if it exists. */
@@ -78,7 +132,10 @@ public final class StageTimers {
    * #takeTimer} within the same block. It must begin a transaction.
    */
   public List<Wakeup> takeDueWakeups(long nowMs) {
-    WakeupQueue.Chunk chunk = queue.takeDueChunk(nowMs);
+    return decodeWakeups(queue.takeDueChunk(nowMs));
+  }
+
+  private List<Wakeup> decodeWakeups(WakeupQueue.@Nullable Chunk chunk) {
     if (chunk == null) {
       return List.of();
     }
@@ -119,15 +176,32 @@ public final class StageTimers {
       return timers;
     }
     long dueTimeMs = timers.timers().getFirst().getDueTimeMs();
-    addWakeup(dueTimeMs, null);
+    addWakeup(queue, dueTimeMs, null);
     return timers.addFirstWakeup(dueTimeMs);
   }
 
-  private void addWakeup(long dueTimeMs, @Nullable Long overflowTimeMs) {
+  private boolean containsTimer(KeyTimers timers, long timeMs) {
+    return timers.findTimer(timeMs) >= 0 || findOverflowDueTime(timers, timeMs) != null;
+  }
+
+  private void addOverflowTimer(KeyTimers timers, long timeMs, long dueTimeMs, WakeupQueue target) {
+    selectOverflow(timeMs).put(Codecs.LONG, dueTimeMs);
+    addWakeup(target, dueTimeMs, timeMs);
+    store(timers.addOverflowCount(1));
+  }
+
+  private WakeupQueue openDeferredQueue() {
+    if (deferredQueue == null) {
+      deferredQueue = new WakeupQueue(state, stageName + DEFERRED_SUFFIX);
+    }
+    return deferredQueue;
+  }
+
+  private void addWakeup(WakeupQueue target, long dueTimeMs, @Nullable Long overflowTimeMs) {
     encodedWakeup.clear();
     keyCodec.encode(keys.getCurrent(), encodedWakeup);
     OVERFLOW_TIME_CODEC.encode(overflowTimeMs, encodedWakeup);
-    queue.add(dueTimeMs, encodedWakeup);
+    target.add(dueTimeMs, encodedWakeup);
   }
 
   private @Nullable Long findOverflowDueTime(KeyTimers timers, long timeMs) {

@@ -42,7 +42,18 @@ final class WakeupQueue {
     dueTimes = new StoredTimeSet(state, state.openTable("timer-times/" + stageName));
   }
 
+  /** Returns whether a queue named {@code stageName} has ever been created in {@code state}. */
+  static boolean hasTables(TaskState state, String stageName) {
+    return state.getTable("timer-times/" + stageName).exists();
+  }
+
   long getEarliestDueTimeMs() {
+    return earliestDueTimeMs;
+  }
+
+  /** Like {@link #getEarliestDueTimeMs}, but exact. It must not follow uncommitted writes. */
+  long findEarliestDueTimeMs() {
+    earliestDueTimeMs = dueTimes.findFirst();
     return earliestDueTimeMs;
   }
 

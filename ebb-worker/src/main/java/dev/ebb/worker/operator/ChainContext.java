@@ -54,6 +54,7 @@ final class ChainContext {
   /** Receives each key that a selector returns, with the selector's edge. */
   @Nullable BiConsumer<Edge, Object> keyObserver;
 
+  final BoundedOutput output;
   CallGuard guard = new CallGuard(Runnable::run);
   final Map<String, TableReplica> tablesByName = new HashMap<>();
   final DeadLetters deadLetters = new DeadLetters(this);
@@ -66,8 +67,8 @@ final class ChainContext {
 
   private final @Nullable KeyType<Object> keyType;
   private final @Nullable BatchKeys keys;
-  private final ChainOutput output;
   private final Encoder scratch = new Encoder();
+  private long watermarkRequestCount;
   private long inputParentPosition;
   private long nextInputIndex;
 
@@ -77,7 +78,7 @@ final class ChainContext {
     this.isSpeculative = isSpeculative;
     this.topology = topology;
     this.state = state;
-    this.output = output;
+    this.output = new BoundedOutput(state, output, topology.getVersion());
     state.getSchemas().setLayout(topology.layout());
     sources = topology.getChain(task).isSource() ? new SourceTable(state) : null;
     keyType = topology.getChain(task).findKeyType();
@@ -93,6 +94,17 @@ final class ChainContext {
     if (sources != null && !isSpeculative) {
       sources.applyReport(sourceReport, timeMs);
     }
+  }
+
+  /** Has each stage send its watermark in the current block, changed or not. */
+  void requestWatermarkRepeat() {
+    if (!revision.isBefore(Revision.V3)) {
+      watermarkRequestCount++;
+    }
+  }
+
+  long getWatermarkRequestCount() {
+    return watermarkRequestCount;
   }
 
   /** Throws an exception if the call that {@code site} is about to make must be skipped. */

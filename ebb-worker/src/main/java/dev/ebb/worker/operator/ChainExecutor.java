@@ -16,6 +16,7 @@ import dev.ebb.worker.deploy.Topology;
 import dev.ebb.worker.keyed.TaskState;
 import dev.ebb.worker.topic.ReplayHeader;
 import dev.ebb.worker.topic.SourceReport;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -49,6 +50,13 @@ public final class ChainExecutor {
   private final @Nullable ParsePrefix prefix;
   private final Decoder decoder = new Decoder(Bytes.EMPTY);
   private final CombineStages combineStages;
+  private final List<StageWatermark> watermarks = new ArrayList<>();
+
+  /** The operators that wait in mid-batch for the later ones to take their outputs, ascending. */
+  private final IntArrayList pausedIndexes = new IntArrayList();
+
+  private boolean isLoaded;
+  private @Nullable Stall unappliedStall;
   private Consumer<String> stageObserver = _ -> {};
 
   public ChainExecutor(
@@ -82,6 +90,9 @@ public final class ChainExecutor {
     for (Operator operator : operators) {
       operatorsByStage.put(operator.stage.index(), operator);
       operator.watermark = StageWatermark.createIfNeeded(chain, operator);
+      if (operator.watermark != null) {
+        watermarks.add(operator.watermark);
+      }
     }
     List<Layout.Link> links = topology.layout().links();
     readersByLink = new HandoffReader[links.size()];
@@ -138,6 +149,10 @@ public final class ChainExecutor {
     chain.deadLetters.beginBlock();
     chain.timeMs = timeMs;
     chain.timerClockMs = timeMs;
+    boolean isBounded = !chain.isSpeculative && !chain.revision.isBefore(Revision.V3);
+    for (OutputQueue queue : chain.output.getQueues()) {
+      queue.beginBlock(isBounded);
+    }
     for (Operator operator : operators) {
       operator.beginBlock();
     }
@@ -151,6 +166,21 @@ public final class ChainExecutor {
     }
   }
 
+  /** Lets the block that has just begun send queued outputs. It must get no inputs. */
+  public void releaseQueuedOutputs() {
+    chain.output.getQueues().forEach(OutputQueue::requestRelease);
+  }
+
+  /** Reports the stall before the block that has just begun. */
+  public void offerStall(Stall stall) {
+    unappliedStall = stall;
+  }
+
+  /** Has the block that has just begun send all watermarks, changed or not. */
+  public void repeatWatermarks() {
+    chain.requestWatermarkRepeat();
+  }
+
   /** Ends a block whose last {@link #drain} has returned true. It may write dead letters. */
   public void finishBlock() {
     callInBlock(
@@ -158,6 +188,7 @@ public final class ChainExecutor {
           combineStages.finishBlock();
           return true;
         });
+    chain.output.getQueues().forEach(OutputQueue::storeAllChunks);
   }
 
   /**
@@ -260,23 +291,19 @@ public final class ChainExecutor {
   }
 
   private boolean drainOperators(BooleanSupplier shouldYield) {
-    if (!chain.isSpeculative && chain.expiry != null && !chain.expiry.repairWakeups(shouldYield)) {
-      return false;
+    if (!chain.isSpeculative) {
+      prepareBlock();
+      if (chain.expiry != null && !chain.expiry.repairWakeups(shouldYield)) {
+        return false;
+      }
     }
     combineStages.restoreBuffers();
     chain.storeSourceReport();
     replayer.replayPending();
 
     while (true) {
-      for (Operator operator : operators) {
-        if (!operator.hasWork()) {
-          continue;
-        }
-        boolean isDrained = operator.drainInputs(shouldYield);
-        stageObserver.accept(operator.stage.name());
-        if (!isDrained) {
-          return false;
-        }
+      if (!drainRecords(shouldYield)) {
+        return false;
       }
       if (chain.isSpeculative || !fireTimers(shouldYield)) {
         chain.clearKeys();
@@ -289,17 +316,93 @@ public final class ChainExecutor {
     }
   }
 
-  /** Returns a time before which no timer is due. */
+  /** Takes the steps that precede a block's first call, unless it has taken them. */
+  private void prepareBlock() {
+    if (!isLoaded) {
+      watermarks.forEach(StageWatermark::loadTime);
+      chain.output.getQueues().forEach(OutputQueue::loadBounds);
+      isLoaded = true;
+    }
+    chain.output.getQueues().forEach(OutputQueue::releaseRecords);
+    Stall stall = unappliedStall;
+    if (stall != null) {
+      watermarks.forEach(watermark -> watermark.applyStall(stall));
+      unappliedStall = null;
+    }
+  }
+
+  /** Runs the operators until no record is in the chain, and returns false if it has yielded. */
+  private boolean drainRecords(BooleanSupplier shouldYield) {
+    while (true) {
+      int firstIndex = pausedIndexes.isEmpty() ? 0 : pausedIndexes.topInt() + 1;
+      for (int index = firstIndex; index < operators.length; index++) {
+        if (operators[index].hasWork() && !runOperator(index, shouldYield)) {
+          return false;
+        }
+      }
+      chain.output.getQueues().forEach(OutputQueue::storeFullChunks);
+      if (pausedIndexes.isEmpty()) {
+        return true;
+      }
+      // Only the paused operators have records left, and none has a key before the first keyBy.
+      if (Arrays.stream(operators, 0, pausedIndexes.popInt() + 1)
+          .allMatch(operator -> operator.stage.keyType() == null)) {
+        chain.clearKeys();
+      }
+      if (shouldYield.getAsBoolean()) {
+        return false;
+      }
+    }
+  }
+
+  private boolean runOperator(int index, BooleanSupplier shouldYield) {
+    Operator operator = operators[index];
+    boolean isDrained = operator.drainInputs(shouldYield);
+    stageObserver.accept(operator.stage.name());
+    chain.output.getQueues().forEach(OutputQueue::storeFullChunks);
+    if (isDrained && operator.hasWork()) {
+      pausedIndexes.push(index);
+      if (prefix != null) {
+        prefix.discardRecording(); // A replay would run each part as a batch of its own.
+      }
+    }
+    return isDrained;
+  }
+
+  public boolean hasWatermarks() {
+    return !watermarks.isEmpty();
+  }
+
+  /** Returns whether outputs wait for {@link #releaseQueuedOutputs}. Call it between blocks. */
+  public boolean hasQueuedOutputs() {
+    return chain.output.hasQueuedRecords();
+  }
+
+  /** Returns whether the last block has left outputs or due timers to blocks without inputs. */
+  public boolean hasUnfinishedWork() {
+    for (Operator operator : operators) {
+      if (operator.getPostponedTimeMs() != Long.MAX_VALUE) {
+        return true;
+      }
+    }
+    return hasQueuedOutputs();
+  }
+
+  /** Returns the version of the pipeline that has encoded the current block's handoffs. */
+  public int getOutputVersion() {
+    return chain.output.getBlockVersion();
+  }
+
+  /** Returns a time before which a block without inputs has nothing to do. */
   public long getWakeupTimeMs() {
-    if (combineStages.hasUnrestoredBuffers()
+    if (hasUnfinishedWork()
+        || combineStages.hasUnrestoredBuffers()
         || (chain.expiry != null && chain.expiry.needsRepair())) {
       return 0;
     }
     long earliest = getEarliestTimerMs();
-    for (Operator operator : operators) {
-      if (operator.watermark != null) {
-        earliest = Math.min(earliest, operator.watermark.getWakeupTimeMs());
-      }
+    for (StageWatermark watermark : watermarks) {
+      earliest = Math.min(earliest, watermark.getWakeupTimeMs());
     }
     return earliest;
   }
@@ -316,13 +419,13 @@ public final class ChainExecutor {
   }
 
   public List<TaskProgress.StageWatermark> describeWatermarks() {
-    var watermarks = new ArrayList<TaskProgress.StageWatermark>();
+    var described = new ArrayList<TaskProgress.StageWatermark>();
     for (Operator operator : operators) {
       if (operator.watermark != null) {
-        watermarks.add(operator.watermark.describeProgress(operator.stage));
+        described.add(operator.watermark.describeProgress(operator.stage));
       }
     }
-    return watermarks;
+    return described;
   }
 
   /** Returns, for each of the chain's stages, a checksum of what it sent in the current block. */
@@ -368,10 +471,16 @@ public final class ChainExecutor {
   }
 
   private boolean fireTimers(BooleanSupplier shouldYield) {
+    for (Operator operator : operators) {
+      if (operator.continueTimers(shouldYield)) {
+        return true;
+      }
+    }
     if ((chain.revision != Revision.V1 && fireOverdueTimers(shouldYield))
         || deleteExpiredEntries()) {
       return true;
     }
+    long requestCount = chain.getWatermarkRequestCount();
     for (Operator operator : operators) {
       StageWatermark watermark = operator.watermark;
       if (watermark != null) {
@@ -385,7 +494,7 @@ public final class ChainExecutor {
         watermark.publishTime(operatorsByStage);
       }
     }
-    return false;
+    return chain.getWatermarkRequestCount() > requestCount; // Earlier stages have not seen it.
   }
 
   private static Operator createOperator(ChainContext chain, Stage stage) {

@@ -1,10 +1,17 @@
 package dev.ebb.worker.operator;
 
 import dev.ebb.api.Stage;
+import dev.ebb.api.codec.Revision;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 
-/** A keyed stage whose timers follow its watermark instead of the task's time. */
+/**
+ * A keyed stage whose timers follow its watermark instead of the task's time. One advance can make
+ * any number of them due, so it leaves those that exceed a block's share to the next blocks.
+ */
 final class EventTimeKeyedOperator extends KeyedOperator {
+  private long postponedTimeMs = Long.MAX_VALUE;
+
   EventTimeKeyedOperator(ChainContext chain, Stage stage, Stage.KeyedProcess process) {
     super(chain, stage, process);
   }
@@ -15,8 +22,42 @@ final class EventTimeKeyedOperator extends KeyedOperator {
   }
 
   @Override
+  boolean continueTimers(BooleanSupplier shouldYield) {
+    return isFiringTimers() && super.fireTimers(shouldYield);
+  }
+
+  @Override
+  boolean fireTimers(BooleanSupplier shouldYield) {
+    postponedTimeMs = Long.MAX_VALUE;
+    if (chain.revision.isBefore(Revision.V3)
+        || !(hasReachedCallLimit() || chain.output.isBlockHalfFull())) {
+      return releaseDeferredTimers() || super.fireTimers(shouldYield);
+    }
+    long dueTimeMs = findEarliestDueTimeMs();
+    if (dueTimeMs <= getWatermarkMs()) {
+      postponedTimeMs = dueTimeMs;
+    }
+    return false;
+  }
+
+  @Override
+  long getPostponedTimeMs() {
+    return postponedTimeMs;
+  }
+
+  @Override
   long getTimerClockMs() {
     return getWatermarkMs();
+  }
+
+  @Override
+  long getReachedTimeMs() {
+    return getWatermarkMs();
+  }
+
+  @Override
+  boolean mustDeferSuccessors() {
+    return false;
   }
 
   @Override

@@ -98,6 +98,22 @@ final class EventTimeOperator extends Operator implements WatermarkSource {
   }
 
   @Override
+  public Watermark loadWatermark() {
+    return progress.get().merged.current();
+  }
+
+  @Override
+  public void applyStall(Stall stall) {
+    Progress previous = progress.get();
+    progress.set(
+        new Progress(
+            previous.producers,
+            previous.idleTimer.applyStall(stall, idleTimeoutMs, chain.timeMs),
+            previous.clocksBySource,
+            previous.merged.applyStall(stall, limits, chain.timeMs)));
+  }
+
+  @Override
   public Watermark updateWatermark() {
     Progress previous = progress.get();
     EventClock producers = previous.producers;
@@ -105,6 +121,10 @@ final class EventTimeOperator extends Operator implements WatermarkSource {
     if (chain.sourceReport == null && isBatchPlausible(producers)) {
       producers = addBatch(producers, previous.idleTimer.hasExpired(idleTimeoutMs));
       idleTimer = IdleTimer.start(chain.timeMs);
+    }
+    if (idleTimer.idleMs() > previous.idleTimer.idleMs() && !idleTimer.hasExpired(idleTimeoutMs)) {
+      // A producer may be waiting for another task. If that is down, the handoff reveals the stall.
+      chain.requestWatermarkRepeat();
     }
     Watermark producerWatermark =
         producers.toWatermark(

@@ -2,7 +2,7 @@ package dev.ebb.worker.operator;
 
 /**
  * How long a partition's ordinary producers have sent nothing. The time adds up in steps of limited
- * length, so that the task's own outage hardly counts.
+ * length, and without the time of each {@link Stall}.
  */
 record IdleTimer(long idleMs, long lastStepTimeMs) {
   static final IdleTimer UNSTARTED = new IdleTimer(0, 0);
@@ -30,6 +30,15 @@ record IdleTimer(long idleMs, long lastStepTimeMs) {
     return nowMs < getNextStepTimeMs(timeoutMs)
         ? this
         : new IdleTimer(idleMs + Math.min(nowMs - lastStepTimeMs, 2 * getStepMs(timeoutMs)), nowMs);
+  }
+
+  IdleTimer applyStall(Stall stall, long timeoutMs, long nowMs) {
+    if (lastStepTimeMs == 0 || hasExpired(timeoutMs)) {
+      return this;
+    }
+    return stall.restartsIdleTime()
+        ? start(nowMs)
+        : new IdleTimer(idleMs, Math.min(lastStepTimeMs + stall.durationMs(), nowMs));
   }
 
   private static long getStepMs(long timeoutMs) {

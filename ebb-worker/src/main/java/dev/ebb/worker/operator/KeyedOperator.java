@@ -6,6 +6,7 @@ import dev.ebb.api.Message;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Revision;
 import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs a {@link KeyedProcessFunction} on records and timers. */
 sealed class KeyedOperator extends Operator implements KeyedContext<Object, Object>
     permits EventTimeKeyedOperator {
-  /** A block's outputs are held in memory, so periodic timers catch up only this far in one. */
+  /** Checkpoints and migrations wait for a block, so timers catch up only this far in one. */
   private static final int MAX_CATCH_UP_CALLS = 100_000;
 
   private final KeyedProcessFunction<Object, Object, Object> function;
@@ -36,6 +37,7 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
   private final StageTimers timers;
   private List<StageTimers.Wakeup> wakeups = List.of();
   private int nextWakeupIndex;
+  private long firingTimeMs;
   private int prefetchIndex = -1;
 
   KeyedOperator(ChainContext chain, Stage stage, Stage.KeyedProcess process) {
@@ -96,6 +98,11 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
   }
 
   @Override
+  boolean continueTimers(BooleanSupplier shouldYield) {
+    return isFiringTimers() ? fireTimers(shouldYield) : releaseDeferredTimers();
+  }
+
+  @Override
   boolean fireTimers(BooleanSupplier shouldYield) {
     try {
       if (wakeups.isEmpty() && !takeDueWakeups()) {
@@ -108,7 +115,7 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
         } catch (StackOverflowError e) {
           chain.handleOverflow(this, e, this::fireNextTimer);
         }
-        if (shouldYield.getAsBoolean()) {
+        if (routeIfLarge() || shouldYield.getAsBoolean()) {
           return true;
         }
       }
@@ -148,7 +155,13 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
 
   @Override
   public void setTimer(long timeMs) {
-    timers.add(timeMs, getPassedTimeMs(timeMs));
+    if (chain.revision.isBefore(Revision.V3)) {
+      timers.add(timeMs, getPassedTimeMs(timeMs));
+    } else if (mustDeferTimer(timeMs)) {
+      timers.addDeferred(timeMs, getReachedTimeMs());
+    } else {
+      timers.add(timeMs);
+    }
   }
 
   @Override
@@ -160,15 +173,49 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
     return chain.timerClockMs;
   }
 
-  /**
-   * Returns the time after which a new timer for {@code timeMs} is due at the earliest. An overdue
-   * timer's successor keeps its order in time. Any other timer in the past waits for the next
-   * block.
-   */
+  /** Returns the time through which all timers are due by the end of the batch. */
+  long getReachedTimeMs() {
+    return chain.timeMs;
+  }
+
+  /** Returns whether the overdue timers that timers set wait for the next block. */
+  boolean mustDeferSuccessors() {
+    return hasReachedCallLimit();
+  }
+
+  /** Returns the time after which a timer is due that a block before {@link Revision#V3} sets. */
   long getPassedTimeMs(long timeMs) {
-    return timeMs > chain.timerClockMs && getCallNumber() < MAX_CATCH_UP_CALLS
+    return timeMs > chain.timerClockMs && !hasReachedCallLimit()
         ? chain.timerClockMs
         : chain.timeMs;
+  }
+
+  final boolean hasReachedCallLimit() {
+    return getCallNumber() >= MAX_CATCH_UP_CALLS;
+  }
+
+  final boolean isFiringTimers() {
+    return !wakeups.isEmpty();
+  }
+
+  final long findEarliestDueTimeMs() {
+    return timers.findEarliestDueTimeMs();
+  }
+
+  final boolean releaseDeferredTimers() {
+    try {
+      return timers.releaseDeferredTimers(getReachedTimeMs());
+    } catch (StateUnavailableException e) {
+      keys.rollback();
+      throw e;
+    }
+  }
+
+  /** A timer that sets one for no later a time would otherwise keep its block from ending. */
+  private boolean mustDeferTimer(long timeMs) {
+    return isFiringTimers()
+        && timeMs <= getReachedTimeMs()
+        && (timeMs <= firingTimeMs || mustDeferSuccessors());
   }
 
   private static boolean overridesPrefetchState(KeyedProcessFunction<?, ?, ?> function) {
@@ -205,6 +252,7 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
   }
 
   private void runTimer(long timeMs) {
+    firingTimeMs = timeMs;
     beginCall(nextWakeupIndex, chain.getTimerPosition(stage, getKey(), timeMs));
     try {
       chain.checkCall(this);

@@ -50,6 +50,18 @@ record MergedWatermark(Watermark current, long holdEndMs, long candidateMs, long
     return holdEndMs == 0 ? Long.MAX_VALUE : holdEndMs;
   }
 
+  boolean isHolding() {
+    return holdEndMs != 0;
+  }
+
+  /** Extends the wait for idle inputs, whose first records {@code stall} may have delayed. */
+  MergedWatermark applyStall(Stall stall, Limits limits, long nowMs) {
+    return isHolding()
+        ? new MergedWatermark(
+            current, Math.min(holdEndMs + stall.durationMs(), nowMs + limits.holdMs))
+        : this;
+  }
+
   MergedWatermark mergeInputs(List<Watermark> inputs, Limits limits, long nowMs) {
     long previousMs = current.timeMs();
     long latestMs = inputs.stream().mapToLong(Watermark::timeMs).reduce(previousMs, Math::max);

@@ -6,6 +6,7 @@ import dev.ebb.api.Message;
 import dev.ebb.api.OutputTag;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Revision;
 import dev.ebb.cluster.control.Counters;
 import dev.ebb.state.StateUnavailableException;
 import dev.ebb.worker.deploy.Edge;
@@ -23,10 +24,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One stage in one task. It calls user code on each record of a batch as a transaction, so that a
- * failed call leaves no trace, and then routes the outputs of the whole batch.
+ * failed call leaves no trace, and then routes the outputs of the whole batch, or of a part if they
+ * are large.
  */
 abstract class Operator implements Context<Object>, CallSite {
   private static final int RECORDS_PER_CLOCK_READ = 32;
+
+  /** The estimate is made whenever the record count has doubled, from the second number on. */
+  private static final long MAX_UNROUTED_BYTES = 2 << 20;
+
+  private static final int MIN_ESTIMATED_RECORD_COUNT = 8;
 
   final ChainContext chain;
   final Stage stage;
@@ -46,6 +53,8 @@ abstract class Operator implements Context<Object>, CallSite {
   private int keyIndex = BatchKeys.NO_KEY;
   private long callPosition;
   private int callOutputCount;
+  private int unroutedCount;
+  private int nextEstimateCount = MIN_ESTIMATED_RECORD_COUNT;
   private long callNumber;
   private long failureCount;
   private boolean mustRoute;
@@ -72,12 +81,22 @@ abstract class Operator implements Context<Object>, CallSite {
 
   /**
    * Fires a batch of the timers that are due in the current block, and routes their outputs. It may
-   * stop early to yield, and the next call then continues that batch.
+   * stop early, and {@link #continueTimers} then continues that batch.
    *
    * @return false if no timer was due
    */
   boolean fireTimers(BooleanSupplier shouldYield) {
     return false;
+  }
+
+  /** Takes a step that must precede all timers of the chain, and returns false if there is none. */
+  boolean continueTimers(BooleanSupplier shouldYield) {
+    return false;
+  }
+
+  /** Returns when the first timer was due that waits for a later block, or the largest long. */
+  long getPostponedTimeMs() {
+    return Long.MAX_VALUE;
   }
 
   final void addRouter(@Nullable OutputTag<?> tag, Router router) {
@@ -116,7 +135,7 @@ abstract class Operator implements Context<Object>, CallSite {
 
   /**
    * Processes the queued records, and returns false if {@code shouldYield} cut that short. Call it
-   * only if {@link #hasWork}.
+   * only if {@link #hasWork}. That stays true if the later stages must first take large outputs.
    *
    * @throws StateUnavailableException after undoing the call that needs a remote read
    */
@@ -133,7 +152,10 @@ abstract class Operator implements Context<Object>, CallSite {
     while (nextInputIndex < batch.size()) {
       call(batch, nextInputIndex);
       finishCall();
-      if (++nextInputIndex % RECORDS_PER_CLOCK_READ == 0 && shouldYield.getAsBoolean()) {
+      if (++nextInputIndex < batch.size() && routeIfLarge()) {
+        return true;
+      }
+      if (nextInputIndex % RECORDS_PER_CLOCK_READ == 0 && shouldYield.getAsBoolean()) {
         return false;
       }
     }
@@ -198,6 +220,8 @@ abstract class Operator implements Context<Object>, CallSite {
     outputLimit.resetCount();
     mainOutput.undoCall(callNumber);
     sideOutputs.values().forEach(port -> port.undoCall(callNumber));
+    unroutedCount = mainOutput.size();
+    sideOutputs.values().forEach(port -> unroutedCount += port.size());
     dropRandom();
   }
 
@@ -241,8 +265,27 @@ abstract class Operator implements Context<Object>, CallSite {
     chain.deadLetters.addMessage(stage, new Message(null, undecodable), cause, checksum);
   }
 
+  /** Routes the outputs of the finished calls if they are large, and returns whether it has. */
+  final boolean routeIfLarge() {
+    if (unroutedCount < nextEstimateCount || chain.revision.isBefore(Revision.V3)) {
+      return false;
+    }
+    nextEstimateCount = 2 * unroutedCount;
+    long byteCount = mainOutput.estimateBatchBytes(chain.beginRecord());
+    for (OutputPort port : sideOutputs.values()) {
+      byteCount += port.estimateBatchBytes(chain.beginRecord());
+    }
+    if (byteCount < MAX_UNROUTED_BYTES) {
+      return false;
+    }
+    routeOutputs();
+    return true;
+  }
+
   final void routeOutputs() {
     mustRoute = false;
+    unroutedCount = 0;
+    nextEstimateCount = MIN_ESTIMATED_RECORD_COUNT;
     if (outputObserver != null) {
       outputObserver.run();
     }
@@ -300,6 +343,7 @@ abstract class Operator implements Context<Object>, CallSite {
   }
 
   private void addOutput(OutputPort port, Object record) {
+    unroutedCount++;
     long position = RecordPositions.derivePosition(callPosition, callOutputCount++);
     if (port.add(record, keyIndex, position, callNumber) > OutputLimit.UNMEASURED_RECORD_COUNT) {
       outputLimit.addRecord(record, port, callNumber);

@@ -1,18 +1,11 @@
 package dev.ebb.worker.operator;
 
-import dev.ebb.api.codec.Codec;
-import dev.ebb.api.codec.Encoder;
-import org.jspecify.annotations.Nullable;
-
 /** Ends a call that emits without bound, while the heap still has room for the other threads. */
 public final class OutputLimit {
   private static final long MAX_CALL_BYTES = 128 << 20;
 
   /** Most calls emit fewer records to each output, and then none is encoded to measure it. */
   static final int UNMEASURED_RECORD_COUNT = 256;
-
-  /** An object's header, and its slot in a batch. */
-  private static final int RECORD_OVERHEAD_BYTES = 32;
 
   /** Not an exception, which would make the record a dead letter without an operator's decision. */
   public static final class ExceededError extends Error {
@@ -43,21 +36,9 @@ public final class OutputLimit {
       measuredCallNumber = callNumber;
       resetCount();
     }
-    byteCount += RECORD_OVERHEAD_BYTES + measureRecord(record, port.findCodec());
+    byteCount += port.measureRecord(record, chain.beginRecord());
     if (byteCount > MAX_CALL_BYTES) {
       throw new ExceededError();
     }
-  }
-
-  private int measureRecord(Object record, @Nullable Codec<Object> codec) {
-    Encoder encoder = chain.beginRecord();
-    try {
-      if (codec != null) {
-        codec.encode(record, encoder);
-      }
-    } catch (Exception | AssertionError _) {
-      // Only a handoff may fail for a codec.
-    }
-    return encoder.getSize();
   }
 }

@@ -19,6 +19,9 @@ final class OutputPort {
   private static final Object[] NO_RECORDS = {};
   private static final int MIN_CAPACITY = 16;
 
+  /** An object's header, and its slot in a batch. */
+  private static final int RECORD_OVERHEAD_BYTES = 32;
+
   /** Any other header counts the unpacked records that follow, as release 0.1.0 logged them. */
   private static final long PACKED_HEADER = 1L << Integer.SIZE;
 
@@ -55,6 +58,28 @@ final class OutputPort {
   /** Returns null if no stage reads this output. */
   @Nullable Codec<Object> findCodec() {
     return routers.isEmpty() ? null : routers.getFirst().getCodec();
+  }
+
+  int size() {
+    return size;
+  }
+
+  /** Returns about how much of the heap the batch so far takes, judging by its last record. */
+  long estimateBatchBytes(Encoder scratch) {
+    return size == 0 ? 0 : size * measureRecord(records[size - 1], scratch);
+  }
+
+  /** Returns about how much of the heap {@code record} takes. {@code scratch} must be empty. */
+  long measureRecord(Object record, Encoder scratch) {
+    Codec<Object> codec = findCodec();
+    try {
+      if (codec != null) {
+        codec.encode(record, scratch);
+      }
+    } catch (Exception | AssertionError | StackOverflowError _) {
+      return RECORD_OVERHEAD_BYTES; // Only a handoff may fail for a codec.
+    }
+    return RECORD_OVERHEAD_BYTES + (long) scratch.getSize();
   }
 
   void discardBatch() {

@@ -2,13 +2,17 @@ package dev.ebb.worker.operator;
 
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.Revision;
 import dev.ebb.cluster.control.TaskProgress;
 import dev.ebb.worker.deploy.Edge;
 import dev.ebb.worker.deploy.StageGraph;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +22,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class StageWatermark {
   private final ChainContext chain;
+  private final Operator operator;
   private final WatermarkSource source;
+  private final LongUnaryOperator windowLag;
 
   /** Where each incoming edge's senders start among the inputs of the merger. */
   private final Map<Integer, Integer> firstInputIndexesByEdge = new HashMap<>();
@@ -29,7 +35,9 @@ final class StageWatermark {
 
   private StageWatermark(ChainContext chain, Operator operator, List<Edge> outgoingEdges) {
     this.chain = chain;
+    this.operator = operator;
     this.outgoingEdges = outgoingEdges;
+    windowLag = WindowLag.createFunction(operator.stage, chain.topology.graph());
     source = operator instanceof WatermarkSource own ? own : createMerger(operator.stage);
     broadcaster =
         new WatermarkBroadcaster(
@@ -72,19 +80,47 @@ final class StageWatermark {
     offerWatermark(edge, Math.toIntExact(decoder.readVarLong()), Watermark.decodeHandoff(decoder));
   }
 
+  /** Reads the stored watermark, which a new executor must have before it makes any call. */
+  void loadTime() {
+    current = source.loadWatermark();
+    broadcaster.loadLastBroadcast();
+  }
+
+  void applyStall(Stall stall) {
+    source.applyStall(stall);
+  }
+
   void updateTime() {
     current = source.updateWatermark();
   }
 
   /** Passes the watermark on. The stage must have fired its timers, and routed their outputs. */
   void publishTime(Map<Integer, Operator> operatorsByStage) {
-    broadcaster.broadcastIfDue(current);
+    Watermark output = getOutputWatermark();
+    broadcaster.broadcastIfDue(output);
     for (Edge edge : outgoingEdges) {
       Operator target = operatorsByStage.get(edge.target().index());
       if (target != null) {
-        Objects.requireNonNull(target.watermark).offerWatermark(edge, chain.task.shard(), current);
+        Objects.requireNonNull(target.watermark).offerWatermark(edge, chain.task.shard(), output);
       }
     }
+  }
+
+  /** Returns a watermark that no later output of the stage precedes. */
+  private Watermark getOutputWatermark() {
+    if (chain.revision.isBefore(Revision.V3)) {
+      return current;
+    }
+    long postponedTimeMs = operator.getPostponedTimeMs();
+    Watermark fired =
+        postponedTimeMs == Long.MAX_VALUE
+            ? current
+            : new Watermark(
+                Math.max(0, postponedTimeMs - 1),
+                /* isIdle= */ false,
+                /* isSkewed= */ false,
+                current.caughtUpTimeMs());
+    return fired.withTime(windowLag.applyAsLong(fired.timeMs()));
   }
 
   private void offerWatermark(Edge edge, int senderShard, Watermark watermark) {
@@ -96,16 +132,37 @@ final class StageWatermark {
 
   private WatermarkMerger createMerger(Stage stage) {
     StageGraph graph = chain.topology.graph();
+    BitSet siblingStages = findStagesAfterHandoff(graph);
+    var senders = new ArrayList<WatermarkMerger.Senders>();
     int inputCount = 0;
     for (Edge edge : graph.getEdges()) {
       if (edge.target().index() == stage.index() && !edge.isBroadcast()) {
-        firstInputIndexesByEdge.put(edge.id(), inputCount);
+        int firstIndex = inputCount;
+        firstInputIndexesByEdge.put(edge.id(), firstIndex);
         inputCount +=
             graph.crossesTasks(edge)
                 ? chain.topology.getShardCount(graph.getChainIndex(edge.upstream()))
                 : 1;
+        senders.add(
+            new WatermarkMerger.Senders(
+                firstIndex, inputCount, siblingStages.get(edge.upstream().index())));
       }
     }
-    return new WatermarkMerger(chain, stage, inputCount);
+    return new WatermarkMerger(chain, stage, senders);
+  }
+
+  /** Returns the indexes of the stages whose every task gets the watermarks of all partitions. */
+  private static BitSet findStagesAfterHandoff(StageGraph graph) {
+    var indexes = new BitSet();
+    for (Stage stage : graph.getStages()) {
+      indexes.set(
+          stage.index(), !stage.isTopic() && !(stage.operation() instanceof Stage.EventTime));
+    }
+    for (Edge edge : graph.getEdges()) {
+      if (!graph.crossesTasks(edge) && !indexes.get(edge.upstream().index())) {
+        indexes.clear(edge.target().index());
+      }
+    }
+    return indexes;
   }
 }

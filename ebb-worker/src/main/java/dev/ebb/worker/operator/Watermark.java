@@ -4,6 +4,7 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
+import java.util.List;
 
 /**
  * A stream's progress in event time.
@@ -35,6 +36,29 @@ record Watermark(long timeMs, boolean isIdle, boolean isSkewed, long caughtUpTim
         ? basic.extend()
         : new Watermark(
             basic.timeMs, basic.isIdle, Codecs.BOOLEAN.decode(decoder), decoder.readVarLong());
+  }
+
+  /**
+   * Returns the watermark of tasks that all read the same inputs, so that their {@code watermarks}
+   * differ only while some are behind. One that is behind may still report those inputs as idle.
+   */
+  static Watermark mergeSiblings(List<Watermark> watermarks) {
+    Watermark merged = watermarks.getFirst();
+    for (Watermark other : watermarks) {
+      if (!other.equals(merged)) {
+        merged =
+            new Watermark(
+                Math.min(merged.timeMs, other.timeMs),
+                merged.isIdle && other.isIdle && merged.timeMs == other.timeMs,
+                merged.isSkewed && other.isSkewed,
+                Math.min(merged.caughtUpTimeMs, other.caughtUpTimeMs));
+      }
+    }
+    return merged;
+  }
+
+  Watermark withTime(long newTimeMs) {
+    return newTimeMs == timeMs ? this : new Watermark(newTimeMs, isIdle, isSkewed, caughtUpTimeMs);
   }
 
   void encodeHandoff(Encoder encoder) {

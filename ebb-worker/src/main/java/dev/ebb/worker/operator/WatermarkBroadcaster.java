@@ -31,6 +31,9 @@ final class WatermarkBroadcaster {
   private final TaskValue<Broadcast> lastBroadcast;
   private long dueTimeMs;
 
+  /** The {@link ChainContext#getWatermarkRequestCount} that the readers have had an answer to. */
+  private long answeredRequestCount;
+
   WatermarkBroadcaster(ChainContext chain, Operator operator, List<Edge> edges) {
     this.chain = chain;
     this.operator = operator;
@@ -47,6 +50,11 @@ final class WatermarkBroadcaster {
     return dueTimeMs;
   }
 
+  /** Reads the store, so that {@link #broadcastIfDue} cannot miss. */
+  void loadLastBroadcast() {
+    lastBroadcast.get();
+  }
+
   void broadcastIfDue(Watermark watermark) {
     Broadcast last = lastBroadcast.get();
     dueTimeMs = watermark.equals(last.watermark) ? Long.MAX_VALUE : last.timeMs + MIN_INTERVAL_MS;
@@ -57,7 +65,10 @@ final class WatermarkBroadcaster {
       lastBroadcast.set(new Broadcast(watermark, chain.timeMs, version));
       dueTimeMs = Long.MAX_VALUE;
       edges.forEach(edge -> sendWatermark(edge, watermark));
+    } else if (answeredRequestCount < chain.getWatermarkRequestCount()) {
+      edges.forEach(edge -> sendWatermark(edge, last.watermark));
     }
+    answeredRequestCount = chain.getWatermarkRequestCount();
   }
 
   private void sendWatermark(Edge edge, Watermark watermark) {

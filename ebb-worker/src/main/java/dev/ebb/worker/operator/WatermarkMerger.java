@@ -2,6 +2,7 @@ package dev.ebb.worker.operator;
 
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Revision;
 import dev.ebb.worker.keyed.TaskValue;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -31,6 +32,13 @@ final class WatermarkMerger implements WatermarkSource {
     }
   }
 
+  /**
+   * The tasks that send along one edge.
+   *
+   * @param areSiblings whether they all read the watermarks of the same partitions
+   */
+  record Senders(int firstIndex, int endIndex, boolean areSiblings) {}
+
   static final String TABLE_PREFIX = "watermark-inputs/";
 
   private static final Codec<Progress> PROGRESS_CODEC =
@@ -38,14 +46,16 @@ final class WatermarkMerger implements WatermarkSource {
 
   private final ChainContext chain;
   private final int version;
+  private final List<Senders> senders;
   private final int inputCount;
   private final MergedWatermark.Limits limits;
   private final TaskValue<Progress> progress;
   private final Map<Integer, Watermark> offered = new HashMap<>();
 
-  WatermarkMerger(ChainContext chain, Stage stage, int inputCount) {
+  WatermarkMerger(ChainContext chain, Stage stage, List<Senders> senders) {
     this.chain = chain;
-    this.inputCount = inputCount;
+    this.senders = senders;
+    inputCount = senders.getLast().endIndex;
     limits = MergedWatermark.Limits.of(chain.topology.graph().getStages());
     version = chain.topology.getVersion();
     progress =
@@ -76,6 +86,21 @@ final class WatermarkMerger implements WatermarkSource {
   }
 
   @Override
+  public Watermark loadWatermark() {
+    return progress.get().merged.current();
+  }
+
+  @Override
+  public void applyStall(Stall stall) {
+    Progress previous = progress.get();
+    progress.set(
+        new Progress(
+            previous.version,
+            previous.inputs,
+            previous.merged.applyStall(stall, limits, chain.timeMs)));
+  }
+
+  @Override
   public Watermark updateWatermark() {
     Progress previous = progress.get();
     if (!offered.isEmpty() || chain.timeMs >= getUpdateTimeMs()) {
@@ -85,8 +110,12 @@ final class WatermarkMerger implements WatermarkSource {
                   ? previous.inputs
                   : Collections.nCopies(inputCount, Watermark.INITIAL));
       offered.forEach(inputs::set);
-      progress.set(
-          new Progress(version, inputs, previous.merged.mergeInputs(inputs, limits, chain.timeMs)));
+      MergedWatermark merged =
+          previous.merged.mergeInputs(mergeSiblings(inputs), limits, chain.timeMs);
+      if (merged.isHolding() && !previous.merged.isHolding()) {
+        chain.requestWatermarkRepeat(); // It reveals an idle partition's task that is down.
+      }
+      progress.set(new Progress(version, inputs, merged));
       offered.clear();
     }
     return progress.get().merged.current();
@@ -96,5 +125,17 @@ final class WatermarkMerger implements WatermarkSource {
   public long getUpdateTimeMs() {
     Progress current = progress.peek();
     return current == null ? 0 : current.merged.getUpdateTimeMs();
+  }
+
+  private List<Watermark> mergeSiblings(List<Watermark> inputs) {
+    if (chain.revision.isBefore(Revision.V3)) {
+      return inputs;
+    }
+    var merged = new ArrayList<Watermark>();
+    for (Senders edge : senders) {
+      List<Watermark> watermarks = inputs.subList(edge.firstIndex, edge.endIndex);
+      merged.addAll(edge.areSiblings ? List.of(Watermark.mergeSiblings(watermarks)) : watermarks);
+    }
+    return merged;
   }
 }

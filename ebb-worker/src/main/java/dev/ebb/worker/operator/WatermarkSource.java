@@ -2,6 +2,12 @@ package dev.ebb.worker.operator;
 
 /** Decides one stage's watermark in one task, from the task's state and blocks alone. */
 interface WatermarkSource {
+  /** Returns the watermark that the previous block has left. */
+  Watermark loadWatermark();
+
+  /** Keeps {@code stall} from counting as idle time. Call it after {@link #loadWatermark}. */
+  void applyStall(Stall stall);
+
   /** Returns the watermark after the batch so far. Call it when no record is in the chain. */
   Watermark updateWatermark();
 

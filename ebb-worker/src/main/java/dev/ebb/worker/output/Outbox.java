@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -166,8 +167,18 @@ public final class Outbox {
     if (!hasIngressInTransit() && !isThrottling) {
       return List.of();
     }
+    return markChannels(
+        channel -> carriesIngressByChain[channel.getTarget().chain()] || isThrottling);
+  }
+
+  /** Returns the ends of the channels that have unacknowledged slices. */
+  public List<Mark> markUnacknowledged() {
+    return getSizeBytes() == 0 ? List.of() : markChannels(_ -> true);
+  }
+
+  private List<Mark> markChannels(Predicate<Channel> filter) {
     return channels.stream()
-        .filter(channel -> carriesIngressByChain[channel.getTarget().chain()] || isThrottling)
+        .filter(filter)
         .map(channel -> new Mark(channel, channel.getNextSequence()))
         .filter(mark -> !mark.isAcknowledged())
         .toList();

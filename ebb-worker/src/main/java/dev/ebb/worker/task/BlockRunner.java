@@ -214,7 +214,7 @@ final class BlockRunner {
     isDrained = false;
     executor.setRevision(task.getReplay().getRevision(block));
     task.getCallGuard().beginBlock(task.getReplay().findSkippedCalls(block));
-    executor.beginBlock(block.number(), block.timeMs());
+    created.beginBlock(executor);
     if (compactor != null) {
       compactor.beginBlock(block);
     }

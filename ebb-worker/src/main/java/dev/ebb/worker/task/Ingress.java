@@ -17,6 +17,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * A task's unanswered producer batches. A batch may wait for capacity; once admitted, it is
@@ -36,8 +37,16 @@ final class Ingress {
    */
   private static final int EARLY_ROUND_COUNT = 6;
 
+  /** No two commits take this long unless a task is down or overloaded. */
+  private static final long BLOCKING_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
+
   private record Request(
-      Input.Produced input, long arrivalNanos, Consumer<ProduceResult> callback) {}
+      Input.Produced input, long arrivalNanos, Consumer<ProduceResult> callback) {
+    /** A connector says itself when its sources are idle. */
+    boolean isFromOrdinaryProducer() {
+      return SourcePayload.decode(input.batch()) == null;
+    }
+  }
 
   private record Unprocessed(Request request, ProduceResult result, long endBlockNumber) {}
 
@@ -56,6 +65,7 @@ final class Ingress {
   private long admittedRecords;
   private long latestTimestampMs;
   private int earlyRoundCount;
+  private boolean hasRefusedProducer;
 
   Ingress(Task task, TaskServices services, InputPositions positions, Inbox inbox, Outbox outbox) {
     this.task = task;
@@ -84,6 +94,7 @@ final class Ingress {
       if (task.hasCapacity() && !outbox.blocksIngress()) {
         admit(waiting.removeFirst());
       } else if (getAgeNanos(waiting.getFirst()) > MAX_WAIT_NANOS) {
+        hasRefusedProducer = hasRefusedProducer || waiting.getFirst().isFromOrdinaryProducer();
         answer(waiting.removeFirst(), new ProduceResult.Refused());
       } else {
         break;
@@ -91,7 +102,8 @@ final class Ingress {
     }
     List<Outbox.Mark> marks = null;
     while (!unprocessed.isEmpty()
-        && unprocessed.getFirst().endBlockNumber <= inbox.getReleasedEndNumber()) {
+        && unprocessed.getFirst().endBlockNumber <= inbox.getReleasedEndNumber()
+        && !task.hasQueuedOutputs()) {
       Unprocessed batch = unprocessed.removeFirst();
       if (marks == null) {
         marks = outbox.markIngressInTransit();
@@ -116,6 +128,18 @@ final class Ingress {
     waiting.clear();
     requests.forEach(request -> request.callback.accept(new ProduceResult.NotLeader()));
     duplicates.redirectAll();
+  }
+
+  /** Returns whether the task has held an ordinary producer back since the last call. */
+  boolean takeBlockedProducerFlag() {
+    boolean hadRefusedProducer = hasRefusedProducer;
+    hasRefusedProducer = false;
+    return hadRefusedProducer
+        || Stream.concat(
+                inTransit.stream().map(InTransit::request),
+                unprocessed.stream().map(Unprocessed::request))
+            .takeWhile(request -> getAgeNanos(request) > BLOCKING_DELAY_NANOS)
+            .anyMatch(Request::isFromOrdinaryProducer);
   }
 
   /** Returns the records admitted since the last call. */

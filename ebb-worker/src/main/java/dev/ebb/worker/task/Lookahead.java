@@ -118,7 +118,7 @@ final class Lookahead {
 
   private static boolean hasManyBatches(Block block) {
     return block.countRecords() >= 2 * ChainExecutor.BATCH_SIZE
-        && !(block.inputs().getFirst() instanceof Input.BatchLimit);
+        && block.inputs().stream().noneMatch(Input.BatchLimit.class::isInstance);
   }
 
   private long getCreditClockNanos() {

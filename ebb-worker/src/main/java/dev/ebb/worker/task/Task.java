@@ -14,6 +14,7 @@ import dev.ebb.worker.input.BacklogLimit;
 import dev.ebb.worker.input.Inbox;
 import dev.ebb.worker.input.InputPositions;
 import dev.ebb.worker.keyed.TaskState;
+import dev.ebb.worker.operator.BoundedOutput;
 import dev.ebb.worker.operator.CallGuard;
 import dev.ebb.worker.operator.ChainExecutor;
 import dev.ebb.worker.output.Outbox;
@@ -49,7 +50,14 @@ public final class Task {
   private final Replay replay;
   private final ExecutorBinding binding;
   private final TaskExecution execution;
+  private final StallTracker stalls;
   private List<LogRecord.Checksums> unloggedChecksums = new ArrayList<>();
+
+  // What the latest executor has reported. Until one has run a block, they are assumptions.
+  private boolean hasWatermarks = true;
+  private boolean hasQueuedOutputs;
+  private boolean hasUnfinishedWork;
+
   private long admittedBytes;
   private long reportedExecutionNanos;
 
@@ -81,6 +89,10 @@ public final class Task {
     replay =
         new Replay(id, lifecycle, inbox, positions, outputs, callGuard, this::scheduleExecution);
     execution = new TaskExecution(this, services, state, inbox, outbox, binding);
+    stalls = new StallTracker(outbox);
+    inbox.setFirstInputs(timeMs -> hasWatermarks ? stalls.takeInputs(timeMs) : List.of());
+    hasQueuedOutputs = BoundedOutput.hasQueueTable(snapshot.tableNames());
+    hasUnfinishedWork = hasQueuedOutputs;
   }
 
   public TaskId getId() {
@@ -183,13 +195,21 @@ public final class Task {
     outbox.advanceTime(taskTimeMs);
     backlogLimit.recordTick(outbox.isCongested());
     backlogLimit.recordQueueDelay(next == null ? 0 : taskTimeMs - next.timeMs(), taskTimeMs);
+    if (hasWatermarks) {
+      stalls.recordTick(taskTimeMs, hasCapacity(), ingress.takeBlockedProducerFlag());
+    }
     if (next != null) {
       execution.scheduleIfRunnable(); // Its version may have loaded, or a congestion has ended.
-    } else if (hasCapacity() && execution.needsEmptyBlock(taskTimeMs)) {
+    } else if (canOpenBlock() && needsEmptyBlock(taskTimeMs)) {
       inbox.open(nowMs);
       boolean isSource = services.versions().getLayout().chains().get(id.chain()).isSource();
       services.groupCommit().onEmptyBlockOpened(this, isSource);
     }
+  }
+
+  /** Sends the task's watermarks again soon, since a reader's new owner may have lost them. */
+  public void repeatWatermarks() {
+    stalls.requestWatermarkRepeat();
   }
 
   /** Runs {@code action} as soon as no block is half processed, which may be at once. */
@@ -295,7 +315,28 @@ public final class Task {
     return report;
   }
 
+  /**
+   * Unfinished work precedes new inputs, unless it waits for tasks of the same chain: these may be
+   * waiting for this one in turn.
+   */
   boolean hasCapacity() {
+    return canOpenBlock() && (!hasUnfinishedWork || outbox.blocksIngress());
+  }
+
+  /** Returns whether outputs of processed blocks may be waiting in the store. */
+  boolean hasQueuedOutputs() {
+    return hasQueuedOutputs;
+  }
+
+  private boolean needsEmptyBlock(long taskTimeMs) {
+    if (hasQueuedOutputs && outbox.blocksIngress()) {
+      return false;
+    }
+    return execution.needsEmptyBlock(taskTimeMs)
+        || (hasWatermarks && stalls.isRepeatDue(taskTimeMs));
+  }
+
+  private boolean canOpenBlock() {
     return isRunning()
         && !outbox.isRetainingSlices()
         && !isInboxFull()
@@ -421,7 +462,14 @@ public final class Task {
     int[] expected = replay.takeChecksums(block);
     ChainExecutor executor = binding.getExecutor();
     int[] actual = executor.getChecksums();
+    int outputVersion = executor.getOutputVersion();
+    hasWatermarks = executor.hasWatermarks();
+    hasQueuedOutputs = executor.hasQueuedOutputs();
+    hasUnfinishedWork = executor.hasUnfinishedWork();
     if (expected == null) {
+      if (outputVersion != binding.getVersion()) {
+        effects.endSeries(); // The log has only the version that ran the block.
+      }
       if (!callGuard.listSkippedCalls().isEmpty()) {
         effects.endSeries(); // Only a replayed call consumes the operator's request to skip it.
       }
@@ -438,14 +486,14 @@ public final class Task {
       }
       services.groupCommit().onProcessed(this);
       binding.collectCounts();
-      finishBlock(block, binding.getVersion(), /* isDurable= */ false);
+      finishBlock(block, outputVersion, /* isDurable= */ false);
     } else {
       replay.verifyChecksums(
           block,
           executor.getTopology().getChain(id),
           expected,
           actual,
-          () -> finishBlock(block, binding.getVersion(), /* isDurable= */ true));
+          () -> finishBlock(block, outputVersion, /* isDurable= */ true));
     }
   }
 

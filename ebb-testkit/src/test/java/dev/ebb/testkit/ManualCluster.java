@@ -1,0 +1,227 @@
+package dev.ebb.testkit;
+
+import dev.ebb.api.Format;
+import dev.ebb.api.Message;
+import dev.ebb.api.Pipeline;
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.codec.Revision;
+import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.cluster.metadata.ShardCounts;
+import dev.ebb.state.StateUnavailableException;
+import dev.ebb.worker.deploy.Chain;
+import dev.ebb.worker.deploy.Topology;
+import dev.ebb.worker.keyed.TaskState;
+import dev.ebb.worker.operator.ChainExecutor;
+import dev.ebb.worker.operator.ChainOutput;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The executors of a pipeline. A test decides on their blocks, and on which of them run. */
+final class ManualCluster {
+  static final long START_MS = 1_800_000_000_000L;
+
+  record Handoff(Bytes record, int version) {}
+
+  final Set<TaskId> pausedTasks = new HashSet<>();
+
+  /** Describes each block's checksums and the number of its outputs. */
+  final List<String> blockSummaries = new ArrayList<>();
+
+  long timeMs = START_MS;
+  long maxBlockBytes;
+  Revision revision = Revision.LATEST;
+
+  /** If present, it causes cache misses, yields and restarts. */
+  @Nullable RandomGenerator faults;
+
+  private final int shardCount;
+  private final Map<TaskId, Task> tasks = new LinkedHashMap<>();
+  private final Map<String, List<String>> textsByTopic = new HashMap<>();
+  private Topology topology;
+
+  ManualCluster(int shardCount, Consumer<Pipeline> definition) {
+    this.shardCount = shardCount;
+    topology = defineVersion(definition, Layout.EMPTY);
+    for (Chain chain : topology.graph().getChains()) {
+      for (int shard = 0; shard < shardCount; shard++) {
+        var id = new TaskId(chain.index(), shard);
+        tasks.put(id, new Task(id));
+      }
+    }
+  }
+
+  void deployVersion(Consumer<Pipeline> definition) {
+    topology = defineVersion(definition, topology.layout());
+    restartTasks();
+  }
+
+  /** Keeps only what a checkpoint holds. */
+  void restartTasks() {
+    tasks.values().forEach(Task::restart);
+  }
+
+  /** Runs one block of the source {@code task}, and no other. */
+  void sendTexts(TaskId task, List<String> texts) {
+    tasks.get(task).runBlock(texts, List.of());
+  }
+
+  /** Runs one block of {@code task} without inputs. */
+  void runEmptyBlock(TaskId task) {
+    sendTexts(task, List.of());
+  }
+
+  /** Runs blocks until no task that is not paused has anything to do at the current time. */
+  void runUntilIdle() {
+    boolean hasRunBlock;
+    do {
+      hasRunBlock = false;
+      for (Task task : tasks.values()) {
+        if (!pausedTasks.contains(task.id)
+            && (!task.inbox.isEmpty() || task.executor.getWakeupTimeMs() <= timeMs)) {
+          task.runNextBlock();
+          hasRunBlock = true;
+        }
+      }
+    } while (hasRunBlock);
+  }
+
+  /** Lets {@code durationMs} pass, in steps like a worker's ticks. */
+  void advanceTime(long durationMs) {
+    for (long endMs = timeMs + durationMs; timeMs < endMs; ) {
+      timeMs = Math.min(timeMs + 100, endMs);
+      runUntilIdle();
+    }
+  }
+
+  /** Runs a block of each task, whatever its wakeup time, which depends on its restarts. */
+  void runRound() {
+    tasks.values().forEach(Task::runNextBlock);
+  }
+
+  List<String> getTexts(String topic) {
+    return textsByTopic.computeIfAbsent(topic, _ -> new ArrayList<>());
+  }
+
+  List<Handoff> getInbox(TaskId task) {
+    return tasks.get(task).inbox;
+  }
+
+  int getStateEntryCount() {
+    return tasks.values().stream().mapToInt(task -> task.store.getEntryCount()).sum();
+  }
+
+  private Topology defineVersion(Consumer<Pipeline> definition, Layout previous) {
+    var pipeline = new Pipeline();
+    definition.accept(pipeline);
+    pipeline.validate();
+    return Topology.createSuccessor(
+        pipeline.getStages(), /* isChainingEnabled= */ true, previous, ShardCounts.of(shardCount));
+  }
+
+  private boolean drawFault(int period) {
+    return faults != null && faults.nextInt(period) == 0;
+  }
+
+  private final class Task implements ChainOutput {
+    final TaskId id;
+    final InMemoryTaskStore store = new InMemoryTaskStore();
+    final List<Handoff> inbox = new ArrayList<>();
+    TaskState state = new TaskState(store, List.of(), Map.of());
+    ChainExecutor executor;
+    long nextBlockNumber;
+    long blockBytes;
+    int blockRecordCount;
+
+    Task(TaskId id) {
+      this.id = id;
+      executor = new ChainExecutor(id, topology, state, this, List.of());
+    }
+
+    void restart() {
+      state = state.createDetachedView();
+      executor = new ChainExecutor(id, topology, state, this, executor.takeSnapshot());
+    }
+
+    void runNextBlock() {
+      List<Handoff> handoffs = List.copyOf(inbox);
+      inbox.clear();
+      runBlock(List.of(), handoffs);
+    }
+
+    void runBlock(List<String> texts, List<Handoff> handoffs) {
+      if (drawFault(4)) {
+        restart();
+      }
+      blockBytes = 0;
+      blockRecordCount = 0;
+      executor.setRevision(revision);
+      executor.beginBlock(nextBlockNumber++, timeMs);
+      if (texts.isEmpty() && handoffs.isEmpty()) {
+        executor.releaseQueuedOutputs();
+      }
+      drainExecutor();
+      offerInBatches(texts, text -> executor.offerMessage(Format.TEXT.toMessage(text)));
+      offerInBatches(handoffs, handoff -> executor.offerHandoff(handoff.record, handoff.version));
+      executor.finishBlock();
+      maxBlockBytes = Math.max(maxBlockBytes, blockBytes);
+      blockSummaries.add(
+          id + " " + Arrays.toString(executor.getChecksums()) + " " + blockRecordCount);
+    }
+
+    @Override
+    public void appendHandoff(int targetChain, int targetShard, Encoder record) {
+      countRecord(record);
+      getInbox(new TaskId(targetChain, targetShard))
+          .add(new Handoff(Bytes.wrap(record.toByteArray()), executor.getOutputVersion()));
+    }
+
+    /** Keeps a value without its padding of spaces, and of a dead letter only its key. */
+    @Override
+    public void appendMessage(String topic, long timestampMs, Encoder encoded) {
+      countRecord(encoded);
+      Message message = Message.CODEC.fromByteArray(encoded.toByteArray());
+      Bytes text = topic.equals(Pipeline.DEAD_LETTER_TOPIC) ? message.key() : message.value();
+      getTexts(topic).add(text == null ? "" : text.decodeUtf8().stripTrailing());
+    }
+
+    private void countRecord(Encoder record) {
+      blockBytes += record.getSize();
+      blockRecordCount++;
+    }
+
+    private <T> void offerInBatches(List<T> inputs, Consumer<T> offer) {
+      for (int start = 0; start < inputs.size(); start += ChainExecutor.BATCH_SIZE) {
+        inputs
+            .subList(start, Math.min(start + ChainExecutor.BATCH_SIZE, inputs.size()))
+            .forEach(offer);
+        drainExecutor();
+      }
+    }
+
+    private void drainExecutor() {
+      if (drawFault(3)) {
+        store.clearCache();
+      }
+      while (true) {
+        try {
+          if (executor.drain(() -> drawFault(5))) {
+            return;
+          }
+        } catch (StateUnavailableException _) {
+          // The store has cached the key, so the repeated call gets further.
+        }
+      }
+    }
+  }
+}

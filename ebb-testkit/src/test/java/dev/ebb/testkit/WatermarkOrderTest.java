@@ -1,0 +1,194 @@
+package dev.ebb.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ebb.api.Format;
+import dev.ebb.api.KeyType;
+import dev.ebb.api.KeyedContext;
+import dev.ebb.api.KeyedProcessFunction;
+import dev.ebb.api.KeyedStream;
+import dev.ebb.api.OutputTag;
+import dev.ebb.api.Pipeline;
+import dev.ebb.api.Stream;
+import dev.ebb.api.WindowResult;
+import dev.ebb.api.Windows;
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.cluster.TaskId;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** No watermark goes back, or overtakes a record that is on time. */
+class WatermarkOrderTest {
+  private static final TaskId SOURCE = new TaskId(0, 0);
+  private static final long IDLE_TIMEOUT_MS = 2000;
+  private static final OutputTag<Long> LATE = new OutputTag<>("late", Codecs.LONG);
+
+  /** Holds the event time 50 for a second of the task's time. */
+  private static final class Delayer implements KeyedProcessFunction<Long, Long, Long> {
+    @Override
+    public void process(Long timeMs, KeyedContext<Long, Long> context) {
+      if (timeMs == 50) {
+        context.setTimer(context.getTimeMs() + 1000);
+      } else {
+        context.emit(timeMs);
+      }
+    }
+
+    @Override
+    public void onTimer(long timeMs, KeyedContext<Long, Long> context) {
+      context.emit(50L);
+    }
+  }
+
+  @Test
+  void keepsWindowClosedForTimerThatIsOverdueAtRestart() {
+    var cluster =
+        new ManualCluster(
+            1,
+            pipeline ->
+                countWindows(
+                    trackTimes(pipeline, "in")
+                        .keyBy(_ -> 0L, KeyType.LONG)
+                        .process("delay", new Delayer(), Codecs.LONG)));
+    cluster.sendTexts(SOURCE, List.of("10", "50", "500"));
+
+    cluster.restartTasks();
+    cluster.timeMs += 1500;
+    cluster.runUntilIdle();
+
+    assertThat(cluster.getTexts("out")).containsExactly("1");
+    assertThat(cluster.getTexts("late")).containsExactly("50");
+  }
+
+  @Test
+  void waitsForPausedTaskWhoseLastReportWasIdle() {
+    var cluster =
+        new ManualCluster(
+            2,
+            pipeline ->
+                countWindows(passTimes(trackTimes(pipeline, "in")).keyBy(_ -> 0L, KeyType.LONG)));
+    cluster.advanceTime(3 * IDLE_TIMEOUT_MS);
+
+    sendBurstDuringPause(cluster, () -> {});
+
+    assertThat(cluster.getTexts("late")).isEmpty();
+    assertThat(cluster.getTexts("out")).containsExactly("40");
+  }
+
+  @Test
+  void waitsForPausedTaskWhileOtherTopicAdvances() {
+    var cluster =
+        new ManualCluster(
+            2,
+            pipeline ->
+                countWindows(
+                    passTimes(trackTimes(pipeline, "in"))
+                        .keyBy(_ -> 0L, KeyType.LONG)
+                        .union(trackTimes(pipeline, "other").keyBy(_ -> 0L, KeyType.LONG))));
+    cluster.advanceTime(3 * IDLE_TIMEOUT_MS);
+
+    sendBurstDuringPause(cluster, () -> cluster.sendTexts(new TaskId(2, 0), List.of("900")));
+
+    assertThat(cluster.getTexts("late")).isEmpty();
+    assertThat(cluster.getTexts("out")).containsExactly("40");
+  }
+
+  @Test
+  void skipsIdleTopicBehindOtherTasks() {
+    var cluster =
+        new ManualCluster(
+            2,
+            pipeline ->
+                countWindows(
+                    passTimes(trackTimes(pipeline, "in"))
+                        .keyBy(_ -> 0L, KeyType.LONG)
+                        .union(trackTimes(pipeline, "other").keyBy(_ -> 0L, KeyType.LONG))));
+    cluster.sendTexts(SOURCE, List.of("10"));
+
+    for (int step = 0; step < 8; step++) {
+      cluster.sendTexts(new TaskId(2, 0), List.of(Integer.toString(900 + step)));
+      cluster.advanceTime(IDLE_TIMEOUT_MS / 2);
+    }
+
+    assertThat(cluster.getTexts("out")).containsExactly("1");
+  }
+
+  /** Clicks come in pairs, so that the first stage has many sessions. */
+  @ParameterizedTest
+  @MethodSource("listFirstWindows")
+  void feedsWindowResultsIntoSession(Windows firstWindows) {
+    int windowsPerRecord =
+        firstWindows instanceof Windows.Sliding(long sizeMs, long slideMs)
+            ? (int) (sizeMs / slideMs)
+            : 1;
+    try (TestDriver driver =
+        TestDriver.startStages(
+            pipeline ->
+                trackTimes(pipeline, "in")
+                    .keyBy(_ -> 0L, KeyType.LONG)
+                    .window(firstWindows, timeMs -> timeMs)
+                    .aggregate("first", _ -> 1L, Long::sum, Codecs.LONG)
+                    .filter("between", result -> result.value() > 0)
+                    .window(
+                        Windows.session(Duration.ofMillis(300)),
+                        result -> result.window().startMs())
+                    .aggregate("second", WindowResult::value, Long::sum, Codecs.LONG)
+                    .sinkTo("out", result -> Format.TEXT.toMessage(result.value().toString())))) {
+      for (long timeMs = 1000; timeMs < 1600; timeMs += 40) {
+        driver.sendText("in", Long.toString(timeMs));
+        driver.sendText("in", Long.toString(timeMs + 10));
+      }
+      driver.sendText("in", "9000");
+
+      assertThat(driver.takeTexts("out")).containsExactly(Integer.toString(30 * windowsPerRecord));
+    }
+  }
+
+  static List<Windows> listFirstWindows() {
+    return List.of(
+        Windows.tumbling(Duration.ofMillis(60)),
+        Windows.sliding(Duration.ofMillis(60), Duration.ofMillis(20)),
+        Windows.session(Duration.ofMillis(15)));
+  }
+
+  /** Runs {@code action} once the burst's partition is idle again, and the task still paused. */
+  private static void sendBurstDuringPause(ManualCluster cluster, Runnable action) {
+    cluster.pausedTasks.add(new TaskId(1, 1));
+    cluster.sendTexts(SOURCE, LongStream.range(100, 140).mapToObj(Long::toString).toList());
+    cluster.sendTexts(SOURCE, List.of("900"));
+    cluster.advanceTime(3 * IDLE_TIMEOUT_MS);
+    action.run();
+    cluster.advanceTime(3 * IDLE_TIMEOUT_MS);
+    cluster.pausedTasks.clear();
+    cluster.advanceTime(3 * IDLE_TIMEOUT_MS);
+  }
+
+  private static Stream<Long> trackTimes(Pipeline pipeline, String topic) {
+    return pipeline
+        .readFrom(topic)
+        .map("parse-" + topic, message -> Long.valueOf(Format.TEXT.readValue(message)), Codecs.LONG)
+        .trackEventTime(
+            "time-" + topic, timeMs -> timeMs, Duration.ZERO, Duration.ofMillis(IDLE_TIMEOUT_MS));
+  }
+
+  private static Stream<Long> passTimes(Stream<Long> times) {
+    return times
+        .startNewChain()
+        .keyBy(timeMs -> timeMs, KeyType.LONG)
+        .process("pass", (timeMs, context) -> context.emit(timeMs), Codecs.LONG);
+  }
+
+  private static void countWindows(KeyedStream<Long, Long> times) {
+    var counts =
+        times
+            .window(Windows.tumbling(Duration.ofMillis(100)), timeMs -> timeMs)
+            .sendLateTo(LATE)
+            .aggregate("count", _ -> 1, Integer::sum, Codecs.INT);
+    counts.sinkTo("out", result -> Format.TEXT.toMessage(result.value().toString()));
+    counts.getSideOutput(LATE).sinkTo("late", timeMs -> Format.TEXT.toMessage(timeMs.toString()));
+  }
+}

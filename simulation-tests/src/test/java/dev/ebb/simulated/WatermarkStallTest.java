@@ -1,0 +1,180 @@
+package dev.ebb.simulated;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ebb.api.KeyType;
+import dev.ebb.api.Message;
+import dev.ebb.api.OutputTag;
+import dev.ebb.api.Pipeline;
+import dev.ebb.api.Windows;
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.io.DiskFile;
+import dev.ebb.coordinator.ClusterStatus;
+import dev.ebb.coordinator.OperatorRequest.AcceptLoss;
+import dev.ebb.simulated.cluster.ClusterConfig;
+import dev.ebb.simulated.cluster.SimulatedCluster;
+import dev.ebb.simulated.cluster.SimulatedNode;
+import dev.ebb.simulation.Machine;
+import dev.ebb.simulation.Simulation;
+import dev.ebb.worker.topic.ProduceResult;
+import dev.ebb.worker.topic.ProducerBatch;
+import dev.ebb.worker.topic.TopicService.TopicDescriptor;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An outage makes no record late, and keeps no window open afterwards. */
+class WatermarkStallTest {
+  private static final int SHARD_COUNT = 6;
+  private static final int KEY_COUNT = 31;
+  private static final long LAG_MS = 20_000;
+  private static final OutputTag<Long> LATE = new OutputTag<>("late", Codecs.LONG);
+
+  private Simulation simulation;
+  private SimulatedCluster cluster;
+  private NumberClient consumer;
+  private TopicDescriptor input;
+
+  // The producer has one batch in flight, and writes to its partitions in turn.
+  private int partitionCount = SHARD_COUNT;
+  private long batchNumber;
+  private long eventTimeMs;
+  private int partition;
+
+  /** The event times of partition 0 lag, and its worker stays healthy. */
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2, 3})
+  void keepsPartitionActiveWhileItsProducerWaitsForAnother(long seed) {
+    startCluster(seed);
+    List<SimulatedNode> others = cluster.listNodes(node -> node.isWorker() && !ownsShard0(node));
+
+    // No other worker can replay the paused one's log meanwhile.
+    simulation.getObjectStore().setAvailable(false);
+    others.getFirst().getMachine().pause();
+    simulation.runFor(Duration.ofSeconds(8));
+    simulation.getObjectStore().setAvailable(true);
+    others.getFirst().getMachine().resume();
+    cluster.waitForStatus("all tasks run", ClusterStatus::isReady);
+    int resultCount = consumer.listReceived("results", 0).size();
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(consumer.listReceived("late", 0)).isEmpty();
+    assertThat(consumer.listReceived("results", 0)).hasSizeGreaterThan(resultCount);
+  }
+
+  @Test
+  void closesWindowsAfterLossOfIdleReports() throws IOException {
+    startCluster(1);
+    simulation.getObjectStore().setAvailable(false);
+    partitionCount = 0;
+    simulation.runFor(Duration.ofSeconds(6));
+
+    for (SimulatedNode node : cluster.listNodes(SimulatedNode::isWorker)) {
+      for (String name : node.getLogDisk().listFiles()) {
+        try (DiskFile file = node.getLogDisk().open(name)) {
+          file.write(ByteBuffer.allocate((int) file.getSize()), 0);
+          file.sync();
+        }
+      }
+    }
+    SimulatedNode victim = cluster.listNodes(node -> node.isWorker() && !ownsShard0(node)).get(0);
+    victim.stop(Machine::crash);
+    victim.start();
+    simulation.getObjectStore().setAvailable(true);
+    simulation.runFor(Duration.ofSeconds(15));
+    String waits = cluster.findStatus().orElseThrow().waits().toString();
+    var log = Pattern.compile("the log of ([-\\w]+)").matcher(waits);
+    assertThat(log.find()).as(waits).isTrue();
+    cluster.submit(new AcceptLoss(log.group(1)));
+    cluster.waitForStatus("all tasks run", ClusterStatus::isReady);
+    simulation.runFor(Duration.ofSeconds(LAG_MS / 1000));
+
+    int resultCount = consumer.listReceived("results", 0).size();
+    partitionCount = 1;
+    simulation.runFor(Duration.ofSeconds(20));
+    List<Long> keys = consumer.listReceived("results", 0);
+    assertThat(keys.stream().skip(resultCount).distinct()).hasSize(KEY_COUNT);
+  }
+
+  private void startCluster(long seed) {
+    var pipeline = new Pipeline();
+    var counts =
+        pipeline
+            .readFrom("times")
+            .map("parse", NumberClient::toNumber, Codecs.LONG)
+            .trackEventTime("time", timeMs -> timeMs, Duration.ofSeconds(1), Duration.ofSeconds(2))
+            .keyBy(timeMs -> timeMs / 10 % KEY_COUNT, KeyType.LONG)
+            .window(Windows.tumbling(Duration.ofSeconds(1)), timeMs -> timeMs)
+            .sendLateTo(LATE)
+            .aggregate("count", _ -> 1L, Long::sum, Codecs.LONG);
+    counts.sinkTo("results", result -> NumberClient.toMessage(result.key()));
+    counts.getSideOutput(LATE).sinkTo("late", NumberClient::toMessage);
+    simulation = new Simulation(seed);
+    cluster =
+        new SimulatedCluster(
+            simulation, new ClusterConfig(1, false, 4, SHARD_COUNT, true, 1 << 20), pipeline);
+    simulation.runFor(Duration.ofMillis(LAG_MS));
+    consumer = new NumberClient(cluster);
+    consumer.stopProducing();
+    var topics = new CompletableFuture<List<TopicDescriptor>>();
+    listWorkers().getFirst().call(service -> topics.complete(service.getTopics()));
+    input = simulation.await(topics).stream().filter(TopicDescriptor::isInput).findAny().get();
+    createNextBatch();
+    cluster.getLoop().schedulePeriodically(Duration.ofMillis(50), this::sendBatch);
+    simulation.runFor(Duration.ofSeconds(10));
+  }
+
+  private List<SimulatedNode> listWorkers() {
+    return cluster.listNodes(SimulatedNode::isWorker);
+  }
+
+  private boolean ownsShard0(SimulatedNode node) {
+    return cluster.readMetadata().getOwnerships().listRoutes().stream()
+        .anyMatch(
+            route ->
+                route.task().equals(new TaskId(0, 0)) && route.owner().node().equals(node.getId()));
+  }
+
+  private void createNextBatch() {
+    batchNumber++;
+    partition = (int) (batchNumber % Math.max(1, partitionCount));
+    eventTimeMs = cluster.getLoop().getWallTimeMs() - (partition == 0 ? LAG_MS : 0);
+  }
+
+  private void sendBatch() {
+    if (partitionCount == 0) {
+      createNextBatch();
+      return;
+    }
+    long number = batchNumber;
+    int target = partition;
+    List<Message> messages =
+        LongStream.range(0, KEY_COUNT)
+            .mapToObj(index -> NumberClient.toMessage(eventTimeMs - 10 * index))
+            .toList();
+    var payload = Bytes.wrap(SimulatedNode.BATCH_CODEC.toByteArray(messages));
+    var batch = new ProducerBatch(number, (short) 0, 0, KEY_COUNT, number, payload);
+    for (SimulatedNode node : listWorkers()) {
+      node.call(
+          service ->
+              service.produce(
+                  input,
+                  target,
+                  batch,
+                  result -> {
+                    if (result instanceof ProduceResult.Acknowledged && number == batchNumber) {
+                      createNextBatch();
+                    }
+                  }));
+    }
+  }
+}
