@@ -160,12 +160,17 @@ final class KafkaSource implements AutoCloseable {
             .mapToInt(entry -> entry.getKey().partition())
             .max()
             .orElse(Integer.MAX_VALUE);
-    for (var entry : selected.entrySet()) {
-      TopicPartition partition = entry.getKey();
-      OptionalLong awaitedTimeMs =
-          start.seekToStart(
-              partition, entry.getValue().getOffset(), partition.partition() > lastStoredIndex);
-      entry.getValue().finishSeek(consumer.position(partition), awaitedTimeMs);
+    var awaitedTimesMs = new HashMap<TopicPartition, OptionalLong>();
+    selected.forEach(
+        (partition, copier) ->
+            awaitedTimesMs.put(
+                partition,
+                start.seekToStart(
+                    partition, copier.getOffset(), partition.partition() > lastStoredIndex)));
+    // The consumer gives no position until all of its partitions have one.
+    for (var entry : awaitedTimesMs.entrySet()) {
+      Objects.requireNonNull(selected.get(entry.getKey()))
+          .finishSeek(consumer.position(entry.getKey()), entry.getValue());
     }
   }
 
