@@ -1,5 +1,6 @@
 package dev.ebb.gateway.handler;
 
+import java.util.function.Supplier;
 import java.time.Duration;
 import org.apache.kafka.common.protocol.ApiMessage;
 
@@ -32,6 +33,12 @@ public interface Exchange {
 
   /** Completes the exchange. A handler calls it once, even if the connection has closed. */
   void sendResponse(ApiMessage response);
+
+  /**
+   * Replaces {@link #sendResponse} for an answer that a later one could contradict. {@code
+   * responseFactory} runs when all earlier responses of the connection have been sent.
+   */
+  void sendCurrentResponse(Supplier<ApiMessage> responseFactory);
 
   /** Stops holding the responses to the requests so far, as the client must react to one. */
   void releaseResponses();

@@ -1,5 +1,6 @@
 package dev.ebb.gateway.kafka;
 
+import java.util.function.Supplier;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.gateway.Limits;
 import dev.ebb.gateway.MemoryBudget;
@@ -305,7 +306,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   private void writeResponses() {
     for (var iterator = exchanges.iterator(); iterator.hasNext(); ) {
-      ByteBuffer frame = iterator.next().responseFrame;
+      ByteBuffer frame = iterator.next().prepareFrame();
       if (frame != null && (isClosed || pacer.trySendResponse())) {
         iterator.remove();
         int size = frame.remaining();
@@ -332,6 +333,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     private final short version;
     private final MemoryBudget.Reservation reservation;
     private @Nullable Runnable interruptAction;
+    private @Nullable Supplier<ApiMessage> responseFactory;
     private @Nullable ByteBuffer responseFrame;
 
     PendingExchange(RequestHeader header, short version, MemoryBudget.Reservation reservation) {
@@ -409,10 +411,30 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void sendResponse(ApiMessage response) {
+      encodeResponse(() -> response);
+    }
+
+    @Override
+    public void sendCurrentResponse(Supplier<ApiMessage> responseFactory) {
+      this.responseFactory = responseFactory;
+      scheduleResume();
+    }
+
+    /** Returns the response if it is complete. Call it only when it is the next to be sent. */
+    @Nullable ByteBuffer prepareFrame() {
+      Supplier<ApiMessage> factory = responseFactory;
+      if (factory != null && (isClosed || pacer.canSendResponse())) {
+        responseFactory = null;
+        encodeResponse(factory);
+      }
+      return responseFrame;
+    }
+
+    private void encodeResponse(Supplier<ApiMessage> factory) {
       interruptAction = null;
       reservation.release();
       try {
-        responseFrame = ResponseEncoder.encodeResponse(header, version, response);
+        responseFrame = ResponseEncoder.encodeResponse(header, version, factory.get());
         bytesInFlight += responseFrame.remaining() - reservation.getSize();
         unsentBytes += responseFrame.remaining();
         budget.addResponseBytes(responseFrame.remaining());

@@ -123,9 +123,13 @@ final class ProducerPacer {
     return separatePartitions.size() > 1;
   }
 
+  boolean canSendResponse() {
+    return answeredCount < releasedCount && !isPausedUntilTick;
+  }
+
   /** Returns whether the next response may be sent, and if so counts it as sent. */
   boolean trySendResponse() {
-    if (answeredCount >= releasedCount || isPausedUntilTick) {
+    if (!canSendResponse()) {
       return false;
     }
     if (shouldSpreadResponses()) {
