@@ -71,9 +71,11 @@ public record BatchHeader(
         : 1;
   }
 
-  /** Returns the partition leader epoch field of the valid {@code batch}. */
-  public static int readLeaderEpoch(Bytes batch) {
-    return batch.toByteBuffer().getInt(LEADER_EPOCH_POSITION);
+  /** Returns the partition leader epoch field of a batch that may be malformed, or -1. */
+  public static int peekLeaderEpoch(@Nullable BaseRecords records) {
+    return records instanceof MemoryRecords batch && batch.sizeInBytes() >= SIZE_BYTES
+        ? batch.buffer().slice().getInt(LEADER_EPOCH_POSITION)
+        : -1;
   }
 
   /** Returns the value that the checksum field of {@code batch} must have. */
@@ -84,7 +86,7 @@ public record BatchHeader(
     return (int) crc.getValue();
   }
 
-  /** Returns a hash of the records without the base timestamp, which KafkaJS renews in a retry. */
+  /** Returns a hash of the records as they were sent, without the header. */
   long computeFingerprint(Bytes batch) {
     var crc = new CRC32C();
     crc.update(batch.array(), batch.offset() + SIZE_BYTES, batch.length() - SIZE_BYTES);

@@ -42,9 +42,10 @@ public final class BatchValidator {
   /**
    * Returns the batch in {@code records}, copied out of the request's frame.
    *
+   * @param mayRenumber whether the producer raises its epoch after a permanent error
    * @throws ApiException with the error for the client
    */
-  public ValidBatch validateBatch(@Nullable BaseRecords records) {
+  public ValidBatch validateBatch(@Nullable BaseRecords records, boolean mayRenumber) {
     if (!(records instanceof MemoryRecords memoryRecords)) {
       throw new InvalidRecordException("the partition has no record batch");
     }
@@ -68,7 +69,7 @@ public final class BatchValidator {
               payload);
       return new ValidBatch(logged, decodeRecords(header, payload));
     } catch (ApiException e) {
-      throw deferFirstRejection(header, e);
+      throw mayRenumber ? deferFirstRejection(header, e) : e;
     }
   }
 

@@ -1,7 +1,7 @@
 package dev.ebb.gateway.handler;
 
-import java.util.function.Supplier;
 import java.time.Duration;
+import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.ApiMessage;
 
 /** A handler's view of one request on a connection. */

@@ -18,7 +18,8 @@ public final class FindCoordinatorHandler {
     exchange.sendCurrentResponse(() -> createResponse(request, exchange.getVersion()));
   }
 
-  private FindCoordinatorResponseData createResponse(FindCoordinatorRequestData request, short version) {
+  private FindCoordinatorResponseData createResponse(
+      FindCoordinatorRequestData request, short version) {
     var response = new FindCoordinatorResponseData().setNodeId(-1).setPort(-1);
     if (request.keyType() == CoordinatorType.GROUP.id()) {
       coordinator
@@ -34,9 +35,7 @@ public final class FindCoordinatorHandler {
       // Java, which alone uses version 3, drops the message of an authorization error. librdkafka
       // retries every other error until it times out.
       Errors error =
-          version >= 3
-              ? Errors.UNSUPPORTED_VERSION
-              : Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED;
+          version >= 3 ? Errors.UNSUPPORTED_VERSION : Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED;
       response
           .setErrorCode(error.code())
           .setErrorMessage("Ebb does not support transactions: unset transactional.id");

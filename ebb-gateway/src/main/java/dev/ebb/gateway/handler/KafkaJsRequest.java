@@ -1,21 +1,30 @@
 package dev.ebb.gateway.handler;
 
+import dev.ebb.api.Message;
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Encoder;
 import dev.ebb.gateway.batch.BatchHeader;
 import dev.ebb.gateway.batch.BatchValidator.ValidBatch;
+import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;
 import dev.ebb.worker.topic.RecordFingerprint;
 import dev.ebb.worker.topic.TopicService.TopicDescriptor;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import net.jpountz.xxhash.XXHashFactory;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
@@ -34,11 +43,18 @@ final class KafkaJsRequest {
   private static final String KAFKA_PYTHON_CLIENT_ID_PREFIX = "kafka-python";
   private static final int MAX_REFRESHED_PRODUCER_COUNT = 100_000;
 
-  private record DeferredWrite(PartitionProduceResponse response, Runnable action) {}
+  private record DeferredWrite(
+      TopicDescriptor topic,
+      ValidBatch batch,
+      long contentFingerprint,
+      PartitionProduceResponse response,
+      Supplier<Consumer<ProduceResult>> callbackFactory) {}
 
+  private final long connectionId;
   private final Predicate<TopicDescriptor> allowsDuplicates;
   private final SequencedSet<Long> refreshedProducerIds;
   private final List<DeferredWrite> writes = new ArrayList<>();
+  private final Set<TopicDescriptor> keylessTopics = new HashSet<>();
   private @Nullable ApiException rejection;
 
   /** A sum over all records, so it does not depend on the partition count. */
@@ -46,7 +62,10 @@ final class KafkaJsRequest {
 
   /** {@code refreshedProducerIds} holds the producers that were made to refresh their metadata. */
   KafkaJsRequest(
-      Predicate<TopicDescriptor> allowsDuplicates, SequencedSet<Long> refreshedProducerIds) {
+      long connectionId,
+      Predicate<TopicDescriptor> allowsDuplicates,
+      SequencedSet<Long> refreshedProducerIds) {
+    this.connectionId = connectionId;
     this.refreshedProducerIds = refreshedProducerIds;
     this.allowsDuplicates = allowsDuplicates;
   }
@@ -57,45 +76,38 @@ final class KafkaJsRequest {
   }
 
   /**
-   * Excludes kafka-python, which keeps a record's partition in a retry, by its default client id.
+   * Narrows {@link #matchesClient}. kafka-python has its default client id, and aiokafka writes
+   * leader epoch -1. Both keep a record's partition in a retry.
    */
-  static boolean requiresKeyCheck(Exchange exchange) {
+  static boolean matchesRequest(ProduceRequestData request, Exchange exchange) {
     return matchesClient(exchange)
-        && !exchange.getClientId().startsWith(KAFKA_PYTHON_CLIENT_ID_PREFIX);
+        && !exchange.getClientId().startsWith(KAFKA_PYTHON_CLIENT_ID_PREFIX)
+        && request.topicData().stream()
+            .flatMap(topic -> topic.partitionData().stream())
+            .anyMatch(data -> BatchHeader.peekLeaderEpoch(data.records()) == 0);
   }
 
-  /** Checks {@code batch}. To bound memory, {@code forwarder} gets it without decoded messages. */
+  /** Checks {@code batch}, and keeps it without its decoded messages to bound memory. */
   void addBatch(
       TopicDescriptor topic,
       ValidBatch batch,
       PartitionProduceResponse response,
-      Consumer<ValidBatch> forwarder) {
-    // aiokafka, which also satisfies matchesClient, writes leader epoch -1.
-    boolean isKafkaJs = BatchHeader.readLeaderEpoch(batch.logged().payload()) == 0;
-    if (topic.partitionCount() > 1
-        && isKafkaJs
-        && hasKeylessRecord(batch)
-        && !allowsDuplicates.test(topic)) {
-      rejection =
-          new PolicyViolationException(
-              "a KafkaJS retry can duplicate a record without a key: set a key on each record, or"
-                  + " run"
-                  + " 'ebb topics %s --at-least-once'".formatted(topic.name()));
+      Supplier<Consumer<ProduceResult>> callbackFactory) {
+    if (topic.partitionCount() > 1 && hasKeylessRecord(batch)) {
+      keylessTopics.add(topic);
+      if (!allowsDuplicates.test(topic)) {
+        rejection =
+            new PolicyViolationException(
+                "a KafkaJS retry can duplicate a record without a key: set a key on each record, or"
+                    + " run 'ebb topics %s --at-least-once'".formatted(topic.name()));
+      }
     }
+    checkPartitionCount(topic, response.index(), batch);
+    List<Message> messages = batch.decoded().messages();
+    messages.forEach(
+        message -> checksum += HashCommon.murmurHash3(RecordFingerprint.of(message).checksum()));
     var encoded = new ValidBatch(batch.logged(), batch.decoded().removeMessages());
-    if (isKafkaJs) {
-      checkPartitionCount(topic, response.index(), batch);
-      batch
-          .decoded()
-          .messages()
-          .forEach(
-              message ->
-                  checksum += HashCommon.murmurHash3(RecordFingerprint.of(message).checksum()));
-    }
-    writes.add(
-        new DeferredWrite(
-            response,
-            () -> forwarder.accept(isKafkaJs ? addRequestFingerprint(encoded) : encoded)));
+    writes.add(new DeferredWrite(topic, encoded, hashContent(messages), response, callbackFactory));
   }
 
   /** Rejects the added batches too, since another batch of the request has failed. */
@@ -105,15 +117,15 @@ final class KafkaJsRequest {
     }
   }
 
-  /** Forwards every added batch, or passes each one's response to {@code onRejection}. */
-  void flushBatches(BiConsumer<PartitionProduceResponse, ApiException> onRejection) {
-    for (DeferredWrite write : writes) {
-      if (rejection == null) {
-        write.action().run();
-      } else {
-        onRejection.accept(write.response(), rejection);
-      }
+  /** Returns the batches to write, or none after passing each response to {@code onRejection}. */
+  List<KafkaJsWriter.Write> finishBatches(
+      BiConsumer<PartitionProduceResponse, ApiException> onRejection) {
+    ApiException error = rejection;
+    if (error != null) {
+      writes.forEach(write -> onRejection.accept(write.response(), error));
+      return List.of();
     }
+    return writes.stream().map(this::createWrite).toList();
   }
 
   /** A custom partitioner is indistinguishable from stale metadata, and costs one retry. */
@@ -134,10 +146,31 @@ final class KafkaJsRequest {
     }
   }
 
-  private ValidBatch addRequestFingerprint(ValidBatch batch) {
-    ProducerBatch logged = batch.logged();
-    var request = RecordFingerprint.ofRequest(logged.lastRecord().timestampMs(), checksum);
-    return new ValidBatch(logged.withSession(logged.sessionId(), request), batch.decoded());
+  private KafkaJsWriter.Write createWrite(DeferredWrite write) {
+    ProducerBatch sent = write.batch().logged();
+    var request = RecordFingerprint.ofRequest(sent.lastRecord().timestampMs(), checksum);
+    ProducerBatch logged =
+        sent.withSession(sent.sessionId(), request).withFingerprint(write.contentFingerprint());
+    return new KafkaJsWriter.Write(
+        write.topic(),
+        new SequenceGaps.Sender(connectionId, write.topic().name(), write.response().index()),
+        new ValidBatch(logged, write.batch().decoded()),
+        sent.fingerprint(),
+        keylessTopics.contains(write.topic()),
+        write.callbackFactory().get());
+  }
+
+  /** Leaves out the timestamps, since a retry renews each one that the application has not set. */
+  private static long hashContent(List<Message> messages) {
+    var encoder = new Encoder();
+    for (Message message : messages) {
+      Message.CODEC.encode(
+          new Message(message.key(), message.value(), message.headers(), 0), encoder);
+    }
+    Bytes content = encoder.asBytes();
+    return XXHashFactory.safeInstance()
+        .hash64()
+        .hash(content.array(), content.offset(), content.length(), 0);
   }
 
   private static boolean hasKeylessRecord(ValidBatch batch) {

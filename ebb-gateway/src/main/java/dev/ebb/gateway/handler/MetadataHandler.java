@@ -1,11 +1,13 @@
 package dev.ebb.gateway.handler;
 
+import dev.ebb.cluster.NodeId;
 import dev.ebb.worker.topic.TopicService;
 import dev.ebb.worker.topic.TopicService.Broker;
 import dev.ebb.worker.topic.TopicService.Leader;
 import dev.ebb.worker.topic.TopicService.TopicDescriptor;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
@@ -32,6 +34,11 @@ public final class MetadataHandler {
   }
 
   public void handleRequest(MetadataRequestData request, Exchange exchange) {
+    // Before version 7 there are no leader epochs, so a late response would undo a newer one.
+    exchange.sendCurrentResponse(() -> createResponse(request, exchange));
+  }
+
+  private MetadataResponseData createResponse(MetadataRequestData request, Exchange exchange) {
     var response = new MetadataResponseData().setClusterId(service.getClusterId());
     service.getBrokers().forEach(broker -> addBroker(broker, response));
     if (request.topics() == null || (exchange.getVersion() == 0 && request.topics().isEmpty())) {
@@ -41,36 +48,37 @@ public final class MetadataHandler {
         addRequestedTopic(requested, exchange.getVersion(), response);
       }
     }
-    // There is no controller to talk to, but admin clients wait until one is named.
-    response.brokers().stream()
-        .mapToInt(MetadataResponseBroker::nodeId)
-        .min()
-        .ifPresent(response::setControllerId);
+    setController(response);
     if (exchange.getVersion() == KAFKAJS_VERSION) {
-      assignInputsToOneBroker(response, exchange);
+      KafkaJsLeader.chooseWorker(
+              service.getBrokers(), exchange.getClientId() + exchange.getClientHost())
+          .ifPresent(worker -> assignInputs(worker, request.topics() != null, response));
     }
-    exchange.sendResponse(response);
+    return response;
   }
 
   /**
-   * KafkaJS tracks a send by broker. If its partitions are spread differently in a retry, it skips
-   * some and repeats others. With one broker, which forwards, it retries a send as a whole.
+   * Makes {@code worker} the leader of all input partitions. Only producers request an input topic
+   * by name, so no consumer sees a substitute under the id of another worker.
    */
-  private void assignInputsToOneBroker(MetadataResponseData response, Exchange exchange) {
-    List<Broker> brokers =
-        service.getBrokers().stream().filter(broker -> !broker.isDraining()).toList();
-    int leaderId =
-        Broker.chooseByKey(brokers, exchange.getClientId() + exchange.getClientHost())
-            .map(broker -> broker.node().value())
-            .orElse(response.controllerId());
-    for (TopicDescriptor topic : service.getTopics()) {
-      MetadataResponseTopic description = response.topics().find(topic.name());
-      if (topic.isInput() && description != null) {
-        for (MetadataResponsePartition partition : description.partitions()) {
-          setLeader(partition.setErrorCode(Errors.NONE.code()), leaderId);
-        }
-      }
+  private void assignInputs(Broker worker, boolean isRequestByName, MetadataResponseData response) {
+    NodeId leader = isRequestByName ? KafkaJsLeader.ID : worker.node();
+    List<MetadataResponsePartition> partitions =
+        service.getTopics().stream()
+            .filter(TopicDescriptor::isInput)
+            .flatMap(topic -> Stream.ofNullable(response.topics().find(topic.name())))
+            .flatMap(topic -> topic.partitions().stream())
+            .toList();
+    if (partitions.isEmpty()) {
+      return;
     }
+    partitions.forEach(
+        partition -> setLeader(partition.setErrorCode(Errors.NONE.code()), leader.value()));
+    // KafkaJS gives its bootstrap connection the id of the last broker with that address.
+    response.brokers().removeIf(broker -> broker.nodeId() == leader.value());
+    // Its connection to the controller supplies new metadata if the leader stops responding.
+    setController(response);
+    addBroker(new Broker(leader, worker.address(), worker.isDraining()), response);
   }
 
   private void addRequestedTopic(
@@ -120,6 +128,14 @@ public final class MetadataHandler {
       description.partitions().add(partition);
     }
     response.topics().add(description);
+  }
+
+  /** There is no controller to talk to, but admin clients wait until one is named. */
+  private static void setController(MetadataResponseData response) {
+    response.brokers().stream()
+        .mapToInt(MetadataResponseBroker::nodeId)
+        .min()
+        .ifPresent(response::setControllerId);
   }
 
   private static void setLeader(MetadataResponsePartition partition, int nodeId) {

@@ -50,17 +50,12 @@ public final class ProduceHandler {
    */
   private static final Duration PAUSE_PER_EXCESS_MIB = Duration.ofMillis(10);
 
-  @FunctionalInterface
-  private interface BatchSink {
-    void writeBatch(
-        TopicDescriptor topic, int partition, ValidBatch batch, Consumer<ProduceResult> callback);
-  }
-
   private final EventLoop loop;
   private final TopicService service;
   private final TopicDirectory directory;
   private final BatchValidator validator;
   private final PartitionWriter writer;
+  private final KafkaJsWriter kafkaJsWriter;
   private final SequenceGaps gaps = new SequenceGaps();
   private final SequencedSet<Long> refreshedProducerIds = new LinkedHashSet<>();
   private long nextWarningNanos;
@@ -74,6 +69,7 @@ public final class ProduceHandler {
     this.loop = loop;
     this.validator = validator;
     this.writer = writer;
+    this.kafkaJsWriter = new KafkaJsWriter(loop);
     this.service = service;
     this.directory = directory;
     this.nextWarningNanos = loop.getNanoTime();
@@ -90,8 +86,9 @@ public final class ProduceHandler {
             exchange,
             isAcknowledged ? exchange::sendResponse : createDiscardCounter(request, exchange));
     KafkaJsRequest kafkaJsRequest =
-        isAcknowledged && KafkaJsRequest.requiresKeyCheck(exchange)
-            ? new KafkaJsRequest(this::allowsDuplicates, refreshedProducerIds)
+        isAcknowledged && KafkaJsRequest.matchesRequest(request, exchange)
+            ? new KafkaJsRequest(
+                exchange.getConnectionId(), this::allowsDuplicates, refreshedProducerIds)
             : null;
     long initialExcessBytes = validator.getExcessBytes();
     for (TopicProduceData topicData : request.topicData()) {
@@ -104,15 +101,17 @@ public final class ProduceHandler {
           TopicDescriptor input = checkWritable(topic, data.index());
           if (validator.getExcessBytes() - initialExcessBytes < Limits.MAX_EXPANDED_BATCH_BYTES) {
             ValidBatch batch =
-                validateBatch(input, data.records(), isAcknowledged, exchange.getConnectionId());
-            Consumer<ValidBatch> batchWriter =
-                valid ->
-                    sink.writeBatch(
-                        input, data.index(), valid, pending.expectResult(input, response));
+                validateBatch(
+                    input,
+                    data.records(),
+                    isAcknowledged,
+                    exchange.getConnectionId(),
+                    kafkaJsRequest == null);
             if (kafkaJsRequest == null) {
-              batchWriter.accept(batch);
+              sink.writeBatch(input, data.index(), batch, pending.expectResult(input, response));
             } else {
-              kafkaJsRequest.addBatch(input, batch, response, batchWriter);
+              kafkaJsRequest.addBatch(
+                  input, batch, response, () -> pending.expectResult(input, response));
             }
           } else {
             pending.expectResult(input, response).accept(new ProduceResult.Refused());
@@ -126,7 +125,9 @@ public final class ProduceHandler {
       }
     }
     if (kafkaJsRequest != null) {
-      kafkaJsRequest.flushBatches((response, error) -> rejectBatch(exchange, response, error));
+      kafkaJsWriter.writeRequest(
+          kafkaJsRequest.finishBatches((response, error) -> rejectBatch(exchange, response, error)),
+          sink);
     }
     long excessMib = (validator.getExcessBytes() - initialExcessBytes) >> 20;
     if (excessMib > 0) {
@@ -193,16 +194,17 @@ public final class ProduceHandler {
       TopicDescriptor topic,
       @Nullable BaseRecords records,
       boolean isAcknowledged,
-      long connectionId) {
+      long connectionId,
+      boolean mayRenumber) {
     if (records instanceof MemoryRecords batch
         && AnonymousBatches.isAnonymous(batch)
         && (!isAcknowledged || allowsDuplicates(topic))) {
       AnonymousBatches.clearProducerFields(batch);
-      ValidBatch valid = validator.validateBatch(batch);
+      ValidBatch valid = validator.validateBatch(batch, mayRenumber);
       return new ValidBatch(
           valid.logged().withProducer(ProducerBatch.NO_PRODUCER_ID, 0), valid.decoded());
     }
-    ValidBatch valid = validator.validateBatch(records);
+    ValidBatch valid = validator.validateBatch(records, mayRenumber);
     var lastRecord = RecordFingerprint.of(valid.decoded().messages().getLast());
     return new ValidBatch(valid.logged().withSession(connectionId, lastRecord), valid.decoded());
   }

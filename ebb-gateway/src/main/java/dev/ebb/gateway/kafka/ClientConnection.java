@@ -1,6 +1,5 @@
 package dev.ebb.gateway.kafka;
 
-import java.util.function.Supplier;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.gateway.Limits;
 import dev.ebb.gateway.MemoryBudget;
@@ -23,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;

@@ -197,11 +197,17 @@ public final class ProducerTable {
     if (distanceBack >= Integer.MAX_VALUE / 2) {
       return Verdict.AFTER_GAP;
     }
-    // After a send has failed, KafkaJS gives its sequence numbers to the next one.
-    return position.unconfirmed().stream()
-            .anyMatch(admitted -> admitted.overlaps(batch) && !admitted.matches(batch))
-        ? Verdict.REUSED_SEQUENCE
-        : Verdict.DUPLICATE;
+    List<ProducerPosition.AdmittedBatch> overlapping =
+        position.unconfirmed().stream().filter(admitted -> admitted.overlaps(batch)).toList();
+    if (overlapping.isEmpty()) {
+      // KafkaJS reuses sequence numbers, so they alone do not identify its records.
+      boolean isKafkaJs =
+          batch.lastRecord().isRequest() && !batch.lastRecord().equals(RecordFingerprint.NONE);
+      return isKafkaJs ? Verdict.POSSIBLE_DUPLICATE : Verdict.DUPLICATE;
+    }
+    return overlapping.stream().allMatch(admitted -> admitted.matches(batch))
+        ? Verdict.DUPLICATE
+        : Verdict.REUSED_SEQUENCE;
   }
 
   private @Nullable ProducerPosition findPosition(long producerId) {

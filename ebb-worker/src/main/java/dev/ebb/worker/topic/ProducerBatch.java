@@ -59,6 +59,18 @@ public record ProducerBatch(
     return new ProducerBatch(producerId, 0, baseSequence, recordCount, fingerprint, payload);
   }
 
+  public ProducerBatch withFingerprint(long fingerprint) {
+    return new ProducerBatch(
+        producerId,
+        producerEpoch,
+        baseSequence,
+        recordCount,
+        fingerprint,
+        payload,
+        sessionId,
+        lastRecord);
+  }
+
   /** Returns the number after the last record's. */
   public int getEndSequence() {
     return (baseSequence + recordCount) & Integer.MAX_VALUE;

@@ -1,0 +1,189 @@
+package dev.ebb.gateway.handler;
+
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.gateway.batch.BatchValidator.ValidBatch;
+import dev.ebb.gateway.batch.DecodedBatch;
+import dev.ebb.gateway.handler.SequenceGaps.Sender;
+import dev.ebb.worker.topic.ProduceResult;
+import dev.ebb.worker.topic.ProducerBatch;
+import dev.ebb.worker.topic.TopicService.TopicDescriptor;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * Writes the requests of KafkaJS, which gives the sequence numbers of a failed attempt to whichever
+ * send is next. If that attempt is stored, the other sends wait for its retry. They store nothing
+ * meanwhile, or two sends could each occupy a sequence number that the other needs.
+ */
+final class KafkaJsWriter {
+  /** After this long, the client has given up the stored send. */
+  static final Duration RETRY_TIMEOUT = Duration.ofSeconds(15);
+
+  private static final int MAX_SENDER_COUNT = 100_000;
+  private static final DecodedBatch NO_RECORDS = new DecodedBatch(Bytes.EMPTY, List.of(), 0);
+
+  /**
+   * One batch of a request.
+   *
+   * @param byteFingerprint the fingerprint with which earlier releases stored the batch
+   * @param allowsDuplicates whether the send has keyless records for this at-least-once topic
+   */
+  record Write(
+      TopicDescriptor topic,
+      Sender sender,
+      ValidBatch batch,
+      long byteFingerprint,
+      boolean allowsDuplicates,
+      Consumer<ProduceResult> callback) {
+    int getBaseSequence() {
+      return batch.logged().baseSequence();
+    }
+  }
+
+  private record Conflict(int baseSequence, long startNanos) {}
+
+  private final EventLoop loop;
+
+  /** The end of each sender's last batch, if that was acknowledged. */
+  private final LinkedHashMap<Sender, Integer> nextSequences = new LinkedHashMap<>();
+
+  private final LinkedHashMap<Sender, Conflict> conflicts = new LinkedHashMap<>();
+
+  KafkaJsWriter(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  void writeRequest(List<Write> writes, BatchSink sink) {
+    var unverified = new ArrayList<Write>();
+    var next = new ArrayList<Write>();
+    for (Write write : writes) {
+      Integer nextSequence = nextSequences.remove(write.sender());
+      boolean isNext = nextSequence != null && nextSequence == write.getBaseSequence();
+      (isNext || write.allowsDuplicates() || writes.size() == 1 ? next : unverified).add(write);
+    }
+    collectResults(
+        unverified,
+        (write, callback) -> queryPosition(write, sink, callback),
+        positions -> {
+          var conflicting = new ArrayList<Write>();
+          for (int index = 0; index < positions.size(); index++) {
+            ProduceResult result = positions.get(index);
+            if (!(result instanceof ProduceResult.Position position)) {
+              writes.forEach(each -> each.callback().accept(result));
+              return;
+            }
+            Write write = unverified.get(index);
+            (position.nextSequence() == write.getBaseSequence() ? next : conflicting).add(write);
+          }
+          writeConflictingFirst(conflicting, next, sink);
+        });
+  }
+
+  /** Writes the {@code others} only if all {@code conflicting} batches are retries. */
+  private void writeConflictingFirst(List<Write> conflicting, List<Write> others, BatchSink sink) {
+    collectResults(
+        conflicting,
+        (write, callback) -> writeBatch(write, sink, callback.andThen(write.callback())),
+        results ->
+            results.stream()
+                .filter(result -> !(result instanceof ProduceResult.Acknowledged))
+                .findFirst()
+                .ifPresentOrElse(
+                    failure -> others.forEach(write -> write.callback().accept(failure)),
+                    () -> others.forEach(write -> writeBatch(write, sink, write.callback()))));
+  }
+
+  private static void queryPosition(Write write, BatchSink sink, Consumer<ProduceResult> callback) {
+    ProducerBatch batch = write.batch().logged();
+    var query = new ProducerBatch(batch.producerId(), batch.producerEpoch(), 0, 0, 0, Bytes.EMPTY);
+    sink.writeBatch(
+        write.topic(), write.sender().partition(), new ValidBatch(query, NO_RECORDS), callback);
+  }
+
+  private void writeBatch(Write write, BatchSink sink, Consumer<ProduceResult> callback) {
+    ProducerBatch batch = write.batch().logged();
+    Consumer<ProduceResult> finish = result -> finishWrite(write, sink, result, callback);
+    sendBatch(
+        write,
+        batch,
+        sink,
+        result -> {
+          if (result instanceof ProduceResult.ReusedSequence) {
+            sendBatch(write, batch.withFingerprint(write.byteFingerprint()), sink, finish);
+          } else {
+            finish.accept(result);
+          }
+        });
+  }
+
+  private void finishWrite(
+      Write write, BatchSink sink, ProduceResult result, Consumer<ProduceResult> callback) {
+    ProducerBatch batch = write.batch().logged();
+    switch (result) {
+      case ProduceResult.Acknowledged _ -> {
+        conflicts.remove(write.sender());
+        putBounded(nextSequences, write.sender(), batch.getEndSequence());
+        callback.accept(result);
+      }
+      // The retry of a keyless record goes elsewhere, so the numbers here never agree again.
+      case ProduceResult.ReusedSequence _, ProduceResult.AfterGap _, ProduceResult.OutcomeUnknown _
+          when write.allowsDuplicates() ->
+          sendBatch(write, batch.withProducer(ProducerBatch.NO_PRODUCER_ID, 0), sink, callback);
+      case ProduceResult.ReusedSequence _ when !hasConflictTimedOut(write) ->
+          callback.accept(new ProduceResult.Refused());
+      default -> callback.accept(result);
+    }
+  }
+
+  /** Starts the timeout if the conflict is new. */
+  private boolean hasConflictTimedOut(Write write) {
+    Conflict conflict = conflicts.get(write.sender());
+    if (conflict == null || conflict.baseSequence() != write.getBaseSequence()) {
+      conflict = new Conflict(write.getBaseSequence(), loop.getNanoTime());
+      putBounded(conflicts, write.sender(), conflict);
+    }
+    return loop.getNanoTime() - conflict.startNanos() > RETRY_TIMEOUT.toNanos();
+  }
+
+  private static void sendBatch(
+      Write write, ProducerBatch batch, BatchSink sink, Consumer<ProduceResult> callback) {
+    var valid = new ValidBatch(batch, write.batch().decoded());
+    sink.writeBatch(write.topic(), write.sender().partition(), valid, callback);
+  }
+
+  /** Starts {@code action} for all writes, and passes their results on in the same order. */
+  private static void collectResults(
+      List<Write> writes,
+      BiConsumer<Write, Consumer<ProduceResult>> action,
+      Consumer<List<ProduceResult>> onComplete) {
+    var results = new TreeMap<Integer, ProduceResult>();
+    for (int index = 0; index < writes.size(); index++) {
+      int resultIndex = index;
+      action.accept(
+          writes.get(index),
+          result -> {
+            results.put(resultIndex, result);
+            if (results.size() == writes.size()) {
+              onComplete.accept(List.copyOf(results.values()));
+            }
+          });
+    }
+    if (writes.isEmpty()) {
+      onComplete.accept(List.of());
+    }
+  }
+
+  private static <V> void putBounded(SequencedMap<Sender, V> map, Sender sender, V value) {
+    map.put(sender, value);
+    if (map.size() > MAX_SENDER_COUNT) {
+      map.pollFirstEntry();
+    }
+  }
+}
