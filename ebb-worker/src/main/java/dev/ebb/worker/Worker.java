@@ -263,11 +263,12 @@ public final class Worker implements AutoCloseable {
     var failure = CallFailure.ofError(task.getId(), task.getCallGuard(), error);
     // The command fences this worker, which joins again unless the JVM or the engine is at fault.
     var _ = control.submit(failure.createCommand(control.getSelf().getIncarnation()));
-    if (error instanceof Error
-        ? !(error instanceof OutputLimit.ExceededError)
-        : CallGuard.hasInterruptedEngine(error)) {
-      Throwable cause = UserCode.copyFailure(error);
-      crash = new IllegalStateException(task.getId() + " failed with " + cause, cause);
+    if (error instanceof VirtualMachineError
+        || (!(error instanceof OutputLimit.ExceededError)
+            && CallGuard.hasInterruptedEngine(error))) {
+      crash =
+          new IllegalStateException(
+              task.getId() + " failed with " + UserCode.copyFailure(error), error);
       loop.schedule(CRASH_REPORT_TIMEOUT, this::throwIfCrashed);
     }
     close();

@@ -59,7 +59,7 @@ public final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     options.validate();
-    Thread.setDefaultUncaughtExceptionHandler(NodeCommand::handleUncaughtException);
+    Failures.haltOnUncaughtFailures();
     try (var _ = DataDirectoryLock.acquire(options.dataDirectory);
         var shutdown = new GracefulShutdown()) {
       if (provisionerOptions.isSupervised()) {
@@ -168,9 +168,5 @@ public final class NodeCommand implements Callable<Integer> {
       }
       throw failure;
     }
-  }
-
-  private static void handleUncaughtException(Thread thread, Throwable failure) {
-    Failures.halt(new IllegalStateException("thread " + thread.getName() + " failed", failure));
   }
 }

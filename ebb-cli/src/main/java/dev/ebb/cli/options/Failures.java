@@ -3,7 +3,9 @@ package dev.ebb.cli.options;
 import dev.ebb.cluster.system.ConfigurationException;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
+import java.time.Duration;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,7 +16,25 @@ public final class Failures {
 
   private static final Logger LOG = LoggerFactory.getLogger(Failures.class);
 
+  /** On a full heap, each allocation of a report takes several collections. */
+  private static final long REPORT_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private static final Runtime RUNTIME = Runtime.getRuntime();
+  private static final Thread HALT_TIMER =
+      Thread.ofPlatform().name("halt-timer").daemon().unstarted(Failures::haltAfterReportTimeout);
+  private static volatile boolean isHalting;
+
   private Failures() {}
+
+  /**
+   * Makes any thread's failure {@link #halt} the process. It prepares all that a halt needs, since
+   * the heap may be full by then.
+   */
+  public static void haltOnUncaughtFailures() {
+    Thread.setDefaultUncaughtExceptionHandler(Failures::handleUncaughtFailure);
+    RUNTIME.removeShutdownHook(HALT_TIMER); // Initializes the JDK's classes that a halt uses.
+    HALT_TIMER.start();
+  }
 
   /** Prints {@code failure}, with a stack trace if it is a bug, and returns the exit code. */
   public static int report(Throwable failure) {
@@ -42,9 +62,38 @@ public final class Failures {
   public static void halt(Throwable failure) {
     int exitCode = 1;
     try {
+      startHaltTimer();
       exitCode = report(failure);
     } finally {
-      Runtime.getRuntime().halt(exitCode);
+      RUNTIME.halt(exitCode);
+    }
+  }
+
+  private static void handleUncaughtFailure(Thread thread, Throwable failure) {
+    try {
+      startHaltTimer();
+      halt(new IllegalStateException("thread " + thread.getName() + " failed", failure));
+    } finally {
+      RUNTIME.halt(1);
+    }
+  }
+
+  private static void startHaltTimer() {
+    isHalting = true;
+    LockSupport.unpark(HALT_TIMER);
+  }
+
+  private static void haltAfterReportTimeout() {
+    try {
+      while (!isHalting) {
+        LockSupport.park();
+      }
+      long endNanos = System.nanoTime() + REPORT_TIMEOUT_NANOS;
+      while (System.nanoTime() - endNanos < 0) {
+        LockSupport.parkNanos(endNanos - System.nanoTime());
+      }
+    } finally {
+      RUNTIME.halt(1);
     }
   }
 }

@@ -1,0 +1,38 @@
+package dev.ebb.cli.deadletter;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ebb.api.Message;
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.gateway.relay.SourceWriter;
+import dev.ebb.worker.topic.ReplayHeader;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ReplayCommandTest {
+  @Test
+  void excludesARecordThatNoRequestCanHold() {
+    assertThat(createDeadLetter(5 << 20).isReplayable()).isFalse();
+    assertThat(createDeadLetter(SourceWriter.MAX_BATCH_BYTES - 1000).isReplayable()).isTrue();
+  }
+
+  @Test
+  void sendsALargeRecordWithoutOthers() {
+    var remaining = new ArrayDeque<DeadLetter>();
+    List.of(10, 100_000, SourceWriter.MAX_BATCH_BYTES - 1000, 10)
+        .forEach(sizeBytes -> remaining.add(createDeadLetter(sizeBytes)));
+
+    assertThat(ReplayCommand.takeBatch(remaining)).hasSize(2);
+    assertThat(ReplayCommand.takeBatch(remaining)).hasSize(1);
+    assertThat(ReplayCommand.takeBatch(remaining)).hasSize(1);
+    assertThat(remaining).isEmpty();
+  }
+
+  private static DeadLetter createDeadLetter(int sizeBytes) {
+    var header = new ReplayHeader(new ReplayHeader.Id(0, 0, 0, 0), "check", "in", null, null, 0);
+    Message failed =
+        new Message(null, Bytes.wrap(new byte[sizeBytes])).withHeader("stack", "x".repeat(2000));
+    return new DeadLetter(0, 0, header.appendTo(failed));
+  }
+}

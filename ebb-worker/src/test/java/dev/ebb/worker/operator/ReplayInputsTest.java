@@ -1,0 +1,99 @@
+package dev.ebb.worker.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ebb.api.Format;
+import dev.ebb.api.KeyType;
+import dev.ebb.api.KeyedStream;
+import dev.ebb.api.Message;
+import dev.ebb.api.Pipeline;
+import dev.ebb.api.Stream;
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.cluster.metadata.ShardCounts;
+import dev.ebb.worker.deploy.Topology;
+import dev.ebb.worker.topic.ReplayHeader;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+
+/** A record whose key selector failed is replayed with that input's selector, or not at all. */
+class ReplayInputsTest {
+  private Layout layout = Layout.EMPTY;
+
+  @Test
+  void findsTheInputBehindAnAddedStage() {
+    Message deadLetter = failPayeeSelector(credits -> credits);
+
+    SingleTask task =
+        replayDeadLetter(
+            deadLetter, defineVersion(credits -> selectPayee(credits.filter("all", _ -> true))));
+
+    assertThat(task.outputs).containsExactly("bob");
+  }
+
+  @Test
+  void keepsTheDeadLetterIfSeveralKeysAreEquallyLikely() {
+    Message deadLetter = failPayeeSelector(credits -> credits.filter("all", _ -> true));
+
+    SingleTask task = replayDeadLetter(deadLetter, defineVersion(ReplayInputsTest::selectPayee));
+
+    verifyStillReplayable(task);
+  }
+
+  @Test
+  void keepsTheDeadLetterOfARemovedInput() {
+    Message deadLetter = failPayeeSelector(credits -> credits);
+
+    verifyStillReplayable(replayDeadLetter(deadLetter, defineVersion(_ -> null)));
+  }
+
+  private static void verifyStillReplayable(SingleTask task) {
+    assertThat(task.outputs).isEmpty();
+    assertThat(task.deadLetters).hasSize(1);
+    assertThat(SingleTask.getHeader(task.deadLetters.getFirst(), "error"))
+        .contains("stage 'book' has no input from");
+    assertThat(ReplayHeader.find(task.deadLetters.getFirst())).isPresent();
+  }
+
+  private static KeyedStream<String, String> selectPayee(Stream<String> credits) {
+    return credits.keyBy(transfer -> transfer.split(">")[1], KeyType.STRING);
+  }
+
+  private Message failPayeeSelector(UnaryOperator<Stream<String>> extension) {
+    Topology topology =
+        defineVersion(
+            credits ->
+                extension.apply(credits).keyBy(transfer -> transfer.split(">")[2], KeyType.STRING));
+    var task = new SingleTask(topology, 0, List.of());
+    task.runWords(1, "alice>bob");
+    assertThat(task.outputs).containsExactly("alice");
+    return task.deadLetters.getFirst();
+  }
+
+  private static SingleTask replayDeadLetter(Message deadLetter, Topology topology) {
+    var task = new SingleTask(topology, 0, List.of());
+    task.executor.offerDeadLetters(List.of(deadLetter));
+    task.runBlock(2);
+    return task;
+  }
+
+  /** {@code payeeInput} returns null for a version that books only the payers. */
+  private Topology defineVersion(Function<Stream<String>, KeyedStream<String, String>> payeeInput) {
+    var pipeline = new Pipeline();
+    Stream<String> transfers = SingleTask.readWords(pipeline);
+    KeyedStream<String, String> payers =
+        transfers
+            .filter("debit", _ -> true)
+            .keyBy(transfer -> transfer.split(">")[0], KeyType.STRING);
+    KeyedStream<String, String> payees = payeeInput.apply(transfers.filter("credit", _ -> true));
+    (payees == null ? payers : payers.union(payees))
+        .<String>process("book", (_, context) -> context.emit(context.getKey()), Codecs.STRING)
+        .sinkTo("results", Format.TEXT::toMessage);
+    Topology topology =
+        Topology.createSuccessor(pipeline.getStages(), true, layout, ShardCounts.of(1));
+    layout = topology.layout();
+    return topology;
+  }
+}
