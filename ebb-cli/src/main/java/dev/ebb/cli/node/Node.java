@@ -1,5 +1,7 @@
 package dev.ebb.cli.node;
 
+import dev.ebb.cluster.metadata.Command;
+import dev.ebb.cluster.system.PendingWrites;
 import dev.ebb.cli.node.NodeOptions.Role;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.Outcome;
@@ -39,6 +41,7 @@ final class Node {
   private final @Nullable WorkerRole workerRole;
   private final EventLoop controlLoop;
   private final Disk logDisk;
+  private final DiskWatchdog diskWatchdog;
   private final @Nullable Coordinator coordinator;
 
   /** The Kafka port of a node that is not a worker. Unlike a worker's, it is never scaled in. */
@@ -72,9 +75,13 @@ final class Node {
                 options.kafkaPort,
                 options.security.getCredentials());
     controlLoop = workerRole != null ? workerRole.getEnvironment().loop() : replicaLoop;
+    PendingWrites pendingWrites =
+        workerRole != null ? workerRole.getPendingWrites() : new PendingWrites();
+    diskWatchdog = new DiskWatchdog(controlLoop, pendingWrites, this::requestFencing);
     logDisk =
         new LocalDisk(
             options.dataDirectory.resolve("log"),
+ pendingWrites,
             workerRole != null ? workerRole.getStallMeter()::recordDiskOperation : _ -> {});
   }
 
@@ -106,6 +113,7 @@ final class Node {
     }
     CompletableFuture.runAsync(replica::close, replicaLoop).join();
     LOG.info("{} is fenced, and will join again", self);
+    diskWatchdog.waitUntilResponsive();
   }
 
   /** Drains this node and hands over its leadership. The process must exit afterwards. */
@@ -129,13 +137,23 @@ final class Node {
   /** Returns why this node cannot take work, or nothing if it can. Any thread may call it. */
   CompletableFuture<Optional<String>> findReadinessProblem() {
     return CompletableFuture.supplyAsync(
-        () ->
-            switch (controlPlane == null ? Member.Status.FENCED : controlPlane.getSelf().status()) {
-              case ACTIVE, STANDBY -> Optional.empty();
-              case DRAINING -> Optional.of("the node is draining");
-              case FENCED -> Optional.of("the node has not joined the cluster");
-            },
-        controlLoop);
+        () -> diskWatchdog.findProblem().or(this::findMembershipProblem), controlLoop);
+  }
+
+  private Optional<String> findMembershipProblem() {
+    return switch (controlPlane == null ? Member.Status.FENCED : controlPlane.getSelf().status()) {
+      case ACTIVE, STANDBY -> Optional.empty();
+      case DRAINING -> Optional.of("the node is draining");
+      case FENCED -> Optional.of("the node has not joined the cluster");
+    };
+  }
+
+  private void requestFencing() {
+    if (controlPlane != null) {
+      var _ =
+          controlPlane.submit(
+              new Command.SetStatus(controlPlane.getSelf().getIncarnation(), Member.Status.FENCED));
+    }
   }
 
   private CompletableFuture<Outcome> startDeparture() {
@@ -153,6 +171,7 @@ final class Node {
     }
     LOG.info("{} joined at {}, as {}", self.getIncarnation(), network.getAddress(), self.status());
     controlPlane = client;
+    diskWatchdog.findProblem().ifPresent(_ -> requestFencing());
     replica.startCollection(controlLoop, client);
     if (bootstrapGateway != null) {
       bootstrapGateway.serve(

@@ -1,5 +1,6 @@
 package dev.ebb.cli.node;
 
+import dev.ebb.cluster.system.PendingWrites;
 import dev.ebb.cli.options.Failures;
 import dev.ebb.cli.options.TaskOptions;
 import dev.ebb.cli.warmup.WarmUpRun;
@@ -41,6 +42,7 @@ final class WorkerRole {
   private final NettyEventLoop loop = new NettyEventLoop("worker", Failures::halt);
   private final ServingCpuClock cpuClock = new ServingCpuClock();
   private final StallMeter stallMeter = new StallMeter(cpuClock::getCompilerNanos);
+  private final PendingWrites pendingWrites = new PendingWrites();
   private final NodeOptions options;
   private final KafkaGateway gateway;
   private final WorkerEnvironment environment;
@@ -71,7 +73,7 @@ final class WorkerRole {
             loop,
             network,
             isSingleMachine,
-            new LocalDisk(options.dataDirectory.resolve("state")),
+            new LocalDisk(options.dataDirectory.resolve("state"), pendingWrites, _ -> {}),
             store,
             gateway.getBatchDecoder(),
             cacheBytes,
@@ -85,6 +87,10 @@ final class WorkerRole {
 
   WorkerEnvironment getEnvironment() {
     return environment;
+  }
+
+  PendingWrites getPendingWrites() {
+    return pendingWrites;
   }
 
   StallMeter getStallMeter() {

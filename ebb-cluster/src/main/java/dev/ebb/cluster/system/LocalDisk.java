@@ -22,15 +22,17 @@ public final class LocalDisk implements Disk {
   private static final OpenOption DIRECT = loadDirectOption();
 
   private final Path directory;
+  private final PendingWrites pendingWrites;
   private final LongConsumer writeObserver;
 
   /** Creates {@code directory} durably if it is absent. */
   public LocalDisk(Path directory) throws IOException {
-    this(directory, _ -> {});
+    this(directory, new PendingWrites(), _ -> {});
   }
 
-  /** Also passes the nanoseconds of each write and sync to {@code writeObserver}, on its thread. */
-  public LocalDisk(Path directory, LongConsumer writeObserver) throws IOException {
+  /** Also runs each write and sync through {@code pendingWrites}, and passes the nanoseconds of a file's to {@code writeObserver}, on its thread. */
+  public LocalDisk(Path directory, PendingWrites pendingWrites, LongConsumer writeObserver) throws IOException {
+    this.pendingWrites = pendingWrites;
     this.writeObserver = writeObserver;
     this.directory = directory.toAbsolutePath();
     createDurably(this.directory);
@@ -65,7 +67,7 @@ public final class LocalDisk implements Disk {
 
   @Override
   public void syncDirectory() throws IOException {
-    FileOperations.syncFile(directory);
+    pendingWrites.runWrite(() -> FileOperations.syncFile(directory));
   }
 
   @Override
@@ -78,7 +80,7 @@ public final class LocalDisk implements Disk {
     Collections.addAll(
         options, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
     Path file = resolve(name);
-    return new LocalFile(file, FileChannel.open(file, options), writeObserver);
+    return new LocalFile(file, FileChannel.open(file, options), pendingWrites, writeObserver);
   }
 
   private Path resolve(String name) {

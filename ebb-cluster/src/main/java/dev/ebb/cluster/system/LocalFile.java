@@ -19,10 +19,12 @@ final class LocalFile implements DiskFile {
 
   private final Path path;
   private final FileChannel channel;
+  private final PendingWrites pendingWrites;
   private final LongConsumer writeObserver;
   private @Nullable PageCacheReader pageCacheReader;
 
-  LocalFile(Path path, FileChannel channel, LongConsumer writeObserver) {
+  LocalFile(Path path, FileChannel channel, PendingWrites pendingWrites, LongConsumer writeObserver) {
+    this.pendingWrites = pendingWrites;
     this.path = path;
     this.channel = channel;
     this.writeObserver = writeObserver;
@@ -59,20 +61,17 @@ final class LocalFile implements DiskFile {
 
   @Override
   public void write(ByteBuffer source, long position) throws IOException {
-    long startNanos = System.nanoTime();
     long end = position + source.remaining();
+    runWrite(() -> {
     while (source.hasRemaining()) {
       int byteCount = channel.write(sliceForTransfer(source), end - source.remaining());
       source.position(source.position() + byteCount);
-    }
-    writeObserver.accept(System.nanoTime() - startNanos);
+    }});
   }
 
   @Override
   public void sync() throws IOException {
-    long startNanos = System.nanoTime();
-    channel.force(false);
-    writeObserver.accept(System.nanoTime() - startNanos);
+    runWrite(() -> channel.force(false));
   }
 
   @Override
@@ -86,6 +85,12 @@ final class LocalFile implements DiskFile {
       pageCacheReader.close();
     }
     channel.close();
+  }
+
+  private void runWrite(PendingWrites.Write write) throws IOException {
+    long startNanos = System.nanoTime();
+    pendingWrites.runWrite(write);
+    writeObserver.accept(System.nanoTime() - startNanos);
   }
 
   private static ByteBuffer sliceForTransfer(ByteBuffer buffer) {

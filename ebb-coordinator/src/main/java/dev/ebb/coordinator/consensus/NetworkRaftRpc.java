@@ -1,5 +1,7 @@
 package dev.ebb.coordinator.consensus;
 
+import java.util.function.BooleanSupplier;
+import org.apache.ratis.server.RaftServer;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.io.Cancellable;
@@ -47,7 +49,8 @@ final class NetworkRaftRpc implements RaftServerRpc {
   private static final int MAX_QUEUED_CALLS = 16;
 
   private final Network network;
-  private final RaftServerProtocol server;
+  private final RaftServer server;
+  private final BooleanSupplier isDiskStalled;
   private final NettyEventLoop loop;
   private final Map<RaftPeerId, RaftPeerClient> clients = new HashMap<>();
 
@@ -66,10 +69,12 @@ final class NetworkRaftRpc implements RaftServerRpc {
   NetworkRaftRpc(
       Network network,
       Map<NodeId, Address> peers,
-      RaftServerProtocol server,
+      RaftServer server,
+      BooleanSupplier isDiskStalled,
       Consumer<Throwable> fatalHandler) {
     this.network = network;
     this.server = server;
+    this.isDiskStalled = isDiskStalled;
     // A loop of its own, so that the coordinator's work delays no heartbeat.
     loop = new NettyEventLoop("raft", fatalHandler);
     peers.forEach(
@@ -108,8 +113,13 @@ final class NetworkRaftRpc implements RaftServerRpc {
   @Override
   public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
       throws IOException {
-    return InstallSnapshotReplyProto.parseFrom(
-        call(request.getServerRequest(), Method.INSTALL_SNAPSHOT, request));
+    try {
+      return InstallSnapshotReplyProto.parseFrom(
+          call(request.getServerRequest(), Method.INSTALL_SNAPSHOT, request));
+    } catch (IOException failure) {
+      SnapshotTransfers.prepareRetry(server, request);
+      throw failure;
+    }
   }
 
   @Override
@@ -140,6 +150,10 @@ final class NetworkRaftRpc implements RaftServerRpc {
 
   private byte[] call(RaftRpcRequestProto header, Method method, MessageLite request)
       throws IOException {
+    if (isDiskStalled.getAsBoolean()) {
+      // Its heartbeats would keep the others from electing a leader that can commit.
+      throw new IOException("a member whose disk hangs neither leads nor stands for election");
+    }
     RaftPeerId peer = RaftPeerId.valueOf(header.getReplyId());
     RaftPeerClient client = clients.get(peer);
     if (client == null) {
@@ -177,8 +191,11 @@ final class NetworkRaftRpc implements RaftServerRpc {
             case REQUEST_VOTE -> server.requestVote(RequestVoteRequestProto.parseFrom(payload));
             case APPEND_ENTRIES ->
                 server.appendEntries(AppendEntriesRequestProto.parseFrom(payload));
-            case INSTALL_SNAPSHOT ->
-                server.installSnapshot(InstallSnapshotRequestProto.parseFrom(payload));
+            case INSTALL_SNAPSHOT -> {
+              var request = InstallSnapshotRequestProto.parseFrom(payload);
+              SnapshotTransfers.prepareReceipt(server, request);
+              yield server.installSnapshot(request);
+            }
             case START_LEADER_ELECTION ->
                 server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(payload));
           };

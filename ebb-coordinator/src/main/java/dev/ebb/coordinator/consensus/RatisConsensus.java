@@ -1,5 +1,10 @@
 package dev.ebb.coordinator.consensus;
 
+import org.apache.ratis.server.raftlog.RaftLog;
+import dev.ebb.cluster.system.StallDetector;
+import java.util.OptionalLong;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.Connection;
@@ -29,19 +34,23 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Raft, by Apache Ratis, which uses threads and files of its own. A member does not trust its disk
- * to be current: at every start it surveys the others for a {@link RaftFloor}.
+ * to be current: at every start it surveys the others for a {@link RaftFloor}. Ratis does not
+ * recover from a failed write, so the member then starts it again from its files.
  */
 public final class RatisConsensus implements Consensus {
   /** Ratis does not announce every change of role, nor that it has stopped after an error. */
   private static final Duration ROLE_POLL_INTERVAL = Duration.ofMillis(200);
 
+  private static final Logger LOG = LoggerFactory.getLogger(RatisConsensus.class);
+  private static final Duration DISK_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration RESTART_DELAY = Duration.ofSeconds(2);
   private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(3);
 
   private final EventLoop loop;
   private final Network network;
   private final RatisConfig config;
   private final ClusterIdentity identity;
-  private final RaftFloor floor = new RaftFloor();
+  private final StallDetector diskStall = new StallDetector(DISK_TIMEOUT, ROLE_POLL_INTERVAL);
   private final ClientId clientId = ClientId.randomId();
   private volatile @Nullable Server server;
   private volatile boolean isClosed;
@@ -51,10 +60,17 @@ public final class RatisConsensus implements Consensus {
   private @Nullable EarlyElection earlyElection;
   private long nextCallId;
 
+  /** Null unless Ratis has failed, and has not started again yet. */
+  private @Nullable String failure;
+
+  /** The replica's state before any entry, to which a restart without a snapshot returns. */
+  private byte[] initialSnapshot = {};
+
   private record Server(
       RaftServer raft,
       RaftServer.Division division,
       RatisStateMachine stateMachine,
+      RaftFloor floor,
       Replica replica) {}
 
   public RatisConsensus(
@@ -67,17 +83,8 @@ public final class RatisConsensus implements Consensus {
 
   @Override
   public CompletableFuture<Void> start(Replica replica) {
-    return loop.offload(() -> startServer(replica))
-        .thenAccept(
-            started -> {
-              server = started;
-              if (isClosed) {
-                close();
-              } else {
-                loop.execute(() -> startSurvey(started));
-              }
-              pollRole();
-            });
+    initialSnapshot = replica.createSnapshot();
+    return launchServer(replica).thenRun(this::pollRole);
   }
 
   @Override
@@ -88,10 +95,16 @@ public final class RatisConsensus implements Consensus {
   @Override
   public Optional<String> describeWait() {
     Server running = server;
-    RaftPosition floorPosition = floor.getPosition();
+    if (failure != null) {
+      return Optional.of(config.self() + " cannot write its Raft log: " + failure);
+    }
     if (running == null || survey == null) {
       return Optional.empty();
     }
+    if (diskStall.isStalled()) {
+      return Optional.of(config.self() + " waits for its disk to store the Raft log");
+    }
+    RaftPosition floorPosition = running.floor().getPosition();
     if (floorPosition == null) {
       return Optional.of(config.self() + " does not vote: " + survey.describeWait());
     }
@@ -103,7 +116,11 @@ public final class RatisConsensus implements Consensus {
 
   @Override
   public CompletableFuture<byte[]> propose(byte[] entry) {
-    RaftServer raft = Objects.requireNonNull(server, "consensus has not started").raft();
+    Server running = server;
+    if (running == null) {
+      return CompletableFuture.failedFuture(new IOException("Raft is not running"));
+    }
+    RaftServer raft = running.raft();
     var request =
         RaftClientRequest.newBuilder()
             .setClientId(clientId)
@@ -122,7 +139,11 @@ public final class RatisConsensus implements Consensus {
 
   @Override
   public CompletableFuture<Void> transferLeadership(NodeId successor) {
-    RaftServer raft = Objects.requireNonNull(server, "consensus has not started").raft();
+    Server running = server;
+    if (running == null) {
+      return CompletableFuture.failedFuture(new IOException("Raft is not running"));
+    }
+    RaftServer raft = running.raft();
     var request =
         new TransferLeadershipRequest(
             clientId,
@@ -142,18 +163,70 @@ public final class RatisConsensus implements Consensus {
     Server running = server;
     if (running != null) {
       loop.execute(() -> watchLeader(running, null));
-      running.stateMachine().detach();
-      try {
-        running.raft().close();
-      } catch (IOException e) {
-        throw new UncheckedIOException("cannot close the Raft log in " + config.directory(), e);
-      }
+      stopServer(running);
     }
+  }
+
+  private void stopServer(Server running) {
+    running.stateMachine().detach();
+    try {
+      running.raft().close();
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot close the Raft log in " + config.directory(), e);
+    }
+  }
+
+  private CompletableFuture<Void> launchServer(Replica replica) {
+    return loop.offload(() -> startServer(replica))
+        .thenAccept(
+            started -> {
+              server = started;
+              if (isClosed) {
+                close();
+              } else {
+                loop.execute(() -> startSurvey(started));
+              }
+            });
+  }
+
+  private void restartServer(Server failed, String reason) {
+    LOG.error("Restarting Raft in {}: {}", config.directory(), reason);
+    failure = reason;
+    failed.stateMachine().detach();
+    stopSurvey();
+    publishLeadership(failed, Leadership.UNKNOWN);
+    server = null;
+    loop.whenSucceeded(
+        loop.offload(
+            () -> {
+              stopServer(failed);
+              return failed.replica();
+            }),
+        this::scheduleLaunch);
+  }
+
+  private void scheduleLaunch(Replica replica) {
+    loop.schedule(
+        RESTART_DELAY,
+        () -> {
+          if (isClosed) {
+            return;
+          }
+          replica.restoreSnapshot(initialSnapshot);
+          loop.whenComplete(
+              launchServer(replica),
+              _ -> {},
+              cause -> {
+                failure = cause.toString();
+                scheduleLaunch(replica);
+              });
+        });
   }
 
   private Server startServer(Replica replica) throws IOException {
     RaftDirectory.quarantineIfCorrupt(config);
     FileOperations.createPrivateDirectory(config.directory());
+    var floor = new RaftFloor();
     var stateMachine = new RatisStateMachine(loop, replica, () -> loop.execute(this::publishRole));
     RaftServer raft =
         RaftServer.newBuilder()
@@ -172,7 +245,7 @@ public final class RatisConsensus implements Consensus {
       throw new IOException(
           "cannot start Raft in %s: %s".formatted(config.directory(), e.getCause()), e);
     }
-    return new Server(raft, raft.getDivision(RatisConfig.GROUP_ID), stateMachine, replica);
+    return new Server(raft, raft.getDivision(RatisConfig.GROUP_ID), stateMachine, floor, replica);
   }
 
   private NetworkRaftRpc createRpc(RaftServer raft) {
@@ -180,19 +253,21 @@ public final class RatisConsensus implements Consensus {
         network,
         config.getOtherNodeAddresses(),
         raft,
-        failure ->
+        diskStall::isStalled,
+        cause ->
             loop.execute(
                 () -> {
-                  throw new IllegalStateException("the Raft transport failed", failure);
+                  throw new IllegalStateException("the Raft transport failed", cause);
                 }));
   }
 
   private void startSurvey(Server running) {
+    failure = null;
     surveyListener =
         network.listen(
             SurveyMessage.PROTOCOL, loop, (connection, _) -> answerQuery(connection, running));
     survey =
-        new PeerSurvey(loop, network, config.getOtherNodeAddresses(), identity, floor::setPosition);
+        new PeerSurvey(loop, network, config.getOtherNodeAddresses(), identity, running.floor()::setPosition);
   }
 
   private void stopSurvey() {
@@ -203,10 +278,11 @@ public final class RatisConsensus implements Consensus {
   }
 
   private void answerQuery(Connection<SurveyMessage> connection, Server running) {
-    if (isClosed) {
+    if (isClosed || !running.equals(server)) {
+      connection.close();
       return;
     }
-    RaftPosition floorPosition = floor.getPosition();
+    RaftPosition floorPosition = running.floor().getPosition();
     RaftPosition position =
         readPosition(running)
             .mergeWith(Objects.requireNonNullElse(floorPosition, RaftPosition.INITIAL));
@@ -255,8 +331,23 @@ public final class RatisConsensus implements Consensus {
   private void pollRole() {
     if (!isClosed) {
       loop.execute(this::publishRole);
+      loop.execute(this::pollDisk);
       loop.schedule(ROLE_POLL_INTERVAL, this::pollRole);
     }
+  }
+
+  private void pollDisk() {
+    Server running = server;
+    if (running == null || isClosed) {
+      diskStall.recordPoll(OptionalLong.empty());
+      return;
+    }
+    RaftLog log = running.division().getRaftLog();
+    long flushIndex = log.getFlushIndex();
+    diskStall.recordPoll(
+        readPosition(running).getLastEntry().getIndex() > flushIndex
+            ? OptionalLong.of(flushIndex)
+            : running.stateMachine().findSnapshotWrite());
   }
 
   private void publishRole() {
@@ -269,15 +360,21 @@ public final class RatisConsensus implements Consensus {
     if (isClosed) {
       return;
     }
-    if (!isAlive) {
-      throw new IllegalStateException("the Raft server of " + config.self() + " has stopped");
+    Throwable logFailure = running.stateMachine().getLogFailure();
+    if (!isAlive || logFailure != null) {
+      restartServer(running, logFailure == null ? "the server has stopped" : logFailure.toString());
+      return;
     }
     RaftPeerId leader = info.getLeaderId();
-    var current =
+    publishLeadership(
+        running,
         new Leadership(
             leader == null ? null : RatisConfig.toNodeId(leader),
             info.getCurrentTerm(),
-            info.isLeaderReady());
+            info.isLeaderReady()));
+  }
+
+  private void publishLeadership(Server running, Leadership current) {
     if (!current.equals(leadership)) {
       leadership = current;
       watchLeader(running, current.leader());

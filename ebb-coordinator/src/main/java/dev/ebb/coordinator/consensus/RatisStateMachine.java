@@ -1,5 +1,7 @@
 package dev.ebb.coordinator.consensus;
 
+import java.util.OptionalLong;
+import dev.ebb.cluster.system.PendingWrites;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.system.FileOperations;
 import java.io.File;
@@ -41,7 +43,9 @@ final class RatisStateMachine extends BaseStateMachine {
   private final Runnable onRoleChanged;
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private final CompletableFuture<Void> detached = new CompletableFuture<>();
+  private final PendingWrites snapshotWrites = new PendingWrites();
   private volatile @Nullable SnapshotInfo latestSnapshot;
+  private volatile @Nullable Throwable logFailure;
 
   RatisStateMachine(EventLoop loop, Consensus.Replica replica, Runnable onRoleChanged) {
     this.loop = loop;
@@ -52,6 +56,23 @@ final class RatisStateMachine extends BaseStateMachine {
   /** Stops calling the replica, so that Ratis can shut down without the loop. */
   void detach() {
     detached.complete(null);
+  }
+
+  /** Returns the first failure of the log, after which Ratis refuses every write for good. */
+  @Nullable Throwable getLogFailure() {
+    return logFailure;
+  }
+
+  /** No entry is applied while a snapshot is being written. */
+  OptionalLong findSnapshotWrite() {
+    return snapshotWrites.findOldestWrite();
+  }
+
+  @Override
+  public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto failedEntry) {
+    if (logFailure == null) {
+      logFailure = cause;
+    }
   }
 
   @Override
@@ -108,17 +129,21 @@ final class RatisStateMachine extends BaseStateMachine {
     if (snapshot.isEmpty()) {
       return RaftLog.INVALID_LOG_INDEX;
     }
+    snapshotWrites.runWrite(() -> writeSnapshot(position, snapshot.get()));
+    return position.getIndex();
+  }
+
+  private void writeSnapshot(TermIndex position, byte[] snapshot) throws IOException {
     File file = storage.getSnapshotFile(position.getTerm(), position.getIndex());
     // Ratis's AtomicFileOutputStream makes a system call per byte, and no entry is applied
     // meanwhile.
-    FileOperations.writeAtomically(file.toPath(), snapshot.get());
+    FileOperations.writeAtomically(file.toPath(), snapshot);
     MD5Hash checksum = MD5FileUtil.computeAndSaveMd5ForFile(file);
     // Ratis purges the log next, so the file's name must be durable too.
     FileOperations.syncFile(file.getParentFile().toPath());
     latestSnapshot =
         storage.updateLatestSnapshot(
             new SingleFileSnapshotInfo(new FileInfo(file.toPath(), checksum), position));
-    return position.getIndex();
   }
 
   @Override

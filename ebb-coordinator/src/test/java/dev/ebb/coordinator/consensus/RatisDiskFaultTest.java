@@ -1,0 +1,112 @@
+package dev.ebb.coordinator.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ebb.cluster.NodeId;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.util.CodeInjectionForTesting;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RatisDiskFaultTest {
+  /** Ratis's hook at the start of the thread that writes the log. */
+  private static final String LOG_WRITER_HOOK = "SegmentedRaftLogWorker.runWorker";
+
+  private static final int LARGE_ENTRY_BYTES = 100_000;
+
+  @TempDir Path directory;
+
+  private final CompletableFuture<Boolean> diskRecovery = new CompletableFuture<>();
+  private RatisGroup group;
+  private NodeId follower;
+
+  @BeforeEach
+  void startGroup() throws IOException {
+    group = new RatisGroup(directory);
+    group.startStoppedPeers();
+    group.commitThrough(5, 8);
+    group.waitForAllPeers(5);
+    follower = group.listFollowers().getFirst();
+  }
+
+  @AfterEach
+  void closeGroup() {
+    diskRecovery.complete(true);
+    CodeInjectionForTesting.remove(LOG_WRITER_HOOK);
+    group.close();
+  }
+
+  @Test
+  void replacesALeaderWhoseDiskHangs() throws IOException {
+    group.stopPeer(follower);
+    CodeInjectionForTesting.put(LOG_WRITER_HOOK, (_, _, _) -> diskRecovery.join());
+    group.startPeer(follower);
+    RatisGroup.Peer hung = group.peers.get(follower);
+    RatisGroup.createWait().until(() -> hung.describeWait().isEmpty());
+    group.waitForAllPeers(5);
+
+    var _ = group.waitForLeader().consensus.transferLeadership(follower);
+    waitForReason(hung, "waits for its disk");
+    group.commitThrough(10, 8);
+
+    diskRecovery.complete(true);
+    group.waitForAllPeers(10);
+    RatisGroup.createWait().until(() -> hung.describeWait().isEmpty());
+  }
+
+  @Test
+  void followerStoresEntriesAgainAfterAFailedWrite() throws IOException {
+    Path logDirectory = listFiles(follower, "log_inprogress_").getFirst().getParent();
+    var links = new ArrayList<Path>();
+    for (int index = 7; index < 20; index++) {
+      // Ratis cannot create a segment through a link into a missing directory.
+      links.add(
+          Files.createSymbolicLink(
+              logDirectory.resolve("log_inprogress_" + index), directory.resolve("missing/file")));
+    }
+    group.commitThrough(12, LARGE_ENTRY_BYTES);
+    waitForReason(group.peers.get(follower), "cannot write its Raft log");
+
+    for (Path link : links) {
+      Files.deleteIfExists(link);
+    }
+    group.waitForAllPeers(12);
+    group.stopPeer(
+        group.listFollowers().stream().filter(node -> !node.equals(follower)).toList().getFirst());
+    group.commitThrough(13, 8);
+    group.waitForAllPeers(13);
+  }
+
+  @Test
+  void leaderReplacesItsCorruptSnapshot() throws IOException {
+    group.stopPeer(follower);
+    group.commitThrough(40, LARGE_ENTRY_BYTES);
+    for (Path file : listFiles(group.waitForLeader().node, "snapshot.")) {
+      if (!file.toString().endsWith(".md5")) {
+        Files.write(file, new byte[Long.BYTES]);
+      }
+    }
+
+    group.startPeer(follower);
+
+    group.waitForAllPeers(40);
+    assertThat(listFiles(follower, "snapshot-")).isEmpty();
+  }
+
+  private static void waitForReason(RatisGroup.Peer peer, String reason) {
+    RatisGroup.createWait().until(() -> peer.describeWait().orElse("").contains(reason));
+  }
+
+  private List<Path> listFiles(NodeId node, String namePrefix) throws IOException {
+    try (var files = Files.walk(group.getDirectory(node))) {
+      return files.filter(file -> file.getFileName().toString().startsWith(namePrefix)).toList();
+    }
+  }
+}
