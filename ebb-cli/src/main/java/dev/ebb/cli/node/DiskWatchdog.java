@@ -10,8 +10,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Watches the writes to a node's data directory. A node whose disk hangs still sends heartbeats, but
- * stores neither log entries nor checkpoints, so it must leave the cluster by itself.
+ * Watches the writes to a node's data directory. A node whose disk hangs still sends heartbeats,
+ * but stores neither log entries nor checkpoints, so it must leave the cluster by itself.
  */
 final class DiskWatchdog {
   static final Duration TIMEOUT = Duration.ofSeconds(15);

@@ -1,7 +1,5 @@
 package dev.ebb.cli.node;
 
-import dev.ebb.cluster.metadata.Command;
-import dev.ebb.cluster.system.PendingWrites;
 import dev.ebb.cli.node.NodeOptions.Role;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.Outcome;
@@ -11,10 +9,12 @@ import dev.ebb.cluster.control.Departure;
 import dev.ebb.cluster.io.Disk;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
+import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.cluster.metadata.NodeDescriptor;
 import dev.ebb.cluster.system.LocalDisk;
 import dev.ebb.cluster.system.NettyEventLoop;
+import dev.ebb.cluster.system.PendingWrites;
 import dev.ebb.coordinator.Coordinator;
 import dev.ebb.gateway.kafka.KafkaGateway;
 import dev.ebb.gateway.relay.RelayedPartitions;
@@ -81,7 +81,7 @@ final class Node {
     logDisk =
         new LocalDisk(
             options.dataDirectory.resolve("log"),
- pendingWrites,
+            pendingWrites,
             workerRole != null ? workerRole.getStallMeter()::recordDiskOperation : _ -> {});
   }
 

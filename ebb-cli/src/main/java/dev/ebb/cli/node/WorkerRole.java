@@ -1,6 +1,5 @@
 package dev.ebb.cli.node;
 
-import dev.ebb.cluster.system.PendingWrites;
 import dev.ebb.cli.options.Failures;
 import dev.ebb.cli.options.TaskOptions;
 import dev.ebb.cli.warmup.WarmUpRun;
@@ -14,6 +13,7 @@ import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.system.ConfigurationException;
 import dev.ebb.cluster.system.LocalDisk;
 import dev.ebb.cluster.system.NettyEventLoop;
+import dev.ebb.cluster.system.PendingWrites;
 import dev.ebb.coordinator.consensus.ClusterIdentity;
 import dev.ebb.coordinator.history.PositionStore;
 import dev.ebb.gateway.kafka.KafkaGateway;

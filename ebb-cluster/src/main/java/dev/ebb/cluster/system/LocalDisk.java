@@ -30,8 +30,12 @@ public final class LocalDisk implements Disk {
     this(directory, new PendingWrites(), _ -> {});
   }
 
-  /** Also runs each write and sync through {@code pendingWrites}, and passes the nanoseconds of a file's to {@code writeObserver}, on its thread. */
-  public LocalDisk(Path directory, PendingWrites pendingWrites, LongConsumer writeObserver) throws IOException {
+  /**
+   * Also runs each write and sync through {@code pendingWrites}, and passes the nanoseconds of a
+   * file's to {@code writeObserver}, on its thread.
+   */
+  public LocalDisk(Path directory, PendingWrites pendingWrites, LongConsumer writeObserver)
+      throws IOException {
     this.pendingWrites = pendingWrites;
     this.writeObserver = writeObserver;
     this.directory = directory.toAbsolutePath();

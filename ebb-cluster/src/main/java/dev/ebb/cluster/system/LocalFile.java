@@ -23,7 +23,8 @@ final class LocalFile implements DiskFile {
   private final LongConsumer writeObserver;
   private @Nullable PageCacheReader pageCacheReader;
 
-  LocalFile(Path path, FileChannel channel, PendingWrites pendingWrites, LongConsumer writeObserver) {
+  LocalFile(
+      Path path, FileChannel channel, PendingWrites pendingWrites, LongConsumer writeObserver) {
     this.pendingWrites = pendingWrites;
     this.path = path;
     this.channel = channel;
@@ -62,11 +63,13 @@ final class LocalFile implements DiskFile {
   @Override
   public void write(ByteBuffer source, long position) throws IOException {
     long end = position + source.remaining();
-    runWrite(() -> {
-    while (source.hasRemaining()) {
-      int byteCount = channel.write(sliceForTransfer(source), end - source.remaining());
-      source.position(source.position() + byteCount);
-    }});
+    runWrite(
+        () -> {
+          while (source.hasRemaining()) {
+            int byteCount = channel.write(sliceForTransfer(source), end - source.remaining());
+            source.position(source.position() + byteCount);
+          }
+        });
   }
 
   @Override

@@ -19,7 +19,8 @@ public final class StallDetector {
 
   /** Takes the id of the oldest unfinished operation, if there is one. */
   public void recordPoll(OptionalLong oldestOperation) {
-    pollCount = oldestOperation.isPresent() && oldestOperation.equals(operation) ? pollCount + 1 : 0;
+    pollCount =
+        oldestOperation.isPresent() && oldestOperation.equals(operation) ? pollCount + 1 : 0;
     operation = oldestOperation;
     isStalled = pollCount >= maxPollCount;
   }

@@ -1,21 +1,18 @@
 package dev.ebb.coordinator.consensus;
 
-import org.apache.ratis.server.raftlog.RaftLog;
-import dev.ebb.cluster.system.StallDetector;
-import java.util.OptionalLong;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.system.FileOperations;
+import dev.ebb.cluster.system.StallDetector;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.apache.ratis.protocol.ClientId;
@@ -27,10 +24,13 @@ import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Raft, by Apache Ratis, which uses threads and files of its own. A member does not trust its disk
@@ -267,7 +267,8 @@ public final class RatisConsensus implements Consensus {
         network.listen(
             SurveyMessage.PROTOCOL, loop, (connection, _) -> answerQuery(connection, running));
     survey =
-        new PeerSurvey(loop, network, config.getOtherNodeAddresses(), identity, running.floor()::setPosition);
+        new PeerSurvey(
+            loop, network, config.getOtherNodeAddresses(), identity, running.floor()::setPosition);
   }
 
   private void stopSurvey() {

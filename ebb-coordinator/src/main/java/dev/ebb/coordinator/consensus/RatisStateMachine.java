@@ -1,14 +1,14 @@
 package dev.ebb.coordinator.consensus;
 
-import java.util.OptionalLong;
-import dev.ebb.cluster.system.PendingWrites;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.system.FileOperations;
+import dev.ebb.cluster.system.PendingWrites;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.apache.ratis.io.MD5Hash;

@@ -27,7 +27,9 @@ final class SnapshotTransfers {
 
   private SnapshotTransfers() {}
 
-  /** Deletes what earlier transfers have left on a follower, if {@code request} starts a new one. */
+  /**
+   * Deletes what earlier transfers have left on a follower, if {@code request} starts a new one.
+   */
   static void prepareReceipt(RaftServer server, InstallSnapshotRequestProto request)
       throws IOException {
     RaftServer.Division division = server.getDivision(RatisConfig.GROUP_ID);
