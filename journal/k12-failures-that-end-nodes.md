@@ -1,0 +1,14 @@
+# K12: failures that end nodes
+
+**Found by** a fault campaign, in which one record ended three nodes and the quorum, and by reading.
+
+| Part | Result |
+| --- | --- |
+| An `Error` of user code ended two processes before its task stopped | Fixed. Unless the JVM or the engine has failed, the worker joins again within its process, and its coordinator keeps running. |
+| A record that exhausts the heap or never returns ends its process | Open. A JVM can neither stop a thread nor confine that error to one. The task stops after two exits at most, so three nodes need a supervisor that restarts them. |
+| An exception in the handler of an internal message halts the node | Kept. The handler may have updated half of its state, and going on could acknowledge what is not stored. |
+| A slow call delays all tasks of its worker | Open. See [records-that-stop-a-task.md](records-that-stop-a-task.md). |
+
+**Test.** `FaultyCodeTest` requires that no process ends for an `UnsatisfiedLinkError` or an undecodable key.
+
+**Cost.** The second attempt after a `LinkageError` may run in the same JVM.
