@@ -1,6 +1,5 @@
 package dev.ebb.json;
 
-import dev.ebb.api.Format;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.Revision;
@@ -84,20 +83,22 @@ final class Binding<T> {
                 mapper._deserializationContext(), unescapeSurrogates(json.decodeUtf8())));
   }
 
-  /** Returns a format that tries {@code directReader} first. */
-  Format<T> toFormat(@Nullable ValueReader directReader, boolean isStored) {
-    Function<T, byte[]> serializer = this::writeValue;
-    Function<byte[], T> parser = json -> readValue(reader, Bytes.wrap(json));
-    return Format.ofSlices(
-        value -> SubclassCheck.writeValue(value, serializer, parser),
-        json -> {
-          StaleFields staleFields = isStored ? StaleFields.getCurrent() : StaleFields.NONE;
-          if (!staleFields.isEmpty()) {
-            return readValue(getFilteringReader(staleFields), json);
-          }
-          Object value = directReader == null ? null : DirectReaders.tryRead(directReader, json);
-          return value != null ? type.cast(value) : readValue(reader, json);
-        });
+  T readValue(Bytes json, StaleFields staleFields) {
+    try {
+      T value =
+          readValueOrNull(staleFields.isEmpty() ? reader : getFilteringReader(staleFields), json);
+      if (value == null) {
+        throw new DecodingException("expected " + type.getSimpleName() + ", but got null");
+      }
+      return value;
+    } catch (JacksonException | NumberFormatException e) {
+      String message = "malformed " + type.getSimpleName() + ": " + e.getMessage();
+      if (!Revision.getCurrent().isBefore(Revision.V3)) {
+        // Jackson may quote half of a surrogate pair, which no header can carry.
+        throw new DecodingException(Bytes.encodeUtf8(message).decodeUtf8());
+      }
+      throw e instanceof JacksonException ? new DecodingException(message) : e;
+    }
   }
 
   private ObjectReader getFilteringReader(StaleFields staleFields) {
@@ -105,24 +106,12 @@ final class Binding<T> {
         staleFields, _ -> StaleFieldFilter.addFilter(mapper, staleFields).readerFor(type));
   }
 
-  private byte[] writeValue(T value) {
+  byte[] writeValue(T value) {
     if (Revision.getCurrent() == Revision.V1) {
       return legacyMapper.writerFor(type).writeValueAsBytes(value);
     }
     return (value == null || value.getClass() == type ? writer : subclassWriter)
         .writeValueAsBytes(value);
-  }
-
-  private T readValue(ObjectReader valueReader, Bytes json) {
-    try {
-      T value = readValueOrNull(valueReader, json);
-      if (value == null) {
-        throw new DecodingException("expected " + type.getSimpleName() + ", but got null");
-      }
-      return value;
-    } catch (JacksonException e) {
-      throw new DecodingException("malformed " + type.getSimpleName() + ": " + e.getMessage());
-    }
   }
 
   /** Jackson escapes an unpaired surrogate in a name, but reads one only if it is not escaped. */

@@ -1,5 +1,6 @@
 package dev.ebb.json;
 
+import dev.ebb.api.codec.Revision;
 import java.math.BigDecimal;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -32,7 +33,14 @@ final class ExactDecimalParser extends JsonParserDelegate {
 
   @Override
   public Object getNumberValueDeferred() {
-    return needsBigDecimal() ? getDecimalValue() : super.getNumberValueDeferred();
+    try {
+      return needsBigDecimal() ? getDecimalValue() : super.getNumberValueDeferred();
+    } catch (NumberFormatException e) {
+      if (Revision.getCurrent().isBefore(Revision.V3)) {
+        throw e;
+      }
+      return getString(); // The exponent overflows, which matters only if the field is read.
+    }
   }
 
   /** Parses the text, since {@link #getDecimalValue} would change the token's number type. */

@@ -31,7 +31,6 @@ import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.node.POJONode;
 import tools.jackson.databind.node.StringNode;
 import tools.jackson.databind.ser.ValueSerializerModifier;
-import tools.jackson.databind.ser.std.DelegatingSerializer;
 
 /**
  * Keeps the class of each leaf of a stored {@link JsonNode}. A leaf that JSON would read back as
@@ -140,7 +139,7 @@ final class ExactNodes {
     return converter.apply(node);
   }
 
-  private static final class Writer extends DelegatingSerializer {
+  private static final class Writer extends SerializerDecorator {
     Writer(ValueSerializer<?> standard) {
       super(standard);
     }

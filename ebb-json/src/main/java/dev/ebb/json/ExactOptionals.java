@@ -37,7 +37,6 @@ import tools.jackson.databind.module.SimpleDeserializers;
 import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.ser.BeanPropertyWriter;
 import tools.jackson.databind.ser.ValueSerializerModifier;
-import tools.jackson.databind.ser.std.DelegatingSerializer;
 import tools.jackson.databind.type.ArrayType;
 import tools.jackson.databind.type.CollectionType;
 import tools.jackson.databind.type.MapType;
@@ -174,7 +173,7 @@ final class ExactOptionals {
   }
 
   /** Rejects a null element, for which Jackson has no serializer by type. */
-  private static final class ElementCheck extends DelegatingSerializer {
+  private static final class ElementCheck extends SerializerDecorator {
     private final JavaType containerType;
 
     ElementCheck(ValueSerializer<?> standard, JavaType containerType) {
@@ -205,7 +204,7 @@ final class ExactOptionals {
     }
   }
 
-  private static final class Writer extends DelegatingSerializer {
+  private static final class Writer extends SerializerDecorator {
     private final boolean needsEmptyMarker;
 
     Writer(ValueSerializer<?> standard, boolean needsEmptyMarker) {

@@ -1,6 +1,7 @@
 package dev.ebb.json;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.ebb.api.codec.Revision;
 import java.math.BigDecimal;
 import java.sql.Time;
 import java.sql.Timestamp;
@@ -13,7 +14,11 @@ import java.util.SortedMap;
 import java.util.TimeZone;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 import tools.jackson.databind.BeanDescription;
+import tools.jackson.databind.JavaType;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.SerializationConfig;
 import tools.jackson.databind.ValueSerializer;
@@ -68,6 +73,15 @@ final class ExactValues {
                 text -> convertToCalendar(ZonedDateTime.parse(text))));
   }
 
+  @SuppressWarnings("JavaUtilDate") // Pipelines may use these types.
+  static boolean hasTextForm(JavaType type) {
+    return Stream.of(Timestamp.class, Time.class, Calendar.class).anyMatch(type::isTypeOrSubTypeOf);
+  }
+
+  static boolean isAtTextForm(JsonParser parser) {
+    return parser.hasToken(JsonToken.VALUE_STRING) && parser.getString().startsWith(TEXT_MARKER);
+  }
+
   /** Stores {@code type} as a marked string. Jackson's own form of it can still be read. */
   private static <T> SimpleModule createTextModule(
       Class<T> type, Function<T, String> formatter, Function<String, T> textParser) {
@@ -79,13 +93,11 @@ final class ExactValues {
           }
         };
     return ExtraForm.createModule(
+type.getName(),
             type,
-            parser -> {
-              String text = parser.getValueAsString("");
-              return text.startsWith(TEXT_MARKER)
-                  ? textParser.apply(text.substring(TEXT_MARKER.length()))
-                  : null;
-            })
+            parser -> isAtTextForm(parser)
+                  ? textParser.apply(parser.getString().substring(TEXT_MARKER.length()))
+                  : null)
         .addSerializer(type, serializer);
   }
 
@@ -111,6 +123,9 @@ final class ExactValues {
           new StdConverter<Object, Object>() {
             @Override
             public Object convert(Object map) {
+              if (map instanceof SortedMap && !Revision.getCurrent().isBefore(Revision.V3)) {
+                return map;
+              }
               var sorted =
                   new TreeMap<BigDecimal, Object>(
                       Comparator.<BigDecimal>naturalOrder().thenComparingInt(BigDecimal::scale));

@@ -24,7 +24,7 @@ final class ExtraForm extends DelegatingDeserializer {
 
   /** {@code tokenReader} returns null if the current token does not have its form. */
   static SimpleModule createModule(
-      Class<?> type, Function<JsonParser, @Nullable Object> tokenReader) {
+      String moduleName, Class<?> type, Function<JsonParser, @Nullable Object> tokenReader) {
     var modifier =
         new ValueDeserializerModifier() {
           @Override
@@ -39,7 +39,7 @@ final class ExtraForm extends DelegatingDeserializer {
                 : standard;
           }
         };
-    return new SimpleModule(type.getName()).setDeserializerModifier(modifier);
+    return new SimpleModule(moduleName).setDeserializerModifier(modifier);
   }
 
   @Override

@@ -3,24 +3,22 @@ package dev.ebb.json;
 import dev.ebb.api.Format;
 import dev.ebb.api.codec.Revision;
 import java.lang.reflect.RecordComponent;
-import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JsonToken;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.util.JsonRecyclerPools;
 import tools.jackson.databind.DeserializationFeature;
-import tools.jackson.databind.JacksonModule;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.ObjectMapper;
+import tools.jackson.databind.SerializationConfig;
 import tools.jackson.databind.SerializationFeature;
+import tools.jackson.databind.cfg.DateTimeFeature;
 import tools.jackson.databind.cfg.MapperBuilder;
 import tools.jackson.databind.cfg.MapperConfig;
 import tools.jackson.databind.introspect.AnnotatedMember;
@@ -42,7 +40,7 @@ public final class Json {
 
   /**
    * Returns a format that ignores unknown fields, and rejects a primitive that is absent, null or
-   * of another type. It writes maps in the order of their keys, so equal values give equal bytes.
+   * of another type. It sorts maps, and sets that have no order, so equal values give equal bytes.
    */
   public static <T> Format<T> createFormat(Class<T> type) {
     return createDefaultFormat(type, null);
@@ -79,31 +77,13 @@ public final class Json {
         .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
         .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
         .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
-        .addModule(acceptWholeDecimals(Integer.class, BigDecimal::intValueExact))
-        .addModule(acceptWholeDecimals(Long.class, BigDecimal::longValueExact))
+        .addModules(Integers.createModules())
         .addModules(union == null ? List.of() : List.of(union.toModule()))
         .build();
   }
 
   static ObjectMapper requirePrimitives(ObjectMapper mapper) {
     return mapper.rebuild().annotationIntrospector(new RequiredPrimitives()).build();
-  }
-
-  /** Reads {@code 17.0} and {@code 0.17e2} as 17. */
-  private static <N extends Number> JacksonModule acceptWholeDecimals(
-      Class<N> type, Function<BigDecimal, N> exactConverter) {
-    return ExtraForm.createModule(
-        type,
-        parser -> {
-          try {
-            return parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT)
-                    && Revision.getCurrent() != Revision.V1
-                ? exactConverter.apply(parser.getDecimalValue())
-                : null;
-          } catch (ArithmeticException _) {
-            return null;
-          }
-        });
   }
 
   private static <T> Format<T> createDefaultFormat(Class<T> type, @Nullable Union union) {
@@ -129,16 +109,51 @@ public final class Json {
                 DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES,
                 DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
             .build();
-    MapperBuilder<?, ?> storedBuilder = ExactValues.configureStored(lenientMapper.rebuild());
-    TypeTags.register(storedBuilder, findClassLoader(type));
-    SubclassCheck.register(storedBuilder, type);
-    Binding<T> messages =
-        Binding.forMessages(
-            type, ExactValues.configure(messageMapper.rebuild()).build(), messageMapper);
-    Binding<T> stored = Binding.forStoredValues(type, storedBuilder.build(), lenientMapper);
+    ClassLoader classLoader = findClassLoader(type);
+    var messages =
+        new Bindings<>(
+            type, () -> Binding.forMessages(type, createMessageMapper(type, messageMapper), messageMapper));
+    var stored =
+        new Bindings<>(
+            type,
+            () ->
+                Binding.forStoredValues(
+                    type, createStoredMapper(type, lenientMapper, classLoader), lenientMapper));
     return messages
         .toFormat(directReader, /* isStored= */ false)
         .withStoredForm(stored.toFormat(directReader, /* isStored= */ true), fieldTypes);
+  }
+
+  private static ObjectMapper createMessageMapper(Class<?> type, ObjectMapper base) {
+    MapperBuilder<?, ?> builder = base.rebuild();
+    if (!Revision.getCurrent().isBefore(Revision.V3)) {
+      builder.addModules(
+          ContainerOrder.createModule(type, /* isStored= */ false),
+          TimePatterns.createModule(/* isStored= */ false, usesTimeZone(base)),
+          Integers.createByteRangeModule());
+    }
+    return ExactValues.configure(builder).build();
+  }
+
+  private static ObjectMapper createStoredMapper(
+      Class<?> type, ObjectMapper base, ClassLoader classLoader) {
+    MapperBuilder<?, ?> builder = base.rebuild();
+    if (!Revision.getCurrent().isBefore(Revision.V3)) {
+      AnnotatedReaders.register(builder);
+      // The first module's serializer is the outermost, and so decides on the order.
+      builder.addModules(
+          ContainerOrder.createModule(type, /* isStored= */ true),
+          TimePatterns.createModule(/* isStored= */ true, usesTimeZone(base)));
+    }
+    TypeTags.register(ExactValues.configureStored(builder), classLoader);
+    SubclassCheck.register(builder, type);
+    return builder.build();
+  }
+
+  private static boolean usesTimeZone(ObjectMapper mapper) {
+    SerializationConfig config = mapper.serializationConfig();
+    return config.hasExplicitTimeZone()
+        && config.isEnabled(DateTimeFeature.WRITE_DATES_WITH_CONTEXT_TIME_ZONE);
   }
 
   /** Returns the loader of the pipeline's classes, also if {@code type} is one of the JDK's. */

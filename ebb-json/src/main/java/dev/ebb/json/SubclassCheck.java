@@ -1,7 +1,9 @@
 package dev.ebb.json;
 
 import dev.ebb.api.codec.DecodingException;
+import dev.ebb.api.codec.Revision;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Date;
 import java.util.List;
 import java.util.function.Function;
@@ -19,7 +21,6 @@ import tools.jackson.databind.jsontype.TypeSerializer;
 import tools.jackson.databind.ser.bean.BeanSerializerBase;
 import tools.jackson.databind.ser.impl.UnknownSerializer;
 import tools.jackson.databind.ser.jackson.JsonValueSerializer;
-import tools.jackson.databind.ser.std.DelegatingSerializer;
 import tools.jackson.databind.util.ClassUtil;
 
 /**
@@ -107,7 +108,7 @@ final class SubclassCheck {
   }
 
   /** Removes itself once Jackson supplies the property, and so the declared class. */
-  private static final class UpcastDetector extends DelegatingSerializer {
+  private static final class UpcastDetector extends SerializerDecorator {
     private final Class<?> writtenClass;
     private final Class<?> rootType;
 
@@ -142,7 +143,7 @@ final class SubclassCheck {
     }
   }
 
-  private static final class UpcastRecorder extends DelegatingSerializer {
+  private static final class UpcastRecorder extends SerializerDecorator {
     private final Class<?> declaredClass;
     private final Class<?> defaultClass;
 
@@ -174,7 +175,21 @@ final class SubclassCheck {
       if (!isBeanSerializer(_delegatee)) {
         recordUpcast(value);
       }
-      super.serializeWithType(value, generator, context, typeSerializer);
+      if (TypeTags.isTagWriter(typeSerializer)
+          && !supportsTypeIds(_delegatee)
+          && !Revision.getCurrent().isBefore(Revision.V3)) {
+        super.serialize(value, generator, context);
+      } else {
+        super.serializeWithType(value, generator, context, typeSerializer);
+      }
+    }
+
+    private static boolean supportsTypeIds(ValueSerializer<?> serializer) {
+      return Arrays.stream(serializer.getClass().getMethods())
+          .anyMatch(
+              method ->
+                  method.getName().equals("serializeWithType")
+                      && method.getDeclaringClass() != ValueSerializer.class);
     }
 
     private void recordUpcast(Object value) {

@@ -1,5 +1,6 @@
 package dev.ebb.json;
 
+import dev.ebb.api.codec.Revision;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -59,6 +60,61 @@ final class TypeTags {
 
   static boolean isTagWriter(TypeSerializer serializer) {
     return serializer instanceof TagWriter;
+  }
+
+  static boolean isTaggedType(JavaType type) {
+    return type.isJavaLangObject() || type.hasRawClass(Number.class);
+  }
+
+  /** Returns whether the current token is the tag of a value, or a tagged key. */
+  static boolean isAtTag(JsonParser parser) {
+    return parser.hasToken(JsonToken.PROPERTY_NAME) && parser.currentName().startsWith(TAG_PREFIX);
+  }
+
+  static boolean startsWithTag(TokenBuffer value) {
+    try (JsonParser parser = value.asParser()) {
+      return parser.nextToken() == JsonToken.START_OBJECT
+          && parser.nextToken() != null
+          && isAtValueTag(parser);
+    }
+  }
+
+  /** Returns a copy of {@code value} in which no value and no key has a tag. */
+  static TokenBuffer removeTags(TokenBuffer value, DeserializationContext context) {
+    try (JsonParser parser = value.asParserOnFirstToken(context)) {
+      TokenBuffer copy = context.bufferForInputBuffering(parser);
+      copyWithoutTags(parser, copy);
+      return copy;
+    }
+  }
+
+  private static void copyWithoutTags(JsonParser parser, TokenBuffer copy) {
+    if (parser.hasToken(JsonToken.START_ARRAY)) {
+      copy.writeStartArray();
+      while (parser.nextToken() != JsonToken.END_ARRAY) {
+        copyWithoutTags(parser, copy);
+      }
+      copy.writeEndArray();
+    } else if (!parser.hasToken(JsonToken.START_OBJECT)) {
+      copy.copyCurrentEvent(parser);
+    } else if (parser.nextName() != null && isAtValueTag(parser)) {
+      parser.nextToken();
+      copyWithoutTags(parser, copy);
+      parser.nextToken();
+    } else {
+      copy.writeStartObject();
+      for (; parser.hasToken(JsonToken.PROPERTY_NAME); parser.nextToken()) {
+        String name = parser.currentName();
+        copy.writeName(isAtTag(parser) ? name.substring(name.indexOf(' ') + 1) : name);
+        parser.nextToken();
+        copyWithoutTags(parser, copy);
+      }
+      copy.writeEndObject();
+    }
+  }
+
+  private static boolean isAtValueTag(JsonParser parser) {
+    return isAtTag(parser) && parser.currentName().indexOf(' ') < 0;
   }
 
   /** Returns whether JSON would read {@code value} back as another class. */
@@ -153,10 +209,16 @@ final class TypeTags {
   }
 
   private static final class Typing extends StdTypeResolverBuilder {
+    /** Jackson calls it for a type that is mapped to another, and the superclass throws. */
+    @Override
+    public StdTypeResolverBuilder withDefaultImpl(Class<?> defaultClass) {
+      return Revision.getCurrent().isBefore(Revision.V3) ? super.withDefaultImpl(defaultClass) : this;
+    }
+
     @Override
     public @Nullable TypeSerializer buildTypeSerializer(
         SerializationContext context, JavaType type, Collection<NamedType> subtypes) {
-      return type.isJavaLangObject() || type.hasRawClass(Number.class) ? new TagWriter() : null;
+      return isTaggedType(type) ? new TagWriter() : null;
     }
 
     @Override
@@ -222,13 +284,21 @@ final class TypeTags {
       for (String name = parser.nextName(); name != null; name = parser.nextName()) {
         parser.nextToken();
         if (name.startsWith(TAG_PREFIX)) {
-          Object value = context.readValue(parser, parseTag(name, context));
+          Object value = readTaggedValue(parser, parseTag(name, context), context);
           parser.nextToken();
           return value;
         }
         map.put(name, readValue(parser, context));
       }
       return map;
+    }
+
+    /** The tag has replaced the type ID that a polymorphic class would have. */
+    private static Object readTaggedValue(
+        JsonParser parser, JavaType type, DeserializationContext context) {
+      return Revision.getCurrent().isBefore(Revision.V3) || parser.hasToken(JsonToken.VALUE_NULL)
+          ? context.readValue(parser, type)
+          : context.findContextualValueDeserializer(type, null).deserialize(parser, context);
     }
   }
 }

@@ -1,0 +1,52 @@
+package dev.ebb.json;
+
+import dev.ebb.api.Format;
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Revision;
+import dev.ebb.api.codec.StaleFields;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The binding of one type in each {@link Revision}. Only a replay creates an earlier one. */
+final class Bindings<T> {
+  private final Class<T> type;
+  private final Supplier<Binding<T>> factory;
+  private final Binding<T> latest;
+  private volatile @Nullable Binding<T> secondRelease;
+
+  /** {@code factory} creates the binding of the current revision. */
+  Bindings(Class<T> type, Supplier<Binding<T>> factory) {
+    this.type = type;
+    this.factory = factory;
+    latest = Revision.LATEST.call(factory);
+  }
+
+  /** Returns a format that tries {@code directReader} first. */
+  Format<T> toFormat(@Nullable ValueReader directReader, boolean isStored) {
+    Function<T, byte[]> serializer = value -> getCurrent().writeValue(value);
+    Function<byte[], T> parser = json -> getCurrent().readValue(Bytes.wrap(json), StaleFields.NONE);
+    return Format.ofSlices(
+        value -> SubclassCheck.writeValue(value, serializer, parser),
+        json -> {
+          StaleFields staleFields = isStored ? StaleFields.getCurrent() : StaleFields.NONE;
+          Object value =
+              directReader == null || !staleFields.isEmpty()
+                  ? null
+                  : DirectReaders.tryRead(directReader, json);
+          return value != null ? type.cast(value) : getCurrent().readValue(json, staleFields);
+        });
+  }
+
+  private Binding<T> getCurrent() {
+    if (Revision.getCurrent() != Revision.V2) {
+      return latest; // It also has the plain mapper of V1.
+    }
+    Binding<T> binding = secondRelease;
+    if (binding == null) {
+      binding = factory.get();
+      secondRelease = binding;
+    }
+    return binding;
+  }
+}

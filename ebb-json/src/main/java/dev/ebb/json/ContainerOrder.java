@@ -1,0 +1,259 @@
+package dev.ebb.json;
+
+import dev.ebb.api.codec.KeyEncoding;
+import java.math.BigDecimal;
+import java.util.AbstractSet;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.AbstractTypeResolver;
+import tools.jackson.databind.BeanDescription;
+import tools.jackson.databind.BeanProperty;
+import tools.jackson.databind.DeserializationConfig;
+import tools.jackson.databind.JacksonModule;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.SerializationConfig;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.SerializationFeature;
+import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.jsontype.TypeSerializer;
+import tools.jackson.databind.module.SimpleModule;
+import tools.jackson.databind.ser.ValueSerializerModifier;
+import tools.jackson.databind.type.CollectionType;
+import tools.jackson.databind.type.MapType;
+import tools.jackson.databind.type.TypeFactory;
+import tools.jackson.databind.util.ClassUtil;
+
+/**
+ * Gives sets and maps the same order in every process, when they are read and when they are
+ * written. A key keeps the order of earlier releases wherever that was reproducible.
+ */
+final class ContainerOrder {
+  /** Iterates in the order of the input, but is written like any set without an order. */
+  static final class ParsedSet<E> extends LinkedHashSet<E> {}
+
+  private ContainerOrder() {}
+
+  /**
+   * Returns the module for a format of {@code rootType}.
+   *
+   * @param isStored whether a map that is declared as a {@link SequencedMap} keeps its order
+   */
+  static JacksonModule createModule(Class<?> rootType, boolean isStored) {
+    var modifier =
+        new ValueSerializerModifier() {
+          @Override
+          public ValueSerializer<?> modifyCollectionSerializer(
+              SerializationConfig config,
+              CollectionType type,
+              BeanDescription.Supplier description,
+              ValueSerializer<?> standard) {
+            return ClassUtil.isJDKClass(type.getRawClass()) || type.hasRawClass(ParsedSet.class)
+                ? wrapCollectionSerializer(standard, type)
+                : standard;
+          }
+
+          @Override
+          public ValueSerializer<?> modifyMapSerializer(
+              SerializationConfig config,
+              MapType type,
+              BeanDescription.Supplier description,
+              ValueSerializer<?> standard) {
+            return new MapWriter(standard, type, isStored ? rootType : null, false);
+          }
+        };
+    return new SimpleModule(ContainerOrder.class.getName()) {
+      @Override
+      public void setupModule(SetupContext context) {
+        context.addSerializerModifier(modifier).addAbstractTypeResolver(new TypeSelector());
+      }
+    };
+  }
+
+  private static ValueSerializer<?> wrapCollectionSerializer(
+      ValueSerializer<?> standard, JavaType type) {
+    return type.isTypeOrSubTypeOf(List.class) || type.isTypeOrSubTypeOf(EnumSet.class)
+        ? standard
+        : new SetWriter(standard);
+  }
+
+  private static boolean isImmutableCollection(Object container) {
+    return container.getClass().getNestHost() == Set.of().getClass().getNestHost();
+  }
+
+  /** Replaces a hash table whose order could depend on identity hash codes, such as an enum's. */
+  private static final class TypeSelector extends AbstractTypeResolver {
+    @Override
+    public @Nullable JavaType findTypeMapping(DeserializationConfig config, JavaType type) {
+      for (AbstractTypeResolver other : config.abstractTypeResolvers()) {
+        if (!(other instanceof TypeSelector) && other.findTypeMapping(config, type) != null) {
+          return null;
+        }
+      }
+      TypeFactory types = config.getTypeFactory();
+      if (type.hasRawClass(HashMap.class)) {
+        return ElementOrder.mayHaveIdentityHash(type.getKeyType(), types)
+            ? types.constructSpecializedType(type, LinkedHashMap.class, true)
+            : null;
+      }
+      // Jackson reads a Set of an enum as an EnumSet.
+      boolean isHashSet =
+          type.hasRawClass(HashSet.class)
+              || type.hasRawClass(AbstractSet.class)
+              || (type.hasRawClass(Set.class)
+                  && !(type.getContentType().isEnumType()
+                      && type.getContentType().getValueHandler() == null));
+      return isHashSet && ElementOrder.mayHaveIdentityHash(type.getContentType(), types)
+          ? types.constructSpecializedType(type, ParsedSet.class, true)
+          : null;
+    }
+  }
+
+  private abstract static class OrderingWriter extends SerializerDecorator {
+    OrderingWriter(ValueSerializer<?> standard) {
+      super(standard);
+    }
+
+    /** Returns {@code container}, or a copy in the order in which it must be written. */
+    abstract Object orderElements(Object container, SerializationContext context);
+
+    @Override
+    public void serialize(Object container, JsonGenerator generator, SerializationContext context) {
+      super.serialize(orderElements(container, context), generator, context);
+    }
+
+    @Override
+    public void serializeWithType(
+        Object container,
+        JsonGenerator generator,
+        SerializationContext context,
+        TypeSerializer typeSerializer) {
+      super.serializeWithType(
+          orderElements(container, context), generator, context, typeSerializer);
+    }
+  }
+
+  private static final class SetWriter extends OrderingWriter {
+    SetWriter(ValueSerializer<?> standard) {
+      super(standard);
+    }
+
+    @Override
+    protected ValueSerializer<Object> newDelegatingInstance(ValueSerializer<?> standard) {
+      return new SetWriter(standard);
+    }
+
+    @Override
+    Object orderElements(Object container, SerializationContext context) {
+      if (!(container instanceof Set<?> set)
+          || container instanceof EnumSet
+          || (!(set instanceof ParsedSet) && ElementOrder.hasEncounterOrder(set))) {
+        return container;
+      }
+      if (!KeyEncoding.isActive()
+          || isImmutableCollection(set)
+          || ElementOrder.hasIdentityHash(set)) {
+        return new LinkedHashSet<>(ElementOrder.sortElements(set));
+      }
+      return set instanceof ParsedSet ? copyToHashSet(set) : set;
+    }
+
+    /** The copy constructor would choose another capacity than Jackson, and so another order. */
+    private static Set<Object> copyToHashSet(Collection<?> elements) {
+      var copy = new HashSet<Object>();
+      copy.addAll(elements);
+      return copy;
+    }
+  }
+
+  private static final class MapWriter extends OrderingWriter {
+    private final JavaType type;
+
+    /** Null in a message. */
+    private final @Nullable Class<?> storedRootType;
+
+    private final boolean isDeclaredSequenced;
+
+    MapWriter(
+        ValueSerializer<?> standard,
+        JavaType type,
+        @Nullable Class<?> storedRootType,
+        boolean isDeclaredSequenced) {
+      super(standard);
+      this.type = type;
+      this.storedRootType = storedRootType;
+      this.isDeclaredSequenced = isDeclaredSequenced;
+    }
+
+    @Override
+    protected ValueSerializer<Object> newDelegatingInstance(ValueSerializer<?> standard) {
+      return new MapWriter(standard, type, storedRootType, isDeclaredSequenced);
+    }
+
+    @Override
+    public ValueSerializer<?> createContextual(
+        SerializationContext context, @Nullable BeanProperty property) {
+      boolean isSequenced = false;
+      if (storedRootType != null) {
+        JavaType declared =
+            property == null ? context.constructType(storedRootType) : property.getType();
+        // A property also stands for the containers within it.
+        while (countContainerLevels(declared) > countContainerLevels(type)) {
+          declared = declared.getContentType();
+        }
+        isSequenced = declared.isTypeOrSubTypeOf(SequencedMap.class);
+      }
+      return new MapWriter(
+          context.handleSecondaryContextualization(_delegatee, property),
+          type,
+          storedRootType,
+          isSequenced);
+    }
+
+    @Override
+    Object orderElements(Object container, SerializationContext context) {
+      Map<?, ?> map = (Map<?, ?>) container;
+      if (map.size() < 2 || map instanceof SortedMap) {
+        return map;
+      }
+      if (isDeclaredSequenced && map instanceof SequencedMap && !KeyEncoding.isActive()) {
+        return copyInOrder(map, map.keySet());
+      }
+      boolean isSortedByJackson =
+          type.getKeyType().hasRawClass(BigDecimal.class) || (context.isEnabled(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
+              && map.keySet().iterator().next() instanceof Comparable);
+      boolean isReproducible =
+          isSortedByJackson
+              || ElementOrder.hasEncounterOrder(map.entrySet())
+              || !ClassUtil.isJDKClass(map.getClass())
+              || !(isImmutableCollection(map) || ElementOrder.hasIdentityHash(map.keySet()));
+      return isReproducible ? map : copyInOrder(map, ElementOrder.sortElements(map.keySet()));
+    }
+
+    /** Jackson sorts every map but a sorted one. */
+    private static SortedMap<Object, Object> copyInOrder(Map<?, ?> map, Collection<?> keys) {
+      var indexes = new HashMap<Object, Integer>();
+      keys.forEach(key -> indexes.put(key, indexes.size()));
+      var copy = new TreeMap<Object, Object>(Comparator.comparing(key -> indexes.getOrDefault(key, -1)));
+      map.forEach(copy::put);
+      return copy;
+    }
+
+    private static int countContainerLevels(JavaType type) {
+      JavaType content = type.getContentType();
+      return content == null ? 0 : 1 + countContainerLevels(content);
+    }
+  }
+}

@@ -1,0 +1,168 @@
+package dev.ebb.json;
+
+import java.lang.reflect.Array;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.Spliterator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.type.TypeFactory;
+import tools.jackson.databind.util.ClassUtil;
+
+/** Orders values by their content, and tells whose hash codes differ between processes. */
+final class ElementOrder {
+  /** Bounds the traversal of a cyclic value. */
+  private static final int MAX_DEPTH = 8;
+
+  private static final ClassValue<List<Field>> FIELDS =
+      new ClassValue<>() {
+        @Override
+        protected List<Field> computeValue(Class<?> type) {
+          return Stream.<Class<?>>iterate(
+                  type, each -> each != null && !ClassUtil.isJDKClass(each), Class::getSuperclass)
+              .flatMap(each -> Arrays.stream(each.getDeclaredFields()))
+              .filter(field -> (field.getModifiers() & (Modifier.STATIC | Modifier.TRANSIENT)) == 0)
+              .filter(field -> !field.isSynthetic() && field.trySetAccessible())
+              .sorted(Comparator.comparing(Field::getName))
+              .toList();
+        }
+      };
+
+  private record SortEntry<E extends @Nullable Object>(String sortKey, E element) {}
+
+  private ElementOrder() {}
+
+  /** Returns {@code elements} in an order that is the same in every process. */
+  static <E extends @Nullable Object> List<E> sortElements(Collection<E> elements) {
+    return elements.stream()
+        .map(element -> new SortEntry<>(createSortKey(element, MAX_DEPTH), element))
+        .sorted(Comparator.comparing(SortEntry::sortKey))
+        .map(SortEntry::element)
+        .toList();
+  }
+
+  static boolean hasEncounterOrder(Collection<?> collection) {
+    return collection.spliterator().hasCharacteristics(Spliterator.ORDERED);
+  }
+
+  /** Returns whether the hash code of {@code value} certainly differs between processes. */
+  static boolean hasIdentityHash(@Nullable Object value) {
+    return switch (value) {
+      case null -> false;
+      case Record _ when !Modifier.isFinal(findHashCode(value.getClass()).getModifiers()) ->
+          false; // Only the implicit method is known to use every component.
+      case Record _, Collection<?> _, Map<?, ?> _, Optional<?> _ ->
+          listParts(value).anyMatch(ElementOrder::hasIdentityHash);
+      default -> !overridesHashCode(value.getClass());
+    };
+  }
+
+  /** Returns whether the hash code of a value that is declared as {@code type} may do so. */
+  static boolean mayHaveIdentityHash(JavaType type, TypeFactory types) {
+    return mayHaveIdentityHash(type, types, new HashSet<>());
+  }
+
+  private static boolean mayHaveIdentityHash(
+      JavaType type, TypeFactory types, Set<Class<?>> visitedClasses) {
+    Class<?> rawClass = type.getRawClass();
+    if (type.getContentType() != null && !type.isArrayType()) {
+      return (type.isMapLikeType() && mayHaveIdentityHash(type.getKeyType(), types, visitedClasses))
+          || mayHaveIdentityHash(type.getContentType(), types, visitedClasses);
+    }
+    if (type.isPrimitive() || !visitedClasses.add(rawClass)) {
+      return false;
+    }
+    return type.isArrayType() || type.isAbstract()
+        || !overridesHashCode(rawClass)
+        || FIELDS.get(rawClass).stream()
+            .map(field -> types.constructType(field.getGenericType()))
+            .anyMatch(fieldType -> mayHaveIdentityHash(fieldType, types, visitedClasses));
+  }
+
+  private static boolean overridesHashCode(Class<?> type) {
+    Class<?> owner = findHashCode(type).getDeclaringClass();
+    return owner != Object.class && owner != Enum.class;
+  }
+
+  private static Method findHashCode(Class<?> type) {
+    try {
+      return type.getMethod("hashCode");
+    } catch (NoSuchMethodException e) {
+      throw new IllegalArgumentException("type must be a class, but is " + type, e);
+    }
+  }
+
+  @SuppressWarnings("EnumOrdinal") // It is the order of an EnumSet.
+  private static String createSortKey(@Nullable Object value, int depth) {
+    return switch (value) {
+      case null -> "";
+      case String text -> text;
+      case Enum<?> constant -> createSortKey(constant.ordinal()) + value;
+      case Byte _, Short _, Integer _, Long _ ->
+          createSortKey(((Number) value).longValue()) + value.getClass().getName();
+      case Collection<?> collection when depth > 0 && !hasEncounterOrder(collection) ->
+          createSortKeys(value, depth).sorted().collect(Collectors.joining("\0"));
+      case Map<?, ?> _ when depth > 0 ->
+          createSortKeys(value, depth).sorted().collect(Collectors.joining("\0"));
+      case Collection<?> _, Map<?, ?> _, Map.Entry<?, ?> _, Optional<?> _ ->
+          joinSortKeys(value, depth);
+      default ->
+          ClassUtil.isJDKClass(value.getClass()) && overridesHashCode(value.getClass())
+              ? value.toString()
+              : joinSortKeys(value, depth) + '\0' + value.getClass().getName();
+    };
+  }
+
+  private static String createSortKey(long number) {
+    return HexFormat.of().toHexDigits(number ^ Long.MIN_VALUE);
+  }
+
+  private static String joinSortKeys(Object value, int depth) {
+    return depth == 0 ? "" : createSortKeys(value, depth).collect(Collectors.joining("\0"));
+  }
+
+  private static Stream<String> createSortKeys(Object value, int depth) {
+    return listParts(value).map(part -> createSortKey(part, depth - 1));
+  }
+
+  private static Stream<?> listParts(Object value) {
+    return switch (value) {
+      case Collection<?> collection -> collection.stream();
+      case Map<?, ?> map ->
+          map.entrySet().stream().map(entry -> Arrays.asList(entry.getKey(), entry.getValue()));
+      case Map.Entry<?, ?> entry -> Stream.of(entry.getKey(), entry.getValue());
+      case Optional<?> optional -> optional.stream();
+      default ->
+          value.getClass().isArray()
+              ? IntStream.range(0, Array.getLength(value))
+                  .mapToObj(index -> Array.get(value, index))
+              : readFields(value).stream();
+    };
+  }
+
+  private static List<@Nullable Object> readFields(Object value) {
+    var values = new ArrayList<@Nullable Object>();
+    for (Field field : FIELDS.get(value.getClass())) {
+      try {
+        values.add(field.get(value));
+      } catch (IllegalAccessException e) {
+        throw new IllegalStateException("cannot read field " + field, e);
+      }
+    }
+    return values;
+  }
+}

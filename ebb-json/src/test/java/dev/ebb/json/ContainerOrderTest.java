@@ -1,0 +1,141 @@
+package dev.ebb.json;
+
+import static dev.ebb.json.JsonTexts.readMessage;
+import static dev.ebb.json.JsonTexts.storeAndRead;
+import static dev.ebb.json.JsonTexts.writeKey;
+import static dev.ebb.json.JsonTexts.writeMessage;
+import static dev.ebb.json.JsonTexts.writeStored;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ebb.api.Format;
+import dev.ebb.api.codec.Revision;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.json.JsonMapper;
+
+class ContainerOrderTest {
+  enum Month {JAN, FEB, MAR, APR, MAY, JUN, JUL, AUG, SEP, OCT, NOV, DEC}
+
+  record Item(String sku, Month month) {}
+
+  record Order(Set<Item> items) {}
+
+  record Months(HashSet<Month> set, HashMap<Month, Integer> counts) {}
+
+  record Tags(Set<String> names) {}
+
+  record Untyped(Set<Object> values) {}
+
+  record Prices(Map<String, Integer> byName) {}
+
+  record Recent(
+      LinkedHashMap<String, Long> times,
+      Map<String, SequencedMap<String, Long>> nested,
+      LinkedHashMap<BigDecimal, Long> levels) {}
+
+  private static final Format<Order> ORDER = Json.createFormat(Order.class);
+  private static final Format<Tags> TAGS = Json.createFormat(Tags.class);
+  private static final List<Item> ITEMS =
+      Arrays.stream(Month.values()).map(month -> new Item("a", month)).toList();
+  private static final List<String> NAMES =
+      IntStream.range(10, 40).mapToObj(number -> "name" + number).toList();
+
+  @Test
+  void readsElementsWithIdentityHashesInInputOrder() {
+    assertThat(readMessage(ORDER, formatOrder(ITEMS.reversed())).items())
+        .containsExactlyElementsOf(ITEMS.reversed());
+
+    List<Month> months = List.of(Month.values()).reversed();
+    String json =
+        "{\"set\":[%s],\"counts\":{%s}}"
+            .formatted(joinFormatted(months, "\"%s\""), joinFormatted(months, "\"%s\":1"));
+    Months parsed = readMessage(Json.createFormat(Months.class), json);
+    assertThat(parsed.set()).containsExactlyElementsOf(months);
+    assertThat(parsed.counts().keySet()).containsExactlyElementsOf(months);
+  }
+
+  @Test
+  void writesEqualSetsAsEqualBytes() {
+    String expected = writeMessage(ORDER, new Order(new LinkedHashSet<>(ITEMS)));
+    for (Order order :
+        List.of(
+            readMessage(ORDER, formatOrder(ITEMS.reversed())),
+            new Order(new HashSet<>(ITEMS)),
+            new Order(Set.copyOf(ITEMS)))) {
+      assertThat(writeMessage(ORDER, order)).isEqualTo(expected);
+      assertThat(writeStored(ORDER, order)).isEqualTo(expected);
+      assertThat(writeKey(ORDER, order)).isEqualTo(expected);
+      assertThat(storeAndRead(ORDER, order, Revision.LATEST)).isEqualTo(order);
+    }
+  }
+
+  @Test
+  void sortsImmutableCollections() {
+    String expected = "{\"names\":[" + joinFormatted(NAMES, "\"%s\"") + "]}";
+    assertThat(writeMessage(TAGS, new Tags(Set.copyOf(NAMES)))).isEqualTo(expected);
+    assertThat(writeKey(TAGS, new Tags(Set.copyOf(NAMES)))).isEqualTo(expected);
+
+    var prices =
+        new Prices(NAMES.stream().collect(Collectors.toUnmodifiableMap(name -> name, _ -> 1)));
+    assertThat(writeMessage(Json.createFormat(Prices.class, new JsonMapper()), prices))
+        .isEqualTo("{\"byName\":{" + joinFormatted(NAMES, "\"%s\":1") + "}}");
+  }
+
+  @Test
+  void keepsOrderOfSetThatHasOne() {
+    assertThat(writeMessage(TAGS, new Tags(new LinkedHashSet<>(List.of("b", "a")))))
+        .isEqualTo("{\"names\":[\"b\",\"a\"]}");
+  }
+
+  @Test
+  void keepsReproducibleHashOrderInKeysAndReplays() {
+    var tags = new Tags(new HashSet<>(NAMES));
+    String expected = "{\"names\":[" + joinFormatted(List.copyOf(tags.names()), "\"%s\"") + "]}";
+    assertThat(writeKey(TAGS, tags)).isEqualTo(expected);
+    assertThat(Revision.V2.call(() -> writeMessage(TAGS, tags))).isEqualTo(expected);
+
+    Format<Untyped> format = Json.createFormat(Untyped.class);
+    String json = "{\"values\":[" + joinFormatted(NAMES, "\"%s\"") + "]}";
+    assertThat(writeKey(format, readMessage(format, json)))
+        .isEqualTo(Revision.V2.call(() -> writeKey(format, readMessage(format, json))));
+  }
+
+  @Test
+  void storesSequencedMapInItsOrderExceptInKeysAndReplays() {
+    Format<Recent> format = Json.createFormat(Recent.class);
+    Recent recent =
+        readMessage(
+            format,
+            """
+            {"times":{"z":1,"a":2},"nested":{"y":{"z":1,"a":2},"x":{}},"levels":{"2":1,"1":2}}\
+            """);
+
+    assertThat(storeAndRead(format, recent, Revision.LATEST))
+        .hasToString("Recent[times={z=1, a=2}, nested={x={}, y={z=1, a=2}}, levels={2=1, 1=2}]");
+    assertThat(writeKey(format, recent))
+        .isEqualTo(Revision.V2.call(() -> writeStored(format, recent)))
+        .startsWith("{\"times\":{\"a\":2,\"z\":1}");
+  }
+
+  private static String formatOrder(List<Item> items) {
+    return "{\"items\":[%s]}"
+        .formatted(
+            joinFormatted(
+                items.stream().map(Item::month).toList(), "{\"sku\":\"a\",\"month\":\"%s\"}"));
+  }
+
+  private static String joinFormatted(List<?> values, String template) {
+    return values.stream().map(template::formatted).collect(Collectors.joining(","));
+  }
+}
