@@ -1,6 +1,7 @@
 package dev.ebb.backup;
 
 import dev.ebb.api.KeyType;
+import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
@@ -114,6 +115,9 @@ final class ChainResharder {
                   spillToAllShards(tableName, key, value);
                 }
               } else if (keyed != null) {
+                if (!keyed.canMoveEntry(key, old.id().shard(), tasks.size())) {
+                  throw createInexactKeyException();
+                }
                 keyed.moveEntry(key, value);
               } else if (droppedTables.add(tableName)) {
                 LOG.warn(
@@ -122,6 +126,17 @@ final class ChainResharder {
               }
             });
     old.store().releaseIndexes();
+  }
+
+  private IllegalArgumentException createInexactKeyException() {
+    return new IllegalArgumentException(
+        ("release 0.1.0 stored a key of the stages %s without all that determines its shard, such"
+                + " as a zone or nanoseconds; restore without --shards")
+            .formatted(
+                chain.stages().stream()
+                    .filter(stage -> stage.keyType() != null)
+                    .map(Stage::name)
+                    .toList()));
   }
 
   private void spillToAllShards(String tableName, Bytes oldKey, Bytes value) {

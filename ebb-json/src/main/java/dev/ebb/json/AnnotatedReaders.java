@@ -25,9 +25,9 @@ import tools.jackson.databind.util.Converter;
 import tools.jackson.databind.util.TokenBuffer;
 
 /**
- * Reads the stored properties and classes that have {@link JsonDeserialize}. The deserializer that it selects
- * knows neither {@link TypeTags} nor the text forms of {@link ExactValues}, so a value that has one
- * of them is read as its declared type, which restores it exactly.
+ * Reads the stored properties and classes that have {@link JsonDeserialize}. The deserializer that
+ * it selects knows neither {@link TypeTags} nor the text forms of {@link ExactValues}, so a value
+ * that has one of them is read as its declared type, which restores it exactly.
  */
 final class AnnotatedReaders extends AnnotationIntrospectorPair {
   private final AnnotationIntrospector standard;
@@ -53,9 +53,14 @@ final class AnnotatedReaders extends AnnotationIntrospectorPair {
             : annotated.getType();
     if (annotated instanceof AnnotatedMember && containsMarkedType(declaredType)) {
       return new ReaderFactory(
-          annotated, declaredType, definition, standard.findDeserializationConverter(config, annotated));
+          annotated,
+          declaredType,
+          definition,
+          standard.findDeserializationConverter(config, annotated));
     }
-    return definition != null && !containsMarkedType(declaredType) && hasMarkedField(declaredType, config)
+    return definition != null
+            && !containsMarkedType(declaredType)
+            && hasMarkedField(declaredType, config)
         ? new ReaderFactory(annotated, declaredType, definition, null)
         : definition;
   }
@@ -74,7 +79,9 @@ final class AnnotatedReaders extends AnnotationIntrospectorPair {
             || containsMarkedType(type.getContentType()));
   }
 
-  /** Returns {@code declared} without handlers, and with the container classes of {@code refined}. */
+  /**
+   * Returns {@code declared} without handlers, and with the container classes of {@code refined}.
+   */
   private static JavaType restoreType(
       JavaType declared, JavaType refined, DeserializationContext context) {
     if (declared.isMapLikeType()) {
@@ -111,11 +118,13 @@ final class AnnotatedReaders extends AnnotationIntrospectorPair {
     @Override
     public ValueDeserializer<?> createContextual(
         DeserializationContext context, @Nullable BeanProperty property) {
-      JavaType refinedType = property != null && member instanceof AnnotatedMember ? property.getType() : declaredType;
+      JavaType refinedType =
+          property != null && member instanceof AnnotatedMember ? property.getType() : declaredType;
       ValueDeserializer<?> custom =
           definition == null ? null : context.deserializerInstance(member, definition);
       if (custom == null && converterDefinition != null) {
-        Converter<Object, Object> converter = context.converterInstance(member, converterDefinition);
+        Converter<Object, Object> converter =
+            context.converterInstance(member, converterDefinition);
         custom = new StdConvertingDeserializer<>(converter);
       }
       ValueDeserializer<?> annotated =

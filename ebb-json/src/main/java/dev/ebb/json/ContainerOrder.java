@@ -232,8 +232,9 @@ final class ContainerOrder {
         return copyInOrder(map, map.keySet());
       }
       boolean isSortedByJackson =
-          type.getKeyType().hasRawClass(BigDecimal.class) || (context.isEnabled(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
-              && map.keySet().iterator().next() instanceof Comparable);
+          type.getKeyType().hasRawClass(BigDecimal.class)
+              || (context.isEnabled(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
+                  && map.keySet().iterator().next() instanceof Comparable);
       boolean isReproducible =
           isSortedByJackson
               || ElementOrder.hasEncounterOrder(map.entrySet())
@@ -246,7 +247,8 @@ final class ContainerOrder {
     private static SortedMap<Object, Object> copyInOrder(Map<?, ?> map, Collection<?> keys) {
       var indexes = new HashMap<Object, Integer>();
       keys.forEach(key -> indexes.put(key, indexes.size()));
-      var copy = new TreeMap<Object, Object>(Comparator.comparing(key -> indexes.getOrDefault(key, -1)));
+      var copy =
+          new TreeMap<Object, Object>(Comparator.comparing(key -> indexes.getOrDefault(key, -1)));
       map.forEach(copy::put);
       return copy;
     }

@@ -86,7 +86,8 @@ final class ElementOrder {
     if (type.isPrimitive() || !visitedClasses.add(rawClass)) {
       return false;
     }
-    return type.isArrayType() || type.isAbstract()
+    return type.isArrayType()
+        || type.isAbstract()
         || !overridesHashCode(rawClass)
         || FIELDS.get(rawClass).stream()
             .map(field -> types.constructType(field.getGenericType()))

@@ -93,11 +93,12 @@ final class ExactValues {
           }
         };
     return ExtraForm.createModule(
-type.getName(),
+            type.getName(),
             type,
-            parser -> isAtTextForm(parser)
-                  ? textParser.apply(parser.getString().substring(TEXT_MARKER.length()))
-                  : null)
+            parser ->
+                isAtTextForm(parser)
+                    ? textParser.apply(parser.getString().substring(TEXT_MARKER.length()))
+                    : null)
         .addSerializer(type, serializer);
   }
 

@@ -39,7 +39,10 @@ final class Integers {
               int number = parser.getValueAsInt(0);
               if (number > Byte.MAX_VALUE) {
                 throw InvalidFormatException.from(
-                    parser, number + " is out of the range of a byte, -128 to 127", number, Byte.class);
+                    parser,
+                    number + " is out of the range of a byte, -128 to 127",
+                    number,
+                    Byte.class);
               }
               return null;
             })

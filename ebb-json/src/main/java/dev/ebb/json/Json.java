@@ -112,7 +112,9 @@ public final class Json {
     ClassLoader classLoader = findClassLoader(type);
     var messages =
         new Bindings<>(
-            type, () -> Binding.forMessages(type, createMessageMapper(type, messageMapper), messageMapper));
+            type,
+            () ->
+                Binding.forMessages(type, createMessageMapper(type, messageMapper), messageMapper));
     var stored =
         new Bindings<>(
             type,

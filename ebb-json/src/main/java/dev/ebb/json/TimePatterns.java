@@ -29,7 +29,8 @@ import tools.jackson.databind.ser.ValueSerializerModifier;
  * keeps offsets and zones. A message follows the pattern. A stored {@link ZonedDateTime} is exact.
  */
 final class TimePatterns {
-  private static final Pattern ZONE_FIELD = Pattern.compile("(?:'[^']*+'|[^'VvzOXxZ])*+[VvzOXxZ].*");
+  private static final Pattern ZONE_FIELD =
+      Pattern.compile("(?:'[^']*+'|[^'VvzOXxZ])*+[VvzOXxZ].*");
 
   private TimePatterns() {}
 

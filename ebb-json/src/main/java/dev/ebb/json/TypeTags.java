@@ -212,7 +212,9 @@ final class TypeTags {
     /** Jackson calls it for a type that is mapped to another, and the superclass throws. */
     @Override
     public StdTypeResolverBuilder withDefaultImpl(Class<?> defaultClass) {
-      return Revision.getCurrent().isBefore(Revision.V3) ? super.withDefaultImpl(defaultClass) : this;
+      return Revision.getCurrent().isBefore(Revision.V3)
+          ? super.withDefaultImpl(defaultClass)
+          : this;
     }
 
     @Override

@@ -149,7 +149,12 @@ class AnnotationsTest {
   void readsUntypedPropertiesWithRefinedClass(Revision writer) {
     var value =
         new Refined(
-            ITEM, List.of(ITEM), new TreeMap<>(Map.of(1, ITEM)), Optional.of(ITEM), Set.of(ITEM), 5L);
+            ITEM,
+            List.of(ITEM),
+            new TreeMap<>(Map.of(1, ITEM)),
+            Optional.of(ITEM),
+            Set.of(ITEM),
+            5L);
     Refined restored = storeAndRead(Json.createFormat(Refined.class), value, writer);
     assertThat(restored).isEqualTo(value);
     assertThat(restored.itemsById()).isInstanceOf(TreeMap.class);
@@ -201,7 +206,8 @@ class AnnotationsTest {
   void readsStoredTimeWithPattern(Revision writer) {
     Format<Visit> format = Json.createFormat(Visit.class);
     Visit visit =
-        readMessage(format, "{\"time\":\"2026-03-01 10:00:00\",\"others\":[\"2026-03-01 10:00+02:00\"]}");
+        readMessage(
+            format, "{\"time\":\"2026-03-01 10:00:00\",\"others\":[\"2026-03-01 10:00+02:00\"]}");
 
     assertThat(storeAndRead(format, visit, writer)).isEqualTo(visit);
   }
@@ -213,13 +219,15 @@ class AnnotationsTest {
     Visit visit = readMessage(format, json);
 
     assertThat(writeMessage(format, visit)).isEqualTo(json);
-    assertThat(Revision.V2.call(() -> writeMessage(format, visit))).contains("2026-03-01T10:00:00Z");
+    assertThat(Revision.V2.call(() -> writeMessage(format, visit)))
+        .contains("2026-03-01T10:00:00Z");
   }
 
   @Test
   void storesPropertiesWithShapeExceptInReplayOfSecondRelease() {
     Format<Login> format = Json.createFormat(Login.class);
-    var login = new Login(new Timestamp(123), new Date(0), Optional.of(ITEM), ITEM, Set.of(new Date(1)));
+    var login =
+        new Login(new Timestamp(123), new Date(0), Optional.of(ITEM), ITEM, Set.of(new Date(1)));
 
     assertThat(storeAndRead(format, login, Revision.V1)).isEqualTo(login);
     assertThat(storeAndRead(format, login, Revision.LATEST)).isEqualTo(login);

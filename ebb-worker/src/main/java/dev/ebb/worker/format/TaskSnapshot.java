@@ -42,6 +42,21 @@ public record TaskSnapshot(
     return nextBlockNumber - blocks.size();
   }
 
+  public TaskSnapshot withStateSchemas(Map<String, SchemaHistory> newSchemas) {
+    return new TaskSnapshot(
+        nextBlockNumber,
+        blockTimeMs,
+        blocks,
+        nextIngressOffset,
+        producers,
+        sources,
+        channels,
+        outputs,
+        tableNames,
+        newSchemas,
+        combineBuffers);
+  }
+
   /** Returns a task that has had no input, and can read this one's store. */
   public TaskSnapshot retainOnlyTables() {
     return new TaskSnapshot(

@@ -1,5 +1,6 @@
 package dev.ebb.worker.keyed;
 
+import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.state.TaskStore;
@@ -20,6 +21,11 @@ public final class BatchKeys {
 
   private final TaskState state;
   private final Codec<Object> keyCodec;
+  private final LegacyKeySelector legacyKeys;
+
+  /** Unlike {@link #keyCodec}, it may read the store to find the encoding of a key's entries. */
+  private final Codec<Object> storedKeyCodec;
+
   private final int rowTable;
   private final ValueRows rows;
   private final Encoder rowKeys = new Encoder();
@@ -37,6 +43,8 @@ public final class BatchKeys {
   public BatchKeys(TaskState state, Codec<Object> keyCodec) {
     this.state = state;
     this.keyCodec = keyCodec;
+    legacyKeys = new LegacyKeySelector(state);
+    storedKeyCodec = LegacyKeyCodec.wrapCodec(state, keyCodec, legacyKeys);
     rowTable = state.openTable("values");
     rows = new ValueRows(state.getStore());
   }
@@ -70,6 +78,7 @@ public final class BatchKeys {
     size = 0;
     indexedCount = 0;
     rows.clear();
+    legacyKeys.clearChoices();
   }
 
   /** Like {@link TaskStore#commit}, for a transaction that may have used a key's values. */
@@ -107,8 +116,19 @@ public final class BatchKeys {
   /** Starts a store key in the current key's part of {@code table}. */
   Encoder beginKey(int table) {
     Encoder key = state.beginKey(table);
-    keyCodec.encode(getCurrent(), key);
+    appendCurrentKey(key);
     return key;
+  }
+
+  void appendCurrentKey(Encoder storeKey) {
+    storedKeyCodec.encode(getCurrent(), storeKey);
+  }
+
+  /** Call it when the current key has put a blob in {@code blobTable}. */
+  void noteBlob(int blobTable) {
+    if (legacyKeys.hasChoices()) {
+      legacyKeys.markExactKey(blobTable, Bytes.wrap(storedKeyCodec.toByteArray(getCurrent())));
+    }
   }
 
   ValueRows getRows() {
@@ -126,10 +146,13 @@ public final class BatchKeys {
     if (size > rowIndexes.length) {
       rowIndexes = Arrays.copyOf(rowIndexes, 2 * size);
     }
-    while (indexedCount < size) {
-      indexNextGroup();
+    try {
+      while (indexedCount < size) {
+        indexNextGroup();
+      }
+    } finally {
+      rows.loadAddedRows(); // The choice of a later key's encoding may have missed a read.
     }
-    rows.loadAddedRows();
     if (rowIndexes[currentIndex] == UNENCODABLE) {
       beginKey(rowTable);
       throw new IllegalStateException("the key's codec has failed only at its first call");
@@ -158,7 +181,7 @@ public final class BatchKeys {
     int start = rowKeys.getSize();
     try {
       rowKeys.writeVarLong(rowTable);
-      keyCodec.encode(key, rowKeys);
+      storedKeyCodec.encode(key, rowKeys);
     } catch (Exception | AssertionError _) {
       rowKeys.truncate(start); // It must fail its own record's call, and not this one.
     }

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Assigns the entries of one task to the shards of another shard count. Each task has numbered its
@@ -41,7 +42,11 @@ public final class EntryResharder {
     }
   }
 
+  private static final Set<String> KEYED_KINDS =
+      Set.of("values", "value", "map", "list", "blob", "timers-value");
+
   private final TaskState state;
+  private final boolean mayHaveInexactKeys;
   private final KeyType<Object> keyType;
   private final int shardCount;
   private final Output output;
@@ -62,6 +67,8 @@ public final class EntryResharder {
     this.keyType = keyType;
     this.shardCount = shardCount;
     this.output = output;
+    mayHaveInexactKeys =
+        state.getSchemas().hasLegacyKeys() && KeyCodecs.mayUseFormat(keyType.codec());
     tableNames = state.getTableNames();
     tableKinds = tableNames.stream().map(EntryResharder::getKind).toList();
     newTableNumbers = tableNames.stream().mapToInt(newTableNames::indexOf).toArray();
@@ -83,6 +90,19 @@ public final class EntryResharder {
     var merged = new LinkedHashSet<>(columns);
     merged.addAll(tableNames);
     return List.copyOf(merged);
+  }
+
+  /**
+   * Returns false if release 0.1.0 has stored the entry {@code key} without a part that determines
+   * its shard, which the decoded key then shows by belonging to another than {@code oldShard}.
+   */
+  public boolean canMoveEntry(Bytes key, int oldShard, int oldShardCount) {
+    var decoder = new Decoder(key);
+    String kind = tableKinds.get((int) decoder.readVarLong());
+    return !mayHaveInexactKeys
+        || !KEYED_KINDS.contains(kind)
+        || shardSelector.selectShard(keyType, keyType.codec().decode(decoder), oldShardCount)
+            == oldShard;
   }
 
   /** Passes on one entry of the task's store. */

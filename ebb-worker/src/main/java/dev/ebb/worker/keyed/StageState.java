@@ -7,6 +7,7 @@ import dev.ebb.api.state.MapState;
 import dev.ebb.api.state.StatePrefetcher;
 import dev.ebb.api.state.ValueState;
 import dev.ebb.state.AccessHistory;
+import dev.ebb.state.StateUnavailableException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -76,6 +77,14 @@ public final class StageState implements StatePrefetcher {
 
   /** Hints at the current key's entries in those states. */
   public void prefetchOwnEntries() {
+    try {
+      addOwnEntryHints();
+    } catch (StateUnavailableException _) {
+      abandonHint();
+    }
+  }
+
+  private void addOwnEntryHints() {
     for (int index = 1; index < recentHandleCount; index += 2) {
       if (recentHandles[index] instanceof StoredValue<?> value) {
         value.prefetch();
@@ -88,15 +97,28 @@ public final class StageState implements StatePrefetcher {
   @Override
   public <M> void prefetch(MapState.Descriptor<M, ?> descriptor, M mapKey) {
     if (getHandle(descriptor) instanceof StoredMap<M, ?> map) {
-      map.selectMapping(mapKey).addPrefetch(0);
+      try {
+        map.selectMapping(mapKey).addPrefetch(0);
+      } catch (StateUnavailableException _) {
+        abandonHint();
+      }
     }
   }
 
   @Override
   public <M> void prefetch(BlobState.Descriptor<M> descriptor, M name, int offset) {
     if (getHandle(descriptor) instanceof StoredBlobs<M> blobs) {
-      blobs.select(name).addPrefetch(offset);
+      try {
+        blobs.select(name).addPrefetch(offset);
+      } catch (StateUnavailableException _) {
+        abandonHint();
+      }
     }
+  }
+
+  /** Ends the read of a {@link LegacyKeyCodec}, for which a hint does not wait. */
+  private void abandonHint() {
+    keys.rollback();
   }
 
   <V> StoredList<V> openList(ListState.Descriptor<V> descriptor) {
@@ -123,15 +145,12 @@ public final class StageState implements StatePrefetcher {
 
   private <M, V> MapState<M, V> createHandle(MapState.Descriptor<M, V> descriptor) {
     checkKeyCodec("map", descriptor.name(), descriptor.keyCodec());
+    KeyedTable table = openTable("map", descriptor.name());
+    Codec<M> keyCodec = createNameCodec(table, descriptor.keyCodec());
     var stored =
-        new StoredMap<>(
-            openTable("map", descriptor.name()),
-            descriptor.keyCodec(),
-            addTag("map", descriptor.name(), descriptor.valueCodec()));
+        new StoredMap<>(table, keyCodec, addTag("map", descriptor.name(), descriptor.valueCodec()));
     StateExpiry.Ttl ttl = findTtl(StateExpiry.Kind.MAP, descriptor.name(), descriptor.ttl());
-    return ttl == null
-        ? stored
-        : new ExpiringStates.ExpiringMap<>(stored, descriptor.keyCodec(), ttl);
+    return ttl == null ? stored : new ExpiringStates.ExpiringMap<>(stored, keyCodec, ttl);
   }
 
   private <V> ListState<V> createHandle(ListState.Descriptor<V> descriptor) {
@@ -142,9 +161,20 @@ public final class StageState implements StatePrefetcher {
 
   private <M> BlobState<M> createHandle(BlobState.Descriptor<M> descriptor) {
     checkKeyCodec("blob", descriptor.name(), descriptor.nameCodec());
-    var stored = new StoredBlobs<>(openTable("blob", descriptor.name()), descriptor.nameCodec());
+    KeyedTable table = openTable("blob", descriptor.name());
+    var stored = new StoredBlobs<>(table, createNameCodec(table, descriptor.nameCodec()));
     StateExpiry.Ttl ttl = findTtl(StateExpiry.Kind.BLOB, descriptor.name(), descriptor.ttl());
     return ttl == null ? stored : new ExpiringStates.ExpiringBlobs<>(stored, ttl);
+  }
+
+  /** Returns the codec of a map's keys or of the names of blobs. Expiry has their stored bytes. */
+  private static <M> Codec<M> createNameCodec(KeyedTable table, Codec<M> codec) {
+    return codec.equals(StateExpiry.REMAINING_BYTES)
+        ? codec
+        : LegacyKeyCodec.wrapCodec(
+            table.state(),
+            codec,
+            (exact, legacy) -> !table.containsName(exact) && table.containsName(legacy));
   }
 
   /** Expiry moves stored values as they are, with their tags. */

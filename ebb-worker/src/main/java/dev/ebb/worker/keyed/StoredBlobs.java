@@ -9,6 +9,7 @@ record StoredBlobs<M>(KeyedTable table, Codec<M> nameCodec) implements BlobState
   @Override
   public void put(M name, byte[] content) {
     select(name).putRaw(content, content.length);
+    table.keys().noteBlob(table.table());
   }
 
   @Override

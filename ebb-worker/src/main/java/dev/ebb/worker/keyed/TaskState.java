@@ -113,6 +113,12 @@ public final class TaskState {
     return codec.decode(decoder);
   }
 
+  /** Returns whether {@code otherKey} has an entry, and leaves the current key as it is. */
+  boolean containsEntry(Encoder otherKey) {
+    isAccessed = true;
+    return store.read(otherKey, 0, new byte[0], 0) >= 0;
+  }
+
   /** Returns a copy of the stored bytes. */
   public byte @Nullable [] getRaw() {
     return store.get(key, value) ? value.toByteArray() : null;

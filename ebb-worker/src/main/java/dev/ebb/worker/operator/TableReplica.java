@@ -9,6 +9,7 @@ import dev.ebb.api.codec.Decoder;
 import dev.ebb.cluster.io.VersionedCodec;
 import dev.ebb.worker.deploy.Edge;
 import dev.ebb.worker.deploy.StageGraph;
+import dev.ebb.worker.keyed.KeyCodecs;
 import dev.ebb.worker.keyed.TaskState;
 import dev.ebb.worker.schema.HistoryDecoder;
 import java.util.AbstractMap;
@@ -77,7 +78,7 @@ final class TableReplica extends AbstractMap<Object, Object> {
                         && graph.getChainIndex(each.target()) == chain.task.chain())
             .findAny()
             .orElseThrow();
-    keyCodec = Objects.requireNonNull(source.keyType()).codec();
+    keyCodec = KeyCodecs.toCanonical(Objects.requireNonNull(source.keyType()).codec());
     updateCodec = edge.input().codec();
     updates =
         HistoryDecoder.forLink(

@@ -4,6 +4,7 @@ import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.state.RunFile;
 import dev.ebb.worker.format.TaskSnapshot;
+import dev.ebb.worker.schema.StateSchemas;
 import java.util.List;
 
 /** A manifest of release 0.1.0, in which every run is an object by itself. */
@@ -12,8 +13,10 @@ record Version4Manifest(TaskSnapshot snapshot, List<Run> runs) {
 
   static Manifest decodeManifest(Decoder decoder) {
     Version4Manifest stored = Codecs.ofRecord(Version4Manifest.class).decode(decoder);
+    var schemas = new StateSchemas(stored.snapshot.stateSchemas());
+    schemas.markLegacyKeys();
     return new Manifest(
-        stored.snapshot,
+        stored.snapshot.withStateSchemas(schemas.takeSnapshot()),
         stored.runs.stream()
             .map(run -> new RunFile(run.name, run.sizeBytes, run.indexBytes, run.indexChecksum))
             .toList());

@@ -19,13 +19,30 @@ import java.util.stream.Stream;
  * nothing.
  */
 public final class StateSchemas {
+  /**
+   * Marks a task that release 0.1.0 has run. It is no table, since effects rely on their numbers.
+   */
+  private static final String LEGACY_KEYS = "legacy-keys";
+
   private final Map<String, SchemaHistory> histories;
   private final Map<Integer, StaleFields> staleFieldsByTag = new HashMap<>();
   private Layout layout = Layout.EMPTY;
   private int version = 1;
+  private boolean hasLegacyKeys;
 
   public StateSchemas(Map<String, SchemaHistory> histories) {
     this.histories = new HashMap<>(histories);
+    hasLegacyKeys = histories.containsKey(LEGACY_KEYS);
+  }
+
+  /** Returns whether the task may have entries under the keys that release 0.1.0 encoded. */
+  public boolean hasLegacyKeys() {
+    return hasLegacyKeys;
+  }
+
+  public void markLegacyKeys() {
+    histories.put(LEGACY_KEYS, SchemaHistory.EMPTY.addSchema(1, new Schema.Opaque()));
+    hasLegacyKeys = true;
   }
 
   /** Sets the version of the pipeline whose codecs {@link #addTag} gets from now on. */

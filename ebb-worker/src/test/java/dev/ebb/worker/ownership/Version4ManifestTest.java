@@ -1,0 +1,26 @@
+package dev.ebb.worker.ownership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.worker.format.TaskSnapshot;
+import dev.ebb.worker.schema.StateSchemas;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class Version4ManifestTest {
+  @Test
+  void passesLegacyKeysOnToLaterManifests() throws IOException {
+    byte[] stored =
+        Codecs.ofRecord(Version4Manifest.class)
+            .toByteArray(new Version4Manifest(TaskSnapshot.EMPTY, List.of()));
+    Manifest upgraded = Version4Manifest.decodeManifest(new Decoder(Bytes.wrap(stored)));
+
+    TaskSnapshot later = Manifest.decode(upgraded.encode()).snapshot();
+
+    assertThat(new StateSchemas(later.stateSchemas()).hasLegacyKeys()).isTrue();
+  }
+}
