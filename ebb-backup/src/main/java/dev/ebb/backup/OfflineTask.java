@@ -10,29 +10,33 @@ import dev.ebb.worker.format.TaskSnapshot;
 import dev.ebb.worker.input.BlockReader;
 import dev.ebb.worker.keyed.TaskState;
 import dev.ebb.worker.operator.BoundedOutput;
+import dev.ebb.worker.operator.CallGuard;
 import dev.ebb.worker.operator.ChainExecutor;
 import dev.ebb.worker.operator.ChainOutput;
 import dev.ebb.worker.operator.CombineBuffer;
 import dev.ebb.worker.output.OutputPartition;
 import dev.ebb.worker.output.RecordBuffer;
 import dev.ebb.worker.topic.BatchDecoder;
+import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 
 /**
  * A checkpointed task outside a cluster, which processes what was in flight on the caller's thread.
- * Its time stands still at that of its last block.
+ * Its time stands still at that of the restore, which is when a cluster would process those
+ * records.
  */
-public final class OfflineTask {
+final class OfflineTask {
   private final TaskId id;
   private final Topology topology;
   private final BatchDecoder batchDecoder;
-  private final Consumer<Input.Slice> sliceConsumer;
+  private final Transfers.Action<List<Input.Slice>> onBlockEnd;
+  private final CallGuard guard = new CallGuard(Runnable::run);
   private final TaskState state;
   private final long timeMs;
   private final Queue<Block> blocks;
@@ -42,20 +46,21 @@ public final class OfflineTask {
   private boolean mayHaveQueuedOutputs;
   private long nextBlockNumber;
 
-  /** Creates a task that passes its records for other tasks to {@code sliceConsumer}. */
-  public OfflineTask(
+  /** Creates a task that passes the slices of each finished block to {@code onBlockEnd}. */
+  OfflineTask(
       TaskId id,
       Topology topology,
       BatchDecoder batchDecoder,
       TaskStore store,
       TaskSnapshot snapshot,
-      Consumer<Input.Slice> sliceConsumer) {
+      long nowMs,
+      Transfers.Action<List<Input.Slice>> onBlockEnd) {
     this.id = id;
     this.topology = topology;
     this.batchDecoder = batchDecoder;
-    this.sliceConsumer = sliceConsumer;
+    this.onBlockEnd = onBlockEnd;
     state = new TaskState(store, snapshot.tableNames(), snapshot.stateSchemas());
-    timeMs = snapshot.blockTimeMs();
+    timeMs = Math.max(nowMs, snapshot.blockTimeMs());
     blocks = new ArrayDeque<>(snapshot.blocks());
     combineBuffers = snapshot.combineBuffers();
     nextBlockNumber = snapshot.nextBlockNumber();
@@ -65,33 +70,43 @@ public final class OfflineTask {
     }
   }
 
-  public TaskState getState() {
+  TaskId getId() {
+    return id;
+  }
+
+  CallGuard getCallGuard() {
+    return guard;
+  }
+
+  long getTimeMs() {
+    return timeMs;
+  }
+
+  TaskState getState() {
     return state;
   }
 
-  public long getNextBlockNumber() {
+  long getNextBlockNumber() {
     return nextBlockNumber;
   }
 
   /** Returns the task's output partitions by topic. One that was never used may be absent. */
-  public Map<String, OutputPartition> getOutputPartitions() {
+  Map<String, OutputPartition> getOutputPartitions() {
     return Collections.unmodifiableMap(partitions);
   }
 
-  /** Queues {@code slice}, whatever its sequence number. */
-  public void addSlice(Input.Slice slice) {
-    blocks.add(new Block(nextBlockNumber++, timeMs, List.of(slice)));
-  }
-
   /** Returns whether records are queued, or held by a combining stage. */
-  public boolean hasPendingRecords() {
+  boolean hasPendingRecords() {
     return !blocks.isEmpty()
         || mayHaveQueuedOutputs
         || combineBuffers.stream().anyMatch(buffer -> !buffer.records().isEmpty());
   }
 
-  /** Processes the queued records, after the combining stages have emitted what they hold. */
-  public void processPendingRecords() {
+  /**
+   * Processes the queued records and the due timers, has the combining stages emit what they hold,
+   * and then processes this task's {@code slices}, whatever their sequence numbers.
+   */
+  void processPendingRecords(SliceQueues slices) throws IOException {
     List<CombineBuffer> dueBuffers =
         combineBuffers.stream()
             .map(
@@ -99,18 +114,25 @@ public final class OfflineTask {
                     new CombineBuffer(buffer.stageName(), 0, buffer.schema(), buffer.records()))
             .toList();
     var executor = new ChainExecutor(id, topology, state, new Output(), dueBuffers);
-    blocks.add(new Block(nextBlockNumber++, timeMs, List.of()));
+    executor.setCallGuard(guard);
     while (!blocks.isEmpty()) {
       runBlock(executor, blocks.remove());
     }
-    while (executor.hasUnfinishedWork()) {
-      runBlock(executor, new Block(nextBlockNumber++, timeMs, List.of()));
-    }
+    processInputs(executor, List.of());
+    slices.takeSlices(id, slice -> processInputs(executor, List.of(slice)));
     mayHaveQueuedOutputs = false;
     combineBuffers = executor.takeSnapshot();
   }
 
-  private void runBlock(ChainExecutor executor, Block block) {
+  private void processInputs(ChainExecutor executor, List<Input> inputs) throws IOException {
+    runBlock(executor, new Block(nextBlockNumber++, timeMs, inputs));
+    while (executor.hasUnfinishedWork()) {
+      runBlock(executor, new Block(nextBlockNumber++, timeMs, List.of()));
+    }
+  }
+
+  private void runBlock(ChainExecutor executor, Block block) throws IOException {
+    guard.beginBlock(/* loggedSkips= */ null);
     var reader = new BlockReader(block, batchDecoder);
     reader.beginBlock(executor);
     executor.drain(() -> false);
@@ -119,16 +141,19 @@ public final class OfflineTask {
       executor.drain(() -> false);
     }
     executor.finishBlock();
+    guard.finishBlock();
     partitions.values().forEach(partition -> partition.finishBlock(block.timeMs()).run());
+    var slices = new ArrayList<Input.Slice>();
     handoffs.forEach(
         (target, buffer) ->
             buffer.drain(
                 Integer.MAX_VALUE,
                 (count, records) ->
-                    sliceConsumer.accept(
+                    slices.add(
                         new Input.Slice(
                             id, target, 0, executor.getOutputVersion(), count, timeMs, records))));
     handoffs.clear();
+    onBlockEnd.run(slices);
   }
 
   private final class Output implements ChainOutput {

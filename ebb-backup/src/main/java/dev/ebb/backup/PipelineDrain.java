@@ -1,70 +1,106 @@
 package dev.ebb.backup;
 
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.io.DiskFile;
 import dev.ebb.cluster.io.ObjectStore;
+import dev.ebb.state.objects.DirectoryObjectStore;
 import dev.ebb.state.offline.OfflineTaskStore;
 import dev.ebb.worker.deploy.Topology;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.ownership.Manifest;
 import dev.ebb.worker.topic.BatchDecoder;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Processes the records that were in flight at a cut, on the tasks of that cut. Their order rests
  * on the old channels, so they cannot be carried over to other shards.
  */
 final class PipelineDrain {
+  private static final long MAX_RUNNING_HEAP_BYTES = 128 << 20;
+  private static final long MAX_IDLE_HEAP_BYTES = 256 << 10;
+
   private final Topology topology;
   private final BatchDecoder batchDecoder;
   private final Checkpoints checkpoints;
-  private final Map<TaskId, List<Input.Slice>> slicesByTarget = new HashMap<>();
+  private final RecordTimeout recordTimeout;
+  private final long timeMs;
+  private final SliceQueues slices;
 
-  PipelineDrain(Topology topology, BatchDecoder batchDecoder, Checkpoints checkpoints)
+  /** Creates a drain that keeps the records between tasks in {@code sliceDirectory}. */
+  PipelineDrain(
+      Topology topology,
+      BatchDecoder batchDecoder,
+      Checkpoints checkpoints,
+      Restore.Timing timing,
+      Path sliceDirectory)
       throws IOException {
     this.topology = topology;
     this.batchDecoder = batchDecoder;
     this.checkpoints = checkpoints;
-    checkpoints.listSlicesInFlight().forEach(this::addSlice);
+    recordTimeout = new RecordTimeout(timing.recordTimeout());
+    // This machine's clock may be behind the cluster's.
+    timeMs =
+        checkpoints.manifests().values().stream()
+            .mapToLong(manifest -> manifest.snapshot().blockTimeMs())
+            .reduce(timing.nowMs(), Math::max);
+    slices = new SliceQueues(sliceDirectory);
+    for (Input.Slice slice : checkpoints.listSlicesInFlight()) {
+      slices.addSlice(slice);
+    }
   }
 
   /**
-   * Returns the chain's tasks by shard, over the runs in {@code runStore}. Drain chains in order.
+   * Returns the chain's tasks by shard, over the runs in {@code runStore} and new ones in {@code
+   * spillDirectory}. Drain chains in order.
    */
-  List<DrainedTask> drainChain(int chainIndex, ObjectStore runStore) {
+  List<DrainedTask> drainChain(int chainIndex, ObjectStore runStore, Path spillDirectory)
+      throws IOException {
     var tasks = new ArrayList<DrainedTask>();
     for (int shard = 0; shard < topology.getShardCount(chainIndex); shard++) {
       var id = new TaskId(chainIndex, shard);
       Manifest manifest = checkpoints.getManifest(id);
       var store = new OfflineTaskStore(runStore, manifest.runs());
       var task =
-          new OfflineTask(id, topology, batchDecoder, store, manifest.snapshot(), this::addSlice);
+          new OfflineTask(
+              id,
+              topology,
+              batchDecoder,
+              store,
+              manifest.snapshot(),
+              timeMs,
+              blockSlices -> {
+                for (Input.Slice slice : blockSlices) {
+                  slices.addSlice(slice);
+                }
+                spillChanges(id, store, spillDirectory, MAX_RUNNING_HEAP_BYTES);
+              });
       tasks.add(new DrainedTask(id, manifest.snapshot(), store, task));
     }
     // The tasks of a source chain also send to each other.
     while (tasks.stream().anyMatch(this::hasPendingRecords)) {
-      tasks.stream().filter(this::hasPendingRecords).toList().forEach(this::processPendingRecords);
+      for (DrainedTask drained : tasks.stream().filter(this::hasPendingRecords).toList()) {
+        recordTimeout.runTask(drained.task(), task -> task.processPendingRecords(slices));
+        spillChanges(drained.id(), drained.store(), spillDirectory, MAX_IDLE_HEAP_BYTES);
+        drained.store().releaseIndexes();
+      }
     }
     return tasks;
   }
 
   private boolean hasPendingRecords(DrainedTask drained) {
-    return slicesByTarget.containsKey(drained.id()) || drained.task().hasPendingRecords();
+    return slices.hasSlices(drained.id()) || drained.task().hasPendingRecords();
   }
 
-  private void processPendingRecords(DrainedTask drained) {
-    List<Input.Slice> slices = slicesByTarget.remove(drained.id());
-    if (slices != null) {
-      slices.forEach(drained.task()::addSlice);
+  private static void spillChanges(
+      TaskId task, OfflineTaskStore store, Path directory, long maxBytes) throws IOException {
+    if (store.getCachedBytes() > maxBytes) {
+      String name = "spilled/" + task + "-" + store.getRuns().size() + ".run";
+      try (DiskFile file = Transfers.openFile(directory.resolve(name))) {
+        store.spillChanges(new DirectoryObjectStore(directory), name, file);
+      }
     }
-    drained.task().processPendingRecords();
-    drained.store().releaseIndexes();
-  }
-
-  private void addSlice(Input.Slice slice) {
-    slicesByTarget.computeIfAbsent(slice.target(), _ -> new ArrayList<>()).add(slice);
   }
 }

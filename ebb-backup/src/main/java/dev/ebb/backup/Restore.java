@@ -22,6 +22,7 @@ import java.io.IOError;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -31,6 +32,14 @@ import java.util.concurrent.ConcurrentSkipListMap;
 
 /** Turns a backup into the object store of a new cluster. It verifies all that it reads. */
 public final class Restore {
+  /**
+   * How the records that were in flight are processed.
+   *
+   * @param nowMs the time that they get
+   * @param recordTimeout the longest call of user code
+   */
+  public record Timing(long nowMs, Duration recordTimeout) {}
+
   private final ObjectStore backup;
   private final ObjectStore destination;
   private final Transfers transfers;
@@ -74,26 +83,34 @@ public final class Restore {
    * @return by consumer group, the number of records that it had read and will get again
    */
   public Map<String, Long> reshardTasks(
-      LoadedPipeline.Loader loader, BatchDecoder batchDecoder, int shardCount) throws IOException {
+      LoadedPipeline.Loader loader, BatchDecoder batchDecoder, int shardCount, Timing timing)
+      throws IOException {
     Deployment old = getSource().deployment();
     Topology topology = loader.loadPipeline(old).topologies().getFirst();
     Topology newTopology =
         new Topology(topology.graph(), topology.layout().withShardCount(shardCount));
     var offsets = new OffsetTranslator(catalog.getOffsetsByGroup(), topology, newTopology);
-    var drain = new PipelineDrain(topology, batchDecoder, checkpoints);
-    beginRestore();
-    for (int chainIndex : topology.layout().sortChainsTopologically()) {
-      Chain chain = topology.graph().getChains().get(chainIndex);
-      try (var directory = TemporaryDirectory.createIn(transfers.temporaryDirectory())) {
-        List<DrainedTask> tasks =
-            drain.drainChain(chain.index(), fetchRuns(chain, directory.path().resolve("old")));
-        new ChainResharder(chain, tasks, newTopology.getShardCount(chain.index()), directory.path())
-            .writeShards(listOutputTopics(topology.layout(), chain), offsets, destination);
-      } catch (IOError | UncheckedIOException e) {
-        throw new IOException(Objects.requireNonNull(e.getCause()).getMessage(), e);
-      } catch (IllegalArgumentException e) {
-        throw new IOException(e.getMessage(), e);
+    try (var sliceDirectory = TemporaryDirectory.createIn(transfers.temporaryDirectory())) {
+      var drain =
+          new PipelineDrain(topology, batchDecoder, checkpoints, timing, sliceDirectory.path());
+      beginRestore();
+      for (int chainIndex : topology.layout().sortChainsTopologically()) {
+        Chain chain = topology.graph().getChains().get(chainIndex);
+        try (var directory = TemporaryDirectory.createIn(transfers.temporaryDirectory())) {
+          List<DrainedTask> tasks =
+              drain.drainChain(
+                  chain.index(),
+                  fetchRuns(chain, directory.path().resolve("old")),
+                  directory.path());
+          new ChainResharder(
+                  chain, tasks, newTopology.getShardCount(chain.index()), directory.path())
+              .writeShards(listOutputTopics(topology.layout(), chain), offsets, destination);
+        }
       }
+    } catch (IOError | UncheckedIOException e) {
+      throw new IOException(Objects.requireNonNull(e.getCause()).getMessage(), e);
+    } catch (IllegalArgumentException e) {
+      throw new IOException(e.getMessage(), e);
     }
     finishRestore(old.withLayout(newTopology.layout()), offsets.getOffsetsByGroup());
     return offsets.getRepeatedRecordCounts();

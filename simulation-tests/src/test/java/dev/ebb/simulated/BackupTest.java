@@ -234,7 +234,8 @@ class BackupTest {
       restore.reshardTasks(
           source::loadPipeline,
           payload -> SimulatedNode.BATCH_CODEC.decode(new Decoder(payload)),
-          shardCount);
+          shardCount,
+          new Restore.Timing(source.getLoop().getWallTimeMs(), Duration.ofMinutes(1)));
     }
   }
 

@@ -79,7 +79,8 @@ class ReshardedDeadLettersTest {
         .reshardTasks(
             source::loadPipeline,
             payload -> SimulatedNode.BATCH_CODEC.decode(new Decoder(payload)),
-            NEW_SHARD_COUNT);
+            NEW_SHARD_COUNT,
+            new Restore.Timing(source.getLoop().getWallTimeMs(), Duration.ofMinutes(1)));
     return new SimulatedCluster(
         simulation,
         source,

@@ -12,6 +12,7 @@ import dev.ebb.worker.deploy.JarLoader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,12 @@ public final class RestoreCommand implements Callable<Integer> {
       paramLabel = "N",
       description = "Shards per chain. Default: as in the backup.")
   private @Nullable Integer shardCount;
+
+  @Option(
+      names = "--record-timeout",
+      paramLabel = "DURATION",
+      description = "With --shards, the longest time of a record in one stage. Default: 30s.")
+  private Duration recordTimeout = Duration.ofSeconds(30);
 
   @Mixin private StoreOptions storeOptions = new StoreOptions();
   @Mixin private TransferOptions transferOptions = new TransferOptions();
@@ -61,7 +68,11 @@ public final class RestoreCommand implements Callable<Integer> {
     } else {
       Path jarDirectory = Files.createTempDirectory(transfers.temporaryDirectory(), "jar");
       restore
-          .reshardTasks(new JarLoader(backup, jarDirectory, 1), new KafkaBatchDecoder(), shardCount)
+          .reshardTasks(
+              new JarLoader(backup, jarDirectory, 1),
+              new KafkaBatchDecoder(),
+              shardCount,
+              new Restore.Timing(System.currentTimeMillis(), recordTimeout))
           .forEach(
               (group, count) ->
                   System.out.printf("group '%s' will read %d records again%n", group, count));

@@ -39,6 +39,7 @@ public final class OfflineTaskStore extends SynchronousTaskStore {
   private final List<RunFile> files;
   private final List<StoredRun> openRuns = new ArrayList<>();
   private final Map<HashedKey, Optional<byte[]>> changes = new HashMap<>();
+  private final Map<String, ObjectStore> storesBySpilledRun = new HashMap<>();
   private long changeBytes;
 
   /** Opens {@code files} in {@code store}, oldest first. */
@@ -106,6 +107,12 @@ public final class OfflineTaskStore extends SynchronousTaskStore {
             name, file.getSize(), encodedIndex.length(), RunIndex.computeChecksum(encodedIndex)));
     changes.clear();
     changeBytes = 0;
+  }
+
+  /** Like {@link #flushChanges}, for a run that is an object of {@code scratch} instead. */
+  public void spillChanges(ObjectStore scratch, String name, DiskFile file) throws IOException {
+    flushChanges(name, file);
+    storesBySpilledRun.put(name, scratch);
   }
 
   /** Frees the indexes of the runs, until the next read. */
@@ -184,7 +191,8 @@ public final class OfflineTaskStore extends SynchronousTaskStore {
 
   private List<StoredRun> openRuns() throws IOException {
     while (openRuns.size() < files.size()) {
-      openRuns.add(new StoredRun(store, files.get(openRuns.size())));
+      RunFile file = files.get(openRuns.size());
+      openRuns.add(new StoredRun(storesBySpilledRun.getOrDefault(file.name(), store), file));
     }
     return openRuns;
   }
