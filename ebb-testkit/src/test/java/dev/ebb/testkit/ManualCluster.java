@@ -76,11 +76,6 @@ final class ManualCluster {
     tasks.get(task).runBlock(texts, List.of());
   }
 
-  /** Runs one block of {@code task} without inputs. */
-  void runEmptyBlock(TaskId task) {
-    sendTexts(task, List.of());
-  }
-
   /** Runs blocks until no task that is not paused has anything to do at the current time. */
   void runUntilIdle() {
     boolean hasRunBlock;
@@ -113,6 +108,10 @@ final class ManualCluster {
     return textsByTopic.computeIfAbsent(topic, _ -> new ArrayList<>());
   }
 
+  Map<String, List<String>> getTextsByTopic() {
+    return textsByTopic;
+  }
+
   List<Handoff> getInbox(TaskId task) {
     return tasks.get(task).inbox;
   }
@@ -142,6 +141,7 @@ final class ManualCluster {
     long nextBlockNumber;
     long blockBytes;
     int blockRecordCount;
+    boolean hasUnfinishedWork;
 
     Task(TaskId id) {
       this.id = id;
@@ -153,7 +153,11 @@ final class ManualCluster {
       executor = new ChainExecutor(id, topology, state, this, executor.takeSnapshot());
     }
 
+    /** Like a worker, it finishes earlier work before it admits inputs. */
     void runNextBlock() {
+      while (hasUnfinishedWork) {
+        runBlock(List.of(), List.of());
+      }
       List<Handoff> handoffs = List.copyOf(inbox);
       inbox.clear();
       runBlock(List.of(), handoffs);
@@ -174,6 +178,7 @@ final class ManualCluster {
       offerInBatches(texts, text -> executor.offerMessage(Format.TEXT.toMessage(text)));
       offerInBatches(handoffs, handoff -> executor.offerHandoff(handoff.record, handoff.version));
       executor.finishBlock();
+      hasUnfinishedWork = executor.hasUnfinishedWork();
       maxBlockBytes = Math.max(maxBlockBytes, blockBytes);
       blockSummaries.add(
           id + " " + Arrays.toString(executor.getChecksums()) + " " + blockRecordCount);
