@@ -30,6 +30,7 @@ import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import dev.ebb.api.Stream;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An outage makes no record late, and keeps no window open afterwards. */
@@ -54,7 +55,7 @@ class WatermarkStallTest {
   @ParameterizedTest(name = "seed {0}")
   @ValueSource(longs = {1, 2, 3})
   void keepsPartitionActiveWhileItsProducerWaitsForAnother(long seed) {
-    startCluster(seed);
+    startCluster(seed, /* startsNewChain= */ seed % 2 == 0);
     List<SimulatedNode> others = cluster.listNodes(node -> node.isWorker() && !ownsShard0(node));
 
     // No other worker can replay the paused one's log meanwhile.
@@ -73,7 +74,7 @@ class WatermarkStallTest {
 
   @Test
   void closesWindowsAfterLossOfIdleReports() throws IOException {
-    startCluster(1);
+    startCluster(1, /* startsNewChain= */ true);
     simulation.getObjectStore().setAvailable(false);
     partitionCount = 0;
     simulation.runFor(Duration.ofSeconds(6));
@@ -105,13 +106,15 @@ class WatermarkStallTest {
     assertThat(keys.stream().skip(resultCount).distinct()).hasSize(KEY_COUNT);
   }
 
-  private void startCluster(long seed) {
+  private void startCluster(long seed, boolean startsNewChain) {
     var pipeline = new Pipeline();
-    var counts =
+    Stream<Long> times =
         pipeline
             .readFrom("times")
             .map("parse", NumberClient::toNumber, Codecs.LONG)
-            .trackEventTime("time", timeMs -> timeMs, Duration.ofSeconds(1), Duration.ofSeconds(2))
+            .trackEventTime("time", timeMs -> timeMs, Duration.ofSeconds(1), Duration.ofSeconds(2));
+    var counts =
+        (startsNewChain ? times.startNewChain() : times)
             .keyBy(timeMs -> timeMs / 10 % KEY_COUNT, KeyType.LONG)
             .window(Windows.tumbling(Duration.ofSeconds(1)), timeMs -> timeMs)
             .sendLateTo(LATE)
