@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * The system property {@code ebb.differential.seeds} sets the number of seeds.
  */
 class DifferentialTest {
-  private static final int SHARD_COUNT = 2;
+  private static final int SHARD_COUNT = 3;
   private static final int ROUND_COUNT = 8;
 
   @ParameterizedTest(name = "seed {0}")

@@ -54,7 +54,7 @@ final class ManualCluster {
     this.shardCount = shardCount;
     topology = defineVersion(definition, Layout.EMPTY);
     for (Chain chain : topology.graph().getChains()) {
-      for (int shard = 0; shard < shardCount; shard++) {
+      for (int shard = 0; shard < topology.getShardCount(chain.index()); shard++) {
         var id = new TaskId(chain.index(), shard);
         tasks.put(id, new Task(id));
       }

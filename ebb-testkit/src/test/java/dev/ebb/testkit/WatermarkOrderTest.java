@@ -24,6 +24,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** No watermark goes back, or overtakes a record that is on time. */
 class WatermarkOrderTest {
   private static final TaskId SOURCE = new TaskId(0, 0);
+
+  /** The later chains have half as many. */
+  private static final int SHARD_COUNT = 4;
+
   private static final long IDLE_TIMEOUT_MS = 2000;
   private static final OutputTag<Long> LATE = new OutputTag<>("late", Codecs.LONG);
 
@@ -68,7 +72,7 @@ class WatermarkOrderTest {
   void waitsForPausedTaskWhoseLastReportWasIdle() {
     var cluster =
         new ManualCluster(
-            2,
+            SHARD_COUNT,
             pipeline ->
                 countWindows(passTimes(trackTimes(pipeline, "in")).keyBy(_ -> 0L, KeyType.LONG)));
     cluster.advanceTime(3 * IDLE_TIMEOUT_MS);
@@ -83,7 +87,7 @@ class WatermarkOrderTest {
   void waitsForPausedTaskWhileOtherTopicAdvances() {
     var cluster =
         new ManualCluster(
-            2,
+            SHARD_COUNT,
             pipeline ->
                 countWindows(
                     passTimes(trackTimes(pipeline, "in"))
@@ -101,7 +105,7 @@ class WatermarkOrderTest {
   void skipsIdleTopicBehindOtherTasks() {
     var cluster =
         new ManualCluster(
-            2,
+            SHARD_COUNT,
             pipeline ->
                 countWindows(
                     passTimes(trackTimes(pipeline, "in"))

@@ -56,7 +56,7 @@ class WatermarkStallTest {
   @ValueSource(longs = {1, 2, 3})
   void keepsPartitionActiveWhileItsProducerWaitsForAnother(long seed) {
     startCluster(seed, /* startsNewChain= */ seed % 2 == 0);
-    List<SimulatedNode> others = cluster.listNodes(node -> node.isWorker() && !ownsShard0(node));
+    List<SimulatedNode> others = cluster.listNodes(node -> node.isWorker() && !ownsTask(node, new TaskId(0, 0)));
 
     // No other worker can replay the paused one's log meanwhile.
     simulation.getObjectStore().setAvailable(false);
@@ -87,7 +87,7 @@ class WatermarkStallTest {
         }
       }
     }
-    SimulatedNode victim = cluster.listNodes(node -> node.isWorker() && !ownsShard0(node)).get(0);
+    SimulatedNode victim = cluster.listNodes(node -> ownsTask(node, new TaskId(1, 0))).getFirst();
     victim.stop(Machine::crash);
     victim.start();
     simulation.getObjectStore().setAvailable(true);
@@ -140,11 +140,11 @@ class WatermarkStallTest {
     return cluster.listNodes(SimulatedNode::isWorker);
   }
 
-  private boolean ownsShard0(SimulatedNode node) {
+  private boolean ownsTask(SimulatedNode node, TaskId task) {
     return cluster.readMetadata().getOwnerships().listRoutes().stream()
         .anyMatch(
             route ->
-                route.task().equals(new TaskId(0, 0)) && route.owner().node().equals(node.getId()));
+                route.task().equals(task) && route.owner().node().equals(node.getId()));
   }
 
   private void createNextBatch() {
