@@ -19,7 +19,8 @@ public interface KeyedContext<K, O> extends Context<O> {
 
   /**
    * Schedules {@link KeyedProcessFunction#onTimer} for when {@link #getTimeMs} reaches {@code
-   * timeMs}. A key has at most one timer for each time.
+   * timeMs}. A key has at most one timer for each time. One that {@code onTimer} sets for no later
+   * a time than its own waits until the time advances.
    */
   void setTimer(long timeMs);
 

@@ -56,7 +56,10 @@ class DifferentialTest {
     for (int round = 1; round <= ROUND_COUNT; round++) {
       long startMs = 1000 + 200L * round;
       List<String> times =
-          random.longs(random.nextInt(round == 2 ? 400 : 60), startMs, startMs + 230).mapToObj(Long::toString).toList();
+          random
+              .longs(random.nextInt(round == 2 ? 400 : 60), startMs, startMs + 230)
+              .mapToObj(Long::toString)
+              .toList();
       cluster.sendTexts(new TaskId(0, random.nextInt(SHARD_COUNT)), times);
       cluster.runRound();
       cluster.timeMs += random.nextInt(random.nextInt(4) == 0 ? 2000 : 300);

@@ -112,7 +112,8 @@ final class RandomPipeline {
     results.getSideOutput(LATE).sinkTo("late-" + name, _ -> Format.TEXT.toMessage("late"));
     return results.map(
         name + "-item",
-        result -> new Item(result.window().startMs(), result.key(), Bytes.EMPTY).mix(result.value()),
+        result ->
+            new Item(result.window().startMs(), result.key(), Bytes.EMPTY).mix(result.value()),
         ITEM);
   }
 
@@ -142,13 +143,19 @@ final class RandomPipeline {
   }
 
   /** Uses each kind of state, and fails unless its timers fire as a sorted set would have them. */
-  private record Stateful(boolean usesEventTime, ValueState.Descriptor<Long> lastState, MapState.Descriptor<Long, Long> mapState, ListState.Descriptor<Long> listState, BlobState.Descriptor<Long> blobState)
+  private record Stateful(
+      boolean usesEventTime,
+      ValueState.Descriptor<Long> lastState,
+      MapState.Descriptor<Long, Long> mapState,
+      ListState.Descriptor<Long> listState,
+      BlobState.Descriptor<Long> blobState)
       implements KeyedProcessFunction<Long, Item, Item> {
     private static final MapState.Descriptor<Long, Item> ITEMS_BY_TIMER =
         new MapState.Descriptor<>("items-by-timer", Codecs.LONG, ITEM);
 
     Stateful(boolean usesEventTime, Duration ttl) {
-      this(usesEventTime,
+      this(
+          usesEventTime,
           new ValueState.Descriptor<>("last", Codecs.LONG, 0L).withTtl(ttl),
           new MapState.Descriptor<>("map", Codecs.LONG, Codecs.LONG).withTtl(ttl),
           new ListState.Descriptor<>("list", Codecs.LONG).withTtl(ttl),

@@ -6,6 +6,7 @@ import dev.ebb.api.KeyType;
 import dev.ebb.api.Message;
 import dev.ebb.api.OutputTag;
 import dev.ebb.api.Pipeline;
+import dev.ebb.api.Stream;
 import dev.ebb.api.Windows;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codecs;
@@ -30,7 +31,6 @@ import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import dev.ebb.api.Stream;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An outage makes no record late, and keeps no window open afterwards. */
@@ -56,7 +56,8 @@ class WatermarkStallTest {
   @ValueSource(longs = {1, 2, 3})
   void keepsPartitionActiveWhileItsProducerWaitsForAnother(long seed) {
     startCluster(seed, /* startsNewChain= */ seed % 2 == 0);
-    List<SimulatedNode> others = cluster.listNodes(node -> node.isWorker() && !ownsTask(node, new TaskId(0, 0)));
+    List<SimulatedNode> others =
+        cluster.listNodes(node -> node.isWorker() && !ownsTask(node, new TaskId(0, 0)));
 
     // No other worker can replay the paused one's log meanwhile.
     simulation.getObjectStore().setAvailable(false);
@@ -142,9 +143,7 @@ class WatermarkStallTest {
 
   private boolean ownsTask(SimulatedNode node, TaskId task) {
     return cluster.readMetadata().getOwnerships().listRoutes().stream()
-        .anyMatch(
-            route ->
-                route.task().equals(task) && route.owner().node().equals(node.getId()));
+        .anyMatch(route -> route.task().equals(task) && route.owner().node().equals(node.getId()));
   }
 
   private void createNextBatch() {
