@@ -156,7 +156,8 @@ final class ChainResharder {
         (tableName, valuesByShard) -> {
           var key = new Encoder();
           key.writeVarLong(tableNames.indexOf(tableName));
-          EventTimeTables.mergeValues(tableName, valuesByShard, tasks.size(), shard, shardCount)
+          EventTimeTables.mergeValues(
+                  chain.stages(), tableName, valuesByShard, tasks.size(), shard, shardCount)
               .ifPresent(value -> spill.addEntry(shard, key.asBytes(), Bytes.wrap(value)));
         });
   }
@@ -174,7 +175,7 @@ final class ChainResharder {
     }
     return new TaskSnapshot(
         tasks.stream().mapToLong(old -> old.task().getNextBlockNumber()).max().orElseThrow(),
-        tasks.stream().mapToLong(old -> old.snapshot().blockTimeMs()).max().orElseThrow(),
+        tasks.stream().mapToLong(old -> old.task().getTimeMs()).max().orElseThrow(),
         /* blocks= */ List.of(),
         /* nextIngressOffset= */ 0,
         producers,

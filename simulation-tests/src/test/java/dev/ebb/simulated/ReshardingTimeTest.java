@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.ebb.api.KeyType;
 import dev.ebb.api.KeyedContext;
 import dev.ebb.api.Message;
+import dev.ebb.api.OutputTag;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.Stream;
+import dev.ebb.api.Windows;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
@@ -34,13 +36,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restore with another shard count gives the results of one with the same count, 2. */
 class ReshardingTimeTest {
   private static final int SHARD_COUNT = 2;
   private static final Duration TTL = Duration.ofSeconds(60);
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
   private static final ValueState.Descriptor<Long> TOTAL =
       new ValueState.Descriptor<>("total", Codecs.LONG, 0L).withTtl(TTL);
+  private static final OutputTag<Long> LATE = new OutputTag<>("late", Codecs.LONG);
 
   private final SimulatedObjectStore backup = new Simulation(0).getObjectStore();
   @TempDir private Path directory;
@@ -93,6 +98,57 @@ class ReshardingTimeTest {
     } finally {
       permits.release();
     }
+  }
+
+  @ParameterizedTest(name = "{0} shards")
+  @ValueSource(ints = {1, 2, 3, 4})
+  void laggingPartitionCatchesUpWithoutLateRecords(int shardCount) throws Exception {
+    long startMs = backUpLaggingPartition();
+
+    restoreCluster(shardCount, Duration.ZERO);
+    sendNumbers(1 % shardCount, listTimes(startMs, 15, 75));
+    cluster.getSimulation().runFor(IDLE_TIMEOUT.plusSeconds(5));
+
+    assertThat(consumer.listReceived("late", 0)).isEmpty();
+    assertThat(consumer.listReceived("counts", 0))
+        .containsExactly(20L, 20L, 20L, 20L, 20L, 20L, 20L);
+  }
+
+  @ParameterizedTest(name = "{0} shards")
+  @ValueSource(ints = {1, 2, 3})
+  void windowsCloseUpToTheLatestPartitionOnceAllAreIdle(int shardCount) throws Exception {
+    backUpLaggingPartition();
+
+    restoreCluster(shardCount, Duration.ZERO);
+    cluster.getSimulation().runFor(IDLE_TIMEOUT.plusSeconds(5));
+
+    assertThat(consumer.listReceived("counts", 0))
+        .containsExactly(20L, 15L, 10L, 10L, 10L, 10L, 10L);
+  }
+
+  /** Partition 0 has a record for each of 75 s, and partition 1 for 15 s. Returns their start. */
+  private long backUpLaggingPartition() throws Exception {
+    var pipeline = new Pipeline();
+    var counts =
+        readNumbers(pipeline)
+            .trackEventTime("time", timeMs -> timeMs, Duration.ZERO, IDLE_TIMEOUT)
+            .map("copy", timeMs -> timeMs, Codecs.LONG)
+            .keyBy(_ -> 0L, KeyType.LONG)
+            .window(Windows.tumbling(Duration.ofSeconds(10)), timeMs -> timeMs)
+            .sendLateTo(LATE)
+            .aggregate("count", _ -> 1L, Long::sum, Codecs.LONG);
+    counts.sinkTo("counts", result -> NumberClient.toMessage(result.value()));
+    counts.getSideOutput(LATE).sinkTo("late", NumberClient::toMessage);
+    startCluster(pipeline);
+    long startMs = (cluster.getLoop().getWallTimeMs() / 10_000 - 10) * 10_000;
+    sendNumbers(0, listTimes(startMs, 0, 75));
+    sendNumbers(1, listTimes(startMs, 0, 15));
+    writeBackup();
+    return startMs;
+  }
+
+  private static LongStream listTimes(long startMs, int startSecond, int endSecond) {
+    return LongStream.range(startSecond, endSecond).map(second -> startMs + 1000 * second);
   }
 
   private static Stream<Long> readNumbers(Pipeline pipeline) {

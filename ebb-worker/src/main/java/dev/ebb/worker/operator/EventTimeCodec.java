@@ -12,18 +12,24 @@ import java.util.function.Function;
  * The stored form of an event-time table's value. Those of release 0.1.0 have no version, and start
  * with a number from 0, so the version is stored negated.
  */
-record EventTimeCodec<V, L>(Codec<V> content, Codec<L> legacyContent, Function<L, V> upgrade)
+record EventTimeCodec<V>(int version, Codec<V> content, Function<Bytes, V> earlierDecoder)
     implements Codec<V> {
-  private static final int FORMAT_VERSION = 1;
-
-  static <V extends Record, L extends Record> Codec<V> of(
+  /** Returns the codec of version 1. */
+  static <V extends Record, L extends Record> EventTimeCodec<V> of(
       Class<V> type, Class<L> legacyType, Function<L, V> upgrade) {
-    return new EventTimeCodec<>(Codecs.ofRecord(type), Codecs.ofRecord(legacyType), upgrade);
+    Codec<L> legacyContent = Codecs.ofRecord(legacyType);
+    return new EventTimeCodec<>(
+        1, Codecs.ofRecord(type), value -> upgrade.apply(legacyContent.decode(new Decoder(value))));
+  }
+
+  <N extends Record> EventTimeCodec<N> addVersion(Class<N> type, Function<V, N> upgrade) {
+    return new EventTimeCodec<>(
+        version + 1, Codecs.ofRecord(type), value -> upgrade.apply(decode(new Decoder(value))));
   }
 
   @Override
   public void encode(V value, Encoder encoder) {
-    encoder.writeSignedVarLong(-FORMAT_VERSION);
+    encoder.writeSignedVarLong(-version);
     content.encode(value, encoder);
   }
 
@@ -31,14 +37,11 @@ record EventTimeCodec<V, L>(Codec<V> content, Codec<L> legacyContent, Function<L
   public V decode(Decoder decoder) {
     Bytes value = decoder.readRaw(decoder.getRemaining());
     var versioned = new Decoder(value);
-    long version = -versioned.readSignedVarLong();
-    if (version <= 0) {
-      return upgrade.apply(legacyContent.decode(new Decoder(value)));
-    }
-    if (version != FORMAT_VERSION) {
+    long storedVersion = -versioned.readSignedVarLong();
+    if (storedVersion > version) {
       throw new DecodingException(
-          "an event-time table has format version " + version + ", expected " + FORMAT_VERSION);
+          "an event-time table has format version " + storedVersion + ", expected " + version);
     }
-    return content.decode(versioned);
+    return storedVersion < version ? earlierDecoder.apply(value) : content.decode(versioned);
   }
 }

@@ -21,15 +21,35 @@ final class EventTimeOperator extends Operator implements WatermarkSource {
       EventClock producers,
       IdleTimer idleTimer,
       Map<Long, EventClock> clocksBySource,
+      MergedWatermark merged,
+      InheritedTime inherited) {
+    /** Returns whether its producers held back the watermark. */
+    boolean isAwaited() {
+      return !merged.current().isIdle() && (producers.hasRecords() || clocksBySource.isEmpty());
+    }
+
+    long getAwaitedTimeMs() {
+      return Math.max(producers.maxEventTimeMs(), inherited.holdMs());
+    }
+  }
+
+  private record Version1Progress(
+      EventClock producers,
+      IdleTimer idleTimer,
+      Map<Long, EventClock> clocksBySource,
       MergedWatermark merged) {
-    static Progress create(EventClock producers, IdleTimer idleTimer) {
-      return new Progress(producers, idleTimer, Map.of(), MergedWatermark.INITIAL);
+    static Version1Progress create(EventClock producers, IdleTimer idleTimer) {
+      return new Version1Progress(producers, idleTimer, Map.of(), MergedWatermark.INITIAL);
+    }
+
+    Progress upgrade() {
+      return new Progress(producers, idleTimer, clocksBySource, merged, InheritedTime.NONE);
     }
   }
 
   private record LegacyProgress(long maxEventTimeMs, IdleTimer idleTimer) {
-    Progress upgrade() {
-      return Progress.create(
+    Version1Progress upgrade() {
+      return Version1Progress.create(
           EventClock.restore(maxEventTimeMs, idleTimer.lastStepTimeMs()), idleTimer);
     }
   }
@@ -38,7 +58,8 @@ final class EventTimeOperator extends Operator implements WatermarkSource {
 
   private static final long NO_TIME = -1;
   private static final Codec<Progress> PROGRESS_CODEC =
-      EventTimeCodec.of(Progress.class, LegacyProgress.class, LegacyProgress::upgrade);
+      EventTimeCodec.of(Version1Progress.class, LegacyProgress.class, LegacyProgress::upgrade)
+          .addVersion(Progress.class, Version1Progress::upgrade);
 
   private final Stage.EventTime settings;
   private final long idleTimeoutMs;
@@ -63,24 +84,43 @@ final class EventTimeOperator extends Operator implements WatermarkSource {
             chain.state,
             TABLE_PREFIX + stage.name(),
             PROGRESS_CODEC,
-            Progress.create(EventClock.createEmpty(0), IdleTimer.UNSTARTED));
+            Version1Progress.create(EventClock.createEmpty(0), IdleTimer.UNSTARTED).upgrade());
   }
 
   /**
    * Returns the stored value of a partition that takes keys from those with {@code values}, and may
-   * take a source from any of those with {@code allValues}.
+   * take a source from any of those with {@code allValues}. It holds the watermark for those with
+   * {@code heldValues}, so that one partition waits for each old one that lags.
    */
-  static byte[] mergeStoredValues(List<byte[]> values, Collection<byte[]> allValues) {
+  static byte[] mergeStoredValues(
+      List<byte[]> values, List<byte[]> heldValues, Collection<byte[]> allValues) {
+    List<Progress> predecessors = values.stream().map(PROGRESS_CODEC::fromByteArray).toList();
     EventClock producers =
-        values.stream()
-            .map(value -> PROGRESS_CODEC.fromByteArray(value).producers)
-            .max(Comparator.comparingLong(EventClock::maxEventTimeMs))
+        predecessors.stream()
+            .map(Progress::producers)
+            .filter(EventClock::hasRecords)
+            .min(Comparator.comparingLong(EventClock::maxEventTimeMs))
             .orElse(EventClock.createEmpty(0));
+    long latestMs =
+        predecessors.stream()
+            .mapToLong(each -> Math.max(each.producers.maxEventTimeMs(), each.inherited.latestMs()))
+            .reduce(0, Math::max);
+    long holdMs =
+        heldValues.stream()
+            .map(PROGRESS_CODEC::fromByteArray)
+            .filter(Progress::isAwaited)
+            .mapToLong(Progress::getAwaitedTimeMs)
+            .reduce(latestMs, Math::min);
     var clocksBySource = new TreeMap<Long, EventClock>();
     allValues.forEach(
         value -> clocksBySource.putAll(PROGRESS_CODEC.fromByteArray(value).clocksBySource));
     return PROGRESS_CODEC.toByteArray(
-        new Progress(producers, IdleTimer.UNSTARTED, clocksBySource, MergedWatermark.INITIAL));
+        new Progress(
+            producers,
+            IdleTimer.UNSTARTED,
+            clocksBySource,
+            MergedWatermark.INITIAL,
+            new InheritedTime(holdMs, latestMs)));
   }
 
   @Override
@@ -110,25 +150,30 @@ final class EventTimeOperator extends Operator implements WatermarkSource {
             previous.producers,
             previous.idleTimer.applyStall(stall, idleTimeoutMs, chain.timeMs),
             previous.clocksBySource,
-            previous.merged.applyStall(stall, limits, chain.timeMs)));
+            previous.merged.applyStall(stall, limits, chain.timeMs),
+            previous.inherited));
   }
 
   @Override
   public Watermark updateWatermark() {
     Progress previous = progress.get();
     EventClock producers = previous.producers;
+    InheritedTime inherited = previous.inherited;
     IdleTimer idleTimer = previous.idleTimer.advanceTime(idleTimeoutMs, chain.timeMs);
     if (chain.sourceReport == null && isBatchPlausible(producers)) {
       producers = addBatch(producers, previous.idleTimer.hasExpired(idleTimeoutMs));
       idleTimer = IdleTimer.start(chain.timeMs);
+      inherited = inherited.releaseHold();
     }
     if (idleTimer.idleMs() > previous.idleTimer.idleMs() && !idleTimer.hasExpired(idleTimeoutMs)) {
       // A producer may be waiting for another task. If that is down, the handoff reveals the stall.
       chain.requestWatermarkRepeat();
     }
     Watermark producerWatermark =
-        producers.toWatermark(
-            settings, idleTimer.hasExpired(idleTimeoutMs), Watermark.ALWAYS_CAUGHT_UP);
+        inherited.raiseWatermark(
+            producers.toWatermark(
+                settings, idleTimer.hasExpired(idleTimeoutMs), Watermark.ALWAYS_CAUGHT_UP),
+            settings.maxDisorder().toMillis());
 
     var clocksBySource = new TreeMap<Long, EventClock>();
     var inputs = new ArrayList<Watermark>();
@@ -144,7 +189,7 @@ final class EventTimeOperator extends Operator implements WatermarkSource {
         clocksBySource.isEmpty()
             ? new MergedWatermark(producerWatermark, 0)
             : previous.merged.mergeInputs(inputs, limits, chain.timeMs);
-    progress.set(new Progress(producers, idleTimer, clocksBySource, merged));
+    progress.set(new Progress(producers, idleTimer, clocksBySource, merged, inherited));
     batchMaxTimeMs = NO_TIME;
     batchMaxSourceTimeMs = NO_TIME;
     return merged.current();

@@ -1,9 +1,11 @@
 package dev.ebb.worker.operator;
 
+import dev.ebb.api.Stage;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 
 /** The tables in which a task tracks event time. Each has one value, which belongs to no key. */
 public final class EventTimeTables {
@@ -16,8 +18,12 @@ public final class EventTimeTables {
         || tableName.startsWith(WatermarkBroadcaster.TABLE_PREFIX);
   }
 
-  /** Returns the value of a table in {@code shard}, after a change of the shard count. */
+  /**
+   * Returns the value of a table of the {@code stages} in {@code shard}, after a change of the
+   * shard count.
+   */
   public static Optional<byte[]> mergeValues(
+      List<Stage> stages,
       String tableName,
       Map<Integer, byte[]> valuesByOldShard,
       int oldShardCount,
@@ -32,14 +38,27 @@ public final class EventTimeTables {
     }
     // A key's old and new shards are congruent modulo this number.
     int divisor = BigInteger.valueOf(shardCount).gcd(BigInteger.valueOf(oldShardCount)).intValue();
-    List<byte[]> values =
-        valuesByOldShard.entrySet().stream()
-            .filter(old -> old.getKey() % divisor == shard % divisor)
-            .map(Map.Entry::getValue)
-            .toList();
-    return Optional.of(
-        tableName.startsWith(EventTimeOperator.TABLE_PREFIX)
-            ? EventTimeOperator.mergeStoredValues(values, valuesByOldShard.values())
-            : WatermarkMerger.mergeStoredValues(values));
+    List<byte[]> values = selectValues(valuesByOldShard, old -> old % divisor == shard % divisor);
+    if (tableName.startsWith(EventTimeOperator.TABLE_PREFIX)) {
+      List<byte[]> heldValues = selectValues(valuesByOldShard, old -> old % shardCount == shard);
+      return Optional.of(
+          EventTimeOperator.mergeStoredValues(values, heldValues, valuesByOldShard.values()));
+    }
+    // A stage that only passes a watermark on has closed no window, and starts anew at its inputs.
+    boolean isPassedOn =
+        stages.stream()
+            .anyMatch(
+                stage ->
+                    tableName.equals(WatermarkMerger.TABLE_PREFIX + stage.name())
+                        && !stage.usesEventTime());
+    return isPassedOn ? Optional.empty() : Optional.of(WatermarkMerger.mergeStoredValues(values));
+  }
+
+  private static List<byte[]> selectValues(
+      Map<Integer, byte[]> valuesByShard, IntPredicate isSelected) {
+    return valuesByShard.entrySet().stream()
+        .filter(entry -> isSelected.test(entry.getKey()))
+        .map(Map.Entry::getValue)
+        .toList();
   }
 }

@@ -1,0 +1,23 @@
+package dev.ebb.worker.operator;
+
+/**
+ * The event times that a partition has from before a change of the shard count. Its own clock
+ * starts at the earliest of the old partitions whose records it may get, and cannot stand for both.
+ *
+ * @param holdMs its event time until its first record, or 0 after that
+ * @param latestMs its event time at least while it is idle, when a stage may take the latest one
+ */
+record InheritedTime(long holdMs, long latestMs) {
+  static final InheritedTime NONE = new InheritedTime(0, 0);
+
+  InheritedTime releaseHold() {
+    return holdMs == 0 ? this : new InheritedTime(0, latestMs);
+  }
+
+  Watermark raiseWatermark(Watermark own, long disorderMs) {
+    long timeMs = (own.isIdle() ? latestMs : holdMs) - disorderMs;
+    return timeMs <= own.timeMs()
+        ? own
+        : new Watermark(timeMs, own.isIdle(), own.isSkewed(), own.caughtUpTimeMs());
+  }
+}
