@@ -182,7 +182,7 @@ public final class BatchKeys {
     try {
       rowKeys.writeVarLong(rowTable);
       storedKeyCodec.encode(key, rowKeys);
-    } catch (Exception | AssertionError _) {
+    } catch (Exception | AssertionError | StackOverflowError _) {
       rowKeys.truncate(start); // It must fail its own record's call, and not this one.
     }
   }

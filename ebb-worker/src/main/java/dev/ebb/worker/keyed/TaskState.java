@@ -57,6 +57,7 @@ public final class TaskState {
   private final Encoder key = new Encoder();
   private final Encoder value = new Encoder();
   private boolean isAccessed;
+  private @Nullable StackProbe stackProbe;
 
   public TaskState(TaskStore store, List<String> tableNames, Map<String, SchemaHistory> schemas) {
     this.store = store;
@@ -98,7 +99,15 @@ public final class TaskState {
     return wasAccessed;
   }
 
+  /** Slows the accesses, so that a stack overflow of untried code leaves the store intact. */
+  public void enableStackProbe() {
+    stackProbe = new StackProbe();
+  }
+
   public Encoder beginKey(int table) {
+    if (stackProbe != null) {
+      stackProbe.recordAccess();
+    }
     isAccessed = true;
     key.clear();
     key.writeVarLong(table);

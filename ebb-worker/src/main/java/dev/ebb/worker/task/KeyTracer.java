@@ -4,6 +4,7 @@ import dev.ebb.worker.deploy.Edge;
 import dev.ebb.worker.deploy.Topology;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.input.BlockReader;
+import dev.ebb.worker.keyed.TaskState;
 import dev.ebb.worker.operator.ChainExecutor;
 import dev.ebb.worker.topic.BatchDecoder;
 import java.util.Map;
@@ -22,7 +23,9 @@ final class KeyTracer {
   KeyTracer(Task task, Block block, Topology topology, BatchDecoder batchDecoder) {
     this.topology = topology;
     reader = new BlockReader(block, batchDecoder);
-    executor = ChainExecutor.createSpeculative(task.getId(), topology, task.createStateView());
+    TaskState state = task.createStateView();
+    state.enableStackProbe();
+    executor = ChainExecutor.createSpeculative(task.getId(), topology, state);
     executor.observeKeys(this::addKey);
     executor.beginBlock(block.number(), block.timeMs());
   }

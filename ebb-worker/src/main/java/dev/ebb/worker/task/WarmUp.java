@@ -86,6 +86,7 @@ public final class WarmUp {
       Sample sample,
       BooleanSupplier isCancelled) {
     var state = new TaskState(store, sample.tableNames, sample.stateSchemas);
+    state.enableStackProbe();
     var lookahead = new Lookahead(task, services, topology, state, new CallGuard(Runnable::run));
     jobs.add(
         new Job(new Code(task.chain(), coreIndex), store, lookahead, sample.block, isCancelled));
