@@ -5,6 +5,7 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
+import dev.ebb.api.codec.DocumentOutline;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.Schema;
 import java.io.IOException;
@@ -60,7 +61,7 @@ public final class Format<T> implements Codec<T> {
     this.serializer = serializer;
     this.parser = parser;
     this.codec = codec;
-    schema = new Schema.Document(Map.copyOf(fieldTypes));
+    schema = new Schema.Document(fieldTypes instanceof DocumentOutline ? fieldTypes : Map.copyOf(fieldTypes));
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.ebb.json;
 
 import dev.ebb.api.Format;
+import dev.ebb.api.codec.DocumentOutline;
 import dev.ebb.api.codec.Revision;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
@@ -123,7 +124,7 @@ public final class Json {
                     type, createStoredMapper(type, lenientMapper, classLoader), lenientMapper));
     return messages
         .toFormat(directReader, /* isStored= */ false)
-        .withStoredForm(stored.toFormat(directReader, /* isStored= */ true), fieldTypes);
+        .withStoredForm(stored.toFormat(directReader, /* isStored= */ true), new DocumentOutline(fieldTypes, OutlineBuilder.listParts(type, lenientMapper)));
   }
 
   private static ObjectMapper createMessageMapper(Class<?> type, ObjectMapper base) {

@@ -54,14 +54,21 @@ public record PipelineSource(
     byte[] getContent(String hash) throws IOException;
   }
 
+  @FunctionalInterface
+  private interface TopologyCheck {
+    List<Change> listChanges(Topology topology) throws IOException;
+  }
+
   /** Checks the pipeline by defining it, and describes it as version 1 of a new cluster. */
   public Draft draftFirstVersion(ShardCounts counts) throws IOException {
-    return createDraft(null, counts);
+    return createDraft(null, counts, _ -> List.of());
   }
 
   /** Checks the pipeline by defining it, and describes it as the successor of {@code current}. */
   public Draft draftNextVersion(Deployment current, ContentReader reader) throws IOException {
-    Draft draft = createDraft(current, current.layout().getShardCounts());
+    Draft draft =
+        createDraft(
+            current, current.layout().getShardCounts(), next -> FormatComparison.listChanges(current, next, reader));
     Layout layout = draft.deployment.layout();
     ClassCatalog catalog =
         readCatalog(current, reader)
@@ -69,6 +76,7 @@ public record PipelineSource(
     var contents = new ArrayList<>(draft.contents);
     String catalogHash = addContent(contents, ClassCatalog.CODEC.toByteArray(catalog));
     var changes = new ArrayList<>(LayoutComparison.listChanges(current.layout(), layout));
+    changes.addAll(draft.changes);
     catalog.ambiguousFields().forEach(text -> changes.add(new Change(Change.Severity.LOSSY, text)));
     return new Draft(
         draft.deployment.withLayout(RestoredFields.addCatalog(layout, catalog, catalogHash)),
@@ -76,7 +84,7 @@ public record PipelineSource(
         changes);
   }
 
-  private Draft createDraft(@Nullable Deployment previous, ShardCounts counts) throws IOException {
+  private Draft createDraft(@Nullable Deployment previous, ShardCounts counts, TopologyCheck check) throws IOException {
     var contents = new ArrayList<byte[]>();
     String jarHash = addContent(contents, Files.readAllBytes(jar));
     String previousHash =
@@ -84,15 +92,17 @@ public record PipelineSource(
     var recording =
         new RecordingParameters(parameters, (_, path) -> Files.readAllBytes(Path.of(path)));
     Layout layout;
+    List<Change> changes;
     try (URLClassLoader classLoader = JarLoader.openJar(jar)) {
       Pipeline pipeline = JarLoader.definePipeline(classLoader, pipelineName, recording);
-      layout =
+      Topology topology =
           Topology.createSuccessor(
                   pipeline.getStages(),
                   isChainingEnabled,
                   previous == null ? Layout.EMPTY : previous.layout(),
-                  counts)
-              .layout();
+                  counts);
+      layout = topology.layout();
+      changes = check.listChanges(topology);
     }
     recording.requireAllRead();
     var fileHashes = new TreeMap<String, String>();
@@ -109,7 +119,7 @@ public record PipelineSource(
             previousHash,
             layout),
         contents,
-        List.of());
+        changes);
   }
 
   private static ClassCatalog readCatalog(Deployment deployment, ContentReader reader)

@@ -1,0 +1,165 @@
+package dev.ebb.worker.deploy;
+
+import dev.ebb.api.KeyType;
+import dev.ebb.api.Stage;
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Schema;
+import dev.ebb.api.state.BlobState;
+import dev.ebb.api.state.ListState;
+import dev.ebb.api.state.MapState;
+import dev.ebb.api.state.ValueState;
+import dev.ebb.cluster.metadata.Layout.StateDescriptor;
+import dev.ebb.worker.schema.Change;
+import dev.ebb.worker.schema.OutlineComparison;
+import dev.ebb.cluster.metadata.Deployment;
+import java.io.IOException;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Objects;
+import java.util.ServiceConfigurationError;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Compares what the formats of two versions know about their keys and values beyond the {@link
+ * dev.ebb.cluster.metadata.Layout}, such as the names and the order of nested JSON fields.
+ */
+final class FormatComparison {
+  /**
+   * A key, state or handoff whose data outlasts a deploy.
+   *
+   * @param id equal in both versions
+   */
+  private record Use(String id, boolean isKey) {}
+
+  /** A stage may reach the descriptors of other stages too, so a use can have several schemas. */
+  private record Candidates(String subject, List<Schema> schemas) {}
+
+  private final Map<Use, Candidates> candidatesByUse = new LinkedHashMap<>();
+
+  private FormatComparison(Topology topology) {
+    StageGraph graph = topology.graph();
+    for (Stage stage : graph.getStages()) {
+      addStage(stage, graph.getChainIndex(stage));
+    }
+    for (Edge edge : graph.listHandoffEdges()) {
+      addSchema(
+          new Use("link " + topology.getLinkIndex(edge), false),
+          "the handoff from " + edge.getOutputName(),
+          edge.input().codec());
+    }
+  }
+
+  /** Returns the changes from {@code current}, whose jar it runs, to its successor {@code next}. */
+  static List<Change> listChanges(Deployment current, Topology next, PipelineSource.ContentReader reader)
+      throws IOException {
+    var after = new FormatComparison(next);
+    if (after.candidatesByUse.isEmpty()) {
+      return List.of();
+    }
+    var files = new HashMap<String, byte[]>();
+    for (var file : current.fileHashes().entrySet()) {
+      files.put(file.getKey(), reader.getContent(file.getValue()));
+    }
+    Path jar = Files.createTempFile("ebb-version-" + current.getVersion() + "-", ".jar");
+    try {
+      return after.listChangesSince(current, Files.write(jar, reader.getContent(current.jarHash())), files);
+    } finally {
+      Files.delete(jar);
+    }
+  }
+
+  private List<Change> listChangesSince(Deployment current, Path jar, Map<String, byte[]> files) throws IOException {
+    var parameters =
+        new RecordingParameters(current.parameters(), (name, _) -> Objects.requireNonNull(files.get(name), name));
+    FormatComparison before;
+    try (URLClassLoader classLoader = JarLoader.openJar(jar)) {
+      before = new FormatComparison(
+          Topology.of(JarLoader.definePipeline(classLoader, current.pipelineName(), parameters), current));
+    } catch (RuntimeException | LinkageError | ServiceConfigurationError | AssertionError | StackOverflowError e) {
+      return List.of(
+          new Change(
+              Change.Severity.REKEYING,
+              "version %d cannot be loaded here, so its JSON keys and fields cannot be compared: %s"
+                  .formatted(current.getVersion(), e)));
+    }
+    return listChangesSince(before);
+  }
+
+  private List<Change> listChangesSince(FormatComparison previous) {
+    var changes = new ArrayList<Change>();
+    candidatesByUse.forEach(
+        (use, after) -> {
+          Candidates before = previous.candidatesByUse.get(use);
+          if (before != null) {
+            String subject = after.subject + (use.isKey ? " cannot change" : "");
+            for (Schema schema : before.schemas) {
+              findSmallestChange(schema, after.schemas, use.isKey)
+                  .forEach(change -> changes.add(change.withSubject(subject)));
+            }
+          }
+        });
+    return changes.stream().distinct().toList();
+  }
+
+  private static List<Change> findSmallestChange(Schema before, List<Schema> after, boolean isKey) {
+    return after.stream()
+        .map(schema -> OutlineComparison.listChanges(before, schema, isKey))
+        .min(Comparator.comparingInt(List::size))
+        .orElseThrow();
+  }
+
+  private void addStage(Stage stage, int chain) {
+    String subject = "stage '" + stage.name() + "'";
+    KeyType<Object> keyType = stage.keyType();
+    if (keyType != null && !stage.isTopic()) {
+      // The stages of a chain share their rows.
+      addSchema(new Use("chain " + chain, true), "the key of " + subject, keyType.codec());
+    }
+    switch (stage.operation()) {
+      case Stage.KeyedProcess(var function) ->
+          StateFinder.findDescriptors(function).forEach(state -> addState(state, subject));
+      case Stage.Combine _ ->
+          addValue("buffer", "groups", subject, stage.inputs().getFirst().codec());
+      default -> {}
+    }
+  }
+
+  private void addState(Object descriptor, String stage) {
+    switch (descriptor) {
+      case ValueState.Descriptor<?> value -> addValue("value", value.name(), stage, value.codec());
+      case ListState.Descriptor<?> list -> addValue("list", list.name(), stage, list.codec());
+      case MapState.Descriptor<?, ?> map -> {
+        addKey("map", map.name(), stage, map.keyCodec());
+        addValue("map", map.name(), stage, map.valueCodec());
+      }
+      case BlobState.Descriptor<?> blobs -> addKey("blob", blobs.name(), stage, blobs.nameCodec());
+      default -> throw new IllegalArgumentException(descriptor + " is not a state descriptor");
+    }
+  }
+
+  private void addKey(String kind, String stateName, String stage, Codec<?> codec) {
+    String subject = "the key of " + StateDescriptor.formatName(kind, stateName) + " of " + stage;
+    addSchema(new Use(subject, true), subject, codec);
+  }
+
+  private void addValue(String kind, String stateName, String stage, Codec<?> codec) {
+    String subject = StateDescriptor.formatName(kind, stateName) + " of " + stage;
+    addSchema(new Use(subject, false), subject, codec);
+  }
+
+  private void addSchema(Use use, String subject, Codec<?> codec) {
+    Schema schema = codec.getSchema();
+    if (OutlineComparison.hasOutline(schema)) {
+      candidatesByUse
+          .computeIfAbsent(use, _ -> new Candidates(subject, new ArrayList<>()))
+          .schemas
+          .add(schema);
+    }
+  }
+}

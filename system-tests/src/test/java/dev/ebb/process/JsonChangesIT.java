@@ -1,0 +1,104 @@
+package dev.ebb.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ebb.cluster.metadata.Deployment;
+import dev.ebb.cluster.metadata.ShardCounts;
+import dev.ebb.worker.deploy.ContentStore;
+import dev.ebb.worker.deploy.PipelineSource;
+import dev.ebb.worker.schema.Change;
+import dev.ebb.worker.schema.Change.Severity;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What a deploy reports when the classes of a JSON key or value change. It needs no cluster. */
+class JsonChangesIT {
+  /** Each holds the class {@code T} as JSON. */
+  enum Use {
+    STAGE_KEY("stream.keyBy(_ -> (T) null, KeyType.of(JSON, _ -> \"\"))", "Codecs.INT", "Codecs.INT"),
+    MAP_KEY("stream.keyBy(_ -> 0, KeyType.INT)", "JSON", "Codecs.INT"),
+    STATE("stream.keyBy(_ -> 0, KeyType.INT)", "Codecs.INT", "JSON"),
+    STATE_PART("stream.keyBy(_ -> 0, KeyType.INT)", "Codecs.INT", "Codecs.ofList(JSON)"),
+    HANDOFF("stream.map(\"parse\", JSON::readValue, JSON).keyBy(_ -> 0, KeyType.INT)", "Codecs.INT", "Codecs.INT");
+
+    private final String source;
+
+    Use(String keyedStream, String mapKeyCodec, String valueCodec) {
+      source =
+          """
+          import com.fasterxml.jackson.annotation.*;
+          import dev.ebb.api.*;
+          import dev.ebb.api.codec.*;
+          import dev.ebb.api.state.*;
+          import java.util.*;
+
+          public class Demo implements PipelineDefinition {
+            CLASSES
+            static final Format<T> JSON = dev.ebb.json.Json.createFormat(T.class);
+            static final MapState.Descriptor<?, ?> MAP = new MapState.Descriptor<>("map", %s, %s);
+
+            public String getName() { return "demo"; }
+
+            public void define(Pipeline pipeline, Parameters parameters) {
+              Stream<Message> stream = pipeline.readFrom("in");
+              %s.process("count", (_, context) -> context.getState(MAP).clear(), Codecs.INT);
+            }
+          }
+          """
+              .formatted(mapKeyCodec, valueCodec, keyedStream);
+    }
+  }
+
+  @TempDir private Path directory;
+  private final Map<String, byte[]> contents = new HashMap<>();
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          STAGE_KEY | record T(int a, String b) {} | record T(String b, int a) {} | INCOMPATIBLE | the key of stage 'count'
+          STAGE_KEY | record T(int a) {} | record T(int a, int b) {} | INCOMPATIBLE | from [a] to [a, b]
+          STAGE_KEY | record T(N n) {} record N(int a) {} | record T(N n) {} record N(String a) {} | INCOMPATIBLE | field n.a
+          STAGE_KEY | record T(N n) {} record N(int a) {} | record T(N n) {} record N(@JsonProperty("a") int b) {} | COMPATIBLE |
+          STAGE_KEY | record T(E e) {} enum E {A} | record T(E e) {} enum E {B, A} | COMPATIBLE |
+          MAP_KEY | record T(int a) {} | record T(@JsonProperty("b") int a) {} | INCOMPATIBLE | the key of map state 'map'
+          STATE | record T(int a) {} | record T(@JsonProperty("b") int a) {} | LOSSY | field a is replaced by b
+          STATE | static class T { public int a; } | static class T { public int b; } | LOSSY | field a is replaced by b
+          STATE_PART | record T(List<N> n) {} record N(int a) {} | record T(List<N> n) {} record N(int b) {} | LOSSY | field n.a is replaced
+          HANDOFF | record T(N n) {} record N(int a) {} | record T(N n) {} record N(int b) {} | LOSSY | the handoff from stage 'parse'
+          STATE | record T(N n) {} record N(int a) {} | record T(N n) {} record N(@JsonAlias("a") int b) {} | COMPATIBLE |
+          STATE | record T(N n) {} record N(int a, int b, T t) {} | record T(N n) {} record N(T t, long b, String c) {} | COMPATIBLE |
+          STATE | record T(List<String> a) {} | record T(List<Long> a) {} | LOSSY | from list of String to list of long
+          STATE | record T(E e) {} enum E {A, B} | record T(E e) {} enum E {A} | LOSSY | variant e.B is removed
+          STATE | @JsonTypeInfo(use = JsonTypeInfo.Id.NAME) sealed interface T {} record S(int a) implements T {} \
+          | @JsonTypeInfo(use = JsonTypeInfo.Id.NAME) sealed interface T {} record S(int b) implements T {} | LOSSY | S.a is replaced
+          """)
+  void reportsChange(Use use, String before, String after, Severity severity, String text)
+      throws IOException {
+    PipelineSource.Draft first = buildSource("first", use, before).draftFirstVersion(ShardCounts.of(2));
+    first.contents().forEach(content -> contents.put(ContentStore.computeHash(content), content));
+    Deployment current = first.deployment();
+
+    List<Change> changes = buildSource("second", use, after).draftNextVersion(current, contents::get).changes();
+
+    assertThat(changes.stream().map(Change::severity).max(Comparator.naturalOrder()).orElse(Severity.COMPATIBLE))
+        .as("%s", changes)
+        .isEqualTo(severity);
+    if (text != null) {
+      assertThat(changes).anyMatch(change -> change.description().contains(text));
+    }
+  }
+
+  private PipelineSource buildSource(String name, Use use, String classes) throws IOException {
+    PipelineJars.buildJar(directory.resolve(name), "Demo", use.source.replace("CLASSES", classes));
+    return new PipelineSource(directory.resolve(name + ".jar"), "demo", Map.of(), true);
+  }
+}
