@@ -61,7 +61,9 @@ public final class Format<T> implements Codec<T> {
     this.serializer = serializer;
     this.parser = parser;
     this.codec = codec;
-    schema = new Schema.Document(fieldTypes instanceof DocumentOutline ? fieldTypes : Map.copyOf(fieldTypes));
+    schema =
+        new Schema.Document(
+            fieldTypes instanceof DocumentOutline ? fieldTypes : Map.copyOf(fieldTypes));
   }
 
   /**

@@ -124,7 +124,9 @@ public final class Json {
                     type, createStoredMapper(type, lenientMapper, classLoader), lenientMapper));
     return messages
         .toFormat(directReader, /* isStored= */ false)
-        .withStoredForm(stored.toFormat(directReader, /* isStored= */ true), new DocumentOutline(fieldTypes, OutlineBuilder.listParts(type, lenientMapper)));
+        .withStoredForm(
+            stored.toFormat(directReader, /* isStored= */ true),
+            new DocumentOutline(fieldTypes, OutlineBuilder.listParts(type, lenientMapper)));
   }
 
   private static ObjectMapper createMessageMapper(Class<?> type, ObjectMapper base) {

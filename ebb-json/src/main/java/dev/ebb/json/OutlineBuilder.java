@@ -46,7 +46,8 @@ final class OutlineBuilder {
       builder.addValue(List.of(), mapper.constructType(type), "", List.of());
       return builder.parts;
     } catch (RuntimeException _) {
-      // A type that is only read may have no valid serializer, and a custom type ID may need a value.
+      // A type that is only read may have no valid serializer, and a custom type ID may need a
+      // value.
       return List.of(new Part(List.of(), DocumentOutline.ANY, List.of()));
     }
   }
@@ -57,7 +58,8 @@ final class OutlineBuilder {
     for (var visited = new HashSet<JavaType>();
         leaf.getContentType() != null && !leaf.hasRawClass(byte[].class) && visited.add(leaf);
         leaf = leaf.getContentType()) {
-      description.append(leaf.isMapLikeType() ? "map of " : leaf.isReferenceType() ? "" : "list of ");
+      description.append(
+          leaf.isMapLikeType() ? "map of " : leaf.isReferenceType() ? "" : "list of ");
     }
     parts.add(new Part(path, description + describeLeaf(leaf) + format, aliases));
     addContent(path, leaf);

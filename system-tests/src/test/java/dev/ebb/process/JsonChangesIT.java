@@ -22,11 +22,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 class JsonChangesIT {
   /** Each holds the class {@code T} as JSON. */
   enum Use {
-    STAGE_KEY("stream.keyBy(_ -> (T) null, KeyType.of(JSON, _ -> \"\"))", "Codecs.INT", "Codecs.INT"),
+    STAGE_KEY(
+        "stream.keyBy(_ -> (T) null, KeyType.of(JSON, _ -> \"\"))", "Codecs.INT", "Codecs.INT"),
     MAP_KEY("stream.keyBy(_ -> 0, KeyType.INT)", "JSON", "Codecs.INT"),
     STATE("stream.keyBy(_ -> 0, KeyType.INT)", "Codecs.INT", "JSON"),
     STATE_PART("stream.keyBy(_ -> 0, KeyType.INT)", "Codecs.INT", "Codecs.ofList(JSON)"),
-    HANDOFF("stream.map(\"parse\", JSON::readValue, JSON).keyBy(_ -> 0, KeyType.INT)", "Codecs.INT", "Codecs.INT");
+    HANDOFF(
+        "stream.map(\"parse\", JSON::readValue, JSON).keyBy(_ -> 0, KeyType.INT)",
+        "Codecs.INT",
+        "Codecs.INT");
 
     private final String source;
 
@@ -83,13 +87,19 @@ class JsonChangesIT {
           """)
   void reportsChange(Use use, String before, String after, Severity severity, String text)
       throws IOException {
-    PipelineSource.Draft first = buildSource("first", use, before).draftFirstVersion(ShardCounts.of(2));
+    PipelineSource.Draft first =
+        buildSource("first", use, before).draftFirstVersion(ShardCounts.of(2));
     first.contents().forEach(content -> contents.put(ContentStore.computeHash(content), content));
     Deployment current = first.deployment();
 
-    List<Change> changes = buildSource("second", use, after).draftNextVersion(current, contents::get).changes();
+    List<Change> changes =
+        buildSource("second", use, after).draftNextVersion(current, contents::get).changes();
 
-    assertThat(changes.stream().map(Change::severity).max(Comparator.naturalOrder()).orElse(Severity.COMPATIBLE))
+    assertThat(
+            changes.stream()
+                .map(Change::severity)
+                .max(Comparator.naturalOrder())
+                .orElse(Severity.COMPATIBLE))
         .as("%s", changes)
         .isEqualTo(severity);
     if (text != null) {

@@ -8,22 +8,22 @@ import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
 import dev.ebb.api.state.ValueState;
+import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.Layout.StateDescriptor;
 import dev.ebb.worker.schema.Change;
 import dev.ebb.worker.schema.OutlineComparison;
-import dev.ebb.cluster.metadata.Deployment;
 import java.io.IOException;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
-import java.util.Objects;
-import java.util.ServiceConfigurationError;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.ServiceConfigurationError;
 
 /**
  * Compares what the formats of two versions know about their keys and values beyond the {@link
@@ -56,8 +56,8 @@ final class FormatComparison {
   }
 
   /** Returns the changes from {@code current}, whose jar it runs, to its successor {@code next}. */
-  static List<Change> listChanges(Deployment current, Topology next, PipelineSource.ContentReader reader)
-      throws IOException {
+  static List<Change> listChanges(
+      Deployment current, Topology next, PipelineSource.ContentReader reader) throws IOException {
     var after = new FormatComparison(next);
     if (after.candidatesByUse.isEmpty()) {
       return List.of();
@@ -68,20 +68,30 @@ final class FormatComparison {
     }
     Path jar = Files.createTempFile("ebb-version-" + current.getVersion() + "-", ".jar");
     try {
-      return after.listChangesSince(current, Files.write(jar, reader.getContent(current.jarHash())), files);
+      return after.listChangesSince(
+          current, Files.write(jar, reader.getContent(current.jarHash())), files);
     } finally {
       Files.delete(jar);
     }
   }
 
-  private List<Change> listChangesSince(Deployment current, Path jar, Map<String, byte[]> files) throws IOException {
+  private List<Change> listChangesSince(Deployment current, Path jar, Map<String, byte[]> files)
+      throws IOException {
     var parameters =
-        new RecordingParameters(current.parameters(), (name, _) -> Objects.requireNonNull(files.get(name), name));
+        new RecordingParameters(
+            current.parameters(), (name, _) -> Objects.requireNonNull(files.get(name), name));
     FormatComparison before;
     try (URLClassLoader classLoader = JarLoader.openJar(jar)) {
-      before = new FormatComparison(
-          Topology.of(JarLoader.definePipeline(classLoader, current.pipelineName(), parameters), current));
-    } catch (RuntimeException | LinkageError | ServiceConfigurationError | AssertionError | StackOverflowError e) {
+      before =
+          new FormatComparison(
+              Topology.of(
+                  JarLoader.definePipeline(classLoader, current.pipelineName(), parameters),
+                  current));
+    } catch (RuntimeException
+        | LinkageError
+        | ServiceConfigurationError
+        | AssertionError
+        | StackOverflowError e) {
       return List.of(
           new Change(
               Change.Severity.REKEYING,

@@ -68,7 +68,9 @@ public record PipelineSource(
   public Draft draftNextVersion(Deployment current, ContentReader reader) throws IOException {
     Draft draft =
         createDraft(
-            current, current.layout().getShardCounts(), next -> FormatComparison.listChanges(current, next, reader));
+            current,
+            current.layout().getShardCounts(),
+            next -> FormatComparison.listChanges(current, next, reader));
     Layout layout = draft.deployment.layout();
     ClassCatalog catalog =
         readCatalog(current, reader)
@@ -84,7 +86,8 @@ public record PipelineSource(
         changes);
   }
 
-  private Draft createDraft(@Nullable Deployment previous, ShardCounts counts, TopologyCheck check) throws IOException {
+  private Draft createDraft(@Nullable Deployment previous, ShardCounts counts, TopologyCheck check)
+      throws IOException {
     var contents = new ArrayList<byte[]>();
     String jarHash = addContent(contents, Files.readAllBytes(jar));
     String previousHash =
@@ -97,10 +100,10 @@ public record PipelineSource(
       Pipeline pipeline = JarLoader.definePipeline(classLoader, pipelineName, recording);
       Topology topology =
           Topology.createSuccessor(
-                  pipeline.getStages(),
-                  isChainingEnabled,
-                  previous == null ? Layout.EMPTY : previous.layout(),
-                  counts);
+              pipeline.getStages(),
+              isChainingEnabled,
+              previous == null ? Layout.EMPTY : previous.layout(),
+              counts);
       layout = topology.layout();
       changes = check.listChanges(topology);
     }

@@ -48,11 +48,8 @@ final class LegacyKeyCodec<K> implements Codec<K> {
   public void encode(K key, Encoder encoder) {
     int start = encoder.getSize();
     codec.encode(key, encoder);
-    if (!state.getSchemas().hasLegacyKeys()) {
-      if (Revision.getCurrent() == Revision.V1) {
-        state.getSchemas().markLegacyKeys();
-      }
-    } else if ((mayUseFormat || mayContainSurrogate(encoder, start))
+    if (state.getSchemas().hasLegacyKeys()
+        && (mayUseFormat || mayContainSurrogate(encoder, start))
         && !Revision.getCurrent().isBefore(Revision.V3)) {
       selectEncoding(key, encoder, start);
     }

@@ -136,6 +136,9 @@ public final class ChainExecutor {
   /** Sets the revision that the following blocks run with. */
   public void setRevision(Revision revision) {
     chain.revision = revision;
+    if (revision == Revision.V1) {
+      chain.state.getSchemas().markLegacyKeys();
+    }
   }
 
   /** Calls {@code step} with the codecs and formats of the release that first ran the block. */

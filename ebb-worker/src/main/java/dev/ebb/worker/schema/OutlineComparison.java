@@ -28,8 +28,7 @@ public final class OutlineComparison {
   }
 
   public static boolean hasOutline(Schema schema) {
-    return Schemas.listParts(schema)
-        .anyMatch(part -> part instanceof Document(DocumentOutline _));
+    return Schemas.listParts(schema).anyMatch(part -> part instanceof Document(DocumentOutline _));
   }
 
   /** Returns the changes that lose data, and for a key also those that give it other bytes. */
@@ -46,14 +45,16 @@ public final class OutlineComparison {
               new Node(from.getParts().getFirst(), from), new Node(to.getParts().getFirst(), to));
       case RecordOf from when after instanceof RecordOf to -> {
         for (Schema.Member field : from.fields()) {
-          Schemas.findField(to, field.name()).ifPresent(next -> compareSchemas(field.schema(), next));
+          Schemas.findField(to, field.name())
+              .ifPresent(next -> compareSchemas(field.schema(), next));
         }
       }
       case UnionOf from when after instanceof UnionOf to -> {
         int[] tags = VariantMatcher.matchVariants(from, to);
         for (int tag = 0; tag < tags.length; tag++) {
           if (tags[tag] >= 0) {
-            compareSchemas(from.variants().get(tag).schema(), to.variants().get(tags[tag]).schema());
+            compareSchemas(
+                from.variants().get(tag).schema(), to.variants().get(tags[tag]).schema());
           }
         }
       }

@@ -190,7 +190,7 @@ class LegacyKeysTest {
   }
 
   private void upgradeTask() {
-    runInFirstRelease("other", _ -> stage.getHandle(VALUE).set("a"));
+    states.getState().getSchemas().markLegacyKeys();
     states.failOver(64 << 20);
     openStage();
   }

@@ -1,0 +1,10 @@
+# S9: a JSON set had another order in each process
+
+- **Found by** an independent test of pipelines.
+- **Symptom.** A pipeline only parsed and wrote orders with a `Set` of records that hold an enum. After one kill, its tasks stopped as divergent.
+- **Cause.** Jackson reads a `HashSet`, and an enum's hash code is its identity's. `Set.of` and `Map.of` also vary between processes.
+- **Fix.** `ContainerOrder` reads a set or `HashMap` in the order of the input if its elements may have identity hash codes, and writes every set without an order sorted by content.
+  A key is sorted only where its order was certainly not reproducible, so existing keys keep their bytes. A replay of an earlier revision is unchanged, and so can still diverge.
+- **Remains.** In a key, equal `HashSet`s of strings can differ in order, as can those of a class whose own `hashCode` uses an enum.
+- **Test.** `ContainerOrderTest`.
+- **Cost.** A sort for each written set; not measured. Messages list such sets in another order.
