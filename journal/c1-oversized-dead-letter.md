@@ -7,8 +7,7 @@
 **Fix.** `DeadLetters.writeDeadLetter` writes the first form that can be stored: replayable, whole, without headers, or an excerpt. The exception's text is truncated.
 The scheduler attributes every `Throwable` to its task.
 
-Two siblings showed in the tests. A key over 128 KiB was accepted by `ValueState.set`, and failed when the batch's rows were stored, outside any call.
-A key codec that overflowed the stack did so in the call of another record of the batch. Both fail their own record.
+A sibling showed in the tests: a key codec that overflowed the stack did so in the call of another record of the batch. It fails its own record.
 
 **Test.** `DeadLettersTest`, and `FaultyCodeTest` for checkpoints, migrations, deploys and replays.
 

@@ -31,6 +31,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -176,12 +177,11 @@ class FaultyCodeTest {
 
   @Test
   void attributesAnErrorInASpeculativeReplayToItsTask() {
-    var isBroken = new AtomicBoolean();
-    startCluster(createPipeline((_, _) -> failIf(isBroken.get())));
-    simulation.runFor(Duration.ofSeconds(20));
-    client.stopProducing();
-    simulation.runFor(Duration.ofMillis(300));
-    isBroken.set(true);
+    var firstValidNumber = new AtomicLong();
+    startCluster(createPipeline((number, _) -> failIf(number < firstValidNumber.get())));
+    // A failover is prepared only for a warm worker, which the writers of other logs suspect.
+    simulation.runFor(Duration.ofSeconds(24));
+    firstValidNumber.set(client.getNextNumber() - 20);
 
     Incarnation owner = cluster.readMetadata().getOwnerships().getRecord(new TaskId(1, 0)).owner();
     cluster.getNode(owner.node()).getMachine().pause();

@@ -7,7 +7,6 @@ import dev.ebb.api.codec.Encoder;
 import dev.ebb.state.KeyBatch;
 import dev.ebb.state.TaskStore;
 import java.util.Arrays;
-import java.util.BitSet;
 
 /**
  * The rows of a batch's keys. A row holds the small values of one key, from all stages of a chain,
@@ -39,9 +38,6 @@ final class ValueRows {
   /** The same for the version that the store has. */
   private long[] storedRanges = {};
 
-  /** The rows whose key the store would reject only in {@link #storeRows}, after their calls. */
-  private final BitSet oversizedRows = new BitSet();
-
   private int rowCount;
 
   /** Pairs of a row's index and its range before a write of the transaction. */
@@ -67,11 +63,7 @@ final class ValueRows {
 
   /** Returns the index of the key's row, which is valid after {@link #loadAddedRows}. */
   int addKey(byte[] key, int offset, int length) {
-    int row = keys.add(key, offset, length);
-    if (length > TaskStore.MAX_KEY_BYTES) {
-      oversizedRows.set(row);
-    }
-    return row;
+    return keys.add(key, offset, length);
   }
 
   /**
@@ -130,10 +122,6 @@ final class ValueRows {
   }
 
   void putNewValue(int row, int column, int length) {
-    if (oversizedRows.get(row)) {
-      throw new IllegalArgumentException(
-          "state key has more than the limit of " + TaskStore.MAX_KEY_BYTES + " bytes");
-    }
     int start = newCellOffset;
     int end = start + HEADER_BYTES + length;
     buffer.getArray()[start] = (byte) column;
@@ -192,7 +180,6 @@ final class ValueRows {
     undoLogSize = 0;
     storeRows();
     keys.clear();
-    oversizedRows.clear();
     rowCount = 0;
     clearBuffer();
   }
