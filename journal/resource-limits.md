@@ -80,7 +80,6 @@ The fuzz tests take `-Debb.fuzzFactor=N` for N times the inputs, and `-Debb.fuzz
 ## Not solved
 
 - A plausible forged message is believed. That needs authentication.
-- A replay decodes batches without the gateway's budget, and a task holds a block's outputs until the
-  block ends. Many tasks with batches near the limit could together exhaust the heap.
+- The outputs that a task holds are [bounded](k10-replay-budget.md) for each task, and not for the worker.
 - Internal connections have no count limit, and a peer that requests log reads without reading the
   responses makes them queue outside the heap.

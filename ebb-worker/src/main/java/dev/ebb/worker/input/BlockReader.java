@@ -20,6 +20,8 @@ import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * Offers the records of one block to a chain, in batches whose bounds depend on the block alone.
  */
 public final class BlockReader {
+  private static final int OBJECT_BYTES = 128;
 
   private final Block block;
   private final BatchDecoder batchDecoder;
@@ -40,6 +43,7 @@ public final class BlockReader {
   private @Nullable Long2IntMap anonymousCounts;
 
   private int maxBatchSize = ChainExecutor.BATCH_SIZE;
+  private @Nullable LongConsumer decodeObserver;
   private int nextInputIndex;
   private int sliceVersion;
   private boolean isAtEnd;
@@ -66,6 +70,11 @@ public final class BlockReader {
       }
     }
     executor.releaseQueuedOutputs();
+  }
+
+  /** Passes the estimated heap size of each producer's batch to {@code observer} once decoded. */
+  public void observeDecodedBytes(LongConsumer observer) {
+    decodeObserver = observer;
   }
 
   public int getOpenedInputCount() {
@@ -151,6 +160,18 @@ public final class BlockReader {
         isSource ? batch.fingerprint() - batch.recordCount() : batch.baseSequence());
   }
 
+  private static long estimateHeapBytes(Message message) {
+    long byteCount = OBJECT_BYTES + getLength(message.key()) + getLength(message.value());
+    for (Message.Header header : message.headers()) {
+      byteCount += OBJECT_BYTES + header.name().length() + getLength(header.value());
+    }
+    return byteCount;
+  }
+
+  private static long getLength(@Nullable Bytes bytes) {
+    return bytes == null ? 0 : bytes.length();
+  }
+
   private static long computeChecksum(@Nullable Bytes bytes) {
     if (bytes == null) {
       return -1;
@@ -187,7 +208,11 @@ public final class BlockReader {
       setBatchPosition(produced.batch(), content instanceof SourceBatch, executor);
     }
     try {
-      messages = batchDecoder.decodeBatch(payload).iterator();
+      List<Message> decoded = batchDecoder.decodeBatch(payload);
+      messages = decoded.iterator();
+      if (decodeObserver != null) {
+        decodeObserver.accept(decoded.stream().mapToLong(BlockReader::estimateHeapBytes).sum());
+      }
     } catch (DecodingException e) {
       executor.rejectBatch(payload, e);
     }

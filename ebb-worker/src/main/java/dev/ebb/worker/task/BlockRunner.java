@@ -3,6 +3,7 @@ package dev.ebb.worker.task;
 import dev.ebb.state.StateUnavailableException;
 import dev.ebb.state.TaskStore;
 import dev.ebb.worker.format.Block;
+import dev.ebb.worker.format.Input;
 import dev.ebb.worker.input.BlockCompactor;
 import dev.ebb.worker.input.BlockReader;
 import dev.ebb.worker.input.Inbox;
@@ -39,11 +40,13 @@ final class BlockRunner {
   private final Inbox inbox;
   private final Predicate<Block> hasExecutorVersion;
   private final ArrayDeque<Runnable> betweenBlocksActions = new ArrayDeque<>();
+  private final ReplayBudget.Reservation reservation;
   private ChainExecutor executor;
   private Lookahead lookahead;
   private @Nullable BlockCompactor compactor;
   private @Nullable BlockReader reader;
   private boolean isDrained;
+  private boolean isReplayingBatches;
   private boolean isWaitingForStore;
   private long recordCount;
   private long blockStartNanos;
@@ -66,6 +69,7 @@ final class BlockRunner {
     this.hasExecutorVersion = hasExecutorVersion;
     this.inbox = inbox;
     store = state.getStore();
+    reservation = services.limits().getReplayBudget().createReservation();
   }
 
   /** Call it between blocks. */
@@ -93,7 +97,8 @@ final class BlockRunner {
   }
 
   boolean hasWork() {
-    if (isWaitingForStore) {
+    // The task's next tick asks again.
+    if (isWaitingForStore || (isReplayingBatches && isDrained && !reservation.allowsDecoding())) {
       return false;
     }
     return inbox.hasSealedBlock()
@@ -173,6 +178,12 @@ final class BlockRunner {
     }
   }
 
+  /** Lets other tasks decode batches. Call it at the end of each block, and of the task. */
+  void releaseReplayBudget() {
+    isReplayingBatches = false;
+    reservation.setDecodedBytes(0);
+  }
+
   /** Returns the records processed since the last call. */
   long takeRecordCount() {
     long count = recordCount;
@@ -202,6 +213,7 @@ final class BlockRunner {
     isDrained = isFinished;
     if (isFinished) {
       executor.finishBlock();
+      releaseReplayBudget();
     }
     return isFinished ? Outcome.BLOCK_PROCESSED : Outcome.IN_PROGRESS;
   }
@@ -210,6 +222,11 @@ final class BlockRunner {
     Block block = Objects.requireNonNull(inbox.peekUnprocessed());
     var created = new BlockReader(block, services.batchDecoder());
     reader = created;
+    isReplayingBatches =
+        !task.isServing() && block.inputs().stream().anyMatch(Input.Produced.class::isInstance);
+    if (isReplayingBatches) {
+      created.observeDecodedBytes(reservation::setDecodedBytes);
+    }
     blockStartNanos = services.loop().getNanoTime();
     isDrained = false;
     executor.setRevision(task.getReplay().getRevision(block));

@@ -11,6 +11,7 @@ public final class BufferLimits {
 
   private static final long MAX_OUTBOX_BYTES = 4 << 20;
 
+  private final ReplayBudget replayBudget = new ReplayBudget();
   private long inboxBytes = MAX_INBOX_BYTES;
   private long outboxBytes = MAX_OUTBOX_BYTES;
 
@@ -18,6 +19,10 @@ public final class BufferLimits {
     int shareCount = Math.max(1, taskCount);
     inboxBytes = Math.clamp(WORKER_INBOX_BYTES / shareCount, MIN_TASK_BYTES, MAX_INBOX_BYTES);
     outboxBytes = Math.clamp(WORKER_OUTBOX_BYTES / shareCount, MIN_TASK_BYTES, MAX_OUTBOX_BYTES);
+  }
+
+  ReplayBudget getReplayBudget() {
+    return replayBudget;
   }
 
   long getInboxBytes() {

@@ -276,6 +276,7 @@ public final class Task {
   public void close() {
     lifecycle.setPhase(Phase.CLOSED);
     ingress.redirectAll();
+    execution.close();
     outputs.close();
     getStore().close();
   }

@@ -189,6 +189,10 @@ final class TaskExecution {
         });
   }
 
+  void close() {
+    runner.releaseReplayBudget();
+  }
+
   void scheduleIfRunnable() {
     if (canProcess()) {
       scheduler.schedule(this);
