@@ -53,6 +53,11 @@ public final class Group {
   private String protocolType;
   private String protocolName;
   private long refreshTimeMs;
+
+  /** The last generation that was loaded, or passed to the writer. */
+  private Generation storedGeneration;
+
+  private boolean isStoringSuccessor;
   private boolean isClosed;
 
   Group(EventLoop loop, CatalogClient catalog, GroupRecord stored) {
@@ -66,6 +71,7 @@ public final class Group {
     protocolType = generation.protocolType();
     protocolName = generation.protocolName();
     refreshTimeMs = stored.updateTimeMs();
+    storedGeneration = generation;
   }
 
   public State getState() {
@@ -80,7 +86,11 @@ public final class Group {
         members.listAll().stream().map(GroupMember::getRecord).toList());
   }
 
-  /** Starts a rebalance, and responds once all members have joined it. */
+  /**
+   * Starts a rebalance, and responds to the leader once all members have joined it. The others wait
+   * until the assignments are stored, since a client's timeout for a join covers a slow leader, and
+   * that for a sync does not.
+   */
   public void join(
       String memberId,
       String requestedType,
@@ -109,6 +119,7 @@ public final class Group {
     protocolType = requestedType;
     startRebalance();
     member.beginJoin(subscription, callback);
+    storeIfSuccessor(member);
     finishJoinIfComplete();
   }
 
@@ -188,7 +199,7 @@ public final class Group {
     } else if (state == State.STABLE
         && Math.abs(loop.getWallTimeMs() - refreshTimeMs) > REFRESH_INTERVAL.toMillis()) {
       refreshTimeMs = loop.getWallTimeMs();
-      writer.storeGeneration(getGeneration(), _ -> {});
+      storeGeneration(getGeneration(), _ -> {});
     }
   }
 
@@ -229,36 +240,73 @@ public final class Group {
     member.failRequest(error);
   }
 
+  /**
+   * Gives the stored member with the same instance id the id of {@code member}, before its client
+   * learns that. Another worker that loads the group would otherwise fence the wrong one.
+   */
+  private void storeIfSuccessor(GroupMember member) {
+    String instanceId = member.getSubscription().instanceId();
+    List<Generation.Member> updatedMembers =
+        storedGeneration.members().stream()
+            .map(
+                each ->
+                    instanceId != null && instanceId.equals(each.subscription().instanceId())
+                        ? new Generation.Member(member.getId(), each.subscription(), each.assignment())
+                        : each)
+            .toList();
+    if (updatedMembers.equals(storedGeneration.members())) {
+      return;
+    }
+    var updated =
+        new Generation(
+            storedGeneration.number(),
+            storedGeneration.protocolType(),
+            storedGeneration.protocolName(),
+            updatedMembers);
+    isStoringSuccessor = true;
+    storeGeneration(
+        updated,
+        _ -> {
+          if (!isClosed && updated.equals(storedGeneration)) {
+            isStoringSuccessor = false;
+            finishJoinIfComplete();
+          }
+        });
+  }
+
+  private void storeGeneration(Generation generation, Consumer<Errors> callback) {
+    storedGeneration = generation;
+    writer.storeGeneration(generation, callback);
+  }
+
   private void startRebalance() {
     if (state != State.JOINING) {
       setState(State.JOINING);
-      members.listAll().forEach(member -> member.failRequest(Errors.REBALANCE_IN_PROGRESS));
+      members.listAll().forEach(member -> member.finishSync(Errors.REBALANCE_IN_PROGRESS));
     }
   }
 
   private void finishJoinIfComplete() {
-    if (!members.listAll().stream().allMatch(GroupMember::isWaiting)) {
+    if (isStoringSuccessor || !members.listAll().stream().allMatch(GroupMember::isWaiting)) {
       return;
     }
     generationNumber++;
     if (members.isEmpty()) {
       setState(State.EMPTY);
       protocolName = "";
-      writer.storeGeneration(getGeneration(), _ -> {});
+      storeGeneration(getGeneration(), _ -> {});
       return;
     }
     setState(State.SYNCING);
     protocolName = members.selectProtocol();
-    GroupMember leader = members.getLeader();
-    for (GroupMember member : members.listAll()) {
-      member.finishJoin(
-          new JoinGroupResponseData()
-              .setGenerationId(generationNumber)
-              .setProtocolName(protocolName)
-              .setLeader(leader.getId())
-              .setMembers(
-                  member.equals(leader) ? members.describeSubscriptions(protocolName) : List.of()));
-    }
+    members.getLeader().finishJoin(createJoinResponse().setMembers(members.describeSubscriptions(protocolName)));
+  }
+
+  private JoinGroupResponseData createJoinResponse() {
+    return new JoinGroupResponseData()
+        .setGenerationId(generationNumber)
+        .setProtocolName(protocolName)
+        .setLeader(members.getLeader().getId());
   }
 
   private void storeAssignments(Map<String, Bytes> assignments) {
@@ -271,7 +319,7 @@ public final class Group {
       finishSync(generation, Errors.UNKNOWN_SERVER_ERROR);
     } else {
       refreshTimeMs = loop.getWallTimeMs();
-      writer.storeGeneration(generation, error -> finishSync(generation, error));
+      storeGeneration(generation, error -> finishSync(generation, error));
     }
   }
 
@@ -281,6 +329,9 @@ public final class Group {
     }
     members.listAll().forEach(member -> member.finishSync(error));
     setState(error == Errors.NONE ? State.STABLE : State.JOINING);
+    for (GroupMember member : members.listAll()) {
+      member.finishJoin(createJoinResponse().setErrorCode(error.code()));
+    }
   }
 
   private void setState(State next) {

@@ -1,5 +1,6 @@
 package dev.ebb.gateway.group;
 
+import dev.ebb.cluster.catalog.CommittedOffset;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.catalog.CatalogChange;
 import dev.ebb.cluster.catalog.GroupRecord;
@@ -64,9 +65,23 @@ public final class GroupCoordinator {
   }
 
   /** Reads a group from the coordinators. This worker's copy has no offsets, and may be stale. */
-  public void readGroup(String groupId, Consumer<Errors> onError, Consumer<GroupRecord> action) {
+  private void readGroup(String groupId, Consumer<Errors> onError, Consumer<GroupRecord> action) {
     if (checkReadable(groupId, onError)) {
       loop.whenSucceeded(service.getCatalog().describeGroup(groupId), action);
+    }
+  }
+
+  /**
+   * Reads the offsets of a group, whichever worker has it. librdkafka never repeats that request
+   * after {@code NOT_COORDINATOR} or {@code COORDINATOR_NOT_AVAILABLE}.
+   */
+  public void readOffsets(String groupId, Consumer<Errors> onError, Consumer<List<CommittedOffset>> action) {
+    if (!isValidId(groupId)) {
+      onError.accept(Errors.INVALID_GROUP_ID);
+    } else if (!service.getCatalog().isLeaderResponsive()) {
+      onError.accept(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    } else {
+      loop.whenSucceeded(service.getCatalog().describeGroup(groupId), group -> action.accept(group.offsets()));
     }
   }
 
@@ -98,7 +113,7 @@ public final class GroupCoordinator {
   }
 
   private boolean checkReadable(String groupId, Consumer<Errors> onError) {
-    if (groupId.isEmpty() || groupId.length() > MAX_GROUP_ID_LENGTH) {
+    if (!isValidId(groupId)) {
       onError.accept(Errors.INVALID_GROUP_ID);
     } else if (!isLocal(groupId)) {
       onError.accept(Errors.NOT_COORDINATOR);
@@ -108,6 +123,10 @@ public final class GroupCoordinator {
       return true;
     }
     return false;
+  }
+
+  private static boolean isValidId(String groupId) {
+    return !groupId.isEmpty() && groupId.length() <= MAX_GROUP_ID_LENGTH;
   }
 
   private void addGroup(GroupRecord stored) {

@@ -93,10 +93,10 @@ public final class OffsetHandler {
   }
 
   public void handleFetch(OffsetFetchRequestData request, Exchange exchange) {
-    coordinator.readGroup(
+    coordinator.readOffsets(
         request.groupId(),
         error -> sendOffsets(request, List.of(), error, exchange),
-        group -> sendOffsets(request, group.offsets(), Errors.NONE, exchange));
+        offsets -> sendOffsets(request, offsets, Errors.NONE, exchange));
   }
 
   private static void sendOffsets(
