@@ -124,7 +124,13 @@ final class WorkerTopicService extends RoutingTopicService implements AutoClosea
     readPartition(
         topic,
         partition,
-        callback,
+        result -> {
+          if (result instanceof FetchResult.Records found && found.baseOffset() == OutputPartition.SEARCH_INCOMPLETE) {
+            loop.schedule(REMOTE_READ_RETRY_DELAY, () -> findOffset(topic, partition, timestampMs, callback));
+          } else {
+            callback.accept(result);
+          }
+        },
         output ->
             new FetchResult.Records(
                 timestampMs == Long.MAX_VALUE

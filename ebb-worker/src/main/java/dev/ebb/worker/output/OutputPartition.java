@@ -1,5 +1,7 @@
 package dev.ebb.worker.output;
 
+import it.unimi.dsi.fastutil.longs.LongIterator;
+import java.util.LongSummaryStatistics;
 import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codecs;
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OutputPartition {
   public static final String TABLE_PREFIX = "output/";
+  public static final long SEARCH_INCOMPLETE = -1;
 
   private static final int CHUNK_BYTES = 32 << 10;
   private static final int MAX_CHUNKS_PER_DELETION = 10_000;
@@ -49,7 +52,9 @@ public final class OutputPartition {
   private final String topic;
   private final int table;
   private final RecordBuffer openRecords = new RecordBuffer();
+  private final TimestampIndex timestampIndex = new TimestampIndex();
   private final Set<Runnable> watchers = new LinkedHashSet<>();
+  private LongArrayList openTimestampsMs = new LongArrayList();
   private @Nullable Header firstHeader;
   private long startOffset;
   private long firstChunk;
@@ -134,23 +139,42 @@ public final class OutputPartition {
 
   /**
    * Returns the offset of the first record from {@code timestampMs} on, or else the end offset.
+   * After a bounded scan it returns {@link #SEARCH_INCOMPLETE}, and the next call continues.
    *
    * @throws dev.ebb.state.StateUnavailableException if a chunk must be fetched first
    */
   public long findOffset(long timestampMs) {
-    var offsets = new LongArrayList();
-    for (long chunk = findChunk(header -> header.maxTimestampMs() >= timestampMs);
-        chunk < readableChunkCount && offsets.isEmpty();
-        chunk++) {
-      readChunk(chunk)
-          .forEachMessage(
-              (message, offset) -> {
-                if (message.timestampMs() >= timestampMs) {
-                  offsets.add(offset);
-                }
-              });
+    int scanCost = 0;
+    long chunk = findChunk(header -> header.maxTimestampMs() >= timestampMs);
+    while (chunk < readableChunkCount) {
+      TimestampIndex.Range range = timestampIndex.findRange(chunk);
+      if (range != null && range.maxTimestampMs() < timestampMs) {
+        chunk = range.endChunk();
+        continue;
+      }
+      if (range == null && scanCost >= TimestampIndex.MAX_RANGE_COST) {
+        return SEARCH_INCOMPLETE;
+      }
+      OutputChunk stored = readChunk(chunk);
+      var offsets = new LongArrayList();
+      var timestamps = new LongSummaryStatistics();
+      stored.forEachMessage(
+          (message, offset) -> {
+            timestamps.accept(message.timestampMs());
+            if (message.timestampMs() >= timestampMs) {
+              offsets.add(offset);
+            }
+          });
+      if (!offsets.isEmpty()) {
+        return offsets.getLong(0);
+      }
+      if (range == null) {
+        timestampIndex.addChunk(chunk, timestamps.getMax(), stored.content().length());
+        scanCost += TimestampIndex.estimateCost(stored.content().length());
+      }
+      chunk++;
     }
-    return offsets.isEmpty() ? readableEndOffset : offsets.getLong(0);
+    return readableEndOffset;
   }
 
   /** Returns false if {@link #deleteExpired} would delete nothing. It reads no chunk. */
@@ -175,6 +199,7 @@ public final class OutputPartition {
           selectChunk(firstChunk++).remove();
         }
         state.getStore().commit();
+        timestampIndex.removeDeleted(firstChunk);
         startOffset = header.endOffset();
         firstHeader = null;
         step *= 2;
@@ -214,6 +239,7 @@ public final class OutputPartition {
 
   public void append(long timestampMs, Encoder message) {
     openRecords.append(message);
+    openTimestampsMs.add(timestampMs);
     maxTimestampMs = Math.max(maxTimestampMs, timestampMs);
   }
 
@@ -239,9 +265,16 @@ public final class OutputPartition {
 
   /** Stores the records of the finished block, and returns the action that makes them readable. */
   public Runnable finishBlock(long blockTimeMs) {
+    LongIterator timestampsMs = openTimestampsMs.iterator();
+    openTimestampsMs = new LongArrayList();
     openRecords.drain(
         CHUNK_BYTES,
         (recordCount, records) -> {
+          long chunkTimestampMs = Long.MIN_VALUE;
+          for (int index = 0; index < recordCount; index++) {
+            chunkTimestampMs = Math.max(chunkTimestampMs, timestampsMs.nextLong());
+          }
+          timestampIndex.addChunk(chunkCount, chunkTimestampMs, records.length());
           endOffset += recordCount;
           writtenBytes += records.length();
           var header = new Header(endOffset, maxTimestampMs, blockTimeMs, writtenBytes);
