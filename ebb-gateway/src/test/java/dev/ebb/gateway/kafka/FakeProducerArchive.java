@@ -1,5 +1,8 @@
 package dev.ebb.gateway.kafka;
 
+import java.util.HashSet;
+import java.util.Set;
+import dev.ebb.worker.topic.RecordFingerprint;
 import dev.ebb.worker.format.ProducerPosition;
 import dev.ebb.worker.input.ProducerArchive;
 import java.util.HashMap;
@@ -8,6 +11,19 @@ import java.util.Map;
 /** An archive in memory. */
 final class FakeProducerArchive implements ProducerArchive {
   private final Map<Long, ProducerPosition> positions = new HashMap<>();
+  private final Set<LastRecord> lastRecords = new HashSet<>();
+
+  private record LastRecord(long producerId, int epoch, RecordFingerprint record) {}
+
+  @Override
+  public void storeLastRecord(long producerId, int epoch, RecordFingerprint lastRecord) {
+    lastRecords.add(new LastRecord(producerId, epoch, lastRecord));
+  }
+
+  @Override
+  public boolean containsLastRecord(long producerId, int epoch, RecordFingerprint record) {
+    return lastRecords.contains(new LastRecord(producerId, epoch, record));
+  }
 
   @Override
   public ProducerPosition findPosition(long producerId) {

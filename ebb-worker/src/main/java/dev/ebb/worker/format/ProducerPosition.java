@@ -1,5 +1,6 @@
 package dev.ebb.worker.format;
 
+import java.util.function.Consumer;
 import dev.ebb.api.Message;
 import dev.ebb.worker.topic.ProducerBatch;
 import dev.ebb.worker.topic.RecordFingerprint;
@@ -14,7 +15,7 @@ import java.util.stream.Collectors;
  * @param unconfirmed the batches of {@code epoch} whose acknowledgements the client may not have
  *     received, oldest first
  * @param evictedTimestampMs the highest timestamp among the last records of such batches that are
- *     no longer listed
+ *     neither listed nor archived, or {@link #UNREAD_ARCHIVE}
  */
 public record ProducerPosition(
     long producerId,
@@ -22,6 +23,9 @@ public record ProducerPosition(
     int nextSequence,
     List<AdmittedBatch> unconfirmed,
     long evictedTimestampMs) {
+  /** Stands for the producer's archived position, which a replay could not wait for. */
+  public static final long UNREAD_ARCHIVE = Long.MAX_VALUE;
+
   /** Idempotent Kafka clients send a sixth request only after the response to the first. */
   private static final int MAX_REQUESTS_IN_FLIGHT = 5;
 
@@ -61,8 +65,8 @@ public record ProducerPosition(
     }
   }
 
-  /** Returns the position after {@code batch}. */
-  public ProducerPosition advance(ProducerBatch batch, long baseOffset) {
+  /** Returns the position after {@code batch}. {@code archiver} takes last records beyond the limit. */
+  public ProducerPosition advance(ProducerBatch batch, long baseOffset, Consumer<RecordFingerprint> archiver) {
     // The first batch of an epoch is admitted only if it is new, and then so are all later records.
     var batches = new ArrayList<>(batch.producerEpoch() == epoch ? unconfirmed : List.of());
     batches.removeIf(AdmittedBatch::isForeign);
@@ -73,10 +77,14 @@ public record ProducerPosition(
         batches.remove(index);
       }
     }
-    long timestampMs = evictedTimestampMs;
-    if (batches.size() == MAX_UNCONFIRMED_COUNT) {
-      timestampMs =
-          Math.max(timestampMs, batches.removeFirst().lastRecord().getRecordTimestampMs());
+    long timestampMs = batch.producerEpoch() == epoch ? evictedTimestampMs : Long.MIN_VALUE;
+    while (batches.size() >= MAX_UNCONFIRMED_COUNT) {
+      RecordFingerprint lastRecord = batches.removeFirst().lastRecord();
+      if (lastRecord.isRequest()) {
+        timestampMs = Math.max(timestampMs, lastRecord.getRecordTimestampMs());
+      } else {
+        archiver.accept(lastRecord);
+      }
     }
     batches.add(
         new AdmittedBatch(
@@ -119,6 +127,18 @@ public record ProducerPosition(
                     admitted.isForeign()
                         && batch.producerEpoch() <= admitted.baseSequence()
                         && admitted.lastRecord().mayBeSameRequest(batch.lastRecord()));
+  }
+
+  /** Replaces {@link #UNREAD_ARCHIVE} by the position from which this one continues. */
+  public ProducerPosition prependArchived(ProducerPosition archived) {
+    var batches = new ArrayList<>(archived.unconfirmed);
+    batches.removeIf(AdmittedBatch::isForeign);
+    batches.addAll(unconfirmed);
+    return new ProducerPosition(producerId, epoch, nextSequence, batches, archived.evictedTimestampMs);
+  }
+
+  public ProducerPosition withEvictedTimestamp(long timestampMs) {
+    return new ProducerPosition(producerId, epoch, nextSequence, unconfirmed, timestampMs);
   }
 
   /** Returns a timestamp that no unconfirmed batch's last record exceeds. */

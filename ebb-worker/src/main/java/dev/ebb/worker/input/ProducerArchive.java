@@ -1,9 +1,10 @@
 package dev.ebb.worker.input;
 
+import dev.ebb.worker.topic.RecordFingerprint;
 import dev.ebb.worker.format.ProducerPosition;
 import org.jspecify.annotations.Nullable;
 
-/** The positions of the producers that a {@link ProducerTable} has moved out of memory. */
+/** What a {@link ProducerTable} has moved out of memory. */
 public interface ProducerArchive {
   /**
    * Returns the position that was last stored for {@code producerId}, or null.
@@ -13,4 +14,14 @@ public interface ProducerArchive {
   @Nullable ProducerPosition findPosition(long producerId);
 
   void storePosition(ProducerPosition position);
+
+  /** Keeps the last record of an unconfirmed batch that its position has no room for. */
+  void storeLastRecord(long producerId, int epoch, RecordFingerprint lastRecord);
+
+  /**
+   * Returns whether {@link #storeLastRecord} has stored {@code record}.
+   *
+   * @throws dev.ebb.state.StateUnavailableException if that must be fetched first
+   */
+  boolean containsLastRecord(long producerId, int epoch, RecordFingerprint record);
 }

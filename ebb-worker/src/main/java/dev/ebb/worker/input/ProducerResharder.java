@@ -1,5 +1,7 @@
 package dev.ebb.worker.input;
 
+import org.jspecify.annotations.Nullable;
+import java.util.HashMap;
 import dev.ebb.worker.format.ProducerPosition;
 import dev.ebb.worker.format.ProducerPosition.AdmittedBatch;
 import dev.ebb.worker.format.TaskSnapshot.ProducerSnapshot;
@@ -25,10 +27,13 @@ public final class ProducerResharder {
       BinaryOperator.maxBy(
           Comparator.comparingLong(source -> source.unconfirmed().getLast().fingerprint()));
 
+  private record ProducerEpoch(long producerId, int epoch) {}
+
   /** By producer id, and then by old partition. */
   private final NavigableMap<Long, Map<Integer, ProducerPosition>> producers = new TreeMap<>();
 
   private final Map<Long, ProducerPosition> sources = new TreeMap<>();
+  private final Map<ProducerEpoch, Long> lastRecordTimestampsMs = new HashMap<>();
   private long maxEvictedId = ProducerSnapshot.EMPTY.maxEvictedId();
   private long evictedTimestampMs = ProducerSnapshot.EMPTY.evictedTimestampMs();
 
@@ -36,7 +41,38 @@ public final class ProducerResharder {
   public void addSnapshot(int partition, ProducerSnapshot snapshot) {
     maxEvictedId = Math.max(maxEvictedId, snapshot.maxEvictedId());
     evictedTimestampMs = Math.max(evictedTimestampMs, snapshot.evictedTimestampMs());
-    snapshot.positions().forEach(position -> addPosition(partition, position));
+    for (ProducerPosition position : snapshot.positions()) {
+      addPosition(partition, completePosition(partition, position));
+    }
+    lastRecordTimestampsMs.forEach(
+        (key, timestampMs) -> {
+          ProducerPosition position = findPosition(partition, key.producerId());
+          if (position != null && position.epoch() == key.epoch()) {
+            addPosition(
+                partition,
+                position.withEvictedTimestamp(Math.max(position.evictedTimestampMs(), timestampMs)));
+          }
+        });
+    lastRecordTimestampsMs.clear();
+  }
+
+  /** Adds an archived last record of the partition whose snapshot is next. Only its time is kept. */
+  public void addLastRecord(long producerId, int epoch, long timestampMs) {
+    lastRecordTimestampsMs.merge(new ProducerEpoch(producerId, epoch), timestampMs, Math::max);
+  }
+
+  private ProducerPosition completePosition(int partition, ProducerPosition position) {
+    if (position.evictedTimestampMs() != ProducerPosition.UNREAD_ARCHIVE) {
+      return position;
+    }
+    ProducerPosition archived = findPosition(partition, position.producerId());
+    return archived == null
+        ? position.withEvictedTimestamp(evictedTimestampMs)
+        : position.prependArchived(archived);
+  }
+
+  private @Nullable ProducerPosition findPosition(int partition, long producerId) {
+    return producers.getOrDefault(producerId, Map.of()).get(partition);
   }
 
   /** Adds or replaces a producer's position in an old partition. */

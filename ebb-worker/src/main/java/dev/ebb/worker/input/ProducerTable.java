@@ -1,5 +1,7 @@
 package dev.ebb.worker.input;
 
+import dev.ebb.state.StateUnavailableException;
+import dev.ebb.api.Message;
 import dev.ebb.worker.format.Discontinuity;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.format.ProducerPosition;
@@ -108,9 +110,16 @@ public final class ProducerTable {
     boolean hasHistory = position != null || mayBeEvicted;
     return hasHistory
             && mayBeRenumbered
-            && getPosition(batch).mayHaveAdmitted(decoder.decodeBatch(batch.payload()))
+            && mayHaveAdmitted(getPosition(batch), decoder.decodeBatch(batch.payload()))
         ? Verdict.POSSIBLE_DUPLICATE
         : Verdict.NEXT;
+  }
+
+  private boolean mayHaveAdmitted(ProducerPosition position, List<Message> messages) {
+    return position.mayHaveAdmitted(messages)
+        || messages.stream()
+            .map(RecordFingerprint::of)
+            .anyMatch(record -> archive.containsLastRecord(position.producerId(), position.epoch(), record));
   }
 
   /** Returns the answer to {@code batch}. Call it before {@link #advance}. */
@@ -131,10 +140,18 @@ public final class ProducerTable {
     ProducerBatch batch = input.batch();
     if (batch.producerId() != ProducerBatch.NO_PRODUCER_ID) {
       ProducerPosition position = positions.get(batch.producerId());
-      if (position == null) { // A replay cannot wait for the archive.
-        position = createPosition(batch, /* isArchived= */ batch.baseSequence() != 0);
+      if (position == null) {
+        position = createPosition(batch);
+        if (batch.baseSequence() != 0) {
+          position = tryReadArchive(position.withEvictedTimestamp(ProducerPosition.UNREAD_ARCHIVE));
+        }
       }
-      positions.putLast(batch.producerId(), position.advance(batch, nextOffset));
+      positions.putLast(
+          batch.producerId(),
+          position.advance(
+              batch,
+              nextOffset,
+              record -> archive.storeLastRecord(batch.producerId(), batch.producerEpoch(), record)));
       maxId = Math.max(maxId, batch.producerId());
     }
     nextOffset += batch.recordCount();
@@ -148,7 +165,11 @@ public final class ProducerTable {
         positions.values().stream()
             .filter(each -> !isSource(each.producerId()) && each.producerId() != maxId)
             .findFirst()
+            .map(this::tryReadArchive)
             .orElseThrow();
+    if (idlest.evictedTimestampMs() == ProducerPosition.UNREAD_ARCHIVE) {
+      idlest = idlest.withEvictedTimestamp(evictedTimestampMs);
+    }
     positions.remove(idlest.producerId());
     archive.storePosition(idlest);
     evictedTimestampMs = Math.max(evictedTimestampMs, idlest.getMaxTimestampMs());
@@ -212,19 +233,42 @@ public final class ProducerTable {
 
   private @Nullable ProducerPosition findPosition(long producerId) {
     ProducerPosition position = positions.get(producerId);
-    return position != null || isSource(producerId) || producerId > maxId
-        ? position
-        : archive.findPosition(producerId);
+    if (position != null) {
+      return readArchive(position);
+    }
+    return isSource(producerId) || producerId > maxId ? null : archive.findPosition(producerId);
+  }
+
+  /** Completes a position that continues an archived one. */
+  private ProducerPosition readArchive(ProducerPosition position) {
+    if (position.evictedTimestampMs() != ProducerPosition.UNREAD_ARCHIVE) {
+      return position;
+    }
+    ProducerPosition archived = archive.findPosition(position.producerId());
+    ProducerPosition complete =
+        archived == null
+            ? position.withEvictedTimestamp(evictedTimestampMs)
+            : position.prependArchived(archived);
+    positions.replace(position.producerId(), complete);
+    return complete;
+  }
+
+  private ProducerPosition tryReadArchive(ProducerPosition position) {
+    try {
+      return readArchive(position);
+    } catch (StateUnavailableException _) {
+      return position; // A replay cannot wait.
+    }
   }
 
   private ProducerPosition getPosition(ProducerBatch batch) {
     ProducerPosition position = findPosition(batch.producerId());
-    return position != null ? position : createPosition(batch, /* isArchived= */ false);
+    return position != null ? position : createPosition(batch);
   }
 
-  private ProducerPosition createPosition(ProducerBatch batch, boolean isArchived) {
+  private ProducerPosition createPosition(ProducerBatch batch) {
     long timestampMs =
-        isArchived || batch.producerId() <= maxEvictedId ? evictedTimestampMs : Long.MIN_VALUE;
+        batch.producerId() <= maxEvictedId ? evictedTimestampMs : Long.MIN_VALUE;
     return new ProducerPosition(
         batch.producerId(), batch.producerEpoch(), 0, List.of(), timestampMs);
   }

@@ -1,5 +1,6 @@
 package dev.ebb.worker.task;
 
+import dev.ebb.worker.topic.RecordFingerprint;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 public final class StoredProducers implements ProducerArchive {
   public static final String TABLE_NAME = "producers";
   private static final Codec<ProducerPosition> CODEC = Codecs.ofRecord(ProducerPosition.class);
+
+  /** What follows the producer id, where a position's key has at most a partition index. */
+  private static final int LAST_RECORD_KEY_BYTES = 2 * Integer.BYTES + Long.BYTES;
 
   private final TaskState state;
 
@@ -38,6 +42,27 @@ public final class StoredProducers implements ProducerArchive {
     state.getStore().commit();
   }
 
+  @Override
+  public void storeLastRecord(long producerId, int epoch, RecordFingerprint lastRecord) {
+    selectLastRecord(producerId, epoch, lastRecord).putRaw(new byte[1], 1);
+    state.getStore().commit();
+  }
+
+  @Override
+  public boolean containsLastRecord(long producerId, int epoch, RecordFingerprint record) {
+    return state.getTableNames().contains(TABLE_NAME)
+        && selectLastRecord(producerId, epoch, record).getRaw() != null;
+  }
+
+  private TaskState selectLastRecord(long producerId, int epoch, RecordFingerprint record) {
+    Encoder key = state.beginKey(state.openTable(TABLE_NAME));
+    key.writeVarLong(producerId);
+    key.writeInt(epoch);
+    key.writeLong(record.timestampMs());
+    key.writeInt(record.checksum());
+    return state;
+  }
+
   /** Keeps a position in a {@code partition} that a restore has removed, for a later restore. */
   public void storeRemovedPosition(int partition, ProducerPosition position) {
     Encoder key = state.beginKey(state.openTable(TABLE_NAME));
@@ -51,7 +76,11 @@ public final class StoredProducers implements ProducerArchive {
   public static void exportEntry(int shard, Bytes key, Bytes value, ProducerResharder resharder) {
     var decoder = new Decoder(key);
     decoder.readVarLong(); // The table number.
-    decoder.readVarLong(); // The producer id.
+    long producerId = decoder.readVarLong();
+    if (decoder.getRemaining() == LAST_RECORD_KEY_BYTES) {
+      resharder.addLastRecord(producerId, decoder.readInt(), decoder.readLong());
+      return;
+    }
     int partition = decoder.getRemaining() > 0 ? (int) decoder.readVarLong() : shard;
     resharder.addPosition(partition, CODEC.decode(new Decoder(value)));
   }
