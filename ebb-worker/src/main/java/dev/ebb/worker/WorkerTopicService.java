@@ -125,8 +125,10 @@ final class WorkerTopicService extends RoutingTopicService implements AutoClosea
         topic,
         partition,
         result -> {
-          if (result instanceof FetchResult.Records found && found.baseOffset() == OutputPartition.SEARCH_INCOMPLETE) {
-            loop.schedule(REMOTE_READ_RETRY_DELAY, () -> findOffset(topic, partition, timestampMs, callback));
+          if (result instanceof FetchResult.Records found
+              && found.baseOffset() == OutputPartition.SEARCH_INCOMPLETE) {
+            loop.schedule(
+                REMOTE_READ_RETRY_DELAY, () -> findOffset(topic, partition, timestampMs, callback));
           } else {
             callback.accept(result);
           }

@@ -9,12 +9,18 @@ public final class AnonymousBatches {
   private static final int CHECKSUM_POSITION = 17;
   private static final int ATTRIBUTES_POSITION = 21;
   private static final int PRODUCER_ID_POSITION = 43;
+  private static final int BASE_SEQUENCE_POSITION = 53;
 
   private AnonymousBatches() {}
 
   public static boolean isAnonymous(MemoryRecords records) {
     return records.sizeInBytes() >= BatchHeader.SIZE_BYTES
         && records.buffer().slice().getLong(PRODUCER_ID_POSITION) < 0;
+  }
+
+  /** Returns whether an anonymous batch has a sequence number nonetheless. */
+  public static boolean hasSequence(MemoryRecords records) {
+    return records.buffer().slice().getInt(BASE_SEQUENCE_POSITION) >= 0;
   }
 
   /**

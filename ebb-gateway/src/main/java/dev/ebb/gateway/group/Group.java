@@ -251,7 +251,8 @@ public final class Group {
             .map(
                 each ->
                     instanceId != null && instanceId.equals(each.subscription().instanceId())
-                        ? new Generation.Member(member.getId(), each.subscription(), each.assignment())
+                        ? new Generation.Member(
+                            member.getId(), each.subscription(), each.assignment())
                         : each)
             .toList();
     if (updatedMembers.equals(storedGeneration.members())) {
@@ -299,7 +300,9 @@ public final class Group {
     }
     setState(State.SYNCING);
     protocolName = members.selectProtocol();
-    members.getLeader().finishJoin(createJoinResponse().setMembers(members.describeSubscriptions(protocolName)));
+    members
+        .getLeader()
+        .finishJoin(createJoinResponse().setMembers(members.describeSubscriptions(protocolName)));
   }
 
   private JoinGroupResponseData createJoinResponse() {

@@ -1,8 +1,8 @@
 package dev.ebb.gateway.group;
 
-import dev.ebb.cluster.catalog.CommittedOffset;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.catalog.CatalogChange;
+import dev.ebb.cluster.catalog.CommittedOffset;
 import dev.ebb.cluster.catalog.GroupRecord;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.worker.topic.TopicService;
@@ -75,13 +75,15 @@ public final class GroupCoordinator {
    * Reads the offsets of a group, whichever worker has it. librdkafka never repeats that request
    * after {@code NOT_COORDINATOR} or {@code COORDINATOR_NOT_AVAILABLE}.
    */
-  public void readOffsets(String groupId, Consumer<Errors> onError, Consumer<List<CommittedOffset>> action) {
+  public void readOffsets(
+      String groupId, Consumer<Errors> onError, Consumer<List<CommittedOffset>> action) {
     if (!isValidId(groupId)) {
       onError.accept(Errors.INVALID_GROUP_ID);
     } else if (!service.getCatalog().isLeaderResponsive()) {
       onError.accept(Errors.COORDINATOR_LOAD_IN_PROGRESS);
     } else {
-      loop.whenSucceeded(service.getCatalog().describeGroup(groupId), group -> action.accept(group.offsets()));
+      loop.whenSucceeded(
+          service.getCatalog().describeGroup(groupId), group -> action.accept(group.offsets()));
     }
   }
 

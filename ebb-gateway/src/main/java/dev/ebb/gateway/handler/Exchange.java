@@ -17,8 +17,8 @@ public interface Exchange {
 
   String getClientHost();
 
-  /** Returns whether the client has named its software, as Java and librdkafka do (KIP-511). */
-  boolean hasSoftwareName();
+  /** Returns the name that Java and librdkafka give (KIP-511), or an empty string. */
+  String getSoftwareName();
 
   void setSoftwareName(String name);
 

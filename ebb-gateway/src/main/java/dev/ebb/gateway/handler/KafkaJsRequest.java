@@ -72,7 +72,7 @@ final class KafkaJsRequest {
 
   /** Returns whether the client of {@code exchange} may be KafkaJS, which has no software name. */
   static boolean matchesClient(Exchange exchange) {
-    return exchange.getVersion() <= MAX_PRODUCE_VERSION && !exchange.hasSoftwareName();
+    return exchange.getVersion() <= MAX_PRODUCE_VERSION && exchange.getSoftwareName().isEmpty();
   }
 
   /**

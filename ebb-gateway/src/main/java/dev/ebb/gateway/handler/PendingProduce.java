@@ -12,6 +12,7 @@ import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the results of one Produce request, and responds when all are known.
@@ -29,6 +30,7 @@ final class PendingProduce {
   private final EventLoop loop;
   private final TopicDirectory directory;
   private final SequenceGaps gaps;
+  private final PersistenceMarks marks;
   private final Exchange exchange;
   private final Consumer<ProduceResponseData> onComplete;
   private final ProduceResponseData response = new ProduceResponseData();
@@ -43,11 +45,13 @@ final class PendingProduce {
       EventLoop loop,
       TopicDirectory directory,
       SequenceGaps gaps,
+      PersistenceMarks marks,
       Exchange exchange,
       Consumer<ProduceResponseData> onComplete) {
     this.loop = loop;
     this.directory = directory;
     this.gaps = gaps;
+    this.marks = marks;
     this.exchange = exchange;
     this.onComplete = onComplete;
   }
@@ -59,8 +63,15 @@ final class PendingProduce {
     return topic.partitionResponses();
   }
 
-  /** Returns a callback that the response waits for, and that fills in {@code partition}. */
-  Consumer<ProduceResult> expectResult(TopicDescriptor topic, PartitionProduceResponse partition) {
+  /**
+   * Returns a callback that the response waits for, and that fills in {@code partition}.
+   *
+   * @param batch null if the client is KafkaJS, or the batch was not decoded
+   */
+  Consumer<ProduceResult> expectResult(
+      TopicDescriptor topic,
+      PartitionProduceResponse partition,
+      PersistenceMarks.@Nullable BatchRange batch) {
     pendingStepCount++;
     var sender =
         new SequenceGaps.Sender(exchange.getConnectionId(), topic.name(), partition.index());
@@ -71,7 +82,10 @@ final class PendingProduce {
       switch (gaps.translateResult(sender, result)) {
         case ProduceResult.Acknowledged(long baseOffset) -> partition.setBaseOffset(baseOffset);
         case ProduceResult.NotLeader() -> {
-          partition.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
+          partition.setErrorCode(
+              batch == null
+                  ? Errors.NOT_LEADER_OR_FOLLOWER.code()
+                  : marks.chooseRedirectCode(exchange.getSoftwareName(), sender, batch));
           // The Java client's sender thread spins for as long as a retry is in flight.
           if (!directory.isRecovering(topic, partition.index())) {
             unresolvedRedirects.add(new Redirect(topic, partition));

@@ -22,6 +22,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
+import org.apache.kafka.common.errors.UnknownServerException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
@@ -56,6 +57,7 @@ public final class ProduceHandler {
   private final BatchValidator validator;
   private final PartitionWriter writer;
   private final KafkaJsWriter kafkaJsWriter;
+  private final PersistenceMarks marks = new PersistenceMarks();
   private final SequenceGaps gaps = new SequenceGaps();
   private final SequencedSet<Long> refreshedProducerIds = new LinkedHashSet<>();
   private long nextWarningNanos;
@@ -83,6 +85,7 @@ public final class ProduceHandler {
             loop,
             directory,
             gaps,
+            marks,
             exchange,
             isAcknowledged ? exchange::sendResponse : createDiscardCounter(request, exchange));
     KafkaJsRequest kafkaJsRequest =
@@ -99,6 +102,7 @@ public final class ProduceHandler {
         responses.add(response);
         try {
           TopicDescriptor input = checkWritable(topic, data.index());
+          checkProducerId(data.records(), exchange);
           if (validator.getExcessBytes() - initialExcessBytes < Limits.MAX_EXPANDED_BATCH_BYTES) {
             ValidBatch batch =
                 validateBatch(
@@ -108,13 +112,18 @@ public final class ProduceHandler {
                     exchange.getConnectionId(),
                     kafkaJsRequest == null);
             if (kafkaJsRequest == null) {
-              sink.writeBatch(input, data.index(), batch, pending.expectResult(input, response));
+              sink.writeBatch(
+                  input,
+                  data.index(),
+                  batch,
+                  pending.expectResult(
+                      input, response, PersistenceMarks.BatchRange.of(batch.logged())));
             } else {
               kafkaJsRequest.addBatch(
-                  input, batch, response, () -> pending.expectResult(input, response));
+                  input, batch, response, () -> pending.expectResult(input, response, null));
             }
           } else {
-            pending.expectResult(input, response).accept(new ProduceResult.Refused());
+            pending.expectResult(input, response, null).accept(new ProduceResult.Refused());
           }
         } catch (ApiException e) {
           rejectBatch(exchange, response, e);
@@ -207,6 +216,19 @@ public final class ProduceHandler {
     ValidBatch valid = validator.validateBatch(records, mayRenumber);
     var lastRecord = RecordFingerprint.of(valid.decoded().messages().getLast());
     return new ValidBatch(valid.logged().withSession(connectionId, lastRecord), valid.decoded());
+  }
+
+  /**
+   * After its last epoch, the Java client sends its unacknowledged batches without a producer id.
+   */
+  private static void checkProducerId(@Nullable BaseRecords records, Exchange exchange) {
+    if (exchange.getSoftwareName().equals("apache-kafka-java")
+        && records instanceof MemoryRecords batch
+        && AnonymousBatches.isAnonymous(batch)
+        && AnonymousBatches.hasSequence(batch)) {
+      throw new UnknownServerException(
+          "outcome unknown: an earlier attempt with a producer id may have stored these records");
+    }
   }
 
   private boolean allowsDuplicates(TopicDescriptor topic) {

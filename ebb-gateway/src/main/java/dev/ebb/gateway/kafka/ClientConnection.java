@@ -66,7 +66,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private int oneWayRequestCount;
 
   private boolean hasSentOneWayRequest;
-  private boolean hasSoftwareName;
+  private String softwareName = "";
   private boolean hasInputEnded;
   private boolean isSuspended;
   private boolean isResumeScheduled;
@@ -378,13 +378,13 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
 
     @Override
-    public boolean hasSoftwareName() {
-      return hasSoftwareName;
+    public String getSoftwareName() {
+      return softwareName;
     }
 
     @Override
     public void setSoftwareName(String name) {
-      hasSoftwareName = true;
+      softwareName = name;
       pacer.setSoftwareName(name);
     }
 

@@ -1,12 +1,12 @@
 package dev.ebb.gateway.kafka;
 
-import java.util.HashSet;
-import java.util.Set;
-import dev.ebb.worker.topic.RecordFingerprint;
 import dev.ebb.worker.format.ProducerPosition;
 import dev.ebb.worker.input.ProducerArchive;
+import dev.ebb.worker.topic.RecordFingerprint;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /** An archive in memory. */
 final class FakeProducerArchive implements ProducerArchive {

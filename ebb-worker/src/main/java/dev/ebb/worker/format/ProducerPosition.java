@@ -1,12 +1,12 @@
 package dev.ebb.worker.format;
 
-import java.util.function.Consumer;
 import dev.ebb.api.Message;
 import dev.ebb.worker.topic.ProducerBatch;
 import dev.ebb.worker.topic.RecordFingerprint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
@@ -65,8 +65,11 @@ public record ProducerPosition(
     }
   }
 
-  /** Returns the position after {@code batch}. {@code archiver} takes last records beyond the limit. */
-  public ProducerPosition advance(ProducerBatch batch, long baseOffset, Consumer<RecordFingerprint> archiver) {
+  /**
+   * Returns the position after {@code batch}. {@code archiver} takes last records beyond the limit.
+   */
+  public ProducerPosition advance(
+      ProducerBatch batch, long baseOffset, Consumer<RecordFingerprint> archiver) {
     // The first batch of an epoch is admitted only if it is new, and then so are all later records.
     var batches = new ArrayList<>(batch.producerEpoch() == epoch ? unconfirmed : List.of());
     batches.removeIf(AdmittedBatch::isForeign);
@@ -134,7 +137,8 @@ public record ProducerPosition(
     var batches = new ArrayList<>(archived.unconfirmed);
     batches.removeIf(AdmittedBatch::isForeign);
     batches.addAll(unconfirmed);
-    return new ProducerPosition(producerId, epoch, nextSequence, batches, archived.evictedTimestampMs);
+    return new ProducerPosition(
+        producerId, epoch, nextSequence, batches, archived.evictedTimestampMs);
   }
 
   public ProducerPosition withEvictedTimestamp(long timestampMs) {

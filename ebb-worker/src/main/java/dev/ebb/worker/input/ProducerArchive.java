@@ -1,7 +1,7 @@
 package dev.ebb.worker.input;
 
-import dev.ebb.worker.topic.RecordFingerprint;
 import dev.ebb.worker.format.ProducerPosition;
+import dev.ebb.worker.topic.RecordFingerprint;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link ProducerTable} has moved out of memory. */

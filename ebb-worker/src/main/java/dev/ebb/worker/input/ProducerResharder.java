@@ -1,13 +1,12 @@
 package dev.ebb.worker.input;
 
-import org.jspecify.annotations.Nullable;
-import java.util.HashMap;
 import dev.ebb.worker.format.ProducerPosition;
 import dev.ebb.worker.format.ProducerPosition.AdmittedBatch;
 import dev.ebb.worker.format.TaskSnapshot.ProducerSnapshot;
 import dev.ebb.worker.topic.RecordFingerprint;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +15,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives the {@link ProducerTable}s of another partition count. Most clients retry a batch at the
@@ -50,13 +50,16 @@ public final class ProducerResharder {
           if (position != null && position.epoch() == key.epoch()) {
             addPosition(
                 partition,
-                position.withEvictedTimestamp(Math.max(position.evictedTimestampMs(), timestampMs)));
+                position.withEvictedTimestamp(
+                    Math.max(position.evictedTimestampMs(), timestampMs)));
           }
         });
     lastRecordTimestampsMs.clear();
   }
 
-  /** Adds an archived last record of the partition whose snapshot is next. Only its time is kept. */
+  /**
+   * Adds an archived last record of the partition whose snapshot is next. Only its time is kept.
+   */
   public void addLastRecord(long producerId, int epoch, long timestampMs) {
     lastRecordTimestampsMs.merge(new ProducerEpoch(producerId, epoch), timestampMs, Math::max);
   }

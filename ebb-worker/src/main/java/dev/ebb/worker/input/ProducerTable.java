@@ -1,7 +1,7 @@
 package dev.ebb.worker.input;
 
-import dev.ebb.state.StateUnavailableException;
 import dev.ebb.api.Message;
+import dev.ebb.state.StateUnavailableException;
 import dev.ebb.worker.format.Discontinuity;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.format.ProducerPosition;
@@ -119,7 +119,9 @@ public final class ProducerTable {
     return position.mayHaveAdmitted(messages)
         || messages.stream()
             .map(RecordFingerprint::of)
-            .anyMatch(record -> archive.containsLastRecord(position.producerId(), position.epoch(), record));
+            .anyMatch(
+                record ->
+                    archive.containsLastRecord(position.producerId(), position.epoch(), record));
   }
 
   /** Returns the answer to {@code batch}. Call it before {@link #advance}. */
@@ -151,7 +153,8 @@ public final class ProducerTable {
           position.advance(
               batch,
               nextOffset,
-              record -> archive.storeLastRecord(batch.producerId(), batch.producerEpoch(), record)));
+              record ->
+                  archive.storeLastRecord(batch.producerId(), batch.producerEpoch(), record)));
       maxId = Math.max(maxId, batch.producerId());
     }
     nextOffset += batch.recordCount();
@@ -267,8 +270,7 @@ public final class ProducerTable {
   }
 
   private ProducerPosition createPosition(ProducerBatch batch) {
-    long timestampMs =
-        batch.producerId() <= maxEvictedId ? evictedTimestampMs : Long.MIN_VALUE;
+    long timestampMs = batch.producerId() <= maxEvictedId ? evictedTimestampMs : Long.MIN_VALUE;
     return new ProducerPosition(
         batch.producerId(), batch.producerEpoch(), 0, List.of(), timestampMs);
   }

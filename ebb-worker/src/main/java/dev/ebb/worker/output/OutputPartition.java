@@ -1,7 +1,5 @@
 package dev.ebb.worker.output;
 
-import it.unimi.dsi.fastutil.longs.LongIterator;
-import java.util.LongSummaryStatistics;
 import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codecs;
@@ -13,9 +11,11 @@ import dev.ebb.worker.format.TaskSnapshot;
 import dev.ebb.worker.keyed.TaskState;
 import dev.ebb.worker.output.OutputChunk.Header;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongIterator;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;

@@ -29,12 +29,13 @@ final class TimestampIndex {
     int cost = estimateCost(chunkBytes);
     Map.Entry<Long, Range> previous = rangesByFirstChunk.floorEntry(chunk);
     if (previous != null
-        && previous.getValue() instanceof Range range
-        && range.endChunk() == chunk
-        && range.cost() < MAX_RANGE_COST) {
+        && previous.getValue().endChunk() == chunk
+        && previous.getValue().cost() < MAX_RANGE_COST) {
+      Range range = previous.getValue();
       rangesByFirstChunk.put(
           previous.getKey(),
-          new Range(chunk + 1, Math.max(range.maxTimestampMs(), maxTimestampMs), range.cost() + cost));
+          new Range(
+              chunk + 1, Math.max(range.maxTimestampMs(), maxTimestampMs), range.cost() + cost));
     } else {
       rangesByFirstChunk.put(chunk, new Range(chunk + 1, maxTimestampMs, cost));
     }

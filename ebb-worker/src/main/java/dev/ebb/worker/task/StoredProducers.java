@@ -1,6 +1,5 @@
 package dev.ebb.worker.task;
 
-import dev.ebb.worker.topic.RecordFingerprint;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
@@ -10,6 +9,7 @@ import dev.ebb.worker.format.ProducerPosition;
 import dev.ebb.worker.input.ProducerArchive;
 import dev.ebb.worker.input.ProducerResharder;
 import dev.ebb.worker.keyed.TaskState;
+import dev.ebb.worker.topic.RecordFingerprint;
 import org.jspecify.annotations.Nullable;
 
 /** Archives producers in a table of their task's state, which exists once the first is stored. */
