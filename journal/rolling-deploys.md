@@ -107,4 +107,4 @@ Matching the classes that code names, by their names, still missed three cases:
 | Release 0.1.0, or the first later deploy, removed the field. | The deploy downloads the jars of the versions that have no catalog. |
 
 Two cases cannot be decided from stored data. If 0.1.0 both removed and restored a nested field, it wrote the stale and the new values under
-one tag, so all are kept. And if a rollback renames a class that only a run-time value selects, neither jar connects the two names.
+one tag, so all are kept. And if a rollback renames a class that a call selects by a run-time value, neither jar connects the two names.

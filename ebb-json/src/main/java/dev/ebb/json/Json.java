@@ -126,7 +126,7 @@ public final class Json {
         .toFormat(directReader, /* isStored= */ false)
         .withStoredForm(
             stored.toFormat(directReader, /* isStored= */ true),
-            new DocumentOutline(fieldTypes, OutlineBuilder.listParts(type, lenientMapper)));
+            new DocumentOutline(type, fieldTypes, OutlineBuilder.listParts(type, lenientMapper)));
   }
 
   private static ObjectMapper createMessageMapper(Class<?> type, ObjectMapper base) {

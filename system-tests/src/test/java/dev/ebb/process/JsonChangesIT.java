@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -89,8 +90,7 @@ class JsonChangesIT {
       throws IOException {
     PipelineSource.Draft first =
         buildSource("first", use, before).draftFirstVersion(ShardCounts.of(2));
-    first.contents().forEach(content -> contents.put(ContentStore.computeHash(content), content));
-    Deployment current = first.deployment();
+    Deployment current = storeDraft(first);
 
     List<Change> changes =
         buildSource("second", use, after).draftNextVersion(current, contents::get).changes();
@@ -105,6 +105,56 @@ class JsonChangesIT {
     if (text != null) {
       assertThat(changes).anyMatch(change -> change.description().contains(text));
     }
+  }
+
+  @Test
+  void resetsNestedFieldOfClassThatParameterSelectsAgain() throws IOException {
+    String classes =
+        "record Full(Both n) {} record Both(int a, int b) {} record Part(One n) {} record One(int"
+            + " a) {}";
+    PipelineJars.buildJar(
+        directory.resolve("demo"),
+        "Demo",
+        """
+        import dev.ebb.api.*;
+        import dev.ebb.api.codec.*;
+        import dev.ebb.api.state.*;
+
+        public class Demo implements PipelineDefinition {
+          %s
+          public String getName() { return "demo"; }
+
+          public void define(Pipeline pipeline, Parameters parameters) {
+            Class<?> type;
+            try {
+              type = Class.forName("Demo$" + parameters.getString("class").orElseThrow());
+            } catch (ClassNotFoundException e) {
+              throw new IllegalArgumentException(e);
+            }
+            var list = new ListState.Descriptor<>("list", dev.ebb.json.Json.createFormat(type));
+            pipeline.readFrom("in").keyBy(_ -> 0, KeyType.INT)
+                .process("keep", (_, context) -> context.getState(list).clear(), Codecs.INT);
+          }
+        }
+        """
+            .formatted(classes));
+    Deployment current = storeDraft(selectClass("Full").draftFirstVersion(ShardCounts.of(2)));
+    current = storeDraft(selectClass("Part").draftNextVersion(current, contents::get));
+
+    PipelineSource.Draft rollback = selectClass("Full").draftNextVersion(current, contents::get);
+
+    assertThat(rollback.deployment().layout().getClassHistories()).containsKey("Demo$Both;b");
+    assertThat(rollback.changes()).anyMatch(change -> change.severity() == Severity.LOSSY);
+  }
+
+  private PipelineSource selectClass(String className) {
+    return new PipelineSource(
+        directory.resolve("demo.jar"), "demo", Map.of("class", className), true);
+  }
+
+  private Deployment storeDraft(PipelineSource.Draft draft) {
+    draft.contents().forEach(content -> contents.put(ContentStore.computeHash(content), content));
+    return draft.deployment();
   }
 
   private PipelineSource buildSource(String name, Use use, String classes) throws IOException {

@@ -26,13 +26,19 @@ public final class DocumentOutline extends AbstractMap<String, String> {
    */
   public record Part(List<String> path, String type, List<String> aliases) {}
 
+  private final String className;
   private final Map<String, String> fieldTypes;
   private final List<Part> parts;
 
   /** Takes {@code parts} in the order in which they are written, each before those within it. */
-  public DocumentOutline(Map<String, String> fieldTypes, List<Part> parts) {
+  public DocumentOutline(Class<?> type, Map<String, String> fieldTypes, List<Part> parts) {
+    className = type.getName();
     this.fieldTypes = Map.copyOf(fieldTypes);
     this.parts = List.copyOf(parts);
+  }
+
+  public String getClassName() {
+    return className;
   }
 
   public List<Part> getParts() {

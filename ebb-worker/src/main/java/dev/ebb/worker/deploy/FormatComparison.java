@@ -11,6 +11,7 @@ import dev.ebb.api.state.ValueState;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.Layout.StateDescriptor;
 import dev.ebb.worker.schema.Change;
+import dev.ebb.worker.schema.ClassCatalog.Succession;
 import dev.ebb.worker.schema.OutlineComparison;
 import java.io.IOException;
 import java.net.URLClassLoader;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,11 +33,30 @@ import java.util.ServiceConfigurationError;
  */
 final class FormatComparison {
   /**
+   * What differs between two versions.
+   *
+   * @param successions the classes that replace others in a state
+   */
+  record Result(List<Change> changes, List<Succession> successions) {
+    static final Result EMPTY = new Result(List.of(), List.of());
+  }
+
+  private enum Role {
+    KEY,
+    STATE,
+    HANDOFF
+  }
+
+  /**
    * A key, state or handoff whose data outlasts a deploy.
    *
    * @param id equal in both versions
    */
-  private record Use(String id, boolean isKey) {}
+  private record Use(String id, Role role) {
+    boolean isKey() {
+      return role == Role.KEY;
+    }
+  }
 
   /** A stage may reach the descriptors of other stages too, so a use can have several schemas. */
   private record Candidates(String subject, List<Schema> schemas) {}
@@ -49,18 +70,18 @@ final class FormatComparison {
     }
     for (Edge edge : graph.listHandoffEdges()) {
       addSchema(
-          new Use("link " + topology.getLinkIndex(edge), false),
+          new Use("link " + topology.getLinkIndex(edge), Role.HANDOFF),
           "the handoff from " + edge.getOutputName(),
           edge.input().codec());
     }
   }
 
-  /** Returns the changes from {@code current}, whose jar it runs, to its successor {@code next}. */
-  static List<Change> listChanges(
+  /** Compares {@code current}, whose jar it runs, with its successor {@code next}. */
+  static Result compareVersions(
       Deployment current, Topology next, PipelineSource.ContentReader reader) throws IOException {
     var after = new FormatComparison(next);
     if (after.candidatesByUse.isEmpty()) {
-      return List.of();
+      return Result.EMPTY;
     }
     var files = new HashMap<String, byte[]>();
     for (var file : current.fileHashes().entrySet()) {
@@ -68,14 +89,14 @@ final class FormatComparison {
     }
     Path jar = Files.createTempFile("ebb-version-" + current.getVersion() + "-", ".jar");
     try {
-      return after.listChangesSince(
+      return after.compareWith(
           current, Files.write(jar, reader.getContent(current.jarHash())), files);
     } finally {
       Files.delete(jar);
     }
   }
 
-  private List<Change> listChangesSince(Deployment current, Path jar, Map<String, byte[]> files)
+  private Result compareWith(Deployment current, Path jar, Map<String, byte[]> files)
       throws IOException {
     var parameters =
         new RecordingParameters(
@@ -92,35 +113,43 @@ final class FormatComparison {
         | ServiceConfigurationError
         | AssertionError
         | StackOverflowError e) {
-      return List.of(
-          new Change(
-              Change.Severity.REKEYING,
-              "version %d cannot be loaded here, so its JSON keys and fields cannot be compared: %s"
-                  .formatted(current.getVersion(), e)));
+      return new Result(
+          List.of(
+              new Change(
+                  Change.Severity.REKEYING,
+                  "version %d cannot be loaded here, so its JSON keys and fields cannot be compared: %s"
+                      .formatted(current.getVersion(), e))),
+          List.of());
     }
-    return listChangesSince(before);
+    return compareWith(before);
   }
 
-  private List<Change> listChangesSince(FormatComparison previous) {
-    var changes = new ArrayList<Change>();
+  private Result compareWith(FormatComparison previous) {
+    var changes = new LinkedHashSet<Change>();
+    var successions = new ArrayList<Succession>();
     candidatesByUse.forEach(
         (use, after) -> {
           Candidates before = previous.candidatesByUse.get(use);
-          if (before != null) {
-            String subject = after.subject + (use.isKey ? " cannot change" : "");
-            for (Schema schema : before.schemas) {
-              findSmallestChange(schema, after.schemas, use.isKey)
-                  .forEach(change -> changes.add(change.withSubject(subject)));
+          if (before == null) {
+            return;
+          }
+          String subject = after.subject + (use.isKey() ? " cannot change" : "");
+          for (Schema schema : before.schemas) {
+            OutlineComparison comparison = findClosestMatch(schema, after.schemas, use.isKey());
+            comparison.getChanges().forEach(change -> changes.add(change.withSubject(subject)));
+            if (use.role == Role.STATE && before.schemas.size() == 1 && after.schemas.size() == 1) {
+              successions.addAll(comparison.getSuccessions());
             }
           }
         });
-    return changes.stream().distinct().toList();
+    return new Result(List.copyOf(changes), successions);
   }
 
-  private static List<Change> findSmallestChange(Schema before, List<Schema> after, boolean isKey) {
+  private static OutlineComparison findClosestMatch(
+      Schema before, List<Schema> after, boolean isKey) {
     return after.stream()
-        .map(schema -> OutlineComparison.listChanges(before, schema, isKey))
-        .min(Comparator.comparingInt(List::size))
+        .map(schema -> OutlineComparison.compare(before, schema, isKey))
+        .min(Comparator.comparingInt(comparison -> comparison.getChanges().size()))
         .orElseThrow();
   }
 
@@ -129,7 +158,7 @@ final class FormatComparison {
     KeyType<Object> keyType = stage.keyType();
     if (keyType != null && !stage.isTopic()) {
       // The stages of a chain share their rows.
-      addSchema(new Use("chain " + chain, true), "the key of " + subject, keyType.codec());
+      addSchema(new Use("chain " + chain, Role.KEY), "the key of " + subject, keyType.codec());
     }
     switch (stage.operation()) {
       case Stage.KeyedProcess(var function) ->
@@ -155,12 +184,12 @@ final class FormatComparison {
 
   private void addKey(String kind, String stateName, String stage, Codec<?> codec) {
     String subject = "the key of " + StateDescriptor.formatName(kind, stateName) + " of " + stage;
-    addSchema(new Use(subject, true), subject, codec);
+    addSchema(new Use(subject, Role.KEY), subject, codec);
   }
 
   private void addValue(String kind, String stateName, String stage, Codec<?> codec) {
     String subject = StateDescriptor.formatName(kind, stateName) + " of " + stage;
-    addSchema(new Use(subject, false), subject, codec);
+    addSchema(new Use(subject, Role.STATE), subject, codec);
   }
 
   private void addSchema(Use use, String subject, Codec<?> codec) {

@@ -55,39 +55,46 @@ public record PipelineSource(
   }
 
   @FunctionalInterface
-  private interface TopologyCheck {
-    List<Change> listChanges(Topology topology) throws IOException;
+  private interface FormatCheck {
+    FormatComparison.Result compareFormats(Topology topology) throws IOException;
   }
+
+  private record Definition(
+      Deployment deployment, List<byte[]> contents, FormatComparison.Result formats) {}
 
   /** Checks the pipeline by defining it, and describes it as version 1 of a new cluster. */
   public Draft draftFirstVersion(ShardCounts counts) throws IOException {
-    return createDraft(null, counts, _ -> List.of());
+    Definition definition = defineVersion(null, counts, _ -> FormatComparison.Result.EMPTY);
+    return new Draft(definition.deployment, definition.contents, List.of());
   }
 
   /** Checks the pipeline by defining it, and describes it as the successor of {@code current}. */
   public Draft draftNextVersion(Deployment current, ContentReader reader) throws IOException {
-    Draft draft =
-        createDraft(
+    Definition definition =
+        defineVersion(
             current,
             current.layout().getShardCounts(),
-            next -> FormatComparison.listChanges(current, next, reader));
-    Layout layout = draft.deployment.layout();
+            next -> FormatComparison.compareVersions(current, next, reader));
+    Layout layout = definition.deployment.layout();
     ClassCatalog catalog =
         readCatalog(current, reader)
-            .addVersion(layout.version(), ClassScanner.scanJar(Files.readAllBytes(jar)));
-    var contents = new ArrayList<>(draft.contents);
+            .addVersion(
+                layout.version(),
+                ClassScanner.scanJar(Files.readAllBytes(jar)),
+                definition.formats.successions());
+    var contents = new ArrayList<>(definition.contents);
     String catalogHash = addContent(contents, ClassCatalog.CODEC.toByteArray(catalog));
     var changes = new ArrayList<>(LayoutComparison.listChanges(current.layout(), layout));
-    changes.addAll(draft.changes);
+    changes.addAll(definition.formats.changes());
     catalog.ambiguousFields().forEach(text -> changes.add(new Change(Change.Severity.LOSSY, text)));
     return new Draft(
-        draft.deployment.withLayout(RestoredFields.addCatalog(layout, catalog, catalogHash)),
+        definition.deployment.withLayout(RestoredFields.addCatalog(layout, catalog, catalogHash)),
         contents,
         changes);
   }
 
-  private Draft createDraft(@Nullable Deployment previous, ShardCounts counts, TopologyCheck check)
-      throws IOException {
+  private Definition defineVersion(
+      @Nullable Deployment previous, ShardCounts counts, FormatCheck check) throws IOException {
     var contents = new ArrayList<byte[]>();
     String jarHash = addContent(contents, Files.readAllBytes(jar));
     String previousHash =
@@ -95,7 +102,7 @@ public record PipelineSource(
     var recording =
         new RecordingParameters(parameters, (_, path) -> Files.readAllBytes(Path.of(path)));
     Layout layout;
-    List<Change> changes;
+    FormatComparison.Result formats;
     try (URLClassLoader classLoader = JarLoader.openJar(jar)) {
       Pipeline pipeline = JarLoader.definePipeline(classLoader, pipelineName, recording);
       Topology topology =
@@ -105,14 +112,14 @@ public record PipelineSource(
               previous == null ? Layout.EMPTY : previous.layout(),
               counts);
       layout = topology.layout();
-      changes = check.listChanges(topology);
+      formats = check.compareFormats(topology);
     }
     recording.requireAllRead();
     var fileHashes = new TreeMap<String, String>();
     recording
         .getReadFiles()
         .forEach((name, content) -> fileHashes.put(name, addContent(contents, content)));
-    return new Draft(
+    return new Definition(
         new Deployment(
             pipelineName,
             jarHash,
@@ -122,7 +129,7 @@ public record PipelineSource(
             previousHash,
             layout),
         contents,
-        changes);
+        formats);
   }
 
   private static ClassCatalog readCatalog(Deployment deployment, ContentReader reader)

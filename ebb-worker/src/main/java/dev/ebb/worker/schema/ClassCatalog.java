@@ -43,17 +43,24 @@ public record ClassCatalog(
     private static final Shape ABSENT = new Shape(List.of(), Map.of());
   }
 
-  private record Succession(String earlierClass, String laterClass) {}
+  /** A class that reads the values of another. */
+  public record Succession(String earlierClass, String laterClass) {}
 
   /** Returns this catalog after {@code version}, whose jar has {@code newShapes}. */
   public ClassCatalog addVersion(int version, Map<String, Shape> newShapes) {
+    return addVersion(version, newShapes, List.of());
+  }
+
+  /** Also takes the {@code successions} that no jar shows, as when a parameter selects a class. */
+  public ClassCatalog addVersion(
+      int version, Map<String, Shape> newShapes, List<Succession> successions) {
     var next =
         new ClassCatalog(
             new TreeMap<>(shapes),
             new ArrayList<>(),
             new TreeMap<>(removalVersions),
             new ArrayList<>());
-    Map<String, Set<String>> predecessorsByClass = findPredecessors(newShapes);
+    Map<String, Set<String>> predecessorsByClass = findPredecessors(newShapes, successions);
     predecessorsByClass.values().forEach(next.shapes.keySet()::removeAll);
     next.removalVersions.keySet().retainAll(next.shapes.keySet());
     next.removalVersions.keySet().removeAll(newShapes.keySet());
@@ -92,7 +99,8 @@ public record ClassCatalog(
   }
 
   /** Returns the classes whose values each of {@code newShapes} reads. */
-  private Map<String, Set<String>> findPredecessors(Map<String, Shape> newShapes) {
+  private Map<String, Set<String>> findPredecessors(
+      Map<String, Shape> newShapes, List<Succession> successions) {
     Set<String> absent = Set.copyOf(absentClasses);
     var newFieldLists = new HashSet<List<String>>();
     newShapes.forEach(
@@ -102,7 +110,7 @@ public record ClassCatalog(
             newFieldLists.add(shape.fieldNames);
           }
         });
-    var pending = new ArrayDeque<Succession>();
+    var pending = new ArrayDeque<>(successions);
     newShapes.forEach(
         (className, shape) -> {
           // A version may rename a class, which keeps its values, and reuse the name for another.

@@ -22,6 +22,7 @@ public final class OutlineComparison {
 
   private final boolean isKey;
   private final List<Change> changes = new ArrayList<>();
+  private final List<ClassCatalog.Succession> successions = new ArrayList<>();
 
   private OutlineComparison(boolean isKey) {
     this.isKey = isKey;
@@ -31,18 +32,31 @@ public final class OutlineComparison {
     return Schemas.listParts(schema).anyMatch(part -> part instanceof Document(DocumentOutline _));
   }
 
-  /** Returns the changes that lose data, and for a key also those that give it other bytes. */
-  public static List<Change> listChanges(Schema before, Schema after, boolean isKey) {
+  public static OutlineComparison compare(Schema before, Schema after, boolean isKey) {
     var comparison = new OutlineComparison(isKey);
     comparison.compareSchemas(before, after);
-    return comparison.changes;
+    return comparison;
+  }
+
+  /** Returns the changes that lose data, and for a key also those that give it other bytes. */
+  public List<Change> getChanges() {
+    return List.copyOf(changes);
+  }
+
+  /** Returns each pair of different classes that two corresponding documents have. */
+  public List<ClassCatalog.Succession> getSuccessions() {
+    return List.copyOf(successions);
   }
 
   private void compareSchemas(Schema before, Schema after) {
     switch (before) {
-      case Document(DocumentOutline from) when after instanceof Document(DocumentOutline to) ->
-          compareParts(
-              new Node(from.getParts().getFirst(), from), new Node(to.getParts().getFirst(), to));
+      case Document(DocumentOutline from) when after instanceof Document(DocumentOutline to) -> {
+        if (!from.getClassName().equals(to.getClassName())) {
+          successions.add(new ClassCatalog.Succession(from.getClassName(), to.getClassName()));
+        }
+        compareParts(
+            new Node(from.getParts().getFirst(), from), new Node(to.getParts().getFirst(), to));
+      }
       case RecordOf from when after instanceof RecordOf to -> {
         for (Schema.Member field : from.fields()) {
           Schemas.findField(to, field.name())
