@@ -20,6 +20,9 @@ final class Cut {
   /** A locked task neither checkpoints nor migrates, so it must not wait long for the others. */
   private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(10);
 
+  /** Applies while all tasks run. Under overload, a checkpoint holds its lock for a long block. */
+  private static final Duration BUSY_LOCK_TIMEOUT = Duration.ofMinutes(1);
+
   private static final Duration COMMIT_TIMEOUT = Duration.ofMinutes(1);
 
   private final SourceCluster cluster;
@@ -58,11 +61,16 @@ final class Cut {
   }
 
   private void lockTasks() throws IOException, InterruptedException {
-    long deadlineNanos = cluster.getNanoTime() + LOCK_TIMEOUT.toNanos();
+    long startNanos = cluster.getNanoTime();
     while (true) {
-      Set<TaskId> locked = listTasks(cluster.runSteps(id, List.of(Step.LOCK)));
-      if (locked.containsAll(tasks) || cluster.getNanoTime() - deadlineNanos > 0) {
-        requireAllTasks(locked, "is down, stopped or still migrating");
+      List<TaskProgress> answers = cluster.runSteps(id, List.of(Step.LOCK));
+      Set<TaskId> running = listTasks(answers);
+      Set<TaskId> locked =
+          listTasks(answers.stream().filter(each -> !each.isAwaitingLock()).toList());
+      Duration timeout = running.containsAll(tasks) ? BUSY_LOCK_TIMEOUT : LOCK_TIMEOUT;
+      if (locked.containsAll(tasks) || cluster.getNanoTime() - startNanos > timeout.toNanos()) {
+        requireAllTasks(running, "is down, stopped or still migrating");
+        requireAllTasks(locked, "has not finished its checkpoint or migration");
         return;
       }
       cluster.sleep(POLL_INTERVAL);

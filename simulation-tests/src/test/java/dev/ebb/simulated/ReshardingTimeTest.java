@@ -63,7 +63,7 @@ class ReshardingTimeTest {
         .sinkTo("totals", NumberClient::toMessage);
     startCluster(pipeline);
     cluster.getSimulation().runFor(TTL.plusSeconds(5));
-    sendNumbers(0, LongStream.of(100));
+    sendNumbers(1, LongStream.of(100));
     writeBackup();
 
     restoreCluster(shardCount, Duration.ofSeconds(backupAgeSeconds));

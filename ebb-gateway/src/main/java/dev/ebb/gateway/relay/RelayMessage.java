@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** The protocol between a {@link TopicClient} and a {@link TopicServer}. */
 public record RelayMessage(long requestId, Body body) {
   static final Protocol<RelayMessage> PROTOCOL =
-      new Protocol<>("topics", 4, Codecs.ofRecord(RelayMessage.class));
+      new Protocol<>("topics", 5, Codecs.ofRecord(RelayMessage.class));
 
   /** A request, or the answer to it. */
   public sealed interface Body {}

@@ -37,9 +37,11 @@ public final class CutService {
 
   /**
    * A task that takes part in the cut, and its manifest once that is committed. The manifest has
-   * nothing from a later version than {@code pipelineVersion}.
+   * nothing from a later version than {@code pipelineVersion}. Only {@link Step#LOCK} also lists
+   * those that await their lock.
    */
-  public record TaskProgress(TaskId task, @Nullable String checkpoint, int pipelineVersion) {}
+  public record TaskProgress(
+      TaskId task, @Nullable String checkpoint, int pipelineVersion, boolean isAwaitingLock) {}
 
   private enum Phase {
     AWAITING_LOCK,
@@ -80,15 +82,23 @@ public final class CutService {
         participants.values().forEach(Participant::suspendTask);
         releaseTasksAfter(SUSPENSION_TIMEOUT);
       }
-      case CAPTURE -> participants.values().forEach(Participant::startCapture);
+      case CAPTURE -> {
+        participants.values().forEach(Participant::startCapture);
+        // Under overload a block takes seconds, and the cut fails unless its task waits for it.
+        releaseTasksAfter(LOCK_TIMEOUT);
+      }
       case RELEASE -> releaseTasks();
     }
     int version = worker.taskServices().versions().getDeployment().getVersion();
     return participants.values().stream()
-        .filter(Participant::isInCut)
+        .filter(each -> each.isInCut() || (step == Step.LOCK && each.isAwaitingLock()))
         .map(
             participant ->
-                new TaskProgress(participant.task.getId(), participant.checkpoint, version))
+                new TaskProgress(
+                    participant.task.getId(),
+                    participant.checkpoint,
+                    version,
+                    participant.isAwaitingLock()))
         .toList();
   }
 
@@ -130,6 +140,10 @@ public final class CutService {
       return phase == Phase.LOCKED || phase == Phase.SUSPENDED || phase == Phase.AWAITING_BLOCK_END;
     }
 
+    boolean isAwaitingLock() {
+      return phase == Phase.AWAITING_LOCK && task.isRunning();
+    }
+
     boolean isInCut() {
       return checkpoint != null || (task.isRunning() && (holdsLock() || phase == Phase.CAPTURED));
     }
@@ -145,6 +159,8 @@ public final class CutService {
       if (phase == Phase.SUSPENDED && task.isRunning()) {
         phase = Phase.AWAITING_BLOCK_END;
         task.runBetweenBlocks(this::captureTask);
+      } else if (phase != Phase.AWAITING_BLOCK_END) {
+        releaseTask();
       }
     }
 

@@ -1,0 +1,86 @@
+package dev.ebb.simulated;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ebb.api.KeyType;
+import dev.ebb.api.Pipeline;
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.backup.Backup;
+import dev.ebb.backup.Restore;
+import dev.ebb.backup.Transfers;
+import dev.ebb.simulated.cluster.ClusterConfig;
+import dev.ebb.simulated.cluster.SimulatedCluster;
+import dev.ebb.simulated.cluster.SimulatedNode;
+import dev.ebb.simulation.SimulatedObjectStore;
+import dev.ebb.simulation.Simulation;
+import dev.ebb.worker.topic.ProducerBatch;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class OverloadedBackupTest {
+  private static final int SHARD_COUNT = 6;
+
+  private SimulatedCluster cluster;
+  private long batchCount;
+
+  @ParameterizedTest(name = "batches of {0} records")
+  @ValueSource(ints = {1000, 9000})
+  void completesWhileBlocksTakeSeconds(int recordCount, @TempDir Path directory) throws Exception {
+    var pipeline = new Pipeline();
+    pipeline
+        .readFrom("input")
+        .map("parse", NumberClient::toNumber, Codecs.LONG)
+        .keyBy(_ -> 0L, KeyType.LONG)
+        .map(
+            "work",
+            number -> {
+              cluster.blockRunningWorker(Duration.ofMillis(5));
+              return number;
+            },
+            Codecs.LONG)
+        .sinkTo("output", NumberClient::toMessage);
+    cluster =
+        new SimulatedCluster(
+            new Simulation(1),
+            new ClusterConfig(1, false, 3, SHARD_COUNT, true, 1 << 20),
+            pipeline);
+    var payload =
+        Bytes.wrap(
+            SimulatedNode.BATCH_CODEC.toByteArray(
+                LongStream.range(0, recordCount).mapToObj(NumberClient::toMessage).toList()));
+    cluster
+        .getLoop()
+        .schedulePeriodically(Duration.ofMillis(300), () -> sendBatch(payload, recordCount));
+    cluster.getSimulation().runFor(Duration.ofSeconds(20));
+    SimulatedObjectStore backup = new Simulation(0).getObjectStore();
+    long startMs = cluster.getLoop().getWallTimeMs();
+
+    new Backup(
+            new SimulatedSourceCluster(cluster),
+            cluster.getSimulation().getObjectStore(),
+            backup,
+            new Transfers(Runnable::run, directory))
+        .writeBackup();
+
+    // Each attempt describes the cluster first, so the first one has succeeded.
+    assertThat(
+            new Restore(backup, backup, new Transfers(Runnable::run, directory))
+                .getSource()
+                .timeMs())
+        .isEqualTo(startMs);
+  }
+
+  private void sendBatch(Bytes payload, int recordCount) {
+    var batch = new ProducerBatch(++batchCount, 0, 0, recordCount, 0, payload);
+    int partition = (int) (batchCount % SHARD_COUNT);
+    for (SimulatedNode node : cluster.listNodes(SimulatedNode::isWorker)) {
+      node.call(
+          service -> service.produce(service.getTopics().getFirst(), partition, batch, _ -> {}));
+    }
+  }
+}
