@@ -1,5 +1,6 @@
 package dev.ebb.backup;
 
+import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.state.TaskStore;
@@ -43,7 +44,7 @@ final class OfflineTask {
   private final Map<TaskId, RecordBuffer> handoffs = new TreeMap<>();
   private final Map<String, OutputPartition> partitions = new TreeMap<>();
   private List<CombineBuffer> combineBuffers;
-  private boolean mayHaveQueuedOutputs;
+  private boolean mayHaveUnfinishedWork;
   private long nextBlockNumber;
 
   /** Creates a task that passes the slices of each finished block to {@code onBlockEnd}. */
@@ -64,7 +65,9 @@ final class OfflineTask {
     blocks = new ArrayDeque<>(snapshot.blocks());
     combineBuffers = snapshot.combineBuffers();
     nextBlockNumber = snapshot.nextBlockNumber();
-    mayHaveQueuedOutputs = BoundedOutput.hasQueueTable(snapshot.tableNames());
+    mayHaveUnfinishedWork =
+        BoundedOutput.hasQueueTable(snapshot.tableNames())
+            || topology.getChain(id).stages().stream().anyMatch(Stage::usesEventTime);
     for (TaskSnapshot.OutputPosition position : snapshot.outputs()) {
       partitions.put(position.topic(), new OutputPartition(state, position));
     }
@@ -95,10 +98,10 @@ final class OfflineTask {
     return Collections.unmodifiableMap(partitions);
   }
 
-  /** Returns whether records are queued, or held by a combining stage. */
+  /** Returns whether records may be queued, held by a combining stage, or due from timers. */
   boolean hasPendingRecords() {
     return !blocks.isEmpty()
-        || mayHaveQueuedOutputs
+        || mayHaveUnfinishedWork
         || combineBuffers.stream().anyMatch(buffer -> !buffer.records().isEmpty());
   }
 
@@ -120,7 +123,7 @@ final class OfflineTask {
     }
     processInputs(executor, List.of());
     slices.takeSlices(id, slice -> processInputs(executor, List.of(slice)));
-    mayHaveQueuedOutputs = false;
+    mayHaveUnfinishedWork = false;
     combineBuffers = executor.takeSnapshot();
   }
 

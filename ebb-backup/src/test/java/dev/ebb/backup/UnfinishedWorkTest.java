@@ -1,0 +1,110 @@
+package dev.ebb.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ebb.api.KeyType;
+import dev.ebb.api.KeyedStream;
+import dev.ebb.api.Message;
+import dev.ebb.api.Pipeline;
+import dev.ebb.api.Windows;
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.codec.Encoder;
+import dev.ebb.cluster.TaskId;
+import dev.ebb.state.objects.DirectoryObjectStore;
+import dev.ebb.state.offline.OfflineTaskStore;
+import dev.ebb.worker.deploy.Topology;
+import dev.ebb.worker.format.TaskSnapshot;
+import dev.ebb.worker.keyed.TaskState;
+import dev.ebb.worker.operator.ChainExecutor;
+import dev.ebb.worker.operator.ChainOutput;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A new shard count must not find outputs or due timers that a block has left to later ones. */
+class UnfinishedWorkTest {
+  private static final TaskId TASK = new TaskId(0, 0);
+  private static final int KEY_COUNT = 1000;
+  private static final long NOW_MS = 1_000_000;
+  private static final Message LARGE_MESSAGE = new Message(null, Bytes.wrap(new byte[10_000]));
+
+  private int sentCount;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void finishesWorkOfCheckpointWithoutPendingInputs(boolean hasWindow, @TempDir Path directory)
+      throws IOException {
+    Topology topology = defineTopology(hasWindow);
+    var store = new OfflineTaskStore(new DirectoryObjectStore(directory), List.of());
+    var state = new TaskState(store, List.of(), Map.of());
+    var executor = new ChainExecutor(TASK, topology, state, new CountingOutput(), List.of());
+    executor.beginBlock(0, NOW_MS);
+    for (long timeMs = 1; timeMs <= KEY_COUNT; timeMs++) {
+      executor.offerMessage(new Message(null, null, List.of(), timeMs));
+    }
+    executor.offerMessage(new Message(null, null, List.of(), NOW_MS));
+    executor.drain(() -> false);
+    executor.finishBlock();
+    assertThat(executor.hasUnfinishedWork()).isTrue();
+
+    var task =
+        new OfflineTask(
+            TASK, topology, _ -> List.of(), store, takeSnapshot(state), NOW_MS, _ -> {});
+    assertThat(task.hasPendingRecords()).isTrue();
+    task.processPendingRecords(new SliceQueues(directory));
+
+    assertThat(task.hasPendingRecords()).isFalse();
+    assertThat(sentCount + task.getOutputPartitions().get("out").getEndOffset())
+        .isEqualTo(hasWindow ? KEY_COUNT : KEY_COUNT + 1);
+  }
+
+  private static Topology defineTopology(boolean hasWindow) {
+    var pipeline = new Pipeline();
+    KeyedStream<Long, Message> messages =
+        pipeline
+            .readFrom("in")
+            .trackEventTime("time", Message::timestampMs, Duration.ZERO, Duration.ofHours(1))
+            .keyBy(Message::timestampMs, KeyType.LONG);
+    KeyedStream<Long, ?> results =
+        hasWindow
+            ? messages
+                .window(Windows.tumbling(Duration.ofMinutes(1)), Message::timestampMs)
+                .aggregate("count", _ -> 1, Integer::sum, Codecs.INT)
+            : messages;
+    results.sinkTo("out", _ -> LARGE_MESSAGE);
+    return Topology.createFirst(pipeline.getStages(), /* isChainingEnabled= */ true, 1);
+  }
+
+  private static TaskSnapshot takeSnapshot(TaskState state) {
+    return new TaskSnapshot(
+        1,
+        NOW_MS,
+        List.of(),
+        0,
+        TaskSnapshot.ProducerSnapshot.EMPTY,
+        List.of(),
+        List.of(),
+        List.of(),
+        state.getTableNames(),
+        state.getSchemas().takeSnapshot(),
+        List.of());
+  }
+
+  private final class CountingOutput implements ChainOutput {
+    @Override
+    public void appendHandoff(int targetChain, int targetShard, Encoder record) {
+      throw new UnsupportedOperationException("the pipeline has one task");
+    }
+
+    @Override
+    public void appendMessage(String topic, long timestampMs, Encoder message) {
+      sentCount++;
+    }
+  }
+}
