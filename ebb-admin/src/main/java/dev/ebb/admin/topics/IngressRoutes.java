@@ -7,13 +7,13 @@ import dev.ebb.cluster.catalog.TopicSettings;
 import dev.ebb.gateway.relay.JsonLines;
 import dev.ebb.gateway.relay.RelayException;
 import dev.ebb.gateway.relay.RelayMessage;
+import dev.ebb.gateway.relay.RestoredProducers;
 import dev.ebb.gateway.relay.TopicClient;
 import dev.ebb.gateway.relay.TopicWriter;
 import dev.ebb.worker.topic.ProducerBatch;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
-import java.util.HexFormat;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -27,17 +27,19 @@ public final class IngressRoutes {
   /** A partition lists 32 batches of a request, and so can tell a retry from another body. */
   static final int MAX_BODY_BYTES = 16 << 20;
 
-  private static final int PRODUCER_ID_DIGITS = 16;
-
   private final TopicClient client;
+  private final RestoredProducers restoredProducers;
   private final Semaphore bodyBytes = new Semaphore(4 * MAX_BODY_BYTES);
 
   IngressRoutes(TopicClient client) {
     this.client = client;
+    restoredProducers = new RestoredProducers(client);
   }
 
   Response createProducer() {
-    return Response.createJson(Map.of("producer", formatProducer(client.allocateProducerId())));
+    long id = client.allocateProducerId();
+    return Response.createJson(
+        Map.of("producer", ProducerToken.formatToken(id, client.getLayout().clusterId())));
   }
 
   Response writeLines(Request request) throws IOException {
@@ -66,53 +68,43 @@ public final class IngressRoutes {
     RelayMessage.Topic topic = TopicRoutes.getInputTopic(client, request.pathSuffix());
     long firstLineNumber =
         query.find("first_line") == null ? 1 : query.getNumber("first_line", Long.MAX_VALUE / 2);
-    var writer = new TopicWriter(client, topic, identifyRequest(query, topic.settings(), body));
+    ProducerToken producer = identifyProducer(query, topic.settings());
+    boolean isAnonymous = producer.id() == ProducerBatch.NO_PRODUCER_ID;
+    int sequence = isAnonymous ? 0 : (int) query.getNumber("sequence", Integer.MAX_VALUE);
+    var writer = new TopicWriter(client, topic, new TopicWriter.RequestId(producer.id(), sequence));
     int recordCount =
         new JsonLines(query.find("key"), System.currentTimeMillis())
             .parseLines(body, firstLineNumber, writer::addRecord);
-    writer.flush();
+    long hash = isAnonymous ? 0 : hashContent(query, body);
+    long fingerprint = RestoredProducers.createFingerprint(hash, recordCount);
+    switch (producer.origin()) {
+      case THIS_CLUSTER -> writer.flush(fingerprint);
+      case OTHER_CLUSTER ->
+          restoredProducers.continueProducer(
+              topic, producer.id(), sequence, () -> writer.flush(fingerprint));
+      // It may repeat a request that an earlier release has stored with this fingerprint.
+      case UNKNOWN -> writer.flush(hash);
+    }
     return recordCount;
   }
 
-  private TopicWriter.RequestId identifyRequest(
-      QueryParameters query, TopicSettings settings, byte[] body) {
-    if (query.find("producer") == null && query.find("sequence") == null) {
-      if (!settings.allowsDuplicates()) {
-        throw TopicRoutes.createInvalid(
-            "a retry could duplicate these records: get a producer from POST /producers, and add"
-                + " ?producer=ID&sequence=N with a higher N for each new body");
-      }
-      return new TopicWriter.RequestId(ProducerBatch.NO_PRODUCER_ID, 0, 0);
+  private ProducerToken identifyProducer(QueryParameters query, TopicSettings settings) {
+    if (query.find("producer") != null || query.find("sequence") != null) {
+      return ProducerToken.parseToken(
+          query.getRequired("producer"), client.getLayout().clusterId());
     }
+    if (!settings.allowsDuplicates()) {
+      throw TopicRoutes.createInvalid(
+          "a retry could duplicate these records: get a producer from POST /producers, and add"
+              + " ?producer=ID&sequence=N with a higher N for each new body");
+    }
+    return new ProducerToken(ProducerBatch.NO_PRODUCER_ID, ProducerToken.Origin.UNKNOWN);
+  }
+
+  private static long hashContent(QueryParameters query, byte[] body) {
     var crc = new CRC32C();
     crc.update(body);
     crc.update(Objects.requireNonNullElse(query.find("key"), "").getBytes(StandardCharsets.UTF_8));
-    return new TopicWriter.RequestId(
-        parseProducer(query.getRequired("producer")),
-        (int) query.getNumber("sequence", Integer.MAX_VALUE),
-        (crc.getValue() << Integer.SIZE) + body.length);
-  }
-
-  private long parseProducer(String text) {
-    if (text.matches("[0-7][0-9a-f]{23}")) {
-      long id = HexFormat.fromHexDigitsToLong(text, 0, PRODUCER_ID_DIGITS);
-      // Release 0.1.0 used the cluster id as the salt, which a restore changes.
-      if (formatProducer(id).equals(text)
-          || formatProducer(id, client.getLayout().clusterId()).equals(text)) {
-        return id;
-      }
-    }
-    throw TopicRoutes.createInvalid("producer '" + text + "' is not from POST /producers");
-  }
-
-  /** The checksum catches an id that is made up, and that two clients might share. */
-  private static String formatProducer(long id) {
-    return formatProducer(id, /* salt= */ "");
-  }
-
-  private static String formatProducer(long id, String salt) {
-    var crc = new CRC32C();
-    crc.update((salt + id).getBytes(StandardCharsets.UTF_8));
-    return HexFormat.of().toHexDigits(id) + HexFormat.of().toHexDigits((int) crc.getValue());
+    return (crc.getValue() << Integer.SIZE) + body.length;
   }
 }

@@ -65,12 +65,15 @@ public final class ProduceCommand implements Callable<Integer> {
     int sequence = 0;
     for (var chunk = chunker.readChunk(); chunk != null; chunk = chunker.readChunk()) {
       try {
-        String numbering = "&sequence=" + sequence++ + "&first_line=" + chunk.firstLineNumber();
-        recordCount +=
+        String numbering = "&sequence=" + sequence + "&first_line=" + chunk.firstLineNumber();
+        long writtenCount =
             client
                 .post(target + numbering, IngressRoutes.CONTENT_TYPE, chunk.text())
                 .path("records")
                 .asLong();
+        recordCount += writtenCount;
+        // A restored cluster takes a sequence without records for a lost request.
+        sequence += writtenCount == 0 ? 0 : 1;
       } catch (IOException failure) {
         throw new IOException(
             failure.getMessage() + describeProgress(failure, chunk.firstLineNumber()), failure);
@@ -89,6 +92,16 @@ public final class ProduceCommand implements Callable<Integer> {
           ? " (nothing was stored)"
           : " (only the lines before " + lineNumber + " were stored)";
     }
-    return " (the lines before " + lineNumber + " were stored, and later ones may have been)";
+    // A conflict can mean that a restored cluster lacks some of the earlier lines.
+    String outcome =
+        failure instanceof HttpStatusException response
+                && response.getStatusCode() == HttpURLConnection.HTTP_CONFLICT
+            ? "acknowledged"
+            : "stored";
+    return " (the lines before "
+        + lineNumber
+        + " were "
+        + outcome
+        + ", and later ones may be stored)";
   }
 }

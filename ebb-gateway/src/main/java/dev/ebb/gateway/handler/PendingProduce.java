@@ -101,7 +101,8 @@ final class PendingProduce {
         }
         case ProduceResult.StaleEpoch() ->
             partition.setErrorCode(Errors.INVALID_PRODUCER_EPOCH.code());
-        case ProduceResult.Position _ -> throw new IllegalStateException("a batch has no records");
+        case ProduceResult.Position _, ProduceResult.LastRequest _ ->
+            throw new IllegalStateException("a batch has no records");
         case ProduceResult.ReusedSequence() ->
             partition
                 .setErrorCode(Errors.INVALID_RECORD.code())

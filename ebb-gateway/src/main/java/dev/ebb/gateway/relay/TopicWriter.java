@@ -30,9 +30,10 @@ public final class TopicWriter {
    * Identifies a request.
    *
    * @param producerId {@link ProducerBatch#NO_PRODUCER_ID} if a retry may duplicate records
-   * @param fingerprint a hash of the request's content
    */
-  public record RequestId(long producerId, int sequence, long fingerprint) {}
+  public record RequestId(long producerId, int sequence) {}
+
+  private record EncodedBatch(int index, int baseSequence, int recordCount, Bytes payload) {}
 
   private final TopicClient client;
   private final String topicName;
@@ -59,11 +60,15 @@ public final class TopicWriter {
     partitions.get(partition).addRecord(message);
   }
 
-  /** Returns once all records are acknowledged. After an exception, any part may be stored. */
-  public void flush() {
+  /**
+   * Returns once all records are acknowledged. After an exception, any part may be stored.
+   *
+   * @param fingerprint a hash of the request's content
+   */
+  public void flush(long fingerprint) {
     partitions.forEach(PartitionQueue::closeBatch);
     try {
-      sendBatches();
+      sendBatches(fingerprint);
     } catch (RelayException failure) {
       // These two kinds promise that nothing is stored.
       if (failure.getKind() == Kind.INVALID || failure.getKind() == Kind.NOT_FOUND) {
@@ -75,7 +80,7 @@ public final class TopicWriter {
     }
   }
 
-  private void sendBatches() {
+  private void sendBatches(long fingerprint) {
     var pending = new ArrayList<>(partitions);
     long progressNanos = client.getNanoTime();
     while (true) {
@@ -85,7 +90,7 @@ public final class TopicWriter {
       }
       RelayMessage.Topic topic = client.getTopic(topicName);
       List<CompletableFuture<Body>> answers =
-          pending.stream().map(partition -> partition.sendBatch(topic)).toList();
+          pending.stream().map(partition -> partition.sendBatch(topic, fingerprint)).toList();
       @Nullable RelayException failure = null;
       for (int index = 0; index < pending.size(); index++) {
         RelayException error = findError(answers.get(index).join());
@@ -129,7 +134,8 @@ public final class TopicWriter {
       case ProduceResult.Acknowledged _ -> null;
       case ProduceResult.NotLeader _, ProduceResult.Refused _, ProduceResult.AfterGap _ ->
           createRetriableError(result);
-      case ProduceResult.Position _ -> throw new IllegalStateException("a batch has no records");
+      case ProduceResult.Position _, ProduceResult.LastRequest _ ->
+          throw new IllegalStateException("a batch has no records");
       case ProduceResult.StaleEpoch() ->
           new RelayException(
               Kind.CONFLICT,
@@ -149,7 +155,7 @@ public final class TopicWriter {
 
   private final class PartitionQueue {
     private final int index;
-    private final Queue<ProducerBatch> batches = new ArrayDeque<>();
+    private final Queue<EncodedBatch> batches = new ArrayDeque<>();
     private final List<Message> openRecords = new ArrayList<>();
     private int openBytes;
     private int nextSequence;
@@ -170,25 +176,31 @@ public final class TopicWriter {
       if (openRecords.isEmpty()) {
         return;
       }
-      // A session for each batch, since no answer confirms that the client has an earlier one.
       batches.add(
-          new ProducerBatch(
-              request.producerId(),
-              request.sequence(),
+          new EncodedBatch(
+              batches.size(),
               nextSequence,
               openRecords.size(),
-              request.fingerprint(),
-              BatchEncoder.encodePayload(openRecords, openBytes),
-              batches.size(),
-              RecordFingerprint.NONE));
+              BatchEncoder.encodePayload(openRecords, openBytes)));
       nextSequence += openRecords.size();
       openRecords.clear();
       openBytes = 0;
     }
 
-    CompletableFuture<Body> sendBatch(RelayMessage.Topic topic) {
-      return client.send(
-          topic, index, new RelayMessage.Produce(topicName, index, batches.element()));
+    CompletableFuture<Body> sendBatch(RelayMessage.Topic topic, long fingerprint) {
+      EncodedBatch next = batches.element();
+      // A session for each batch, since no answer confirms that the client has an earlier one.
+      var batch =
+          new ProducerBatch(
+              request.producerId(),
+              request.sequence(),
+              next.baseSequence,
+              next.recordCount,
+              fingerprint,
+              next.payload,
+              next.index,
+              RecordFingerprint.NONE);
+      return client.send(topic, index, new RelayMessage.Produce(topicName, index, batch));
     }
   }
 }

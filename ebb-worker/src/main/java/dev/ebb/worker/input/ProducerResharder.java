@@ -137,6 +137,7 @@ public final class ProducerResharder {
             listLastRequests(position).forEach(batches::add);
           }
         });
+    LastRequests.createTotal(positions.values()).ifPresent(batches::add);
     batches.addAll(own.unconfirmed());
     return new ProducerPosition(
         producerId,

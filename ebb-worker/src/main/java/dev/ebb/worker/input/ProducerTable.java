@@ -129,7 +129,10 @@ public final class ProducerTable {
     return switch (verdict) {
       case NEXT -> new ProduceResult.Acknowledged(getNextOffset());
       case DUPLICATE -> new ProduceResult.Acknowledged(findOffset(batch));
-      case QUERY -> describePosition(batch);
+      case QUERY ->
+          batch.fingerprint() == ProduceResult.LastRequest.QUERY_FINGERPRINT
+              ? LastRequests.describeLastRequest(getPosition(batch))
+              : describePosition(batch);
       case AFTER_GAP -> new ProduceResult.AfterGap(getPosition(batch).nextSequence());
       case STALE_EPOCH -> new ProduceResult.StaleEpoch();
       case REUSED_SEQUENCE -> new ProduceResult.ReusedSequence();
