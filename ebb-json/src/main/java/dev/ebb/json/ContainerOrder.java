@@ -17,7 +17,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.AbstractTypeResolver;
 import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.BeanProperty;
@@ -28,7 +27,6 @@ import tools.jackson.databind.SerializationConfig;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.ValueSerializer;
-import tools.jackson.databind.jsontype.TypeSerializer;
 import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.ser.ValueSerializerModifier;
 import tools.jackson.databind.type.CollectionType;
@@ -86,7 +84,7 @@ final class ContainerOrder {
       ValueSerializer<?> standard, JavaType type) {
     return type.isTypeOrSubTypeOf(List.class) || type.isTypeOrSubTypeOf(EnumSet.class)
         ? standard
-        : new SetWriter(standard);
+        : new SetWriter(standard, type);
   }
 
   private static boolean isImmutableCollection(Object container) {
@@ -121,38 +119,14 @@ final class ContainerOrder {
     }
   }
 
-  private abstract static class OrderingWriter extends SerializerDecorator {
-    OrderingWriter(ValueSerializer<?> standard) {
-      super(standard);
-    }
-
-    /** Returns {@code container}, or a copy in the order in which it must be written. */
-    abstract Object orderElements(Object container, SerializationContext context);
-
-    @Override
-    public void serialize(Object container, JsonGenerator generator, SerializationContext context) {
-      super.serialize(orderElements(container, context), generator, context);
-    }
-
-    @Override
-    public void serializeWithType(
-        Object container,
-        JsonGenerator generator,
-        SerializationContext context,
-        TypeSerializer typeSerializer) {
-      super.serializeWithType(
-          orderElements(container, context), generator, context, typeSerializer);
-    }
-  }
-
   private static final class SetWriter extends OrderingWriter {
-    SetWriter(ValueSerializer<?> standard) {
-      super(standard);
+    SetWriter(ValueSerializer<?> standard, JavaType type) {
+      super(standard, type);
     }
 
     @Override
-    protected ValueSerializer<Object> newDelegatingInstance(ValueSerializer<?> standard) {
-      return new SetWriter(standard);
+    OrderingWriter withStandard(ValueSerializer<?> newStandard) {
+      return new SetWriter(newStandard, type);
     }
 
     @Override
@@ -179,8 +153,6 @@ final class ContainerOrder {
   }
 
   private static final class MapWriter extends OrderingWriter {
-    private final JavaType type;
-
     /** Null in a message. */
     private final @Nullable Class<?> storedRootType;
 
@@ -191,15 +163,14 @@ final class ContainerOrder {
         JavaType type,
         @Nullable Class<?> storedRootType,
         boolean isDeclaredSequenced) {
-      super(standard);
-      this.type = type;
+      super(standard, type);
       this.storedRootType = storedRootType;
       this.isDeclaredSequenced = isDeclaredSequenced;
     }
 
     @Override
-    protected ValueSerializer<Object> newDelegatingInstance(ValueSerializer<?> standard) {
-      return new MapWriter(standard, type, storedRootType, isDeclaredSequenced);
+    OrderingWriter withStandard(ValueSerializer<?> newStandard) {
+      return new MapWriter(newStandard, type, storedRootType, isDeclaredSequenced);
     }
 
     @Override
@@ -216,7 +187,7 @@ final class ContainerOrder {
         isSequenced = declared.isTypeOrSubTypeOf(SequencedMap.class);
       }
       return new MapWriter(
-          context.handleSecondaryContextualization(_delegatee, property),
+          context.handleSecondaryContextualization(standard, property),
           type,
           storedRootType,
           isSequenced);

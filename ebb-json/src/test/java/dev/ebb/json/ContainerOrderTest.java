@@ -7,6 +7,7 @@ import static dev.ebb.json.JsonTexts.writeMessage;
 import static dev.ebb.json.JsonTexts.writeStored;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.ebb.api.Format;
 import dev.ebb.api.codec.Revision;
 import java.math.BigDecimal;
@@ -45,6 +46,14 @@ class ContainerOrderTest {
   record Order(Set<Item> items) {}
 
   record Months(HashSet<Month> set, HashMap<Month, Integer> counts) {}
+
+  sealed interface Payment {}
+
+  record Cash(int cents) implements Payment {}
+
+  record Payments(
+      @JsonTypeInfo(use = JsonTypeInfo.Id.NAME) Set<Payment> set,
+      @JsonTypeInfo(use = JsonTypeInfo.Id.NAME) Map<String, Payment> map) {}
 
   record Tags(Set<String> names) {}
 
@@ -103,6 +112,15 @@ class ContainerOrderTest {
         new Prices(NAMES.stream().collect(Collectors.toUnmodifiableMap(name -> name, _ -> 1)));
     assertThat(writeMessage(Json.createFormat(Prices.class, new JsonMapper()), prices))
         .isEqualTo("{\"byName\":{" + joinFormatted(NAMES, "\"%s\":1") + "}}");
+  }
+
+  @Test
+  void keepsTypeIdsThatPropertyDeclares() {
+    Format<Payments> format = Json.createFormat(Payments.class);
+    var payments = new Payments(Set.of(new Cash(1), new Cash(2)), Map.of("a", new Cash(3)));
+
+    assertThat(readMessage(format, writeMessage(format, payments))).isEqualTo(payments);
+    assertThat(storeAndRead(format, payments, Revision.LATEST)).isEqualTo(payments);
   }
 
   @Test

@@ -1,0 +1,99 @@
+package dev.ebb.json;
+
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.BeanProperty;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.jsontype.TypeSerializer;
+import tools.jackson.databind.ser.std.StdContainerSerializer;
+
+/**
+ * Reorders a container for another serializer. It is no {@link SerializerDecorator}, since Jackson
+ * gives the type IDs of a property's elements only to a container's serializer.
+ */
+abstract class OrderingWriter extends StdContainerSerializer<Object> {
+  final ValueSerializer<Object> standard;
+  final JavaType type;
+
+  @SuppressWarnings("unchecked") // It gets only values of the type, or copies of them.
+  OrderingWriter(ValueSerializer<?> standard, JavaType type) {
+    super(type.getRawClass());
+    this.standard = (ValueSerializer<Object>) standard;
+    this.type = type;
+  }
+
+  /** Returns {@code container}, or a copy in the order in which it must be written. */
+  abstract Object orderElements(Object container, SerializationContext context);
+
+  abstract OrderingWriter withStandard(ValueSerializer<?> newStandard);
+
+  @Override
+  public void serialize(Object container, JsonGenerator generator, SerializationContext context) {
+    standard.serialize(orderElements(container, context), generator, context);
+  }
+
+  @Override
+  public void serializeWithType(
+      Object container,
+      JsonGenerator generator,
+      SerializationContext context,
+      TypeSerializer typeSerializer) {
+    standard.serializeWithType(
+        orderElements(container, context), generator, context, typeSerializer);
+  }
+
+  @Override
+  public void resolve(SerializationContext context) {
+    standard.resolve(context);
+  }
+
+  @Override
+  public ValueSerializer<?> createContextual(
+      SerializationContext context, @Nullable BeanProperty property) {
+    return withStandard(context.handleSecondaryContextualization(standard, property));
+  }
+
+  @Override
+  protected StdContainerSerializer<?> _withValueTypeSerializer(TypeSerializer typeSerializer) {
+    return standard instanceof StdContainerSerializer<?> container
+        ? withStandard(container.withValueTypeSerializer(typeSerializer))
+        : this;
+  }
+
+  @Override
+  public ValueSerializer<?> withFilterId(Object filterId) {
+    return withStandard(standard.withFilterId(filterId));
+  }
+
+  @Override
+  public @Nullable ValueSerializer<?> withIgnoredProperties(Set<String> names) {
+    ValueSerializer<?> filtering = standard.withIgnoredProperties(names);
+    return filtering == null ? null : withStandard(filtering);
+  }
+
+  @Override
+  public boolean isEmpty(SerializationContext context, Object container) {
+    return standard.isEmpty(context, container);
+  }
+
+  @Override
+  public boolean hasSingleElement(Object container) {
+    return standard instanceof StdContainerSerializer<Object> elements
+        && elements.hasSingleElement(container);
+  }
+
+  @Override
+  public JavaType getContentType() {
+    return type.getContentType();
+  }
+
+  @Override
+  public @Nullable ValueSerializer<?> getContentSerializer() {
+    return standard instanceof StdContainerSerializer<?> elements
+        ? elements.getContentSerializer()
+        : null;
+  }
+}
