@@ -122,6 +122,11 @@ final class Node {
     return CompletableFuture.completedFuture(null)
         .thenComposeAsync(_ -> startDeparture(), controlLoop)
         .thenCompose(
+            outcome ->
+                workerRole != null && outcome.isAccepted()
+                    ? workerRole.awaitOneWayRequests().thenApply(_ -> outcome)
+                    : CompletableFuture.completedFuture(outcome))
+        .thenCompose(
             outcome -> {
               if (outcome instanceof Outcome.Rejected(String reason)) {
                 LOG.warn("Stopping without a drain: {}", reason);

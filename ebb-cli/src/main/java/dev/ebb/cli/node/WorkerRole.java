@@ -28,6 +28,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -137,6 +138,10 @@ final class WorkerRole {
     } catch (NoSuchFileException failure) {
       throw new ConfigurationException("--store lacks " + failure.getFile(), failure);
     }
+  }
+
+  CompletableFuture<Void> awaitOneWayRequests() {
+    return gateway.awaitOneWayRequests();
   }
 
   /** Starts the worker of one incarnation, and serves its topics. Call it on the loop. */

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -26,7 +27,11 @@ final class ForwardingQueue {
     void sendBatch(ProducerBatch batch, Consumer<ProduceResult> callback);
   }
 
-  private record Entry(ProducerBatch batch, Sender sender, Consumer<ProduceResult> callback) {}
+  private record Entry(
+      ProducerBatch batch,
+      Sender sender,
+      BooleanSupplier mayTimeOut,
+      Consumer<ProduceResult> callback) {}
 
   private final EventLoop loop;
   private final LongSupplier producerIds;
@@ -43,12 +48,19 @@ final class ForwardingQueue {
     producerId = producerIds.getAsLong();
   }
 
-  /** {@code callback} gets a retriable result only after {@link #PROGRESS_TIMEOUT}. */
-  void addBatch(ProducerBatch batch, Sender sender, Consumer<ProduceResult> callback) {
+  /**
+   * {@code callback} gets a retriable result only after {@link #PROGRESS_TIMEOUT}, if {@code
+   * mayTimeOut}.
+   */
+  void addBatch(
+      ProducerBatch batch,
+      Sender sender,
+      BooleanSupplier mayTimeOut,
+      Consumer<ProduceResult> callback) {
     if (entries.isEmpty()) {
       progressNanos = loop.getNanoTime();
     }
-    var entry = new Entry(numberIfAnonymous(batch), sender, callback);
+    var entry = new Entry(numberIfAnonymous(batch), sender, mayTimeOut, callback);
     entries.add(entry);
     if (!isRetryPending) {
       sendEntry(entry);
@@ -88,10 +100,14 @@ final class ForwardingQueue {
   private void retryEntries() {
     boolean hasTimedOut = loop.getNanoTime() - progressNanos > PROGRESS_TIMEOUT.toNanos();
     isRetryPending = false;
+    // All are chosen first, since the entries after a discarded one could never fill its gap.
+    List<Entry> expired =
+        hasTimedOut
+            ? entries.stream().filter(entry -> entry.mayTimeOut.getAsBoolean()).toList()
+            : List.of();
+    expired.forEach(entry -> completeEntry(entry, new ProduceResult.Refused()));
     for (Entry entry : List.copyOf(entries)) {
-      if (hasTimedOut) {
-        completeEntry(entry, new ProduceResult.Refused());
-      } else if (!isRetryPending) {
+      if (!isRetryPending) {
         sendEntry(entry);
       }
     }

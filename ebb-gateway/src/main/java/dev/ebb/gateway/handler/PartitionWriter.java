@@ -2,6 +2,7 @@ package dev.ebb.gateway.handler;
 
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.gateway.MemoryBudget;
 import dev.ebb.gateway.batch.BatchValidator.ValidBatch;
 import dev.ebb.gateway.batch.PendingBatches;
 import dev.ebb.worker.topic.ProduceResult;
@@ -11,6 +12,7 @@ import dev.ebb.worker.topic.TopicService.Leader;
 import dev.ebb.worker.topic.TopicService.TopicDescriptor;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
 
@@ -19,6 +21,7 @@ public final class PartitionWriter {
   private final EventLoop loop;
   private final TopicService service;
   private final TopicDirectory directory;
+  private final MemoryBudget budget;
   private final PendingBatches pendingBatches;
   private final RemotePartitions remotePartitions;
   private final Map<TopicPartition, ForwardingQueue> queues = new HashMap<>();
@@ -28,11 +31,13 @@ public final class PartitionWriter {
       EventLoop loop,
       TopicService service,
       TopicDirectory directory,
+      MemoryBudget budget,
       PendingBatches pendingBatches,
       RemotePartitions remotePartitions) {
     this.loop = loop;
     this.service = service;
     this.directory = directory;
+    this.budget = budget;
     this.pendingBatches = pendingBatches;
     this.remotePartitions = remotePartitions;
     redirects = new ProducerRedirects(loop, remotePartitions);
@@ -62,6 +67,23 @@ public final class PartitionWriter {
   /** Follows the partition through migrations, failovers and backpressure. */
   void forwardBatch(
       TopicDescriptor topic, int partition, ValidBatch batch, Consumer<ProduceResult> callback) {
+    queueBatch(topic, partition, batch, () -> true, callback);
+  }
+
+  /**
+   * Forwards a batch that no client retries, and gives up only to free memory for other requests.
+   */
+  void forwardOneWayBatch(
+      TopicDescriptor topic, int partition, ValidBatch batch, Consumer<ProduceResult> callback) {
+    queueBatch(topic, partition, batch, budget::hasWaitingRequests, callback);
+  }
+
+  private void queueBatch(
+      TopicDescriptor topic,
+      int partition,
+      ValidBatch batch,
+      BooleanSupplier mayTimeOut,
+      Consumer<ProduceResult> callback) {
     long largeBytes = batch.decoded().getLargeBytes();
     ForwardingQueue.Sender sender =
         (numbered, onResult) -> {
@@ -76,7 +98,7 @@ public final class PartitionWriter {
         .computeIfAbsent(
             new TopicPartition(topic.name(), partition),
             _ -> new ForwardingQueue(loop, service::allocateProducerId))
-        .addBatch(batch.logged(), sender, callback);
+        .addBatch(batch.logged(), sender, mayTimeOut, callback);
   }
 
   private void produceLocally(

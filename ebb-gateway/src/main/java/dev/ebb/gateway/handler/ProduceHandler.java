@@ -157,7 +157,7 @@ public final class ProduceHandler {
       }
       exchange.shutdownOutput();
     }
-    return writer::forwardBatch;
+    return request.acks() == 0 ? writer::forwardOneWayBatch : writer::forwardBatch;
   }
 
   private boolean hasRemotePartition(ProduceRequestData request) {

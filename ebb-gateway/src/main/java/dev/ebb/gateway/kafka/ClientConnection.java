@@ -130,6 +130,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   /** Frees the resources of a client that has stalled or vanished. */
   void closeIfTimedOut() {
+    if (oneWayRequestCount > 0) {
+      timeouts.onRequestReceived(); // Closing would drop the requests that wait behind a stall.
+    }
     boolean isReadingRequest = input.isReadable() && channel.config().isAutoRead();
     int reservedBytes = isReadingRequest && nextReservation != null ? nextReservation.getSize() : 0;
     String reason = timeouts.check(isReadingRequest, reservedBytes, unsentBytes);
@@ -146,6 +149,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     if (hasSentOneWayRequest) {
       shutdownOutput(); // An idle client would otherwise write here while the worker exits.
     }
+  }
+
+  /** Returns whether records with {@code acks=0} may have arrived, and are not stored yet. */
+  boolean hasOneWayBacklog() {
+    return oneWayRequestCount > 0 || (hasSentOneWayRequest && input.isReadable());
   }
 
   long getUnsentBytes() {

@@ -26,10 +26,12 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,9 +44,11 @@ import org.slf4j.LoggerFactory;
 public final class KafkaGateway implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaGateway.class);
   private static final Duration ISOLATION_CHECK_INTERVAL = Duration.ofMillis(250);
+  private static final Duration BACKLOG_POLL_INTERVAL = Duration.ofMillis(50);
 
   private final NettyEventLoop loop;
   private final Set<ClientConnection> connections = new LinkedHashSet<>();
+  private final Set<ClientConnection> closedWithBacklog = new LinkedHashSet<>();
   private final PendingBatches pendingBatches = new PendingBatches();
   private final NodeCredentials credentials;
   private final @Nullable ScramUsers users;
@@ -147,6 +151,15 @@ public final class KafkaGateway implements AutoCloseable {
         });
   }
 
+  /**
+   * Completes once the received records with {@code acks=0} are stored, as no client resends them.
+   */
+  public CompletableFuture<Void> awaitOneWayRequests() {
+    var result = new CompletableFuture<Void>();
+    runOnLoop(() -> pollOneWayBacklog(false, result));
+    return result;
+  }
+
   /** Closes the port and all connections. */
   @Override
   public void close() {
@@ -166,6 +179,7 @@ public final class KafkaGateway implements AutoCloseable {
 
   void checkTimeouts() {
     forEachConnection(ClientConnection::closeIfTimedOut);
+    closedWithBacklog.removeIf(connection -> !connection.hasOneWayBacklog());
   }
 
   private void closeSlowestReader() {
@@ -190,7 +204,26 @@ public final class KafkaGateway implements AutoCloseable {
       connections.add(connection);
       credentials.getTls().ifPresent(tls -> tls.addServerHandler(channel));
       channel.pipeline().addLast(connection);
-      var _ = channel.closeFuture().addListener(_ -> connections.remove(connection));
+      var _ = channel.closeFuture().addListener(_ -> removeConnection(connection));
+    }
+  }
+
+  private void removeConnection(ClientConnection connection) {
+    connections.remove(connection);
+    if (connection.hasOneWayBacklog()) {
+      closedWithBacklog.add(connection);
+    }
+  }
+
+  /** A backlog may be in the socket for a moment, so its end counts only at the second poll. */
+  private void pollOneWayBacklog(boolean hadBacklog, CompletableFuture<Void> result) {
+    boolean hasBacklog =
+        Stream.concat(connections.stream(), closedWithBacklog.stream())
+            .anyMatch(ClientConnection::hasOneWayBacklog);
+    if (hasBacklog || hadBacklog) {
+      loop.schedule(BACKLOG_POLL_INTERVAL, () -> pollOneWayBacklog(hasBacklog, result));
+    } else {
+      result.complete(null);
     }
   }
 

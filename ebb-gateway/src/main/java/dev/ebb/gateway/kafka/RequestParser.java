@@ -75,7 +75,8 @@ final class RequestParser {
             service,
             directory,
             new BatchValidator(pendingBatches.getDecoder()),
-            new PartitionWriter(loop, service, directory, pendingBatches, remotePartitions));
+            new PartitionWriter(
+                loop, service, directory, budget, pendingBatches, remotePartitions));
     var fetch = new FetchHandler(loop, service, outputs, directory, budget);
     var listOffsets = new ListOffsetsHandler(outputs, directory);
     var groups = new GroupCoordinator(loop, service, localNode);

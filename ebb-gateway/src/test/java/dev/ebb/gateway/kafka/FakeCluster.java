@@ -98,6 +98,10 @@ public final class FakeCluster implements AfterEachCallback {
         () -> gateways.get(node).serve(new Worker(node), new NodeId(node), new OtherWorkers()));
   }
 
+  CompletableFuture<Void> awaitOneWayRequests(int node) {
+    return gateways.get(node).awaitOneWayRequests();
+  }
+
   long getDiscardedCount() {
     return discardedCount.get();
   }

@@ -180,6 +180,22 @@ class ProduceProtocolTest {
   }
 
   @Test
+  void delaysAShutdownUntilRecordsWithoutAcknowledgementsAreStored() throws IOException {
+    cluster.updatePartition(0, FakePartition::pause);
+    sendWithoutAcknowledgement(0, "waiting");
+    sendWithoutAcknowledgement(1, "marker");
+    client.close();
+    await().until(() -> !cluster.getValues(1).isEmpty());
+
+    var shutdown = cluster.awaitOneWayRequests(0);
+    assertThat(cluster.getValues(0)).isEmpty();
+    assertThat(shutdown).isNotDone();
+    cluster.updatePartition(0, partition -> partition.resumeOn(1));
+    assertThat(shutdown).succeedsWithin(Duration.ofMinutes(1));
+    assertThat(cluster.getValues(0)).containsExactly("waiting");
+  }
+
+  @Test
   void countsDiscardedRecordsWithoutAcknowledgements() throws IOException {
     sendWithoutAcknowledgement(FakeCluster.PARTITION_COUNT, "value");
     await().until(() -> cluster.getDiscardedCount() == 1);
