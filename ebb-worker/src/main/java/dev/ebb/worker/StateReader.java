@@ -17,6 +17,7 @@ import dev.ebb.worker.keyed.ShardSelector;
 import dev.ebb.worker.keyed.StageState;
 import dev.ebb.worker.keyed.StateExpiry;
 import dev.ebb.worker.keyed.TaskState;
+import dev.ebb.worker.operator.UserCode;
 import dev.ebb.worker.ownership.TaskTable;
 import dev.ebb.worker.task.GroupCommit;
 import dev.ebb.worker.task.Task;
@@ -75,7 +76,15 @@ public final class StateReader {
               + "', but "
               + stages.stream().map(Stage::name).toList());
     }
-    return readKeyState(topology, stage, keyText);
+    try {
+      return readKeyState(topology, stage, keyText);
+    } catch (OutOfMemoryError e) {
+      throw e;
+    } catch (Throwable e) {
+      // The key type, the codecs and the default values are user code.
+      return new StateResult.Invalid(
+          "cannot read the state of stage '" + stageName + "': " + UserCode.copyFailure(e));
+    }
   }
 
   private StateResult readKeyState(Topology topology, Stage stage, String keyText) {
@@ -108,8 +117,6 @@ public final class StateReader {
           readStates(((Stage.KeyedProcess) stage.operation()).function(), state));
     } catch (StateUnavailableException _) {
       return new StateResult.Unavailable(taskId);
-    } catch (RuntimeException e) {
-      return new StateResult.Invalid("cannot read the state of stage '" + stageName + "': " + e);
     }
   }
 

@@ -87,6 +87,40 @@ class StateReadTest {
     assertThat(results).containsExactly(new StateResult.LoadingPipeline());
   }
 
+  @Test
+  void reportsAnErrorOfTheKeyTypeToTheReaderAlone() {
+    var simulation = new Simulation(1);
+    var pipeline = new Pipeline();
+    KeyType<Long> keyType =
+        KeyType.of(
+            Codecs.LONG,
+            key -> {
+              if (key == 4711) {
+                throw new NoClassDefFoundError("Formatter\ud800");
+              }
+              return key.toString();
+            });
+    pipeline
+        .readFrom("numbers")
+        .map("parse", NumberClient::toNumber, Codecs.LONG)
+        .keyBy(number -> number, keyType)
+        .process("count", StateReadTest::countNumber, Codecs.LONG);
+    var cluster = new SimulatedCluster(simulation, CONFIG, pipeline);
+
+    var results = new ArrayList<StateResult>();
+    cluster
+        .listNodes(SimulatedNode::isWorker)
+        .getFirst()
+        .callWorker(worker -> worker.getStateReader().readState("count", "4711", results::add));
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(results)
+        .containsExactly(
+            new StateResult.Invalid(
+                "cannot read the state of stage 'count':"
+                    + " java.lang.NoClassDefFoundError: Formatter?"));
+  }
+
   private static Pipeline createPipeline() {
     var pipeline = new Pipeline();
     pipeline

@@ -16,6 +16,7 @@ import dev.ebb.cluster.metadata.Member;
 import dev.ebb.gateway.relay.RelayMessage.Body;
 import dev.ebb.worker.StateReader;
 import dev.ebb.worker.Worker;
+import dev.ebb.worker.operator.UserCode;
 import dev.ebb.worker.ownership.CutService;
 import dev.ebb.worker.topic.FetchResult;
 import dev.ebb.worker.topic.ProduceResult;
@@ -30,7 +31,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Serves one worker's topics and state on its internal port. */
@@ -214,10 +214,13 @@ public final class TopicServer implements Receiver<RelayMessage> {
       return json.length() > MAX_BYTES_IN_FLIGHT / 4
           ? new RelayMessage.Invalid(
               "the state is too large to show: its JSON has " + json.length() + " characters")
-          : new RelayMessage.State(json);
-    } catch (JacksonException e) {
+          : new RelayMessage.State(UserCode.truncateText(json, json.length()));
+    } catch (OutOfMemoryError e) {
+      throw e;
+    } catch (Throwable e) {
+      // The values' accessors are user code.
       return new RelayMessage.Invalid(
-          "the state cannot be written as JSON: " + e.getOriginalMessage());
+          "the state cannot be written as JSON: " + UserCode.copyFailure(e));
     }
   }
 
