@@ -7,7 +7,8 @@
 **Fix.** `ReplayInputs` takes the input that descends from the named output. If that input is removed, or several candidates select different keys, the record stays a replayable dead letter.
 Blocks of earlier revisions keep the old choice.
 
-Two inputs that read the same output are told apart only by their order. A deploy that adds a stage before the first of them gives its name to the second, which a replay cannot detect.
+Two inputs that read the same output differ only in their order, and a stage that is added before the first gives its name to the second. So the stored name includes the number of such inputs.
+The dead letters of earlier releases lack it.
 
 **Test.** `ReplayInputsTest`.
 

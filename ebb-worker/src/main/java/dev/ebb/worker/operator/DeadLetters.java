@@ -72,7 +72,7 @@ final class DeadLetters {
           return new ReplayHeader(
               createId(),
               stage.name(),
-              edge.getOutputName(),
+              ReplayInputs.describeInput(edge),
               encodedKey,
               record instanceof Message ? null : codec.getSchema(),
               original.headers().size());

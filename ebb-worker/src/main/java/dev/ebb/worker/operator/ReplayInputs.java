@@ -4,6 +4,7 @@ import dev.ebb.api.codec.Revision;
 import dev.ebb.worker.deploy.Edge;
 import dev.ebb.worker.topic.ReplayHeader;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,18 @@ final class ReplayInputs {
     edges = chain.topology.graph().getEdges();
   }
 
+  /** Returns a name for {@code edge} that changes with the number of inputs from its output. */
+  static String describeInput(Edge edge) {
+    long useCount =
+        edge.target().inputs().stream()
+            .filter(
+                other ->
+                    other.upstreamIndex() == edge.upstream().index()
+                        && Objects.equals(other.tag(), edge.input().tag()))
+            .count();
+    return edge.getOutputName() + (useCount > 1 ? ", of " + useCount + " uses" : "");
+  }
+
   /** Returns the inputs that may be the original one, of which there is at least one. */
   List<Edge> listCandidates(ReplayHeader header) {
     List<Edge> inputs =
@@ -25,7 +38,13 @@ final class ReplayInputs {
       throw chain.deadLetters.createOrphanError();
     }
     List<Edge> sameNamed =
-        inputs.stream().filter(edge -> edge.getOutputName().equals(header.input())).toList();
+        inputs.stream()
+            // Earlier releases wrote the name of the output.
+            .filter(
+                edge ->
+                    header.input().equals(describeInput(edge))
+                        || header.input().equals(edge.getOutputName()))
+            .toList();
     if (!sameNamed.isEmpty()) {
       return sameNamed;
     }
@@ -35,7 +54,8 @@ final class ReplayInputs {
         || chain.revision.isBefore(Revision.V3)) {
       return List.of(inputs.getFirst());
     }
-    List<Edge> extended = inputs.stream().filter(edge -> isDownstream(edge, header)).toList();
+    List<Edge> extended =
+        inputs.stream().filter(edge -> descendsFrom(edge, header.input())).toList();
     if (!extended.isEmpty()) {
       return extended;
     }
@@ -62,16 +82,16 @@ final class ReplayInputs {
     return selector == null ? null : selector.apply(record);
   }
 
-  /** Returns whether stages lead from the output that {@code header} names to {@code edge}. */
-  private boolean isDownstream(Edge edge, ReplayHeader header) {
-    return edges.stream()
-        .filter(earlier -> earlier.target().index() == edge.upstream().index())
-        .anyMatch(
-            earlier ->
-                // A name ends with its output's use count, if that is over 1.
-                header.input().equals(earlier.getOutputName())
-                    || header.input().startsWith(earlier.getOutputName() + ",")
-                    || isDownstream(earlier, header));
+  /** Returns whether {@code edge} reads the output of {@code inputName}, or a later one. */
+  private boolean descendsFrom(Edge edge, String inputName) {
+    return removeUseCounts(edge.getOutputName()).equals(removeUseCounts(inputName))
+        || edges.stream()
+            .filter(earlier -> earlier.target().index() == edge.upstream().index())
+            .anyMatch(earlier -> descendsFrom(earlier, inputName));
+  }
+
+  private static String removeUseCounts(String inputName) {
+    return inputName.substring(0, inputName.lastIndexOf('\'') + 1);
   }
 
   /** A renamed link keeps its index, so only a removed one keeps its name. */
@@ -82,6 +102,6 @@ final class ReplayInputs {
             link ->
                 link.isRemoved()
                     && link.targetChain() == targetChain
-                    && link.name().equals(header.input()));
+                    && removeUseCounts(link.name()).equals(removeUseCounts(header.input())));
   }
 }

@@ -49,6 +49,21 @@ class ReplayInputsTest {
     verifyStillReplayable(replayDeadLetter(deadLetter, defineVersion(_ -> null)));
   }
 
+  @Test
+  void distinguishesTwoInputsFromOneOutputOnlyWhileBothReadItDirectly() {
+    var task = new SingleTask(defineTwoUses(transfers -> transfers, 2), 0, List.of());
+    task.runWords(1, "alice>bob");
+    assertThat(task.deadLetters).hasSize(2);
+
+    Topology repaired = defineTwoUses(transfers -> transfers, 0);
+    assertThat(replayDeadLetter(task.deadLetters.get(0), repaired).outputs)
+        .containsExactly("alice");
+    assertThat(replayDeadLetter(task.deadLetters.get(1), repaired).outputs).containsExactly("bob");
+
+    Topology extended = defineTwoUses(transfers -> transfers.filter("all", _ -> true), 0);
+    task.deadLetters.forEach(letter -> verifyStillReplayable(replayDeadLetter(letter, extended)));
+  }
+
   private static void verifyStillReplayable(SingleTask task) {
     assertThat(task.outputs).isEmpty();
     assertThat(task.deadLetters).hasSize(1);
@@ -88,7 +103,24 @@ class ReplayInputsTest {
             .filter("debit", _ -> true)
             .keyBy(transfer -> transfer.split(">")[0], KeyType.STRING);
     KeyedStream<String, String> payees = payeeInput.apply(transfers.filter("credit", _ -> true));
-    (payees == null ? payers : payers.union(payees))
+    return finishVersion(pipeline, payees == null ? payers : payers.union(payees));
+  }
+
+  /** Both selectors fail unless {@code indexOffset} is 0. */
+  private Topology defineTwoUses(UnaryOperator<Stream<String>> payerStages, int indexOffset) {
+    var pipeline = new Pipeline();
+    Stream<String> transfers = SingleTask.readWords(pipeline);
+    return finishVersion(
+        pipeline,
+        payerStages
+            .apply(transfers)
+            .keyBy(transfer -> transfer.split(">")[indexOffset], KeyType.STRING)
+            .union(
+                transfers.keyBy(transfer -> transfer.split(">")[indexOffset + 1], KeyType.STRING)));
+  }
+
+  private Topology finishVersion(Pipeline pipeline, KeyedStream<String, String> bookings) {
+    bookings
         .<String>process("book", (_, context) -> context.emit(context.getKey()), Codecs.STRING)
         .sinkTo("results", Format.TEXT::toMessage);
     Topology topology =
