@@ -161,7 +161,11 @@ class ReaderErrorsIT {
   /** A reader has fewer offsets than there are partitions once a deploy has added a chain. */
   @Test
   void readOfDeadLettersContinuesInAddedPartitions() throws Exception {
-    assertThat(postRead("dead-letters", "{\"offsets\": [0, 0]}").path("offsets")).hasSize(4);
+    JsonNode endOffsets = postRead("dead-letters", "{}").path("offsets");
+
+    assertThat(postRead("dead-letters", "{\"offsets\": [0, 0]}").path("offsets"))
+        .hasSizeGreaterThan(2)
+        .isEqualTo(endOffsets);
   }
 
   private static JsonNode postRead(String topic, String body) throws Exception {
