@@ -59,15 +59,19 @@ final class RandomPipeline {
                 .trackEventTime("time", Math::abs, Duration.ofMillis(20), Duration.ofSeconds(1))
                 .filter("events", timeMs -> timeMs > 0)
                 .map("create", timeMs -> new Item(timeMs, 0, Bytes.EMPTY).mix(timeMs), ITEM));
+    boolean hasJoin = false;
     for (int index = 0; index < STAGE_COUNT; index++) {
+      // A second join, or padding after the first, can make gigabytes of state.
+      int kind = random.nextInt(hasJoin ? 8 : 10);
+      hasJoin |= kind == 8;
       String name = "stage-" + index;
       items =
-          switch (random.nextInt(10)) {
+          switch (kind) {
             case 0, 1, 2, 3 -> addStatefulStage(name, items, random);
             case 4, 5, 6 -> addWindow(name, items, random);
-            case 7 -> addJoin(name, items);
-            case 8 -> addPadding(name, items);
-            default -> keyByHash(items);
+            case 7 -> keyByHash(items);
+            case 8 -> addJoin(name, items);
+            default -> addPadding(name, items);
           };
     }
     items.sinkTo("items", item -> Format.TEXT.toMessage(Long.toString(item.hash)));
