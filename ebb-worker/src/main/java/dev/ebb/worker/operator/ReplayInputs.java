@@ -1,6 +1,7 @@
 package dev.ebb.worker.operator;
 
 import dev.ebb.api.codec.Revision;
+import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.worker.deploy.Edge;
 import dev.ebb.worker.topic.ReplayHeader;
 import java.util.List;
@@ -54,12 +55,16 @@ final class ReplayInputs {
         || chain.revision.isBefore(Revision.V3)) {
       return List.of(inputs.getFirst());
     }
+    Layout.Link removed = findRemovedLink(header, inputs.getFirst());
     List<Edge> extended =
-        inputs.stream().filter(edge -> descendsFrom(edge, header.input())).toList();
+        inputs.stream()
+            .filter(edge -> descendsFrom(edge, header.input()))
+            .filter(edge -> removed == null || isNewerThan(edge, removed))
+            .toList();
     if (!extended.isEmpty()) {
       return extended;
     }
-    if (isRemoved(header, inputs)) {
+    if (removed != null) {
       throw new IllegalStateException(
           "stage '%s' has no input from %s, whose keyBy must select this record's key"
               .formatted(header.stage(), header.input()));
@@ -95,13 +100,24 @@ final class ReplayInputs {
   }
 
   /** A renamed link keeps its index, so only a removed one keeps its name. */
-  private boolean isRemoved(ReplayHeader header, List<Edge> inputs) {
-    int targetChain = chain.topology.graph().getChainIndex(inputs.getFirst().target());
+  private Layout.@Nullable Link findRemovedLink(ReplayHeader header, Edge input) {
+    int targetChain = chain.topology.graph().getChainIndex(input.target());
     return chain.topology.layout().links().stream()
-        .anyMatch(
-            link ->
-                link.isRemoved()
-                    && link.targetChain() == targetChain
-                    && removeUseCounts(link.name()).equals(removeUseCounts(header.input())));
+        .filter(link -> link.isRemoved() && link.targetChain() == targetChain)
+        .filter(link -> removeUseCounts(link.name()).equals(removeUseCounts(header.input())))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** An input that is as old as the removed one is another input, and not its successor. */
+  private boolean isNewerThan(Edge edge, Layout.Link removed) {
+    int linkIndex = chain.topology.getLinkIndex(edge);
+    return linkIndex >= 0
+        && getFirstVersion(chain.topology.layout().links().get(linkIndex))
+            > getFirstVersion(removed);
+  }
+
+  private static int getFirstVersion(Layout.Link link) {
+    return link.records().revisions().getFirst().firstVersion();
   }
 }

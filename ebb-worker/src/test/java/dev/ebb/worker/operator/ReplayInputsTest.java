@@ -64,6 +64,25 @@ class ReplayInputsTest {
     task.deadLetters.forEach(letter -> verifyStillReplayable(replayDeadLetter(letter, extended)));
   }
 
+  @Test
+  void keepsTheDeadLetterOfARemovedInputWhoseOutputLeadsToAnother() {
+    var task =
+        new SingleTask(
+            defineTwoUses(transfers -> transfers.filter("debit", _ -> true), 2), 0, List.of());
+    task.runWords(1, "alice>bob");
+    var pipeline = new Pipeline();
+    KeyedStream<String, String> payers =
+        SingleTask.readWords(pipeline)
+            .filter("debit", _ -> true)
+            .keyBy(transfer -> transfer.split(">")[0], KeyType.STRING);
+    Topology withoutPayees = finishVersion(pipeline, payers);
+
+    // The payees' selector has failed first.
+    verifyStillReplayable(replayDeadLetter(task.deadLetters.getFirst(), withoutPayees));
+    assertThat(replayDeadLetter(task.deadLetters.getLast(), withoutPayees).outputs)
+        .containsExactly("alice");
+  }
+
   private static void verifyStillReplayable(SingleTask task) {
     assertThat(task.outputs).isEmpty();
     assertThat(task.deadLetters).hasSize(1);
