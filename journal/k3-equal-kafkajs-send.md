@@ -13,10 +13,17 @@ scratch, with the same producer id, epoch, sequence number and records, and the 
 - "Outcome unknown" fails a send at every failover.
 - Acknowledging it leaves the acknowledged records stored once. The failed send then counts as not stored, which its error allows.
 
-Ebb does the last. The records keep the timestamps of the failed send. That also holds for timestamps that the application has set,
-since the request does not mark them. Likewise, of two concurrent sends that differ only in timestamps, both may get those of the first.
+Ebb does the last, and the records keep the timestamps of the failed send.
 
-`KafkaJsProtocolTest.delaysOtherSendsUntilTheStoredOneIsRetried` has the request that both runs send.
+## What is fixed
+
+Equal records with other timestamps were taken for a retry too, even if the application had set those. The request does not mark a
+renewed timestamp, but a set one ages between attempts. So other timestamps count as renewed only if one is within 250 ms of the
+worker's clock, or as far from it as a second earlier. Any other send gets an error. A timestamp that the application has taken from
+its clock within those 250 ms still passes as renewed.
+
+`KafkaJsWriterTest` and `KafkaJsProtocolTest.takesNoSendWithOtherFixedTimestampsForARetry` show it. Cost: the retry of a stored send takes two more
+round trips, and a second longer if the client's clock is wrong. Not measured.
 
 ## Recognizing KafkaJS
 

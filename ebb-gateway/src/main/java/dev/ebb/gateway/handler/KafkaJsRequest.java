@@ -1,8 +1,6 @@
 package dev.ebb.gateway.handler;
 
 import dev.ebb.api.Message;
-import dev.ebb.api.codec.Bytes;
-import dev.ebb.api.codec.Encoder;
 import dev.ebb.gateway.batch.BatchHeader;
 import dev.ebb.gateway.batch.BatchValidator.ValidBatch;
 import dev.ebb.worker.topic.ProduceResult;
@@ -20,7 +18,6 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import net.jpountz.xxhash.XXHashFactory;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.errors.PolicyViolationException;
@@ -46,11 +43,12 @@ final class KafkaJsRequest {
   private record DeferredWrite(
       TopicDescriptor topic,
       ValidBatch batch,
-      long contentFingerprint,
+      KafkaJsIdentity identity,
       PartitionProduceResponse response,
       Supplier<Consumer<ProduceResult>> callbackFactory) {}
 
   private final long connectionId;
+  private final long arrivalMs;
   private final Predicate<TopicDescriptor> allowsDuplicates;
   private final SequencedSet<Long> refreshedProducerIds;
   private final List<DeferredWrite> writes = new ArrayList<>();
@@ -63,9 +61,11 @@ final class KafkaJsRequest {
   /** {@code refreshedProducerIds} holds the producers that were made to refresh their metadata. */
   KafkaJsRequest(
       long connectionId,
+      long arrivalMs,
       Predicate<TopicDescriptor> allowsDuplicates,
       SequencedSet<Long> refreshedProducerIds) {
     this.connectionId = connectionId;
+    this.arrivalMs = arrivalMs;
     this.refreshedProducerIds = refreshedProducerIds;
     this.allowsDuplicates = allowsDuplicates;
   }
@@ -107,7 +107,8 @@ final class KafkaJsRequest {
     messages.forEach(
         message -> checksum += HashCommon.murmurHash3(RecordFingerprint.of(message).checksum()));
     var encoded = new ValidBatch(batch.logged(), batch.decoded().removeMessages());
-    writes.add(new DeferredWrite(topic, encoded, hashContent(messages), response, callbackFactory));
+    var identity = KafkaJsIdentity.of(messages, batch.logged().fingerprint(), arrivalMs);
+    writes.add(new DeferredWrite(topic, encoded, identity, response, callbackFactory));
   }
 
   /** Rejects the added batches too, since another batch of the request has failed. */
@@ -150,27 +151,14 @@ final class KafkaJsRequest {
     ProducerBatch sent = write.batch().logged();
     var request = RecordFingerprint.ofRequest(sent.lastRecord().timestampMs(), checksum);
     ProducerBatch logged =
-        sent.withSession(sent.sessionId(), request).withFingerprint(write.contentFingerprint());
+        sent.withSession(sent.sessionId(), request).withFingerprint(write.identity().fingerprint());
     return new KafkaJsWriter.Write(
         write.topic(),
         new SequenceGaps.Sender(connectionId, write.topic().name(), write.response().index()),
         new ValidBatch(logged, write.batch().decoded()),
-        sent.fingerprint(),
+        write.identity(),
         keylessTopics.contains(write.topic()),
         write.callbackFactory().get());
-  }
-
-  /** Leaves out the timestamps, since a retry renews each one that the application has not set. */
-  private static long hashContent(List<Message> messages) {
-    var encoder = new Encoder();
-    for (Message message : messages) {
-      Message.CODEC.encode(
-          new Message(message.key(), message.value(), message.headers(), 0), encoder);
-    }
-    Bytes content = encoder.asBytes();
-    return XXHashFactory.safeInstance()
-        .hash64()
-        .hash(content.array(), content.offset(), content.length(), 0);
   }
 
   private static boolean hasKeylessRecord(ValidBatch batch) {

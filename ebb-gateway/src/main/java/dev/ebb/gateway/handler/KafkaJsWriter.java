@@ -26,20 +26,24 @@ final class KafkaJsWriter {
   /** After this long, the client has given up the stored send. */
   static final Duration RETRY_TIMEOUT = Duration.ofSeconds(15);
 
+  /** How much the time from a request's encoding to its arrival may vary. */
+  private static final long AGE_TOLERANCE_MS = 250;
+
+  private static final Duration AGE_SAMPLE_INTERVAL = Duration.ofSeconds(1);
+
   private static final int MAX_SENDER_COUNT = 100_000;
   private static final DecodedBatch NO_RECORDS = new DecodedBatch(Bytes.EMPTY, List.of(), 0);
 
   /**
    * One batch of a request.
    *
-   * @param byteFingerprint the fingerprint with which earlier releases stored the batch
    * @param allowsDuplicates whether the send has keyless records for this at-least-once topic
    */
   record Write(
       TopicDescriptor topic,
       Sender sender,
       ValidBatch batch,
-      long byteFingerprint,
+      KafkaJsIdentity identity,
       boolean allowsDuplicates,
       Consumer<ProduceResult> callback) {
     int getBaseSequence() {
@@ -49,12 +53,15 @@ final class KafkaJsWriter {
 
   private record Conflict(int baseSequence, long startNanos) {}
 
+  private record AgeSample(int baseSequence, long ageMs, long timeNanos) {}
+
   private final EventLoop loop;
 
   /** The end of each sender's last batch, if that was acknowledged. */
   private final LinkedHashMap<Sender, Integer> nextSequences = new LinkedHashMap<>();
 
   private final LinkedHashMap<Sender, Conflict> conflicts = new LinkedHashMap<>();
+  private final LinkedHashMap<Sender, AgeSample> ageSamples = new LinkedHashMap<>();
 
   KafkaJsWriter(EventLoop loop) {
     this.loop = loop;
@@ -116,11 +123,49 @@ final class KafkaJsWriter {
         sink,
         result -> {
           if (result instanceof ProduceResult.ReusedSequence) {
-            sendBatch(write, batch.withFingerprint(write.byteFingerprint()), sink, finish);
+            queryPosition(write, sink, position -> resolveConflict(write, position, sink, finish));
           } else {
             finish.accept(result);
           }
         });
+  }
+
+  /** Repeats the write under the stored batch's fingerprint, if it is a retry of that. */
+  private void resolveConflict(
+      Write write, ProduceResult queryResult, BatchSink sink, Consumer<ProduceResult> callback) {
+    if (!(queryResult instanceof ProduceResult.Position(_, long storedFingerprint))) {
+      callback.accept(queryResult);
+    } else if (storedFingerprint == write.identity().byteFingerprint()
+        || (write.identity().hasSameContent(storedFingerprint) && hasRenewedTimestamp(write))) {
+      sendBatch(write, write.batch().logged().withFingerprint(storedFingerprint), sink, callback);
+    } else {
+      callback.accept(new ProduceResult.ReusedSequence());
+    }
+  }
+
+  /**
+   * A timestamp that the application has set ages from one attempt to the next. A renewed one has
+   * no age, or always the same if the client's clock is wrong.
+   */
+  private boolean hasRenewedTimestamp(Write write) {
+    long ageMs = write.identity().minAgeMs();
+    if (Math.abs(ageMs) <= AGE_TOLERANCE_MS) {
+      return true;
+    }
+    AgeSample sample = ageSamples.get(write.sender());
+    if (sample != null && sample.baseSequence() == write.getBaseSequence()) {
+      if (loop.getNanoTime() - sample.timeNanos() < AGE_SAMPLE_INTERVAL.toNanos()) {
+        return false;
+      }
+      if (Math.abs(ageMs - sample.ageMs()) <= AGE_TOLERANCE_MS) {
+        return true;
+      }
+    }
+    putBounded(
+        ageSamples,
+        write.sender(),
+        new AgeSample(write.getBaseSequence(), ageMs, loop.getNanoTime()));
+    return false;
   }
 
   private void finishWrite(

@@ -91,7 +91,10 @@ public final class ProduceHandler {
     KafkaJsRequest kafkaJsRequest =
         isAcknowledged && KafkaJsRequest.matchesRequest(request, exchange)
             ? new KafkaJsRequest(
-                exchange.getConnectionId(), this::allowsDuplicates, refreshedProducerIds)
+                exchange.getConnectionId(),
+                loop.getWallTimeMs(),
+                this::allowsDuplicates,
+                refreshedProducerIds)
             : null;
     long initialExcessBytes = validator.getExcessBytes();
     for (TopicProduceData topicData : request.topicData()) {

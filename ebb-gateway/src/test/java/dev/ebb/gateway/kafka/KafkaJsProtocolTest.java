@@ -3,6 +3,7 @@ package dev.ebb.gateway.kafka;
 import static dev.ebb.gateway.batch.Batches.editBatch;
 import static dev.ebb.gateway.batch.Batches.encodeBatch;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.ebb.cluster.catalog.CatalogChange;
 import dev.ebb.gateway.Limits;
@@ -103,11 +104,26 @@ class KafkaJsProtocolTest {
 
   @Test
   void recognizesARetryInWhichOnlySomeTimestampsAreRenewed() throws IOException {
-    for (long timestampMs : new long[] {2000, 900_000}) {
-      var batch = createBatch(0, 0, createRecord(0, 1000, "a"), createRecord(0, timestampMs, "b"));
-      assertThat(produceBatches(batch)).containsOnly(Errors.NONE);
-    }
+    var dated = createRecord(0, 1000, "a");
+    produceBatches(createBatch(0, 0, dated, createRecord(0, 2000, "b")));
+
+    await()
+        .until(
+            () -> {
+              var renewed = createRecord(0, System.currentTimeMillis(), "b");
+              return produceBatches(createBatch(0, 0, dated, renewed)).equals(List.of(Errors.NONE));
+            });
     assertThat(cluster.getValues(0)).containsExactly("a", "b");
+  }
+
+  @Test
+  void takesNoSendWithOtherFixedTimestampsForARetry() throws IOException {
+    produceBatches(createBatch(0, 0, createRecord(0, 1000, "equal")));
+
+    assertThat(produceBatches(createBatch(0, 0, createRecord(0, 2000, "equal"))))
+        .containsOnly(RETRIABLE);
+    assertThat(produceBatches(createBatch(0, 0, createRecord(0, 1000, "equal"))))
+        .containsOnly(Errors.NONE);
   }
 
   @Test

@@ -191,7 +191,7 @@ public final class ProducerTable {
   }
 
   ProduceResult.Position describePosition(ProducerBatch query) {
-    ProducerPosition position = positions.get(query.producerId());
+    ProducerPosition position = findPosition(query.producerId());
     return position == null
         ? new ProduceResult.Position(0, 0)
         : new ProduceResult.Position(
