@@ -99,7 +99,7 @@ public final class Backup {
           }
         });
     List<String> contentHashes = new ContentStore(store).listHashes();
-    copyAll(cut, contentHashes, hash -> new ContentStore(store).copyContent(hash, destination));
+    awaitCopies(cut, transfers.startContentCopy(store, contentHashes, destination));
     var obsoleteRuns = new HashSet<>(copiedRuns);
     checkpoints.listRuns().forEach(run -> obsoleteRuns.remove(run.name()));
     for (String name : obsoleteRuns) {
@@ -110,10 +110,14 @@ public final class Backup {
     return checkpoints.getSizeBytes();
   }
 
-  /** Runs {@code action} on all {@code items}, and meanwhile keeps the workers from deleting. */
   private <T> void copyAll(Cut cut, Collection<T> items, Transfers.Action<T> action)
       throws IOException, InterruptedException {
-    CompletableFuture<Void> copies = transfers.startAll(items, action);
+    awaitCopies(cut, transfers.startAll(items, action));
+  }
+
+  /** Waits for {@code copies}, and meanwhile keeps the workers from deleting. */
+  private void awaitCopies(Cut cut, CompletableFuture<Void> copies)
+      throws IOException, InterruptedException {
     for (int pollCount = 1; !copies.isDone(); pollCount++) {
       cluster.sleep(POLL_INTERVAL);
       if (pollCount % POLLS_PER_RENEWAL == 0) {

@@ -139,8 +139,7 @@ public final class Restore {
       }
     }
     new RestoredStore(destination).beginRestore();
-    transfers.runAll(
-        index.contentHashes(), hash -> new ContentStore(backup).copyContent(hash, destination));
+    Transfers.awaitAll(transfers.startContentCopy(backup, index.contentHashes(), destination));
   }
 
   private void copyTask(TaskId task) throws IOException {

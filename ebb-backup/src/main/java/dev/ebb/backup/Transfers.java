@@ -5,12 +5,14 @@ import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.system.LocalDisk;
 import dev.ebb.state.RunFile;
 import dev.ebb.state.engine.StoredRun;
+import dev.ebb.worker.deploy.ContentStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -48,6 +50,18 @@ public record Transfers(Executor executor, Path temporaryDirectory) {
       transfers.add(CompletableFuture.runAsync(transfer, executor));
     }
     return CompletableFuture.allOf(transfers.toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Copies jars and parameter files one at a time, since each is held on the heap. */
+  CompletableFuture<Void> startContentCopy(
+      ObjectStore source, List<String> hashes, ObjectStore target) {
+    return startAll(
+        List.of(new ContentStore(source)),
+        contents -> {
+          for (String hash : hashes) {
+            contents.copyContent(hash, target);
+          }
+        });
   }
 
   /** Waits for the result of {@link #startAll}, and throws its failure. */

@@ -30,6 +30,7 @@ public final class IngressRoutes {
   private final TopicClient client;
   private final RestoredProducers restoredProducers;
   private final Semaphore bodyBytes = new Semaphore(4 * MAX_BODY_BYTES);
+  private final LineBudget lineBudget = new LineBudget();
 
   IngressRoutes(TopicClient client) {
     this.client = client;
@@ -56,8 +57,9 @@ public final class IngressRoutes {
           "backpressure: too many bytes are in flight, so repeat the request");
     }
     try {
+      byte[] body = request.readBody(CONTENT_TYPE, MAX_BODY_BYTES);
       return Response.createJson(
-          Map.of("records", writeBody(request, request.readBody(CONTENT_TYPE, MAX_BODY_BYTES))));
+          Map.of("records", lineBudget.runReserved(body, () -> writeBody(request, body))));
     } finally {
       bodyBytes.release(reservedBytes);
     }

@@ -3,6 +3,7 @@ package dev.ebb.cli.topic;
 import dev.ebb.gateway.relay.JsonLines;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -11,8 +12,15 @@ final class LineChunker {
   /** Whole lines, and the number of the first. */
   record Chunk(byte[] text, long firstLineNumber) {}
 
+  private static final int MIN_TARGET_BYTES = 16 << 10;
+  private static final int TARGET_BYTES_PER_LINE = 16;
+
+  /** A chunk that takes twice as long stays well within the server's timeout for a body. */
+  private static final Duration TARGET_DURATION = Duration.ofSeconds(1);
+
   private final InputStream input;
   private final byte[] buffer = new byte[4 * JsonLines.MAX_LINE_BYTES];
+  private int targetBytes = 4 * MIN_TARGET_BYTES;
   private int length;
   private long lineNumber = 1;
   private boolean isAtEnd;
@@ -21,19 +29,28 @@ final class LineChunker {
     this.input = input;
   }
 
+  /** Sizes the next chunk by the time that the last took, so that a slow link or stage copes. */
+  void adaptSize(Duration lastDuration) {
+    double factor =
+        Math.min(2, (double) TARGET_DURATION.toNanos() / Math.max(1, lastDuration.toNanos()));
+    targetBytes = Math.clamp((long) (factor * targetBytes), MIN_TARGET_BYTES, buffer.length);
+  }
+
   /** Returns null at the end of the input. A line that exceeds the buffer is cut. */
   @Nullable Chunk readChunk() throws IOException {
+    int maxLineCount = Math.min(JsonLines.MAX_RECORD_COUNT, targetBytes / TARGET_BYTES_PER_LINE);
     int scannedLength = 0;
     int lineCount = 0;
     int chunkLength = 0;
     while (true) {
-      while (scannedLength < length && lineCount < JsonLines.MAX_RECORD_COUNT) {
+      while (scannedLength < length && lineCount < maxLineCount && chunkLength < targetBytes) {
         if (buffer[scannedLength++] == '\n') {
           lineCount++;
           chunkLength = scannedLength;
         }
       }
-      boolean isFull = length == buffer.length || lineCount == JsonLines.MAX_RECORD_COUNT;
+      boolean isFull =
+          length == buffer.length || lineCount == maxLineCount || chunkLength >= targetBytes;
       if (isFull || isAtEnd || (lineCount > 0 && input.available() == 0)) {
         return length == 0 ? null : takeChunk(lineCount == 0 ? length : chunkLength, lineCount);
       }

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +65,7 @@ public final class ProduceCommand implements Callable<Integer> {
     long recordCount = 0;
     int sequence = 0;
     for (var chunk = chunker.readChunk(); chunk != null; chunk = chunker.readChunk()) {
+      long startNanos = System.nanoTime();
       try {
         String numbering = "&sequence=" + sequence + "&first_line=" + chunk.firstLineNumber();
         long writtenCount =
@@ -72,6 +74,7 @@ public final class ProduceCommand implements Callable<Integer> {
                 .path("records")
                 .asLong();
         recordCount += writtenCount;
+        chunker.adaptSize(Duration.ofNanos(System.nanoTime() - startNanos));
         // A restored cluster takes a sequence without records for a lost request.
         sequence += writtenCount == 0 ? 0 : 1;
       } catch (IOException failure) {

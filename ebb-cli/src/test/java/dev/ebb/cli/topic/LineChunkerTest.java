@@ -6,6 +6,7 @@ import dev.ebb.gateway.relay.JsonLines;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class LineChunkerTest {
@@ -20,7 +21,22 @@ class LineChunkerTest {
       assertThat(chunk.firstLineNumber()).isEqualTo(joined.toString().lines().count() + 1);
       assertThat(lines.lines().count()).isLessThanOrEqualTo(JsonLines.MAX_RECORD_COUNT);
       joined.append(lines);
+      chunker.adaptSize(Duration.ZERO);
     }
     assertThat(joined.toString().equals(text)).isTrue();
+  }
+
+  @Test
+  void sizesChunksByTheirDuration() throws IOException {
+    var chunker =
+        new LineChunker(
+            new ByteArrayInputStream(
+                ("1".repeat(1023) + "\n").repeat(9000).getBytes(StandardCharsets.UTF_8)));
+
+    assertThat(chunker.readChunk().text()).hasSize(64 << 10);
+    chunker.adaptSize(Duration.ofMillis(10));
+    assertThat(chunker.readChunk().text()).hasSize(128 << 10);
+    chunker.adaptSize(Duration.ofSeconds(4));
+    assertThat(chunker.readChunk().text()).hasSize(32 << 10);
   }
 }

@@ -135,14 +135,16 @@ public record Layout(
         new ShardCounts(
             shardCount, counts.hasIngressChains() ? counts.partitionCount() : shardCount);
     List<Deployment.ChainDescriptor> resharded =
-        chains.stream()
-            .map(
-                chain ->
-                    new Deployment.ChainDescriptor(
-                        chain.stageNames(),
-                        translateShardCount(chain, newCounts),
-                        chain.isSource(),
-                        chain.downstreamChains()))
+        IntStream.range(0, chains.size())
+            .mapToObj(
+                index -> {
+                  Deployment.ChainDescriptor chain = chains.get(index);
+                  return new Deployment.ChainDescriptor(
+                      chain.stageNames(),
+                      translateShardCount(index, newCounts),
+                      chain.isSource(),
+                      chain.downstreamChains());
+                })
             .toList();
     return new Layout(version, resharded, stages, links);
   }
@@ -256,18 +258,19 @@ public record Layout(
                 stage.kind == Kind.COMBINING && link.name.startsWith("stage '" + stage.name + "'"));
   }
 
-  private int translateShardCount(Deployment.ChainDescriptor chain, ShardCounts newCounts) {
-    if (chain.isSource()) {
+  private int translateShardCount(int index, ShardCounts newCounts) {
+    Deployment.ChainDescriptor chain = chains.get(index);
+    List<StageDescriptor> chainStages =
+        stages.stream().filter(stage -> stage.chain() == index).toList();
+    // A removed input topic counts too: it may return, and chain 0 defines the partition count.
+    if (chain.isSource()
+        || chainStages.stream().anyMatch(stage -> stage.kind() == Kind.INPUT_TOPIC)) {
       return newCounts.partitionCount();
     }
     if (!newCounts.hasIngressChains()) {
       return newCounts.getDownstreamShardCount();
     }
-    boolean hasOnlyTopics =
-        stages.stream()
-            .filter(stage -> chains.get(stage.chain()).equals(chain))
-            .allMatch(stage -> stage.kind().isTopic());
-    if (hasOnlyTopics) {
+    if (chainStages.stream().allMatch(stage -> stage.kind().isTopic())) {
       return chain.shardCount();
     }
     return chain.shardCount() == getShardCounts().shardCount()
