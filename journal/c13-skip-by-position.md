@@ -19,4 +19,4 @@ So does a request that an earlier release stored. Equal records of a producer wi
 
 **Test.** `SkipPositionTest`.
 
-**Cost.** One `long` per record and stage, a hash of the key per timer, and a checksum per record of a producer without an id. Not measured.
+**Cost.** One `long` per record and stage, a hash of the key per timer, and a checksum per record of a producer without an id. [C3](c3-combine-codec-failure.md) has the measurement of both fixes.

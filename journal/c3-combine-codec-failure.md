@@ -12,4 +12,6 @@ A replayed block of an earlier revision does neither. If it leaves an unencodabl
 
 **Test.** `CombineSnapshotTest`, `FaultyCodeTest`.
 
-**Cost.** One encoding per input of a `combine` stage, and one encoding and decoding per changed group and block. Not measured.
+**Cost.** One encoding per input of a `combine` stage, and one encoding and decoding per changed group and block.
+`ebb bench fleet --seed 1 --rate 100000 --warm-up 25s --duration 20s` on four CPUs of a busy machine gave 119,934 and 108,659 events per CPU-second before this fix and that of C13,
+and 112,880 and 109,492 after them. The difference is within the noise.
