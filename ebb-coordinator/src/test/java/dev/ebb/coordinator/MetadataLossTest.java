@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The coordinators return with a Raft log that lacks committed entries. */
 class MetadataLossTest {
@@ -90,6 +91,21 @@ class MetadataLossTest {
     cluster.electLeader(1);
     cluster.runForMillis(5000);
     assertThat(store.listObjects("metadata-positions/")).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A cluster adopts any store without positions, also a backup or a restore",
+      withExceptions = AssertionError.class)
+  void writesNothingToABackupThatReplacesItsStore() throws IOException {
+    cluster.listRunningNodes().forEach(cluster::stopNode);
+    for (String name : store.listObjects("")) {
+      store.delete(name);
+    }
+    store.put("backup.index", new byte[1]);
+    restartCoordinators(cluster.consensus.getEntryCount());
+    cluster.runForMillis(5000);
+    assertThat(store.listObjects("")).containsExactly("backup.index");
   }
 
   private void restartCoordinators(int entryCount) {

@@ -20,6 +20,7 @@ import dev.ebb.worker.ownership.Manifest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -30,6 +31,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Deploys are exact under faults, and a faulty version is undone by deploying the old one. */
 class DeployTest {
@@ -229,6 +231,20 @@ class DeployTest {
     client.resumeProducing();
 
     verifyOutputs();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The key check compares only the records that it has sampled",
+      withExceptions = AssertionError.class)
+  void refusesAVersionThatChangesTheKeyOfAnOldRecord() {
+    startCluster();
+    simulation.runFor(Duration.ofSeconds(30));
+    long oldNumber = Collections.min(client.acknowledged) + 100;
+    cluster.deployPipeline(
+        _ -> createPipeline(number -> number == oldNumber ? -number : number, _ -> {}));
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(cluster.findStatus().orElseThrow().pipeline().version()).isEqualTo(1);
   }
 
   /** Sends bursts, so that the input has ended by the time of that checkpoint. */

@@ -37,6 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore with another shard count gives the results of one with the same count, 2. */
 class ReshardingTimeTest {
@@ -124,6 +125,41 @@ class ReshardingTimeTest {
 
     assertThat(consumer.listReceived("counts", 0))
         .containsExactly(20L, 15L, 10L, 10L, 10L, 10L, 10L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Leader epochs restart, so a Kafka consumer with assign() misses the restore",
+      withExceptions = AssertionError.class)
+  void restoredPartitionHasAHigherLeaderEpoch() throws Exception {
+    backUpLaggingPartition();
+    int originalEpoch = readLeaderEpoch();
+    restoreCluster(SHARD_COUNT, Duration.ZERO);
+    assertThat(readLeaderEpoch()).isGreaterThan(originalEpoch);
+  }
+
+  private int readLeaderEpoch() {
+    var epochs = new ArrayList<Integer>();
+    cluster
+        .listNodes(SimulatedNode::isWorker)
+        .getFirst()
+        .call(service -> epochs.add(service.getLeader(service.getTopics().getLast(), 0).epoch()));
+    cluster.getSimulation().runFor(Duration.ofSeconds(1));
+    return epochs.getFirst();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A lagging and a current partition that are merged share one watermark",
+      withExceptions = AssertionError.class)
+  void laggingPartitionCatchesUpInAPartitionThatAlsoGetsCurrentRecords() throws Exception {
+    long startMs = backUpLaggingPartition();
+    restoreCluster(1, Duration.ZERO);
+    sendNumbers(0, listTimes(startMs, 75, 76));
+    cluster.getSimulation().runFor(Duration.ofSeconds(2));
+    sendNumbers(0, listTimes(startMs, 15, 75));
+    cluster.getSimulation().runFor(Duration.ofSeconds(5));
+    assertThat(consumer.listReceived("late", 0)).isEmpty();
   }
 
   /** Partition 0 has a record for each of 75 s, and partition 1 for 15 s. Returns their start. */

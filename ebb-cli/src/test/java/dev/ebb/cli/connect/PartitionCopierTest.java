@@ -14,6 +14,7 @@ import dev.ebb.cluster.Address;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -22,15 +23,20 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.MockConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each record's timestamp is its offset, unless a test gives another. */
 class PartitionCopierTest {
+  private static final int LEADER_EPOCH = 3;
+
   private final AtomicLong storedOffset = new AtomicLong();
   private final List<Long> storedTimestamps = new CopyOnWriteArrayList<>();
   private final HttpServer server =
@@ -95,6 +101,35 @@ class PartitionCopierTest {
     assertThat(storedOffset).hasValue(7);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Ebb stores no leader epoch, so a restarted source misses a truncation",
+      withExceptions = AssertionError.class)
+  void resumesWithTheLeaderEpochThatLetsKafkaDetectATruncation() throws Exception {
+    var partition = new TopicPartition("events", 0);
+    seekToStoredOffset(OptionalLong.empty());
+    copyRecords(0, 4);
+    var restarted = new PartitionCopier(client, "input", Uuid.ONE_UUID, partition);
+    restarted.loadOffset();
+    var positions = new ArrayList<OffsetAndMetadata>();
+    try (var consumer =
+        new MockConsumer<byte[], byte[]>("none") {
+          @Override
+          public void seek(TopicPartition target, long offset) {
+            positions.add(new OffsetAndMetadata(offset));
+          }
+
+          @Override
+          public void seek(TopicPartition target, OffsetAndMetadata position) {
+            positions.add(position);
+          }
+        }) {
+      new SourceStart(consumer, new KafkaOptions(), null)
+          .seekToStart(partition, restarted.getOffset(), false);
+    }
+    assertThat(positions).containsExactly(new OffsetAndMetadata(4, Optional.of(LEADER_EPOCH), ""));
+  }
+
   private void seekToStoredOffset(OptionalLong awaitedTimeMs) throws Exception {
     copier.loadOffset();
     copier.finishSeek(copier.getOffset(), awaitedTimeMs);
@@ -151,6 +186,6 @@ class PartitionCopierTest {
         null,
         new byte[0],
         new RecordHeaders(),
-        Optional.empty());
+        Optional.of(LEADER_EPOCH));
   }
 }

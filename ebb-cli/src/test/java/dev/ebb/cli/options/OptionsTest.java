@@ -1,13 +1,19 @@
 package dev.ebb.cli.options;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.state.objects.DirectoryObjectStore;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OptionsTest {
   @Test
@@ -30,6 +36,17 @@ class OptionsTest {
     assertThatThrownBy(
             () -> PipelineOptions.checkResumable(stored, createDeployment("jar", "2", 8)))
         .hasMessageContaining("--param = {limit=1}, not {limit=2}");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A coordinator with an empty disk drafts version 1 even if a cluster exists",
+      withExceptions = AssertionError.class)
+  void needsNoPipelineOptionsIfTheStoreHasACluster(@TempDir Path directory) throws IOException {
+    var store = new DirectoryObjectStore(directory);
+    store.initialize();
+    store.put("metadata-positions/9.0000000000000001.cluster", new byte[0]);
+    assertThatCode(() -> new PipelineOptions().prepareSeed(store, 3)).doesNotThrowAnyException();
   }
 
   private static Deployment createDeployment(String jarHash, String limit, int shardCount) {

@@ -7,12 +7,14 @@ import dev.ebb.cluster.io.DiskFile;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LocalDiskTest {
   @TempDir private Path directory;
@@ -50,5 +52,16 @@ class LocalDiskTest {
       assertThatThrownBy(() -> file.read(actual.clear(), 2 * DiskFile.ALIGNMENT))
           .isInstanceOf(EOFException.class);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A deleted state directory counts as a full disk, which stalls the worker",
+      withExceptions = AssertionError.class)
+  void reportsUsableBytesAfterItsDirectoryIsDeleted() throws IOException {
+    Path stateDirectory = directory.resolve("state");
+    var disk = new LocalDisk(stateDirectory);
+    Files.delete(stateDirectory);
+    assertThat(disk.getUsableBytes()).isPositive();
   }
 }

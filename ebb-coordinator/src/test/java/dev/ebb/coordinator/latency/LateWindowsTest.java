@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LateWindowsTest {
   private static final NodeId HEALTHY = new NodeId(1);
@@ -71,6 +72,35 @@ class LateWindowsTest {
     reportTrace(50, new Span(WaitKind.PRODUCER, HEALTHY, HEALTHY, 3000));
 
     assertThat(endWindow()).contains("producer on node-3, cause failover;");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A window without traces is dropped, however late its outputs are",
+      withExceptions = AssertionError.class)
+  void listsALateWindowWithoutTraces() {
+    windows.advanceTime(10_000);
+    var latencies = List.of(new WorkerReport.LatencyCount(6000, 1000));
+    windows.addReport(
+        FAULTY,
+        new WorkerReport(
+            0,
+            1,
+            0,
+            0,
+            CpuTime.ofLoop(0),
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            latencies,
+            List.of(),
+            List.of(),
+            TraceReport.EMPTY));
+    assertThat(windows.advanceTime(20_000)).isPresent();
   }
 
   private String endWindow() {

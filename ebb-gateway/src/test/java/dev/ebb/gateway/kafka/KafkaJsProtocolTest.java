@@ -29,6 +29,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sends what KafkaJS does. A response that a test takes for lost leaves the sequence unchanged. */
 class KafkaJsProtocolTest {
@@ -155,6 +156,16 @@ class KafkaJsProtocolTest {
     assertThat(produceBatches(createBatch(0, 0, keyless, keyless))).containsOnly(Errors.NONE);
     assertThat(produceBatches(createBatch(0, 2, keyless))).containsOnly(Errors.NONE);
     assertThat(cluster.getValues(0)).containsExactly("lost response", "a", "a", "a");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A send of equal records has the same bytes as a retry of the failed send",
+      withExceptions = AssertionError.class)
+  void storesAnEqualSendAfterAFailedOneThatWasStored() throws IOException {
+    produceBatches(createBatch(0, 0, "equal")); // The response is lost, and send() fails.
+    assertThat(produceBatches(createBatch(0, 0, "equal"))).containsOnly(Errors.NONE);
+    assertThat(cluster.getValues(0)).containsExactly("equal", "equal");
   }
 
   private List<Errors> produceBatches(PartitionProduceData... batches) throws IOException {

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LayoutComparisonTest {
   private Layout layout = Layout.EMPTY;
@@ -186,6 +187,16 @@ class LayoutComparisonTest {
     deployState(new ListState.Descriptor<>("sums", Codecs.LONG));
     assertThat(listChanges(Severity.LOSSY))
         .containsExactly("list state 'totals' of stage 'sum' is removed");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The first keyBy in definition order takes the source's chain",
+      withExceptions = AssertionError.class)
+  void acceptsKeyedBranchesInAnotherOrder() {
+    deployStages(input -> List.of("user", "shop").forEach(name -> addChain(input, name)));
+    deployStages(input -> List.of("shop", "user").forEach(name -> addChain(input, name)));
+    assertThat(listChanges(Severity.INCOMPATIBLE)).isEmpty();
   }
 
   private void assertRefused(String expectedReason) {

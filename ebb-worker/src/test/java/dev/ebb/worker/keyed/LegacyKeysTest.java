@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The keys have an unpaired surrogate, for which release 0.1.0 wrote a question mark. */
 class LegacyKeysTest {
@@ -177,6 +178,18 @@ class LegacyKeysTest {
       assertThat(resharder.canMoveEntry(storeKey.asBytes(), shard, 1000))
           .isEqualTo(key.equals("a"));
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A checkpoint of the second release does not say that it has legacy keys",
+      withExceptions = AssertionError.class)
+  void findsStateOfFirstReleaseInCheckpointOfSecondRelease() {
+    runInFirstRelease("key\ud800", _ -> stage.getHandle(VALUE).set("a"));
+    Revision.V2.call(() -> runWithKey("other", _ -> stage.getHandle(VALUE).set("b")));
+    states.failOver(64 << 20); // The second release does not call markLegacyKeys.
+    openStage();
+    assertThat(readValue("key\ud800")).isEqualTo("a");
   }
 
   @SuppressWarnings("unchecked")
