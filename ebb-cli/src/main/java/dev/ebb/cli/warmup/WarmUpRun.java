@@ -131,7 +131,7 @@ public final class WarmUpRun implements Cancellable {
         Math.min(
             Integer.lowestOneBit(real.layout().getShardCount(realTask.chain())), MAX_SHARD_COUNT);
     var task = new TaskId(realTask.chain(), realTask.shard() % shardCount);
-    Layout layout = real.layout().withShardCount(shardCount);
+    Layout layout = real.layout().withPartitionCount(shardCount);
     Deployment deployment = real.withLayout(layout);
     var store =
         new OverlayObjectStore(

@@ -131,9 +131,21 @@ public record Layout(
       throw new IllegalArgumentException(
           "the shard count must be at least %d, but is %d".formatted(minShardCount, shardCount));
     }
-    var newCounts =
+    return withShardCounts(
         new ShardCounts(
-            shardCount, counts.hasIngressChains() ? counts.partitionCount() : shardCount);
+            shardCount, counts.hasIngressChains() ? counts.partitionCount() : shardCount));
+  }
+
+  /**
+   * Returns this layout with another {@link ShardCounts#partitionCount}, and the fewest shards that
+   * keep its chains.
+   */
+  public Layout withPartitionCount(int partitionCount) {
+    int shardCount = getShardCounts().hasIngressChains() ? partitionCount + 1 : partitionCount;
+    return withShardCounts(new ShardCounts(shardCount, partitionCount));
+  }
+
+  private Layout withShardCounts(ShardCounts newCounts) {
     List<Deployment.ChainDescriptor> resharded =
         IntStream.range(0, chains.size())
             .mapToObj(
@@ -270,11 +282,12 @@ public record Layout(
     if (!newCounts.hasIngressChains()) {
       return newCounts.getDownstreamShardCount();
     }
-    if (chainStages.stream().allMatch(stage -> stage.kind().isTopic())) {
-      return chain.shardCount();
+    ShardCounts counts = getShardCounts();
+    if (chain.shardCount() == counts.shardCount()) {
+      return newCounts.shardCount();
     }
-    return chain.shardCount() == getShardCounts().shardCount()
-        ? newCounts.shardCount()
+    return chainStages.stream().allMatch(stage -> stage.kind().isTopic())
+        ? Math.ceilDiv(chain.shardCount() * newCounts.partitionCount(), counts.partitionCount())
         : newCounts.getDownstreamShardCount();
   }
 }
