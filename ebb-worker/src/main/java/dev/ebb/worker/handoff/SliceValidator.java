@@ -5,6 +5,7 @@ import dev.ebb.api.codec.DecodingException;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.operator.HandoffHeader;
+import dev.ebb.worker.output.Outbox;
 
 /**
  * Checks a slice before it is logged, since a logged slice that its task cannot read would stop
@@ -38,10 +39,11 @@ final class SliceValidator {
   }
 
   private static boolean connectsTasks(long linkIndex, Input.Slice slice, Layout layout) {
-    return linkIndex < layout.links().size()
-        && layout
-            .links()
-            .get((int) linkIndex)
-            .connectsChains(slice.source().chain(), slice.target().chain());
+    if (linkIndex >= layout.links().size()) {
+      return false;
+    }
+    Layout.Link link = layout.links().get((int) linkIndex);
+    return Outbox.canSend(slice.source().chain(), link)
+        && link.targetChain() == slice.target().chain();
   }
 }

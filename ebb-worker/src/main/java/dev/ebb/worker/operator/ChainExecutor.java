@@ -99,13 +99,18 @@ public final class ChainExecutor {
     for (Edge edge : topology.graph().getEdges()) {
       Operator upstream = operatorsByStage.get(edge.upstream().index());
       Operator target = operatorsByStage.get(edge.target().index());
+      Operator sender = upstream != null ? upstream : target;
+      if (sender == null) {
+        continue;
+      }
+      var router = new Router(chain, edge, target, sender.checksum);
+      routers.add(router);
+      if (upstream != null) {
+        upstream.addRouter(edge.input().tag(), router);
+      }
       int linkIndex = topology.getLinkIndex(edge);
       if (target != null && linkIndex >= 0) {
-        readersByLink[linkIndex] = new HandoffReader(chain, edge, target, linkIndex);
-      }
-      if (upstream != null) {
-        routers.add(new Router(chain, edge, target, upstream.checksum));
-        upstream.addRouter(edge.input().tag(), routers.getLast());
+        readersByLink[linkIndex] = new HandoffReader(chain, edge, target, router, linkIndex);
       }
     }
     isSource = topology.getChain(chain.task).isSource();

@@ -4,6 +4,7 @@ import dev.ebb.api.KeyType;
 import dev.ebb.api.Message;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.Revision;
 import dev.ebb.worker.deploy.Edge;
 import dev.ebb.worker.keyed.BatchKeys;
 import dev.ebb.worker.keyed.TaskState;
@@ -95,10 +96,16 @@ final class DeadLetterReplayer {
           .filter(
               router ->
                   router.getEdge().id() == edge.id() && chain.topology.graph().crossesTasks(edge))
+          .filter(router -> router.hasLocalUpstream() || canReroute(edge))
           .findAny()
           .orElseThrow(chain.deadLetters::createOrphanError)
           .route(batch, /* isLastReader= */ true);
     }
+  }
+
+  /** Returns whether a task of the target's chain can select a record's key on {@code edge}. */
+  private boolean canReroute(Edge edge) {
+    return edge.input().keySelector() != null && !chain.revision.isBefore(Revision.V3);
   }
 
   private static long getPosition(ReplayHeader.Id id) {

@@ -4,6 +4,7 @@ import dev.ebb.api.KeyType;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.Revision;
 import dev.ebb.worker.deploy.Edge;
 import dev.ebb.worker.keyed.BatchKeys;
 import dev.ebb.worker.schema.HistoryDecoder;
@@ -16,6 +17,7 @@ final class HandoffReader implements CallSite {
   private final ChainContext chain;
   private final Edge edge;
   private final Operator target;
+  private final Router router;
   private final @Nullable KeyType<Object> keyType;
   private final @Nullable Function<Object, Object> keySelector;
   private final Codec<Object> codec;
@@ -30,10 +32,11 @@ final class HandoffReader implements CallSite {
   private int length;
   private long position;
 
-  HandoffReader(ChainContext chain, Edge edge, Operator target, int linkIndex) {
+  HandoffReader(ChainContext chain, Edge edge, Operator target, Router router, int linkIndex) {
     this.chain = chain;
     this.edge = edge;
     this.target = target;
+    this.router = router;
     keyType = edge.getKeyType();
     keySelector = edge.input().keySelector();
     codec = edge.input().codec();
@@ -94,6 +97,10 @@ final class HandoffReader implements CallSite {
                 ? codec.decode(decoder)
                 : earlierRecords.decode(senderVersion, decoder));
     if (keySelector != null) {
+      if (senderVersion != version && !chain.revision.isBefore(Revision.V3)) {
+        rerouteRecord(record);
+        return;
+      }
       key = Objects.requireNonNull(keySelector.apply(record));
       chain.reportKey(edge, key);
       if (senderVersion != version) {
@@ -109,6 +116,15 @@ final class HandoffReader implements CallSite {
     // An earlier version may have used event time where this one does not.
     if (target.watermark != null) {
       target.watermark.offerHandoff(edge, handoff);
+    }
+  }
+
+  /** The sender's version may have selected another key, and thus another task. */
+  private void rerouteRecord(Object record) {
+    try {
+      router.routeRecord(record, BatchKeys.NO_KEY, position);
+    } catch (Exception | AssertionError e) {
+      target.rejectInput(edge, null, record, e);
     }
   }
 

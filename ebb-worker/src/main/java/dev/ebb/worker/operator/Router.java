@@ -47,6 +47,11 @@ final class Router implements CallSite {
     return codec;
   }
 
+  /** Returns whether the edge starts in this task's chain, and does not only end there. */
+  boolean hasLocalUpstream() {
+    return chain.topology.graph().getChainIndex(edge.upstream()) == chain.task.chain();
+  }
+
   @Override
   public int getSiteId() {
     return Kind.ROUTER.getSiteId(edge.id());
@@ -101,7 +106,8 @@ final class Router implements CallSite {
     }
   }
 
-  private void routeRecord(Object record, int keyIndex, long position) {
+  /** Routes one record within the caller's call, which must handle any failure. */
+  void routeRecord(Object record, int keyIndex, long position) {
     if (keyType == null) {
       routeUnkeyedRecord(record);
       return;

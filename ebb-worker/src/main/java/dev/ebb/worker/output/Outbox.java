@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
  * A task's channels to other tasks. They share one limit, so a dead target uses up only the room
  * that its own records take, and the other keys continue until then.
  *
- * <p>Channels within the chain, which carry records that arrived at the wrong partition, form
- * cycles. They are limited separately, and block ingress but never processing, so that backpressure
- * cannot deadlock.
+ * <p>Channels within the chain, which carry records that arrived at the wrong partition or whose
+ * key a deploy has changed, form cycles. They are limited separately, and block ingress but never
+ * processing, so that backpressure cannot deadlock.
  *
  * <p>The limit may be minutes of work for a costly stage. While a later task is overloaded, the
  * outbox therefore <em>throttles</em>: any refusal blocks it, and producers wait until their
@@ -82,6 +82,14 @@ public final class Outbox {
     snapshot.channels().forEach(this::openChannel);
   }
 
+  /**
+   * Returns whether the tasks of {@code chain} may send on {@code link}. Those of its target chain
+   * forward the records to which a later version gives another task's key.
+   */
+  public static boolean canSend(int chain, Layout.Link link) {
+    return link.sourceChain() == chain || (link.targetChain() == chain && !link.sendsKey());
+  }
+
   /** Makes room for the chains and links that {@code layout} adds. */
   public void adoptLayout(Layout layout) {
     int chainCount = layout.chains().size();
@@ -90,10 +98,11 @@ public final class Outbox {
     recordCountsByChain = Arrays.copyOf(recordCountsByChain, chainCount);
     bytesByChain = Arrays.copyOf(bytesByChain, chainCount);
     for (Layout.Link link : layout.links()) {
-      if (link.sourceChain() == task.chain()) {
+      if (canSend(task.chain(), link)) {
         channelsByTarget[link.targetChain()] =
             new Channel[layout.getShardCount(link.targetChain())];
-        carriesIngressByChain[link.targetChain()] |= link.carriesIngress();
+        carriesIngressByChain[link.targetChain()] |=
+            link.carriesIngress() && link.sourceChain() == task.chain();
       }
     }
     channels.forEach(this::indexChannel);

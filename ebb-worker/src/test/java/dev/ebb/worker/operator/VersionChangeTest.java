@@ -9,6 +9,7 @@ import dev.ebb.api.Stream;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.codec.Revision;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.metadata.ShardCounts;
@@ -21,9 +22,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** The pending records that a new version cannot process become dead letters. */
+/** A new version processes the pending records that it can, and the rest become dead letters. */
 class VersionChangeTest {
   private static final TaskId SOURCE = new TaskId(0, 0);
 
@@ -31,24 +35,69 @@ class VersionChangeTest {
 
   private final List<Handoff> handoffs = new ArrayList<>();
   private final List<String> errors = new ArrayList<>();
+  private final List<Message> deadLetters = new ArrayList<>();
+  private final List<Long> processedTimestamps = new ArrayList<>();
   private Layout layout = Layout.EMPTY;
 
   @Test
   void keepsTheHandoffsToARemovedChain() {
     sendMessages(defineVersion(input -> addChain(input, Message::timestampMs)));
-    receiveHandoffs(defineVersion(input -> input.sinkTo("out", message -> message)));
+    receiveHandoffs(
+        defineVersion(input -> input.sinkTo("out", message -> message)), 1, Revision.LATEST);
     assertThat(errors).hasSize(20).allMatch(error -> error.contains("version 2 has no stage"));
   }
 
   @Test
-  void keepsTheHandoffsWhoseNewKeyBelongsToAnotherTask() {
+  void forwardsTheHandoffsWhoseNewKeyBelongsToAnotherTask() {
     sendMessages(defineVersion(input -> addChain(input, Message::timestampMs)));
-    receiveHandoffs(defineVersion(input -> addChain(input, _ -> 0L)));
-    int ownerShard = new ShardSelector().selectShard(KeyType.LONG, 0L, layout.getShardCount(1));
+    Topology second = defineVersion(input -> addChain(input, _ -> 0L));
+    Topology third = defineVersion(input -> addChain(input, _ -> 1L));
+    assertThat(selectOwner(0)).isNotEqualTo(selectOwner(1));
+
+    receiveHandoffs(second, 1, Revision.LATEST);
+    assertThat(handoffs).isNotEmpty().allMatch(handoff -> handoff.target.equals(selectOwner(0)));
+    receiveHandoffs(third, 2, Revision.LATEST);
+    assertThat(handoffs).isNotEmpty().allMatch(handoff -> handoff.target.equals(selectOwner(1)));
+    receiveHandoffs(third, 3, Revision.LATEST);
+
+    assertThat(handoffs).isEmpty();
+    assertThat(errors).isEmpty();
+    assertThat(processedTimestamps)
+        .containsExactlyInAnyOrderElementsOf(LongStream.range(0, 20).boxed().toList());
+  }
+
+  @Test
+  void replaysTheHandoffsThatANewKeySelectorHasRejected() {
+    sendMessages(defineVersion(input -> addChain(input, Message::timestampMs)));
+    receiveHandoffs(
+        defineVersion(input -> addChain(input, _ -> Long.parseLong("no key"))), 1, Revision.LATEST);
+    assertThat(errors).hasSize(20);
+    errors.clear();
+
+    Topology repaired = defineVersion(input -> addChain(input, _ -> 0L));
+    for (Message deadLetter : List.copyOf(deadLetters)) {
+      ChainExecutor executor = startBlock(selectOwner(1), repaired, List.of());
+      executor.offerDeadLetters(List.of(deadLetter));
+      executor.drain(() -> false);
+    }
+    assertThat(handoffs).allMatch(handoff -> handoff.target.equals(selectOwner(0)));
+    receiveHandoffs(repaired, 3, Revision.LATEST);
+
+    assertThat(errors).isEmpty();
+    assertThat(processedTimestamps).hasSize(20).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"V1", "V2"})
+  void repeatsTheDeadLettersOfAnEarlierReleaseForAnotherTasksKey(Revision revision) {
+    sendMessages(defineVersion(input -> addChain(input, Message::timestampMs)));
+    List<Handoff> misrouted =
+        handoffs.stream().filter(handoff -> !handoff.target.equals(selectOwner(0))).toList();
+    receiveHandoffs(defineVersion(input -> addChain(input, _ -> 0L)), 1, revision);
+    assertThat(handoffs).isEmpty();
     assertThat(errors)
         .isNotEmpty()
-        .hasSameSizeAs(
-            handoffs.stream().filter(handoff -> handoff.target.shard() != ownerShard).toList())
+        .hasSameSizeAs(misrouted)
         .allMatch(error -> error.contains("selects the key 0"));
   }
 
@@ -72,11 +121,17 @@ class VersionChangeTest {
     assertThat(errors).hasSize(3);
   }
 
-  private static void addChain(Stream<Message> input, Function<Message, Long> keySelector) {
+  private TaskId selectOwner(long key) {
+    return new TaskId(
+        1, new ShardSelector().selectShard(KeyType.LONG, key, layout.getShardCount(1)));
+  }
+
+  private void addChain(Stream<Message> input, Function<Message, Long> keySelector) {
     input
         .startNewChain()
         .keyBy(keySelector, KeyType.LONG)
-        .process("last", (_, _) -> {}, Codecs.LONG);
+        .process(
+            "last", (message, _) -> processedTimestamps.add(message.timestampMs()), Codecs.LONG);
   }
 
   private Topology defineVersion(Consumer<Stream<Message>> definition) {
@@ -97,12 +152,15 @@ class VersionChangeTest {
     return executor;
   }
 
-  private void receiveHandoffs(Topology topology) {
+  private void receiveHandoffs(Topology topology, int senderVersion, Revision revision) {
     var executors = new HashMap<TaskId, ChainExecutor>();
-    for (Handoff handoff : handoffs) {
+    List<Handoff> received = List.copyOf(handoffs);
+    handoffs.clear();
+    for (Handoff handoff : received) {
       ChainExecutor executor =
           executors.computeIfAbsent(handoff.target, task -> startBlock(task, topology, List.of()));
-      executor.offerHandoff(handoff.record, 1);
+      executor.setRevision(revision);
+      executor.offerHandoff(handoff.record, senderVersion);
       executor.drain(() -> false);
     }
   }
@@ -125,8 +183,8 @@ class VersionChangeTest {
     @Override
     public void appendMessage(String topic, long timestampMs, Encoder message) {
       assertThat(topic).isEqualTo(Pipeline.DEAD_LETTER_TOPIC);
-      errors.add(
-          Message.CODEC.fromByteArray(message.toByteArray()).headers().get(1).value().decodeUtf8());
+      deadLetters.add(Message.CODEC.fromByteArray(message.toByteArray()));
+      errors.add(deadLetters.getLast().headers().get(1).value().decodeUtf8());
     }
   }
 }
