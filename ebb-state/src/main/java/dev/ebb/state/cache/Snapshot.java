@@ -53,7 +53,10 @@ public final class Snapshot {
     private final Encoder scratch = new Encoder();
     private final EntryCursor cursor = new EntryCursor();
     private long[] hashes = {};
-    private long[] entries = {};
+
+    /** Each is a page's index and an offset. Addresses would order equal hashes at random. */
+    private long[] locations = {};
+
     private int index = -1;
 
     @Override
@@ -70,7 +73,9 @@ public final class Snapshot {
         return false;
       }
       scratch.clear();
-      CacheEntry.encode(entries[index], scratch);
+      long location = locations[index];
+      Page page = pages.get((int) (location >>> Integer.SIZE));
+      CacheEntry.encode(page.address + (int) location, scratch);
       cursor.reset(scratch.getArray(), 0, scratch.getSize());
       return cursor.advance();
     }
@@ -87,16 +92,17 @@ public final class Snapshot {
 
     private void sortEntries() {
       hashes = new long[entryCount];
-      entries = new long[entryCount];
+      locations = new long[entryCount];
       int position = 0;
-      for (Page page : pages) {
+      for (int pageIndex = 0; pageIndex < pages.size(); pageIndex++) {
+        Page page = pages.get(pageIndex);
         for (long entry = page.address; entry < page.end; entry += CacheEntry.getSize(entry)) {
           CacheEntry.copyKey(entry, scratch);
           hashes[position] = KeyOrder.computeHash(scratch);
-          entries[position++] = entry;
+          locations[position++] = ((long) pageIndex << Integer.SIZE) | (entry - page.address);
         }
       }
-      LongArrays.radixSort(hashes, entries);
+      LongArrays.radixSort(hashes, locations);
     }
   }
 }
