@@ -89,6 +89,7 @@ public final class NodeCommand implements Callable<Integer> {
               bindAddress,
               options.getAdvertisedHost(),
               options.security.getCredentials());
+      monitor.observeNetwork(network);
       startHttpServer(replicaLoop, network, store);
       WorkerRole workerRole =
           options.hasRole(Role.WORKER)

@@ -1,6 +1,7 @@
 package dev.ebb.cli.node;
 
 import dev.ebb.admin.monitoring.Observable;
+import dev.ebb.cluster.system.NettyNetwork;
 import dev.ebb.coordinator.ClusterOverview;
 import dev.ebb.coordinator.Coordinator;
 import java.util.Optional;
@@ -11,6 +12,11 @@ import org.jspecify.annotations.Nullable;
 final class NodeMonitor implements Observable {
   private volatile @Nullable Node node;
   private volatile @Nullable Coordinator coordinator;
+  private volatile @Nullable NettyNetwork network;
+
+  void observeNetwork(NettyNetwork startedNetwork) {
+    network = startedNetwork;
+  }
 
   void observeNode(Node startedNode) {
     node = startedNode;
@@ -28,7 +34,12 @@ final class NodeMonitor implements Observable {
   @Override
   public CompletableFuture<Optional<String>> findReadinessProblem() {
     return findVotingProblem()
-        .thenCombine(findMembershipProblem(), (voting, membership) -> voting.or(() -> membership));
+        .thenCombine(findMembershipProblem(), (voting, membership) -> voting.or(() -> membership))
+        .thenApply(problem -> problem.map(reason -> findVersionMismatch().orElse(reason)));
+  }
+
+  private Optional<String> findVersionMismatch() {
+    return Optional.ofNullable(network).flatMap(NettyNetwork::findVersionMismatch);
   }
 
   /** Only the leader has one, so that a scrape of all nodes counts nothing twice. */
@@ -43,7 +54,8 @@ final class NodeMonitor implements Observable {
   private CompletableFuture<Optional<String>> findMembershipProblem() {
     Node started = node;
     return started == null
-        ? CompletableFuture.completedFuture(Optional.of("the node waits for the coordinators"))
+        ? CompletableFuture.completedFuture(
+            Optional.of("the node waits for the coordinators, which must run the same release"))
         : started.findReadinessProblem();
   }
 

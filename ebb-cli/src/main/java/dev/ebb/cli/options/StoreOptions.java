@@ -3,22 +3,24 @@ package dev.ebb.cli.options;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.system.ConfigurationException;
 import dev.ebb.cluster.system.FileOperations;
+import dev.ebb.state.objects.CredentialsCommand;
 import dev.ebb.state.objects.DirectoryObjectStore;
 import dev.ebb.state.objects.PodRole;
 import dev.ebb.state.objects.S3ObjectStore;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
-import java.util.List;
+import java.time.Duration;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;
-import software.amazon.awssdk.auth.credentials.ProcessCredentialsProvider;
 
 /** The location of the object store. */
 public final class StoreOptions {
+  private static final Duration CREDENTIALS_COMMAND_TIMEOUT = Duration.ofSeconds(30);
+
   @Option(
       names = "--store",
       paramLabel = "LOCATION",
@@ -107,9 +109,7 @@ public final class StoreOptions {
       return PodRole.createCredentials(region, stsEndpoint);
     }
     if (credentialsCommand != null) {
-      return ProcessCredentialsProvider.builder()
-          .command(List.of("sh", "-c", credentialsCommand))
-          .build();
+      return CredentialsCommand.createCredentials(credentialsCommand, CREDENTIALS_COMMAND_TIMEOUT);
     }
     if (System.getenv("AWS_ACCESS_KEY_ID") == null
         || System.getenv("AWS_SECRET_ACCESS_KEY") == null) {

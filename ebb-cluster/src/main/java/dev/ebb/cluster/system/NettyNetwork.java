@@ -48,6 +48,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
   private final TrafficCounter traffic = new TrafficCounter();
   private final Map<Address, TrafficCounter> trafficByTarget = new ConcurrentHashMap<>();
+  private final VersionMismatches mismatches = new VersionMismatches();
   private final FrameBudget frameBudget = new FrameBudget();
   private final NodeCredentials credentials;
   private final UnauthenticatedChannels unauthenticatedChannels;
@@ -127,6 +128,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
     return connection;
   }
 
+  /** Describes a peer of another release that has lately been refused. Any thread may call it. */
+  public Optional<String> findVersionMismatch() {
+    return mismatches.findMismatch();
+  }
+
   @Override
   public Traffic getTraffic() {
     return traffic.getTraffic();
@@ -188,7 +194,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
           unauthenticatedChannels.remove(channel);
           Listener<?> listener = listeners.get(greeting.get());
           if (listener == null) {
-            LOG.debug("No listener for the greeting from {}", channel.remoteAddress());
+            reportUnknownGreeting(channel, greeting.get());
             channel.close();
           } else {
             channel.deregister().addListener(_ -> moveToListener(channel, listener, handshake));
@@ -198,6 +204,21 @@ public final class NettyNetwork implements Network, AutoCloseable {
         .pipeline()
         .addLast(new FrameDecoder(Handshake.MAX_FRAME_BYTES, frameBudget, greetingConsumer));
     handshake.sendChallenge();
+  }
+
+  private void reportUnknownGreeting(Channel channel, String greeting) {
+    LOG.debug("No listener for the greeting from {}", channel.remoteAddress());
+    String unversioned = removeVersion(greeting);
+    listeners.keySet().stream()
+        .filter(own -> !own.equals(greeting) && removeVersion(own).equals(unversioned))
+        .findAny()
+        .ifPresent(
+            own ->
+                mismatches.recordMismatch(String.valueOf(channel.remoteAddress()), greeting, own));
+  }
+
+  private static String removeVersion(String greeting) {
+    return greeting.replaceFirst("\\d{1,9}$", "");
   }
 
   private <M> void moveToListener(Channel channel, Listener<M> listener, Handshake handshake) {

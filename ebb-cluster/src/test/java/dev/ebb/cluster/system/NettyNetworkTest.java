@@ -107,6 +107,30 @@ class NettyNetworkTest {
   }
 
   @Test
+  void namesBothVersionsOfARefusedProtocol() throws InterruptedException {
+    assertThat(server.findVersionMismatch()).isEmpty();
+    var newer = new Protocol<>("echo", 2, Codecs.BYTES);
+    var receiver =
+        new Receiver<Bytes>() {
+          @Override
+          public void onMessage(Connection<Bytes> connection, Bytes message) {
+            events.add(message);
+          }
+
+          @Override
+          public void onClose(Connection<Bytes> connection) {
+            events.add(CLOSED);
+          }
+        };
+
+    clientLoop.execute(() -> client.connect(server.getAddress(), newer, clientLoop, receiver));
+
+    assertThat(events.take()).isEqualTo(CLOSED);
+    assertThat(server.findVersionMismatch().orElseThrow())
+        .containsPattern("another release.*echo.2.*echo.1");
+  }
+
+  @Test
   void reportsARefusedConnection() throws Exception {
     acceptLoop.close();
     connectAndSend(client, ECHO, List.of(Bytes.EMPTY));

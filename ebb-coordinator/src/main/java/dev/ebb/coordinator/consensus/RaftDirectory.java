@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Objects;
+import java.util.Properties;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -30,6 +31,8 @@ import org.slf4j.LoggerFactory;
  */
 final class RaftDirectory {
   private static final Logger LOG = LoggerFactory.getLogger(RaftDirectory.class);
+  private static final String METADATA_FILE = "raft-meta";
+  private static final String LOCK_FILE = "in_use.lock";
 
   private RaftDirectory() {}
 
@@ -44,6 +47,7 @@ final class RaftDirectory {
       files = paths.filter(Files::isRegularFile).toList();
     }
     try {
+      verifyMetadata(files);
       verifyLog(files, verifyLatestSnapshot(files));
     } catch (FileSystemException | FileNotFoundException inaccessible) {
       throw inaccessible;
@@ -57,6 +61,28 @@ final class RaftDirectory {
         FileOperations.deleteRecursively(target);
       }
       Files.move(directory, target);
+    }
+  }
+
+  /** Ratis stores its term and vote before any other file but its lock. */
+  private static void verifyMetadata(List<Path> files) throws IOException {
+    var metadata = new Properties();
+    for (Path file : files) {
+      if (file.endsWith(METADATA_FILE)) {
+        try (var content = Files.newInputStream(file)) {
+          metadata.load(content);
+        } catch (IllegalArgumentException malformed) {
+          throw new IOException(file + " is malformed", malformed);
+        }
+      }
+    }
+    boolean isValid =
+        metadata.getProperty("term", "").matches("\\d{1,18}") && metadata.containsKey("votedFor");
+    if (!isValid
+        && files.stream()
+            .anyMatch(
+                file -> !file.endsWith(LOCK_FILE) && !file.endsWith(METADATA_FILE + ".tmp"))) {
+      throw new IOException(METADATA_FILE + " is missing or damaged");
     }
   }
 

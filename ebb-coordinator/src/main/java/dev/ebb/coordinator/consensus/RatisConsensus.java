@@ -225,7 +225,11 @@ public final class RatisConsensus implements Consensus {
 
   private Server startServer(Replica replica) throws IOException {
     RaftDirectory.quarantineIfCorrupt(config);
-    FileOperations.createPrivateDirectory(config.directory());
+    try {
+      FileOperations.createPrivateDirectory(config.directory());
+    } catch (IOException e) {
+      throw new IOException("cannot start Raft in %s: %s".formatted(config.directory(), e), e);
+    }
     var floor = new RaftFloor();
     var stateMachine = new RatisStateMachine(loop, replica, () -> loop.execute(this::publishRole));
     RaftServer raft =

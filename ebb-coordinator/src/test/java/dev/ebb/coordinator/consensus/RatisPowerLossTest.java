@@ -25,6 +25,8 @@ class RatisPowerLossTest {
   private static final int LARGE_ENTRY_BYTES = 100_000;
 
   private enum Damage {
+    EMPTY_METADATA,
+    ABSENT_METADATA,
     EMPTY_SNAPSHOT,
     ABSENT_SNAPSHOT,
     CORRUPT_CLOSED_SEGMENT
@@ -94,12 +96,14 @@ class RatisPowerLossTest {
     NodeId victim = group.waitForLeader().node;
     group.stopPeers();
     for (Path file :
-        damage == Damage.CORRUPT_CLOSED_SEGMENT
-            ? listFiles(victim, "log_\\d+-\\d+")
-            : listSnapshots(victim)) {
+        switch (damage) {
+          case CORRUPT_CLOSED_SEGMENT -> listFiles(victim, "log_\\d+-\\d+");
+          case EMPTY_METADATA, ABSENT_METADATA -> listFiles(victim, "raft-meta");
+          case EMPTY_SNAPSHOT, ABSENT_SNAPSHOT -> listSnapshots(victim);
+        }) {
       switch (damage) {
-        case EMPTY_SNAPSHOT -> Files.write(file, new byte[0]);
-        case ABSENT_SNAPSHOT -> Files.delete(file);
+        case EMPTY_SNAPSHOT, EMPTY_METADATA -> Files.write(file, new byte[0]);
+        case ABSENT_SNAPSHOT, ABSENT_METADATA -> Files.delete(file);
         case CORRUPT_CLOSED_SEGMENT -> overwriteSecondBlock(file);
       }
     }

@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.function.IntConsumer;
 
 /**
@@ -38,9 +37,11 @@ public final class DirectoryObjectStore implements ObjectStore {
 
   private final Path root;
   private final Path marker;
+  private final StagingDirectory staging;
 
   public DirectoryObjectStore(Path root) {
     this.root = root.toAbsolutePath().normalize();
+    staging = new StagingDirectory(this.root.resolve(STAGING_DIRECTORY), System::nanoTime);
     marker = this.root.resolve(MARKER_DIRECTORY);
   }
 
@@ -132,7 +133,8 @@ public final class DirectoryObjectStore implements ObjectStore {
   /** Unlike {@link Files#walk}, tolerates objects that are deleted meanwhile. */
   private static void collectNames(Path directory, String prefix, List<String> names)
       throws IOException {
-    try (var children = Files.newDirectoryStream(directory)) {
+    // NFS renames a deleted file that is still open to a name with a dot.
+    try (var children = Files.newDirectoryStream(directory, "[!.]*")) {
       for (Path child : children) {
         String name = prefix + child.getFileName();
         if (Files.isRegularFile(child)) {
@@ -155,18 +157,16 @@ public final class DirectoryObjectStore implements ObjectStore {
     checkMounted();
     createDirectoryDurably(directory);
     createDirectoryDurably(stagingDirectory);
-    Path staged = stagingDirectory.resolve(UUID.randomUUID().toString());
-    try {
-      try (var channel =
-          FileChannel.open(staged, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-        writer.write(channel);
-        channel.force(true);
-      }
-      Files.move(staged, target, StandardCopyOption.ATOMIC_MOVE);
-      FileOperations.syncFile(directory);
-    } finally {
-      Files.deleteIfExists(staged);
-    }
+    staging.runUpload(
+        staged -> {
+          try (var channel =
+              FileChannel.open(staged, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+            writer.write(channel);
+            channel.force(true);
+          }
+          Files.move(staged, target, StandardCopyOption.ATOMIC_MOVE);
+          FileOperations.syncFile(directory);
+        });
     // The file system may have been unmounted after the first check, and even mounted again.
     checkMounted();
     if (!Files.exists(target)) {

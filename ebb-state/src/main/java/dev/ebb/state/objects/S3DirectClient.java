@@ -21,7 +21,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -116,31 +115,23 @@ final class S3DirectClient {
   }
 
   boolean tryPut(String key, byte[] content, String contentMd5) {
-    var exchange = new CompletableFuture<Void>();
     try {
       HttpURLConnection connection = openConnection(SdkHttpMethod.PUT, key, content);
-      // The socket timeout covers only reads, so a stalled write needs a timeout of its own.
-      var _ =
-          exchange
-              .orTimeout(S3HttpClient.SOCKET_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
-              .whenComplete(
-                  (_, timeout) -> {
-                    if (timeout != null) {
-                      Thread.startVirtualThread(connection::disconnect);
-                    }
-                  });
       connection.setRequestProperty("Content-Type", S3ObjectStore.CONTENT_TYPE);
       connection.setRequestProperty("Content-MD5", contentMd5);
       connection.setDoOutput(true);
       connection.setFixedLengthStreamingMode(content.length);
-      try (OutputStream body = connection.getOutputStream()) {
-        body.write(content);
-      }
+      S3HttpClient.runWithTimeout(
+          connection,
+          S3HttpClient.SOCKET_TIMEOUT,
+          () -> {
+            try (OutputStream body = connection.getOutputStream()) {
+              body.write(content);
+            }
+          });
       return readSuccess(connection);
     } catch (IOException | SdkException _) {
       return false;
-    } finally {
-      exchange.complete(null);
     }
   }
 

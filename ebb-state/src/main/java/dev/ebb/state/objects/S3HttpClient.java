@@ -14,6 +14,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.HttpsURLConnection;
 import software.amazon.awssdk.http.AbortableInputStream;
 import software.amazon.awssdk.http.ContentStreamProvider;
 import software.amazon.awssdk.http.ExecutableHttpRequest;
@@ -34,6 +37,11 @@ final class S3HttpClient implements SdkHttpClient {
 
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
   private static final long MIN_UPLOAD_BYTES_PER_SECOND = 256 << 10;
+
+  @FunctionalInterface
+  interface BodyWrite {
+    void run() throws IOException;
+  }
 
   static {
     // The JDK keeps 5 idle connections per server, so a burst of block reads would reconnect.
@@ -56,6 +64,9 @@ final class S3HttpClient implements SdkHttpClient {
   static HttpURLConnection openConnection(URL url, Map<String, List<String>> headers)
       throws IOException {
     var connection = (HttpURLConnection) url.openConnection();
+    if (connection instanceof HttpsURLConnection secure) {
+      secure.setSSLSocketFactory(AbortableTlsSockets.INSTANCE);
+    }
     connection.setConnectTimeout((int) CONNECT_TIMEOUT.toMillis());
     connection.setReadTimeout((int) SOCKET_TIMEOUT.toMillis());
     connection.setInstanceFollowRedirects(false);
@@ -67,6 +78,29 @@ final class S3HttpClient implements SdkHttpClient {
           }
         });
     return connection;
+  }
+
+  /**
+   * Runs {@code write}, and closes {@code connection} if that exceeds {@code timeout}. The socket's
+   * timeout covers only reads, and the SDK's interrupts the thread, which closes the uploaded file.
+   */
+  static void runWithTimeout(HttpURLConnection connection, Duration timeout, BodyWrite write)
+      throws IOException {
+    var completion = new CompletableFuture<Void>();
+    var _ =
+        completion
+            .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure != null) {
+                    Thread.startVirtualThread(connection::disconnect);
+                  }
+                });
+    try {
+      write.run();
+    } finally {
+      completion.complete(null);
+    }
   }
 
   @Override
@@ -112,11 +146,16 @@ final class S3HttpClient implements SdkHttpClient {
       connection.setReadTimeout(Math.toIntExact(getUploadTimeout(length).toMillis()));
       connection.setDoOutput(true);
       connection.setFixedLengthStreamingMode(length);
-      try (OutputStream output =
-          new BufferedOutputStream(
-              connection.getOutputStream(), Math.clamp(length, 1, WRITE_BYTES))) {
-        body.newStream().transferTo(output);
-      }
+      runWithTimeout(
+          connection,
+          getUploadTimeout(length),
+          () -> {
+            try (OutputStream output =
+                new BufferedOutputStream(
+                    connection.getOutputStream(), Math.clamp(length, 1, WRITE_BYTES))) {
+              body.newStream().transferTo(output);
+            }
+          });
     }
 
     private HttpExecuteResponse readResponse() throws IOException {

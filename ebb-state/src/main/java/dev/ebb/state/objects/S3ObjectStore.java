@@ -9,6 +9,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
@@ -19,7 +20,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
-import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
@@ -194,7 +194,14 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     try {
       client.deleteObject(request -> request.bucket(bucket).key(keyPrefix + name));
     } catch (SdkException e) {
-      throw translateException("delete", name, e);
+      // S3 deletes an absent object with status 204, and some compatible servers with 404.
+      boolean isAbsent =
+          e instanceof S3Exception failure
+              && failure.statusCode() == HttpURLConnection.HTTP_NOT_FOUND
+              && !(e instanceof NoSuchBucketException);
+      if (!isAbsent) {
+        throw translateException("delete", name, e);
+      }
     }
   }
 
@@ -241,19 +248,9 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
         && directClient.tryPut(keyPrefix + name, content.newStream().readAllBytes(), contentMd5)) {
       return;
     }
-    // The socket timeout covers only reads, so a stalled write needs a timeout of its own.
-    var timeout =
-        AwsRequestOverrideConfiguration.builder()
-            .apiCallAttemptTimeout(S3HttpClient.getUploadTimeout(size))
-            .build();
     try {
       client.putObject(
-          request ->
-              request
-                  .bucket(bucket)
-                  .key(keyPrefix + name)
-                  .contentMD5(contentMd5)
-                  .overrideConfiguration(timeout),
+          request -> request.bucket(bucket).key(keyPrefix + name).contentMD5(contentMd5),
           RequestBody.fromContentProvider(content, size, CONTENT_TYPE));
     } catch (SdkException | UncheckedIOException e) {
       throw translateException("put", name, e);

@@ -32,6 +32,13 @@ final class DirectoryObjectStoreTest {
   }
 
   @Test
+  void listsNoHiddenFile() throws IOException {
+    store.put("a/1", new byte[] {1});
+    Files.createFile(directory.resolve("objects/a/.nfs0001"));
+    assertThat(store.listObjects("a/")).containsExactly("a/1");
+  }
+
+  @Test
   void storesListsAndDeletesObjects() throws IOException {
     store.put("a/b/1", new byte[] {1});
     store.put("a/2", new byte[0]);

@@ -78,6 +78,14 @@ class S3ResponsesTest {
   }
 
   @Test
+  void deletesAnAbsentObjectButNotFromAnAbsentBucket() throws IOException {
+    defaultResponse = new Response(404, "<Error><Code>NoSuchKey</Code></Error>");
+    store.delete("absent");
+    defaultResponse = new Response(404, "<Error><Code>NoSuchBucket</Code></Error>");
+    assertThatThrownBy(() -> store.delete("absent")).hasMessageContaining("does not exist");
+  }
+
+  @Test
   void retriesAfterSlowDown() throws IOException {
     nextResponses.addAll(
         List.of(new Response(503, SLOW_DOWN), new Response(503, SLOW_DOWN), new Response(200, "")));

@@ -1,0 +1,35 @@
+package dev.ebb.cluster.system;
+
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Remembers that a peer has asked for another version of a protocol. Any thread may use it. */
+final class VersionMismatches {
+  private static final Logger LOG = LoggerFactory.getLogger(VersionMismatches.class);
+
+  /** Peers reconnect several times a second, so an older mismatch has ended. */
+  private static final long RETENTION_NANOS = Duration.ofSeconds(10).toNanos();
+
+  private @Nullable String description;
+  private long recordedNanos;
+
+  synchronized void recordMismatch(String peer, String peerGreeting, String ownGreeting) {
+    boolean isNew = findMismatch().isEmpty();
+    description =
+        ("%s runs another release: its protocol version is '%s', and this node's is '%s'. Stop all"
+                + " nodes, and start them with one release")
+            .formatted(peer, peerGreeting, ownGreeting);
+    recordedNanos = System.nanoTime();
+    if (isNew) {
+      LOG.warn("Refusing connections: {}", description);
+    }
+  }
+
+  synchronized Optional<String> findMismatch() {
+    return Optional.ofNullable(description)
+        .filter(_ -> System.nanoTime() - recordedNanos < RETENTION_NANOS);
+  }
+}
