@@ -8,24 +8,16 @@ import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
 import dev.ebb.api.state.ValueState;
-import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.Layout.StateDescriptor;
 import dev.ebb.worker.schema.Change;
 import dev.ebb.worker.schema.ClassCatalog.Succession;
 import dev.ebb.worker.schema.OutlineComparison;
-import java.io.IOException;
-import java.net.URLClassLoader;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.ServiceConfigurationError;
 
 /**
  * Compares what the formats of two versions know about their keys and values beyond the {@link
@@ -63,7 +55,7 @@ final class FormatComparison {
 
   private final Map<Use, Candidates> candidatesByUse = new LinkedHashMap<>();
 
-  private FormatComparison(Topology topology) {
+  FormatComparison(Topology topology) {
     StageGraph graph = topology.graph();
     for (Stage stage : graph.getStages()) {
       addStage(stage, graph.getChainIndex(stage));
@@ -76,55 +68,11 @@ final class FormatComparison {
     }
   }
 
-  /** Compares {@code current}, whose jar it runs, with its successor {@code next}. */
-  static Result compareVersions(
-      Deployment current, Topology next, PipelineSource.ContentReader reader) throws IOException {
-    var after = new FormatComparison(next);
-    if (after.candidatesByUse.isEmpty()) {
-      return Result.EMPTY;
-    }
-    var files = new HashMap<String, byte[]>();
-    for (var file : current.fileHashes().entrySet()) {
-      files.put(file.getKey(), reader.getContent(file.getValue()));
-    }
-    Path jar = Files.createTempFile("ebb-version-" + current.getVersion() + "-", ".jar");
-    try {
-      return after.compareWith(
-          current, Files.write(jar, reader.getContent(current.jarHash())), files);
-    } finally {
-      Files.delete(jar);
-    }
+  boolean isEmpty() {
+    return candidatesByUse.isEmpty();
   }
 
-  private Result compareWith(Deployment current, Path jar, Map<String, byte[]> files)
-      throws IOException {
-    var parameters =
-        new RecordingParameters(
-            current.parameters(), (name, _) -> Objects.requireNonNull(files.get(name), name));
-    FormatComparison before;
-    try (URLClassLoader classLoader = JarLoader.openJar(jar)) {
-      before =
-          new FormatComparison(
-              Topology.of(
-                  JarLoader.definePipeline(classLoader, current.pipelineName(), parameters),
-                  current));
-    } catch (RuntimeException
-        | LinkageError
-        | ServiceConfigurationError
-        | AssertionError
-        | StackOverflowError e) {
-      return new Result(
-          List.of(
-              new Change(
-                  Change.Severity.REKEYING,
-                  "version %d cannot be loaded here, so its JSON keys and fields cannot be compared: %s"
-                      .formatted(current.getVersion(), e))),
-          List.of());
-    }
-    return compareWith(before);
-  }
-
-  private Result compareWith(FormatComparison previous) {
+  Result compareWith(FormatComparison previous) {
     var changes = new LinkedHashSet<Change>();
     var successions = new ArrayList<Succession>();
     candidatesByUse.forEach(

@@ -23,7 +23,9 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +56,67 @@ final class LayoutBuilder {
   /** Runs no key selector, so each link keeps the sample keys that it has in {@code previous}. */
   List<Link> describeLinks() {
     return describeLinks(/* samplesKeys= */ false);
+  }
+
+  /**
+   * Returns {@code previous}, which must be the graph's own layout, with the states that its stages
+   * use. Earlier releases gave a stage all the descriptors of its class, and of several with one
+   * name possibly another stage's.
+   */
+  Layout correctStates() {
+    var statesByIndex = new TreeMap<Integer, List<StateDescriptor>>();
+    for (Stage stage : graph.getStages()) {
+      if (StageGraph.getKind(stage) == Layout.Kind.KEYED) {
+        statesByIndex.put(StageGraph.findStage(stage, previous).orElseThrow(), listStates(stage));
+      }
+    }
+    List<StateDescriptor> allUsed = statesByIndex.values().stream().flatMap(List::stream).toList();
+    var stages = new ArrayList<>(previous.stages());
+    statesByIndex.forEach(
+        (index, used) -> {
+          var states = new LinkedHashMap<String, StateDescriptor>();
+          for (StateDescriptor stored : stages.get(index).states()) {
+            correctState(stored, selectStates(used, stored), selectStates(allUsed, stored))
+                .ifPresent(state -> states.put(state.name(), state));
+          }
+          used.forEach(state -> states.computeIfAbsent(state.name(), _ -> backdateState(state)));
+          StageDescriptor stage = stages.get(index);
+          stages.set(
+              index,
+              new StageDescriptor(
+                  stage.name(), stage.kind(), stage.chain(), stage.key(), stage.timing(), List.copyOf(states.values()), false));
+        });
+    return new Layout(previous.version(), previous.chains(), List.copyOf(stages), previous.links());
+  }
+
+  /** Returns nothing if {@code stored} belongs to another stage. */
+  private Optional<StateDescriptor> correctState(
+      StateDescriptor stored, List<StateDescriptor> own, List<StateDescriptor> all) {
+    if (own.isEmpty()) {
+      return stored.isRemoved() || all.isEmpty()
+          ? Optional.of(stored.markRemoved())
+          : Optional.empty();
+    }
+    StateDescriptor state = selectSuccessor(stored, own);
+    Predicate<StateDescriptor> hasStoredSchema =
+        each -> each.values().getLatest().equals(stored.values().getLatest());
+    return Optional.of(
+        !hasStoredSchema.test(state) && all.stream().anyMatch(hasStoredSchema)
+            ? backdateState(state)
+            : new StateDescriptor(
+                state.name(), state.key(), stored.values(), state.hasTtl(), false));
+  }
+
+  private static List<StateDescriptor> selectStates(
+      List<StateDescriptor> states, StateDescriptor namesake) {
+    return states.stream().filter(state -> state.name().equals(namesake.name())).toList();
+  }
+
+  /** Describes a state that {@code previous} uses, and whose history is unknown. */
+  private StateDescriptor backdateState(StateDescriptor state) {
+    SchemaHistory values =
+        SchemaHistory.EMPTY.addSchema(previous.version(), state.values().getLatest());
+    return new StateDescriptor(state.name(), state.key(), values, state.hasTtl(), false);
   }
 
   private List<Link> describeLinks(boolean samplesKeys) {
@@ -187,22 +250,23 @@ final class LayoutBuilder {
         false);
   }
 
-  /**
-   * Of the descriptors that are {@code found} under one name, the others may belong to other
-   * stages.
-   */
   private StateDescriptor continueState(StateDescriptor earlier, List<StateDescriptor> found) {
-    StateDescriptor state =
-        found.stream()
-            .filter(
-                each ->
-                    new SchemaConversion(earlier.values().getLatest(), each.values().getLatest())
-                        .findIncompatibility()
-                        .isEmpty())
-            .findFirst()
-            .orElse(found.getFirst());
+    StateDescriptor state = selectSuccessor(earlier, found);
     SchemaHistory values = extendHistory(earlier.values(), state.values().getLatest());
     return new StateDescriptor(state.name(), state.key(), values, state.hasTtl(), false);
+  }
+
+  /** A function that branches between descriptors of one name may use the others elsewhere. */
+  private static StateDescriptor selectSuccessor(
+      StateDescriptor earlier, List<StateDescriptor> found) {
+    return found.stream()
+        .filter(
+            each ->
+                new SchemaConversion(earlier.values().getLatest(), each.values().getLatest())
+                    .findIncompatibility()
+                    .isEmpty())
+        .findFirst()
+        .orElse(found.getFirst());
   }
 
   private SchemaHistory extendHistory(SchemaHistory history, Schema schema) {

@@ -23,16 +23,25 @@ import org.jspecify.annotations.Nullable;
 public final class LayoutComparison {
   private final Layout previous;
   private final Layout next;
+  private final HandoffSides previousSides;
+  private final HandoffSides nextSides;
   private final Set<Change> changes = new LinkedHashSet<>();
 
-  private LayoutComparison(Layout previous, Layout next) {
+  private LayoutComparison(Layout previous, HandoffSides previousSides, Layout next, HandoffSides nextSides) {
+ this.previousSides = previousSides;
+ this.nextSides = nextSides;
     this.previous = previous;
     this.next = next;
   }
 
   /** Returns the changes from {@code previous} to its successor {@code next}. */
   public static List<Change> listChanges(Layout previous, Layout next) {
-    var comparison = new LayoutComparison(previous, next);
+    return listChanges(previous, HandoffSides.UNKNOWN, next, HandoffSides.UNKNOWN);
+  }
+
+  /** Also uses what the two versions' stage graphs show. */
+  static List<Change> listChanges(Layout previous, HandoffSides previousSides, Layout next, HandoffSides nextSides) {
+    var comparison = new LayoutComparison(previous, previousSides, next, nextSides);
     comparePairs(
         previous.stages(), next.stages(), comparison::compareStages, comparison::checkAddedStage);
     comparePairs(
@@ -65,6 +74,11 @@ public final class LayoutComparison {
           subject
               + " moves to another chain, as a keyBy, union or startNewChain before it has"
               + " changed");
+      return;
+    }
+    if (next.chains().get(after.chain()).isSource() && previousSides.changesSide(before, nextSides, after)) {
+      addChange(
+          Severity.INCOMPATIBLE, subject + " moves across a keyBy, so it needs another name");
       return;
     }
     if (!before.timing().equals(after.timing())) {
@@ -134,7 +148,7 @@ public final class LayoutComparison {
 
   private void compareStates(String subject, StateDescriptor before, StateDescriptor after) {
     if (after.isRemoved()) {
-      if (!before.isRemoved() && !isStateUsed(after.name())) {
+      if (!before.isRemoved()) {
         addChange(Severity.LOSSY, subject + " is removed");
       }
       return;
@@ -144,16 +158,6 @@ public final class LayoutComparison {
     }
     compareKeys("the key of " + subject, before.key(), after.key());
     compareHistories(subject, before.values(), after.values());
-  }
-
-  /**
-   * A state is found for all stages whose code is in one class, so one may only seem to lose it.
-   */
-  private boolean isStateUsed(String name) {
-    return next.stages().stream()
-        .filter(stage -> !stage.isRemoved())
-        .flatMap(stage -> stage.states().stream())
-        .anyMatch(state -> !state.isRemoved() && state.name().equals(name));
   }
 
   private void compareLinks(Link before, Link after) {

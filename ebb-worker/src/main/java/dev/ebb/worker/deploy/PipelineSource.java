@@ -9,7 +9,6 @@ import dev.ebb.worker.schema.Change;
 import dev.ebb.worker.schema.ClassCatalog;
 import dev.ebb.worker.schema.RestoredFields;
 import java.io.IOException;
-import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -54,27 +53,19 @@ public record PipelineSource(
     byte[] getContent(String hash) throws IOException;
   }
 
-  @FunctionalInterface
-  private interface FormatCheck {
-    FormatComparison.Result compareFormats(Topology topology) throws IOException;
-  }
-
   private record Definition(
-      Deployment deployment, List<byte[]> contents, FormatComparison.Result formats) {}
+      Deployment deployment, List<byte[]> contents, HandoffSides sides, FormatComparison.Result formats) {}
 
   /** Checks the pipeline by defining it, and describes it as version 1 of a new cluster. */
   public Draft draftFirstVersion(ShardCounts counts) throws IOException {
-    Definition definition = defineVersion(null, counts, _ -> FormatComparison.Result.EMPTY);
+    Definition definition = defineVersion(null, counts, Predecessor.NONE);
     return new Draft(definition.deployment, definition.contents, List.of());
   }
 
   /** Checks the pipeline by defining it, and describes it as the successor of {@code current}. */
   public Draft draftNextVersion(Deployment current, ContentReader reader) throws IOException {
-    Definition definition =
-        defineVersion(
-            current,
-            current.layout().getShardCounts(),
-            next -> FormatComparison.compareVersions(current, next, reader));
+    Predecessor predecessor = Predecessor.inspectVersion(current, reader);
+    Definition definition = defineVersion(current, current.layout().getShardCounts(), predecessor);
     Layout layout = definition.deployment.layout();
     ClassCatalog catalog =
         readCatalog(current, reader)
@@ -84,7 +75,7 @@ public record PipelineSource(
                 definition.formats.successions());
     var contents = new ArrayList<>(definition.contents);
     String catalogHash = addContent(contents, ClassCatalog.CODEC.toByteArray(catalog));
-    var changes = new ArrayList<>(LayoutComparison.listChanges(current.layout(), layout));
+    var changes = new ArrayList<>(LayoutComparison.listChanges(predecessor.layout(), predecessor.sides(), layout, definition.sides));
     changes.addAll(definition.formats.changes());
     catalog.ambiguousFields().forEach(text -> changes.add(new Change(Change.Severity.LOSSY, text)));
     return new Draft(
@@ -94,7 +85,7 @@ public record PipelineSource(
   }
 
   private Definition defineVersion(
-      @Nullable Deployment previous, ShardCounts counts, FormatCheck check) throws IOException {
+      @Nullable Deployment previous, ShardCounts counts, Predecessor predecessor) throws IOException {
     var contents = new ArrayList<byte[]>();
     String jarHash = addContent(contents, Files.readAllBytes(jar));
     String previousHash =
@@ -102,17 +93,19 @@ public record PipelineSource(
     var recording =
         new RecordingParameters(parameters, (_, path) -> Files.readAllBytes(Path.of(path)));
     Layout layout;
+    HandoffSides sides;
     FormatComparison.Result formats;
-    try (URLClassLoader classLoader = JarLoader.openJar(jar)) {
+    try (var classLoader = new InspectionClassLoader(jar)) {
       Pipeline pipeline = JarLoader.definePipeline(classLoader, pipelineName, recording);
       Topology topology =
           Topology.createSuccessor(
               pipeline.getStages(),
               isChainingEnabled,
-              previous == null ? Layout.EMPTY : previous.layout(),
+              predecessor.layout(),
               counts);
       layout = topology.layout();
-      formats = check.compareFormats(topology);
+      sides = HandoffSides.of(topology.graph());
+      formats = predecessor.formatCheck().apply(topology);
     }
     recording.requireAllRead();
     var fileHashes = new TreeMap<String, String>();
@@ -129,7 +122,7 @@ public record PipelineSource(
             previousHash,
             layout),
         contents,
-        formats);
+ sides,       formats);
   }
 
   private static ClassCatalog readCatalog(Deployment deployment, ContentReader reader)

@@ -1,27 +1,51 @@
 package dev.ebb.worker.deploy;
 
+import dev.ebb.api.KeyedProcessFunction;
+import dev.ebb.api.codec.Codec;
 import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
 import dev.ebb.api.state.ValueState;
-import java.io.IOException;
-import java.io.InputStream;
-import java.lang.classfile.ClassFile;
-import java.lang.classfile.constantpool.FieldRefEntry;
-import java.lang.classfile.constantpool.PoolEntry;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.invoke.MethodType;
+import java.lang.invoke.SerializedLambda;
+import java.lang.reflect.AccessFlag;
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
-import java.net.URL;
-import java.net.URLConnection;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the state descriptors that a stage's function can reach, since a stage does not declare
- * them. It may find too many, and misses those that a call creates.
+ * them. It follows the function's calls, and the fields that they read. It takes every branch, and
+ * misses the descriptors that a call creates.
+ *
+ * <p>It skips the code of libraries, which are the packages in which it meets no use of Ebb's API,
+ * and assumes that they read all their fields and call all methods of their interfaces.
  */
 public final class StateFinder {
   private static final Set<Class<?>> DESCRIPTOR_TYPES =
@@ -31,90 +55,304 @@ public final class StateFinder {
           MapState.Descriptor.class,
           BlobState.Descriptor.class);
 
-  /** Enough for the API's wrapper, the user's function, and an object that it has captured. */
-  private static final int MAX_DEPTH = 3;
+  /** With {@link #MAX_ELEMENT_COUNT}, this bounds the search in a function's data. */
+  private static final int MAX_DEPTH = 8;
 
+  private static final int MAX_ELEMENT_COUNT = 1000;
+
+  private record Signature(String name, String descriptor) {
+    static Signature of(MethodModel method) {
+      return new Signature(method.methodName().stringValue(), method.methodType().stringValue());
+    }
+
+    static Signature of(Method method) {
+      return new Signature(
+          method.getName(),
+          MethodType.methodType(method.getReturnType(), method.getParameterTypes())
+              .toMethodDescriptorString());
+    }
+  }
+
+  /** Runs the steps that depend on a member, once some reachable code uses that member. */
+  private final class Usage<K> {
+    private final Set<K> usedMembers = new HashSet<>();
+    private final Map<K, List<Runnable>> waitingSteps = new HashMap<>();
+
+    void markUsed(K member) {
+      if (usedMembers.add(member)) {
+        steps.addAll(waitingSteps.getOrDefault(member, List.of()));
+      }
+    }
+
+    void runWhenUsed(K member, Runnable step) {
+      if (usedMembers.contains(member)) {
+        steps.add(step);
+      } else {
+        waitingSteps.computeIfAbsent(member, _ -> new ArrayList<>()).add(step);
+      }
+    }
+  }
+
+  private final CodeReader reader = new CodeReader();
+  private final Queue<Runnable> steps = new ArrayDeque<>();
+  private final Usage<Signature> virtualCalls = new Usage<>();
+  private final Usage<Field> fieldReads = new Usage<>();
   private final Set<Object> descriptors = new LinkedHashSet<>();
-  private final Set<Class<?>> visitedClasses = new HashSet<>();
+  private final Set<Object> visitedObjects = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final Set<Class<?>> instantiatedClasses = new HashSet<>();
+  private final Set<MethodModel> visitedMethods = new HashSet<>();
+  private final Set<String> scannedPackages = new HashSet<>();
 
   private StateFinder() {}
 
-  /**
-   * Returns the descriptors in the fields of {@code function}, and in the constants that its class
-   * uses.
-   */
+  /** Returns the descriptors in the fields and constants that {@code function} can read. */
   public static List<Object> findDescriptors(Object function) {
     var finder = new StateFinder();
-    try {
-      finder.visitObject(function, 0);
-    } catch (ReflectiveOperationException | IOException e) {
-      throw new IllegalStateException("cannot inspect " + function.getClass().getName(), e);
+    finder.markCalled(KeyedProcessFunction.class);
+    finder.visitObject(function, 0);
+    while (!finder.steps.isEmpty()) {
+      finder.steps.remove().run();
     }
     return List.copyOf(finder.descriptors);
   }
 
-  private void visitObject(@Nullable Object object, int depth)
-      throws ReflectiveOperationException, IOException {
-    if (object != null && DESCRIPTOR_TYPES.contains(object.getClass())) {
+  private void visitObject(@Nullable Object object, int depth) {
+    if (object == null) {
+      return;
+    }
+    Class<?> type = object.getClass();
+    if (DESCRIPTOR_TYPES.contains(type)) {
       descriptors.add(object);
-    } else if (object != null && depth < MAX_DEPTH) {
-      // Only the JDK's classes are in named modules.
-      for (Class<?> type = object.getClass();
-          !type.getModule().isNamed();
-          type = type.getSuperclass()) {
-        visitConstants(type);
-        visitConstants(type.getNestHost());
-        for (Field field : listFields(type)) {
-          if (!Modifier.isStatic(field.getModifiers()) && field.trySetAccessible()) {
-            visitObject(field.get(object), depth + 1);
+    } else if (depth < MAX_DEPTH && !(object instanceof Codec) && visitedObjects.add(object)) {
+      listElements(object).limit(MAX_ELEMENT_COUNT).forEach(each -> visitObject(each, depth + 1));
+      if (!type.getModule().isNamed()) {
+        addInstantiatedClass(type);
+        visitFields(object, depth);
+      }
+      if (type.isHidden() && !type.getModule().isNamed()) {
+        visitLambda(object);
+      }
+    }
+  }
+
+  /** The fields of the JDK's containers are not accessible. */
+  private static Stream<?> listElements(Object object) {
+    return switch (object) {
+      case Object[] array -> Arrays.stream(array);
+      case Object _ when !object.getClass().getModule().isNamed() -> Stream.empty();
+      case Collection<?> collection -> collection.stream();
+      case Map<?, ?> map -> Stream.concat(map.keySet().stream(), map.values().stream());
+      case Optional<?> optional -> optional.stream();
+      case AtomicReference<?> reference -> Stream.ofNullable(reference.get());
+      default -> Stream.empty();
+    };
+  }
+
+  private void visitFields(Object object, int depth) {
+    for (Class<?> type : listSupertypes(object.getClass())) {
+      boolean isScanned = findCode(type).isPresent();
+      for (Field field : listFields(type)) {
+        if (!Modifier.isStatic(field.getModifiers())) {
+          fieldReads.runWhenUsed(field, () -> visitObject(readField(field, object), depth + 1));
+          if (!isScanned) {
+            fieldReads.markUsed(field);
           }
         }
       }
     }
   }
 
-  /** A library's class may have fields of an optional dependency, which the jar lacks. */
-  private static List<Field> listFields(Class<?> type) {
-    try {
-      return List.of(type.getDeclaredFields());
-    } catch (NoClassDefFoundError _) {
-      return List.of();
-    }
-  }
-
-  private void visitConstants(Class<?> type) throws ReflectiveOperationException, IOException {
-    if (!visitedClasses.add(type)) {
+  /** Unless {@link InspectionClassLoader} has loaded it, it may be any lambda of its type. */
+  private void visitLambda(Object lambda) {
+    Class<?> host = lambda.getClass().getNestHost();
+    Optional<SerializedLambda> description = describeLambda(lambda);
+    if (description.isPresent()) {
+      SerializedLambda found = description.get();
+      visitCall(
+          host,
+          ClassDesc.ofInternalName(found.getImplClass()),
+          new Signature(found.getImplMethodName(), found.getImplMethodSignature()));
       return;
     }
-    URL classFile = type.getResource("/" + type.getName().replace('.', '/') + ".class");
-    if (classFile == null) {
-      return; // A lambda's code is in its nest host.
-    }
-    URLConnection connection = classFile.openConnection();
-    // The JVM shares a cached jar, so closing another class loader of it could close this stream.
-    connection.setUseCaches(false);
-    try (InputStream file = connection.getInputStream()) {
-      for (PoolEntry entry : ClassFile.of().parse(file.readAllBytes()).constantPool()) {
-        if (entry instanceof FieldRefEntry reference
-            && DESCRIPTOR_TYPES.stream()
-                .map(Class::descriptorString)
-                .anyMatch(reference.type()::equalsString)) {
-          visitConstant(reference, type.getClassLoader());
+    List<String> interfaces =
+        Arrays.stream(lambda.getClass().getInterfaces()).map(Class::descriptorString).toList();
+    for (Class<?> member : host.getNestMembers()) {
+      for (MethodModel method : listMethods(member)) {
+        for (CodeElement element : listInstructions(method)) {
+          if (element instanceof InvokeDynamicInstruction site
+              && interfaces.contains(site.typeSymbol().returnType().descriptorString())) {
+            visitInstruction(member, site);
+          }
         }
       }
     }
   }
 
-  private void visitConstant(FieldRefEntry reference, ClassLoader loader)
-      throws ReflectiveOperationException, IOException {
-    String ownerName = reference.owner().asInternalName().replace('/', '.');
-    for (Field field :
-        Class.forName(ownerName, /* initialize= */ false, loader).getDeclaredFields()) {
-      if (reference.name().equalsString(field.getName())
-          && Modifier.isStatic(field.getModifiers())
-          && field.trySetAccessible()) {
-        visitObject(field.get(null), MAX_DEPTH);
+  private static Optional<SerializedLambda> describeLambda(Object lambda) {
+    try {
+      Method replacer = lambda.getClass().getDeclaredMethod("writeReplace");
+      replacer.setAccessible(true);
+      return Optional.of((SerializedLambda) replacer.invoke(lambda));
+    } catch (NoSuchMethodException _) {
+      return Optional.empty();
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("cannot inspect " + lambda.getClass().getName(), e);
+    }
+  }
+
+  private void addInstantiatedClass(Class<?> type) {
+    if (!instantiatedClasses.add(type)) {
+      return;
+    }
+    List<Class<?>> supertypes = listSupertypes(type);
+    if (supertypes.stream().noneMatch(supertype -> findCode(supertype).isPresent())) {
+      return;
+    }
+    for (Class<?> supertype : supertypes) {
+      if (findCode(supertype).isEmpty()) {
+        markCalled(supertype);
+      }
+      for (MethodModel method : listMethods(supertype)) {
+        if (!method.flags().has(AccessFlag.STATIC)) {
+          virtualCalls.runWhenUsed(Signature.of(method), () -> visitMethod(supertype, method));
+        }
       }
     }
+  }
+
+  private void markCalled(Class<?> type) {
+    try {
+      Arrays.stream(type.getDeclaredMethods()).map(Signature::of).forEach(virtualCalls::markUsed);
+    } catch (NoClassDefFoundError _) {
+      // A library's class may have methods for an optional dependency, which the jar lacks.
+    }
+  }
+
+  private void visitMethod(Class<?> owner, MethodModel method) {
+    if (visitedMethods.add(method)) {
+      listInstructions(method).forEach(element -> visitInstruction(owner, element));
+    }
+  }
+
+  private void visitInstruction(Class<?> caller, CodeElement element) {
+    switch (element) {
+      case FieldInstruction access
+          when access.opcode() == Opcode.GETFIELD || access.opcode() == Opcode.GETSTATIC ->
+          visitFieldRead(caller, access);
+      case InvokeInstruction call ->
+          visitCall(
+              caller,
+              call.owner().asSymbol(),
+              new Signature(call.name().stringValue(), call.type().stringValue()));
+      case InvokeDynamicInstruction site -> {
+        for (var argument : site.bootstrapArgs()) {
+          if (argument instanceof DirectMethodHandleDesc handle) {
+            visitCall(
+                caller,
+                handle.owner(),
+                new Signature(handle.methodName(), handle.lookupDescriptor()));
+          }
+        }
+      }
+      default -> {}
+    }
+  }
+
+  /** Visits the declared method, and its overrides in the classes that have instances. */
+  private void visitCall(Class<?> caller, ClassDesc ownerName, Signature signature) {
+    List<Class<?>> owners = loadSupertypes(caller, ownerName);
+    boolean isVirtual = true;
+    for (Class<?> owner : owners) {
+      for (MethodModel method : listMethods(owner)) {
+        if (Signature.of(method).equals(signature)) {
+          steps.add(() -> visitMethod(owner, method));
+          isVirtual &= !method.flags().has(AccessFlag.PRIVATE);
+        }
+      }
+    }
+    if (signature.name.equals("<init>")) {
+      owners.stream().limit(1).forEach(this::addInstantiatedClass);
+    } else if (isVirtual) {
+      virtualCalls.markUsed(signature);
+    }
+  }
+
+  private void visitFieldRead(Class<?> caller, FieldInstruction access) {
+    if (access.typeSymbol().isPrimitive()) {
+      return;
+    }
+    loadSupertypes(caller, access.owner().asSymbol()).stream()
+        .flatMap(owner -> listFields(owner).stream())
+        .filter(field -> access.name().equalsString(field.getName()))
+        .limit(1)
+        .forEach(
+            field -> {
+              if (!Modifier.isStatic(field.getModifiers())) {
+                fieldReads.markUsed(field);
+              } else if (findCode(field.getDeclaringClass()).isPresent()) {
+                visitObject(readField(field, null), 0);
+              }
+            });
+  }
+
+  private static @Nullable Object readField(Field field, @Nullable Object owner) {
+    try {
+      return field.trySetAccessible() ? field.get(owner) : null;
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException("cannot inspect " + field, e);
+    } catch (LinkageError e) {
+      if (DESCRIPTOR_TYPES.contains(field.getType())) {
+        throw e;
+      }
+      return null; // The class may need something that only the workers have.
+    }
+  }
+
+  private Optional<ClassModel> findCode(Class<?> type) {
+    Optional<ClassModel> model = reader.findModel(type);
+    if (!scannedPackages.contains(type.getPackageName())
+        && model.filter(CodeReader::usesApi).isPresent()) {
+      scannedPackages.add(type.getPackageName());
+    }
+    return model.filter(_ -> scannedPackages.contains(type.getPackageName()));
+  }
+
+  private List<MethodModel> listMethods(Class<?> type) {
+    return findCode(type).map(ClassModel::methods).orElse(List.of());
+  }
+
+  private static List<CodeElement> listInstructions(MethodModel method) {
+    return method.code().map(code -> code.elementList()).orElse(List.of());
+  }
+
+  /** A library's class may have fields of an optional dependency, which the jar lacks. */
+  private static List<Field> listFields(Class<?> type) {
+    try {
+      return type.getModule().isNamed() ? List.of() : List.of(type.getDeclaredFields());
+    } catch (NoClassDefFoundError _) {
+      return List.of();
+    }
+  }
+
+  private static List<Class<?>> loadSupertypes(Class<?> caller, ClassDesc name) {
+    if (!name.isClassOrInterface()) {
+      return List.of();
+    }
+    String descriptor = name.descriptorString();
+    String className = descriptor.substring(1, descriptor.length() - 1).replace('/', '.');
+    try {
+      return listSupertypes(
+          Class.forName(className, /* initialize= */ false, caller.getClassLoader()));
+    } catch (ClassNotFoundException | LinkageError _) {
+      return List.of(); // The code that uses it may never run.
+    }
+  }
+
+  /** Returns {@code type} itself first. */
+  private static List<Class<?>> listSupertypes(Class<?> type) {
+    var types = new LinkedHashSet<Class<?>>(List.of(type));
+    Stream.concat(Stream.ofNullable(type.getSuperclass()), Arrays.stream(type.getInterfaces()))
+        .forEach(supertype -> types.addAll(listSupertypes(supertype)));
+    return List.copyOf(types);
   }
 }

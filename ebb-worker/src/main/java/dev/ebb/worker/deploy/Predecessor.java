@@ -1,0 +1,71 @@
+package dev.ebb.worker.deploy;
+
+import dev.ebb.cluster.metadata.Deployment;
+import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.worker.schema.Change;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.ServiceConfigurationError;
+import java.util.function.Function;
+
+/**
+ * What the code of the current version tells a deploy, beyond its stored layout.
+ *
+ * @param layout the base of the next version's layout
+ * @param formatCheck compares the next version's formats with this one's
+ */
+record Predecessor(Layout layout, HandoffSides sides, Function<Topology, FormatComparison.Result> formatCheck) {
+  /** What precedes version 1. */
+  static final Predecessor NONE = new Predecessor(Layout.EMPTY, HandoffSides.UNKNOWN, _ -> FormatComparison.Result.EMPTY);
+
+  /** Runs the jar of {@code current}. If that fails, only the stored layout is known. */
+  static Predecessor inspectVersion(Deployment current, PipelineSource.ContentReader reader)
+      throws IOException {
+    var files = new HashMap<String, byte[]>();
+    for (var file : current.fileHashes().entrySet()) {
+      files.put(file.getKey(), reader.getContent(file.getValue()));
+    }
+    var parameters =
+        new RecordingParameters(
+            current.parameters(), (name, _) -> Objects.requireNonNull(files.get(name), name));
+    Path jar = Files.createTempFile("ebb-version-" + current.getVersion() + "-", ".jar");
+    try {
+      return inspectJar(current, Files.write(jar, reader.getContent(current.jarHash())), parameters);
+    } finally {
+      Files.delete(jar);
+    }
+  }
+
+  private static Predecessor inspectJar(
+      Deployment current, Path jar, RecordingParameters parameters) throws IOException {
+    try (var classLoader = new InspectionClassLoader(jar)) {
+      Topology topology =
+          Topology.of(
+              JarLoader.definePipeline(classLoader, current.pipelineName(), parameters), current);
+      var formats = new FormatComparison(topology);
+      return new Predecessor(
+          new LayoutBuilder(topology.graph(), current.layout()).correctStates(), HandoffSides.of(topology.graph()),
+          next -> new FormatComparison(next).compareWith(formats));
+    } catch (RuntimeException
+        | LinkageError
+        | ServiceConfigurationError
+        | AssertionError
+        | StackOverflowError e) {
+      var unknown =
+          new Change(
+              Change.Severity.REKEYING,
+              "version %d cannot be loaded here, so its JSON keys and fields cannot be compared: %s"
+                  .formatted(current.getVersion(), e));
+      return new Predecessor(
+          current.layout(), HandoffSides.UNKNOWN,
+          next ->
+              new FormatComparison(next).isEmpty()
+                  ? FormatComparison.Result.EMPTY
+                  : new FormatComparison.Result(List.of(unknown), List.of()));
+    }
+  }
+}

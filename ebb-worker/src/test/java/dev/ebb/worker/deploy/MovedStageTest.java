@@ -1,0 +1,97 @@
+package dev.ebb.worker.deploy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ebb.api.KeyType;
+import dev.ebb.api.KeyedStream;
+import dev.ebb.api.Message;
+import dev.ebb.api.Pipeline;
+import dev.ebb.api.Stream;
+import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.cluster.metadata.ShardCounts;
+import dev.ebb.worker.schema.Change;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class MovedStageTest {
+  private static final Consumer<Stream<Message>> FILTER_BEFORE =
+      input -> addKey(input.filter("filter", _ -> true)).filter("last", _ -> true);
+  private static final Consumer<Stream<Message>> FILTER_AFTER =
+      input -> addKey(input).filter("filter", _ -> true).filter("last", _ -> true);
+  private static final String FILTER_REFUSAL =
+      "stage 'filter' moves across a keyBy, so it needs another name";
+
+  private Layout layout = Layout.EMPTY;
+  private HandoffSides sides = HandoffSides.UNKNOWN;
+
+  @Test
+  void refusesAStageThatCrossesTheFirstKeyByInEitherDirection() {
+    deployStages(FILTER_BEFORE);
+    assertThat(deployStages(FILTER_AFTER)).containsExactly(FILTER_REFUSAL);
+    assertThat(deployStages(FILTER_BEFORE)).containsExactly(FILTER_REFUSAL);
+  }
+
+  @Test
+  void refusesTheMoveIfOnlyTheEarlierLayoutIsKnown() {
+    deployStages(FILTER_BEFORE);
+    sides = HandoffSides.UNKNOWN;
+    assertThat(deployStages(FILTER_AFTER)).containsExactly(FILTER_REFUSAL);
+  }
+
+  @Test
+  void refusesARemovedStageThatReturnsOnTheOtherSide() {
+    deployStages(FILTER_AFTER);
+    assertThat(deployStages(input -> addKey(input).filter("last", _ -> true))).isEmpty();
+    assertThat(deployStages(FILTER_BEFORE)).containsExactly(FILTER_REFUSAL);
+  }
+
+  @Test
+  void refusesATopicThatCrossesTheKeyByWithoutGainingAKey() {
+    deployStages(
+        input -> {
+          dropKey(addKey(input));
+          input.sinkTo("out", message -> message);
+        });
+    assertThat(deployStages(input -> dropKey(addKey(input)).sinkTo("out", message -> message)))
+        .containsExactly("topic 'out' moves across a keyBy, so it needs another name");
+  }
+
+  @Test
+  void acceptsATopicThatGainsOrLosesItsKeyOnTheSameSide() {
+    Consumer<Stream<Message>> keyed =
+        input -> addKey(input).filter("first", _ -> true).sinkTo("out", message -> message);
+    deployStages(keyed);
+    assertThat(
+            deployStages(
+                input ->
+                    dropKey(addKey(input).filter("first", _ -> true))
+                        .sinkTo("out", message -> message)))
+        .isEmpty();
+    assertThat(deployStages(keyed)).isEmpty();
+  }
+
+  /** Returns the reasons for a refusal. */
+  private List<String> deployStages(Consumer<Stream<Message>> definition) {
+    var pipeline = new Pipeline();
+    definition.accept(pipeline.readFrom("in"));
+    Topology next = Topology.createSuccessor(pipeline.getStages(), true, layout, ShardCounts.of(4));
+    HandoffSides nextSides = HandoffSides.of(next.graph());
+    List<Change> changes = LayoutComparison.listChanges(layout, sides, next.layout(), nextSides);
+    layout = next.layout();
+    sides = nextSides;
+    return changes.stream()
+        .filter(change -> change.severity() == Change.Severity.INCOMPATIBLE)
+        .map(Change::description)
+        .toList();
+  }
+
+  private static KeyedStream<Long, Message> addKey(Stream<Message> stream) {
+    return stream.keyBy(Message::timestampMs, KeyType.LONG);
+  }
+
+  private static Stream<Message> dropKey(KeyedStream<Long, Message> stream) {
+    return stream.combine("combine", Message::timestampMs, (first, _) -> first, Duration.ofSeconds(1));
+  }
+}

@@ -1,0 +1,165 @@
+package dev.ebb.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ebb.cluster.metadata.Deployment;
+import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.cluster.metadata.Layout.StageDescriptor;
+import dev.ebb.cluster.metadata.Layout.StateDescriptor;
+import dev.ebb.cluster.metadata.ShardCounts;
+import dev.ebb.worker.deploy.ContentStore;
+import dev.ebb.worker.deploy.PipelineSource;
+import dev.ebb.worker.schema.Change;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a deploy reports for the states of two stages in one class. It needs no cluster. */
+class StateChangesIT {
+  private static final String SOURCE =
+      """
+      import dev.ebb.api.*;
+      import dev.ebb.api.codec.*;
+      import dev.ebb.api.state.*;
+      import java.util.*;
+
+      public class Demo implements PipelineDefinition {
+        static final ListState.Descriptor<?> TOTAL = new ListState.Descriptor<>("total", Codecs.LONG);
+        static final ListState.Descriptor<?> SUM = new ListState.Descriptor<>("sum", Codecs.LONG);
+        static final ListState.Descriptor<?> REAL = new ListState.Descriptor<>("total", Codecs.DOUBLE);
+        static final ListState.Descriptor<?> EXPIRING = TOTAL.withTtl(java.time.Duration.ofHours(1));
+        final ListState.Descriptor<?> shopField = TOTAL;
+        final ListState.Descriptor<?> userField = STATE;
+
+        record Counter(ListState.Descriptor<?> state) implements KeyedProcessFunction<Integer, Long, Long> {
+          public void process(Long record, KeyedContext<Integer, Long> context) {
+            context.getState(state).clear();
+          }
+        }
+
+        static class Helper {
+          static final List<ListState.Descriptor<?>> ALL = List.of(STATE);
+
+          static void clearAll(KeyedContext<?, ?> context) {
+            ALL.forEach(state -> context.getState(state).clear());
+          }
+        }
+
+        void count(Long record, KeyedContext<Integer, Long> context) {
+          context.getState(userField).clear();
+        }
+
+        public String getName() { return "demo"; }
+
+        public void define(Pipeline pipeline, Parameters parameters) {
+          ListState.Descriptor<?> local = STATE;
+          pipeline.readFrom("in").map("parse", _ -> 0L, Codecs.LONG)
+              .keyBy(_ -> 0, KeyType.INT)
+              .process("by-shop", (_, context) -> context.getState(shopField).clear(), Codecs.LONG)
+              .keyBy(_ -> 0, KeyType.INT)
+              .process("by-user", FUNCTION, Codecs.LONG);
+        }
+      }
+      """;
+  private static final String LAMBDA = "(_, context) -> context.getState(STATE).clear()";
+  private static final String REMOVAL = "LOSSY list state 'total' of stage 'by-user' is removed";
+  private static final String TYPE_CHANGE =
+      "INCOMPATIBLE list state 'total' of stage 'by-user': the type changes from long to double";
+
+  @TempDir private Path directory;
+  private final Map<String, byte[]> contents = new HashMap<>();
+  private int jarCount;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        LAMBDA,
+        "(_, context) -> context.getState(local).clear()",
+        "(_, context) -> Helper.clearAll(context)",
+        "this::count",
+        "new Counter(STATE)",
+        "new KeyedProcessFunction<Integer, Long, Long>() {"
+            + " public void process(Long record, KeyedContext<Integer, Long> context) {}"
+            + " public void onTimer(long timeMs, KeyedContext<Integer, Long> context) {"
+            + " context.getState(STATE).clear(); } }"
+      })
+  void comparesStateWhoseNameAnotherStageUses(String function) throws IOException {
+    Deployment current = deployFirstVersion(function, "TOTAL");
+
+    assertThat(listChanges(current, function, "TOTAL")).isEmpty();
+    assertThat(listChanges(current, function, "SUM")).containsExactly(REMOVAL);
+    assertThat(listChanges(current, function, "REAL")).containsExactly(TYPE_CHANGE);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "SUM | SUM |",
+        "REAL | REAL |",
+        "SUM | REAL | LOSSY list state 'sum' of stage 'by-user' is removed",
+        "TOTAL | SUM | " + REMOVAL,
+        "TOTAL | REAL | " + TYPE_CHANGE,
+        "EXPIRING | TOTAL | LOSSY list state 'total' of stage 'by-user' loses its TTL, but its"
+            + " existing entries still expire"
+      })
+  void comparesLayoutOfEarlierRelease(String before, String after, String expected)
+      throws IOException {
+    Deployment current = deployFirstVersion(LAMBDA, before);
+
+    List<String> changes =
+        listChanges(current.withLayout(shareStates(current.layout())), LAMBDA, after);
+
+    assertThat(changes).isEqualTo(expected == null ? List.of() : List.of(expected));
+  }
+
+  /** Earlier releases gave each stage of a class the first descriptor of each name. */
+  private static Layout shareStates(Layout layout) {
+    List<StateDescriptor> shared =
+        List.copyOf(
+            layout.stages().stream()
+                .flatMap(stage -> stage.states().stream())
+                .collect(Collectors.toMap(StateDescriptor::name, state -> state, (first, _) -> first))
+                .values());
+    List<StageDescriptor> stages =
+        layout.stages().stream()
+            .map(
+                stage ->
+                    stage.states().isEmpty()
+                        ? stage
+                        : new StageDescriptor(
+                            stage.name(), stage.kind(), stage.chain(), stage.key(), stage.timing(), shared, false))
+            .toList();
+    return new Layout(layout.version(), layout.chains(), stages, layout.links());
+  }
+
+  private Deployment deployFirstVersion(String function, String state) throws IOException {
+    PipelineSource.Draft draft = buildSource(function, state).draftFirstVersion(ShardCounts.of(2));
+    draft.contents().forEach(content -> contents.put(ContentStore.computeHash(content), content));
+    return draft.deployment();
+  }
+
+  private List<String> listChanges(Deployment current, String function, String state)
+      throws IOException {
+    List<Change> changes =
+        buildSource(function, state).draftNextVersion(current, contents::get).changes();
+    return changes.stream().map(change -> change.severity() + " " + change.description()).toList();
+  }
+
+  private PipelineSource buildSource(String function, String state) throws IOException {
+    String name = "demo-" + jarCount++;
+    PipelineJars.buildJar(
+        directory.resolve(name),
+        "Demo",
+        SOURCE.replace("FUNCTION", function).replace("STATE", state));
+    return new PipelineSource(directory.resolve(name + ".jar"), "demo", Map.of(), true);
+  }
+}
