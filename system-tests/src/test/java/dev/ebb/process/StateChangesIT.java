@@ -127,7 +127,8 @@ class StateChangesIT {
         List.copyOf(
             layout.stages().stream()
                 .flatMap(stage -> stage.states().stream())
-                .collect(Collectors.toMap(StateDescriptor::name, state -> state, (first, _) -> first))
+                .collect(
+                    Collectors.toMap(StateDescriptor::name, state -> state, (first, _) -> first))
                 .values());
     List<StageDescriptor> stages =
         layout.stages().stream()
@@ -136,7 +137,13 @@ class StateChangesIT {
                     stage.states().isEmpty()
                         ? stage
                         : new StageDescriptor(
-                            stage.name(), stage.kind(), stage.chain(), stage.key(), stage.timing(), shared, false))
+                            stage.name(),
+                            stage.kind(),
+                            stage.chain(),
+                            stage.key(),
+                            stage.timing(),
+                            shared,
+                            false))
             .toList();
     return new Layout(layout.version(), layout.chains(), stages, layout.links());
   }

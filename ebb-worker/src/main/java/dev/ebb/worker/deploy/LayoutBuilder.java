@@ -84,7 +84,13 @@ final class LayoutBuilder {
           stages.set(
               index,
               new StageDescriptor(
-                  stage.name(), stage.kind(), stage.chain(), stage.key(), stage.timing(), List.copyOf(states.values()), false));
+                  stage.name(),
+                  stage.kind(),
+                  stage.chain(),
+                  stage.key(),
+                  stage.timing(),
+                  List.copyOf(states.values()),
+                  false));
         });
     return new Layout(previous.version(), previous.chains(), List.copyOf(stages), previous.links());
   }

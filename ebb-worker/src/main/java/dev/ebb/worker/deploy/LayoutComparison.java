@@ -27,9 +27,10 @@ public final class LayoutComparison {
   private final HandoffSides nextSides;
   private final Set<Change> changes = new LinkedHashSet<>();
 
-  private LayoutComparison(Layout previous, HandoffSides previousSides, Layout next, HandoffSides nextSides) {
- this.previousSides = previousSides;
- this.nextSides = nextSides;
+  private LayoutComparison(
+      Layout previous, HandoffSides previousSides, Layout next, HandoffSides nextSides) {
+    this.previousSides = previousSides;
+    this.nextSides = nextSides;
     this.previous = previous;
     this.next = next;
   }
@@ -40,7 +41,8 @@ public final class LayoutComparison {
   }
 
   /** Also uses what the two versions' stage graphs show. */
-  static List<Change> listChanges(Layout previous, HandoffSides previousSides, Layout next, HandoffSides nextSides) {
+  static List<Change> listChanges(
+      Layout previous, HandoffSides previousSides, Layout next, HandoffSides nextSides) {
     var comparison = new LayoutComparison(previous, previousSides, next, nextSides);
     comparePairs(
         previous.stages(), next.stages(), comparison::compareStages, comparison::checkAddedStage);
@@ -76,9 +78,9 @@ public final class LayoutComparison {
               + " changed");
       return;
     }
-    if (next.chains().get(after.chain()).isSource() && previousSides.changesSide(before, nextSides, after)) {
-      addChange(
-          Severity.INCOMPATIBLE, subject + " moves across a keyBy, so it needs another name");
+    if (next.chains().get(after.chain()).isSource()
+        && previousSides.changesSide(before, nextSides, after)) {
+      addChange(Severity.INCOMPATIBLE, subject + " moves across a keyBy, so it needs another name");
       return;
     }
     if (!before.timing().equals(after.timing())) {

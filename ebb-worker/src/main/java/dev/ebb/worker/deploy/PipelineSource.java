@@ -54,7 +54,10 @@ public record PipelineSource(
   }
 
   private record Definition(
-      Deployment deployment, List<byte[]> contents, HandoffSides sides, FormatComparison.Result formats) {}
+      Deployment deployment,
+      List<byte[]> contents,
+      HandoffSides sides,
+      FormatComparison.Result formats) {}
 
   /** Checks the pipeline by defining it, and describes it as version 1 of a new cluster. */
   public Draft draftFirstVersion(ShardCounts counts) throws IOException {
@@ -75,7 +78,10 @@ public record PipelineSource(
                 definition.formats.successions());
     var contents = new ArrayList<>(definition.contents);
     String catalogHash = addContent(contents, ClassCatalog.CODEC.toByteArray(catalog));
-    var changes = new ArrayList<>(LayoutComparison.listChanges(predecessor.layout(), predecessor.sides(), layout, definition.sides));
+    var changes =
+        new ArrayList<>(
+            LayoutComparison.listChanges(
+                predecessor.layout(), predecessor.sides(), layout, definition.sides));
     changes.addAll(definition.formats.changes());
     catalog.ambiguousFields().forEach(text -> changes.add(new Change(Change.Severity.LOSSY, text)));
     return new Draft(
@@ -85,7 +91,8 @@ public record PipelineSource(
   }
 
   private Definition defineVersion(
-      @Nullable Deployment previous, ShardCounts counts, Predecessor predecessor) throws IOException {
+      @Nullable Deployment previous, ShardCounts counts, Predecessor predecessor)
+      throws IOException {
     var contents = new ArrayList<byte[]>();
     String jarHash = addContent(contents, Files.readAllBytes(jar));
     String previousHash =
@@ -99,10 +106,7 @@ public record PipelineSource(
       Pipeline pipeline = JarLoader.definePipeline(classLoader, pipelineName, recording);
       Topology topology =
           Topology.createSuccessor(
-              pipeline.getStages(),
-              isChainingEnabled,
-              predecessor.layout(),
-              counts);
+              pipeline.getStages(), isChainingEnabled, predecessor.layout(), counts);
       layout = topology.layout();
       sides = HandoffSides.of(topology.graph());
       formats = predecessor.formatCheck().apply(topology);
@@ -122,7 +126,8 @@ public record PipelineSource(
             previousHash,
             layout),
         contents,
- sides,       formats);
+        sides,
+        formats);
   }
 
   private static ClassCatalog readCatalog(Deployment deployment, ContentReader reader)

@@ -18,9 +18,11 @@ import java.util.function.Function;
  * @param layout the base of the next version's layout
  * @param formatCheck compares the next version's formats with this one's
  */
-record Predecessor(Layout layout, HandoffSides sides, Function<Topology, FormatComparison.Result> formatCheck) {
+record Predecessor(
+    Layout layout, HandoffSides sides, Function<Topology, FormatComparison.Result> formatCheck) {
   /** What precedes version 1. */
-  static final Predecessor NONE = new Predecessor(Layout.EMPTY, HandoffSides.UNKNOWN, _ -> FormatComparison.Result.EMPTY);
+  static final Predecessor NONE =
+      new Predecessor(Layout.EMPTY, HandoffSides.UNKNOWN, _ -> FormatComparison.Result.EMPTY);
 
   /** Runs the jar of {@code current}. If that fails, only the stored layout is known. */
   static Predecessor inspectVersion(Deployment current, PipelineSource.ContentReader reader)
@@ -34,7 +36,8 @@ record Predecessor(Layout layout, HandoffSides sides, Function<Topology, FormatC
             current.parameters(), (name, _) -> Objects.requireNonNull(files.get(name), name));
     Path jar = Files.createTempFile("ebb-version-" + current.getVersion() + "-", ".jar");
     try {
-      return inspectJar(current, Files.write(jar, reader.getContent(current.jarHash())), parameters);
+      return inspectJar(
+          current, Files.write(jar, reader.getContent(current.jarHash())), parameters);
     } finally {
       Files.delete(jar);
     }
@@ -48,7 +51,8 @@ record Predecessor(Layout layout, HandoffSides sides, Function<Topology, FormatC
               JarLoader.definePipeline(classLoader, current.pipelineName(), parameters), current);
       var formats = new FormatComparison(topology);
       return new Predecessor(
-          new LayoutBuilder(topology.graph(), current.layout()).correctStates(), HandoffSides.of(topology.graph()),
+          new LayoutBuilder(topology.graph(), current.layout()).correctStates(),
+          HandoffSides.of(topology.graph()),
           next -> new FormatComparison(next).compareWith(formats));
     } catch (RuntimeException
         | LinkageError
@@ -61,7 +65,8 @@ record Predecessor(Layout layout, HandoffSides sides, Function<Topology, FormatC
               "version %d cannot be loaded here, so its JSON keys and fields cannot be compared: %s"
                   .formatted(current.getVersion(), e));
       return new Predecessor(
-          current.layout(), HandoffSides.UNKNOWN,
+          current.layout(),
+          HandoffSides.UNKNOWN,
           next ->
               new FormatComparison(next).isEmpty()
                   ? FormatComparison.Result.EMPTY

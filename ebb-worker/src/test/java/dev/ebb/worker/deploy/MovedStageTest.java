@@ -92,6 +92,7 @@ class MovedStageTest {
   }
 
   private static Stream<Message> dropKey(KeyedStream<Long, Message> stream) {
-    return stream.combine("combine", Message::timestampMs, (first, _) -> first, Duration.ofSeconds(1));
+    return stream.combine(
+        "combine", Message::timestampMs, (first, _) -> first, Duration.ofSeconds(1));
   }
 }
