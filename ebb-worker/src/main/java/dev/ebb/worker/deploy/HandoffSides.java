@@ -46,7 +46,7 @@ record HandoffSides(Map<String, Set<Side>> sidesByStage, Map<String, Set<Side>> 
   boolean changesSide(StageDescriptor before, HandoffSides next, StageDescriptor after) {
     Set<Side> earlier = findSides(before);
     Set<Side> later = next.findSides(after);
-    return earlier != null && later != null
+    return (earlier != null && later != null)
         ? Collections.disjoint(earlier, later)
         : (before.key() == null) != (after.key() == null);
   }
