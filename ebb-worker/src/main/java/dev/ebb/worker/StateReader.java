@@ -32,9 +32,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads one key's state for an operator. */
 public final class StateReader {
-  /** A larger map or list would hold up the worker's loop, so only its size is read. */
-  private static final int MAX_ELEMENT_COUNT = 10_000;
-
   private final PipelineVersions versions;
   private final TaskTable table;
   private final GroupCommit groupCommit;
@@ -114,7 +111,7 @@ public final class StateReader {
         new StageState(taskState, stageName, keys, new StateExpiry(taskState, keys, () -> 0));
     try {
       return new StateResult.Found(
-          readStates(((Stage.KeyedProcess) stage.operation()).function(), state));
+          new StateFormatter(state).readStates(((Stage.KeyedProcess) stage.operation()).function()));
     } catch (StateUnavailableException _) {
       return new StateResult.Unavailable(taskId);
     }
@@ -129,32 +126,5 @@ public final class StateReader {
       return Long.valueOf(text);
     }
     throw new IllegalArgumentException("only string, int and long keys can be given as text");
-  }
-
-  private static Map<String, @Nullable Object> readStates(Object function, StageState state) {
-    var states = new TreeMap<String, @Nullable Object>();
-    for (Object descriptor : StateFinder.findDescriptors(function)) {
-      switch (descriptor) {
-        case ValueState.Descriptor<?> value -> states.put(value.name(), state.findValue(value));
-        case ListState.Descriptor<?> list ->
-            states.put(list.name(), readList(state.getHandle(list)));
-        case MapState.Descriptor<?, ?> map -> states.put(map.name(), readMap(state.getHandle(map)));
-        default -> {}
-      }
-    }
-    return states;
-  }
-
-  private static Object readList(ListState<?> list) {
-    return list.size() > MAX_ELEMENT_COUNT ? Map.of("size", list.size()) : list.getAll();
-  }
-
-  private static <M> Object readMap(MapState<M, ?> map) {
-    if (map.size() > MAX_ELEMENT_COUNT) {
-      return Map.of("size", map.size());
-    }
-    var entries = new LinkedHashMap<String, @Nullable Object>();
-    map.getKeys().forEach(key -> entries.put(String.valueOf(key), map.get(key)));
-    return entries;
   }
 }

@@ -33,6 +33,8 @@ public final class AdminClient implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final Duration JOIN_TIMEOUT = Duration.ofMinutes(5);
 
+  private record JsonResponse(String text, JsonNode tree) {}
+
   private final URI url;
   private final @Nullable UserCredentials credentials;
   private final HttpClient client;
@@ -143,6 +145,11 @@ public final class AdminClient implements AutoCloseable {
     return send(HttpRequest.newBuilder(url.resolve(target)));
   }
 
+  /** Returns the text of that response, in which each number has all of its digits. */
+  public String getJsonText(String target) throws IOException, InterruptedException {
+    return exchangeJson(HttpRequest.newBuilder(url.resolve(target)), TIMEOUT).text;
+  }
+
   /** Returns the response to a POST to {@code target}, which is a path and a query. */
   public JsonNode postBytes(String target, String contentType, byte[] body)
       throws IOException, InterruptedException {
@@ -168,6 +175,11 @@ public final class AdminClient implements AutoCloseable {
 
   private JsonNode send(HttpRequest.Builder request, Duration timeout)
       throws IOException, InterruptedException {
+    return exchangeJson(request, timeout).tree;
+  }
+
+  private JsonResponse exchangeJson(HttpRequest.Builder request, Duration timeout)
+      throws IOException, InterruptedException {
     if (credentials != null) {
       request.header("Authorization", credentials.getAuthorizationHeader());
     }
@@ -188,6 +200,6 @@ public final class AdminClient implements AutoCloseable {
           response.statusCode(),
           body.path("error").asString("HTTP status " + response.statusCode()));
     }
-    return body;
+    return new JsonResponse(response.body(), body);
   }
 }

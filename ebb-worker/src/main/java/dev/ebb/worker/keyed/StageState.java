@@ -1,5 +1,7 @@
 package dev.ebb.worker.keyed;
 
+import dev.ebb.api.codec.Schema;
+import java.util.Optional;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
@@ -57,6 +59,11 @@ public final class StageState implements StatePrefetcher {
   /** Returns the current key's value, or null instead of the default if it is not set. */
   public <V> @Nullable V findValue(ValueState.Descriptor<V> descriptor) {
     return openValue(descriptor).find();
+  }
+
+  /** Returns the schema in which the task has last used a state's values, if it has. */
+  public Optional<Schema> findStoredSchema(String kind, String stateName) {
+    return state.getSchemas().findLatestSchema(getTableName(kind, stateName));
   }
 
   /** Returns whether the stage has lately used a list, or values that are outside the rows. */

@@ -1,5 +1,6 @@
 package dev.ebb.worker.schema;
 
+import java.util.Optional;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
@@ -63,6 +64,10 @@ public final class StateSchemas {
         history.revisions().getLast().firstVersion(),
         codec,
         new HistoryDecoder<>(tag -> createReader(history, declared, tag, codec)));
+  }
+
+  public Optional<Schema> findLatestSchema(String stateName) {
+    return Optional.ofNullable(histories.get(stateName)).map(SchemaHistory::getLatest);
   }
 
   /** Throws if {@code stateName} has had other keys, under which its entries would be hidden. */
