@@ -178,7 +178,10 @@ final class StatusBuilder {
         descriptor.dataDirectory(),
         descriptor.address().toString(),
         member.getNodeId().equals(leader),
-        report == null ? 0 : (double) report.busyNanos() / Math.max(1, report.intervalNanos()));
+        report == null
+            ? 0
+            : (double) report.busyNanos()
+                / Math.max(1, report.intervalNanos() * report.coreCount()));
   }
 
   private String describeState(Member member) {

@@ -40,6 +40,7 @@ final class FakeNode implements ControlPlane.Listener {
   final Machine machine;
   final Set<TaskId> outgoingTasks = new TreeSet<>();
   CoordinatorClient client;
+  int coreCount = 1;
   int maxOutgoingCount;
   int abortsRemaining;
   boolean isIgnoringMigrations;
@@ -173,7 +174,7 @@ final class FakeNode implements ControlPlane.Listener {
     client.sendReport(
         new WorkerReport(
             REPORT_INTERVAL.toNanos(),
-            1,
+            coreCount,
             busyNanos,
             0,
             CpuTime.ofLoop(busyNanos),

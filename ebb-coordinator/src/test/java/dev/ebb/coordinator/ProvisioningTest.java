@@ -8,14 +8,16 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class ProvisioningTest {
   private final TestCluster cluster = new TestCluster(1, 6, false);
 
-@Test
-@ExpectedToFail(value = "A start that succeeded is not repeated if the worker never joins", withExceptions = AssertionError.class)
-void startsAFailedWorkerAgainIfItsPodIsDeletedLater() {
-  cluster.waitForWorkers(6);
-  cluster.ignoredStartCount = 6;
-  cluster.listRunningWorkers().forEach(cluster::stopNode);
-  cluster.runForMillis(600_000);
-  ClusterStatus status = cluster.getStatus();
- assertThat(status.isReady()).as("%s", status.waits()).isTrue();
-}
+  @Test
+  @ExpectedToFail(
+      value = "A start that succeeded is not repeated if the worker never joins",
+      withExceptions = AssertionError.class)
+  void startsAFailedWorkerAgainIfItsPodIsDeletedLater() {
+    cluster.waitForWorkers(6);
+    cluster.ignoredStartCount = 6;
+    cluster.listRunningWorkers().forEach(cluster::stopNode);
+    cluster.runForMillis(600_000);
+    ClusterStatus status = cluster.getStatus();
+    assertThat(status.isReady()).as("%s", status.waits()).isTrue();
+  }
 }

@@ -38,7 +38,6 @@ final class TestCluster {
   /** The next starts succeed without an effect, as for a pod whose machine has failed. */
   int ignoredStartCount;
 
-
   private final CoordinatorConfig config;
   private final boolean hasStandbyPool;
   private final Map<Integer, Machine> machines = new TreeMap<>();
@@ -168,9 +167,9 @@ final class TestCluster {
     @Override
     public CompletableFuture<Void> startWorker(NodeId node) {
       if (ignoredStartCount > 0) {
- ignoredStartCount--;
- return CompletableFuture.completedFuture(null);
-}
+        ignoredStartCount--;
+        return CompletableFuture.completedFuture(null);
+      }
       var started = new CompletableFuture<Void>();
       getMachine(node.value())
           .getLoop()

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.planner.control.CostBasedPlanner;
+import dev.ebb.planner.synthetic.Platform;
 import dev.ebb.planner.synthetic.SyntheticCluster;
 import dev.ebb.planner.synthetic.Workload;
 import java.time.Duration;
@@ -14,6 +15,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The planner's contract in unusual contexts. */
 class PlannerTest {
@@ -76,6 +78,18 @@ class PlannerTest {
   void rejectsAMaximumBelowTheMinimum() {
     assertThatThrownBy(() -> SyntheticCluster.createPolicy(3, 2))
         .hasMessageContaining("minWorkers=3 and maxWorkers=2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The estimate lets one task use all cores of its worker",
+      withExceptions = AssertionError.class)
+  void limitsTheCapacityOfOneTaskToOneCore() {
+    var workload = new Workload(List.of(new Workload.Chain(1, 500_000, 1 << 20, Map.of())), 0);
+    var cluster = new SyntheticCluster(workload, Platform.LOW_OVERHEAD.withNoise(0), 1, 1, 1);
+    cluster.workers.values().forEach(worker -> worker.coreCount = 4);
+    cluster.runAtRate(120, 1200);
+    assertThat(cluster.estimateCapacity(3500).sustainableRate()).isLessThanOrEqualTo(2000);
   }
 
   private static WorkerSlot createSlot(int id, boolean isReleasable, boolean isDraining) {

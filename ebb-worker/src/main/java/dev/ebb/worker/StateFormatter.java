@@ -12,7 +12,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -69,7 +68,8 @@ record StateFormatter(StageState state) {
   private Optional<Candidate> findCandidate(Object descriptor) {
     return switch (descriptor) {
       case ValueState.Descriptor<?> value ->
-          Optional.of(createCandidate("value", value.name(), value.codec(), () -> state.findValue(value)));
+          Optional.of(
+              createCandidate("value", value.name(), value.codec(), () -> state.findValue(value)));
       case ListState.Descriptor<?> list ->
           Optional.of(createCandidate("list", list.name(), list.codec(), () -> readList(list)));
       case MapState.Descriptor<?, ?> map ->
@@ -81,7 +81,8 @@ record StateFormatter(StageState state) {
   private Candidate createCandidate(
       String kind, String name, Codec<?> codec, Supplier<@Nullable Object> reader) {
     var stored = state.findStoredSchema(kind, name);
-    return new Candidate(kind, name, stored.isPresent(), stored.equals(Optional.of(codec.getSchema())), reader);
+    return new Candidate(
+        kind, name, stored.isPresent(), stored.equals(Optional.of(codec.getSchema())), reader);
   }
 
   private <V> Object readList(ListState.Descriptor<V> descriptor) {
@@ -119,9 +120,9 @@ record StateFormatter(StageState state) {
         return Map.of("size", map.size());
       }
       var entry = new LinkedHashMap<String, @Nullable Object>();
-entry.put("key", key);
-entry.put("value", value);
-entries.add(entry);
+      entry.put("key", key);
+      entry.put("value", value);
+      entries.add(entry);
       if (isScalar(key)) {
         valuesByText.put(key.toString(), value);
       }

@@ -4,13 +4,9 @@ import dev.ebb.api.KeyType;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
-import dev.ebb.api.state.ListState;
-import dev.ebb.api.state.MapState;
-import dev.ebb.api.state.ValueState;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.state.StateUnavailableException;
 import dev.ebb.worker.deploy.PipelineVersions;
-import dev.ebb.worker.deploy.StateFinder;
 import dev.ebb.worker.deploy.Topology;
 import dev.ebb.worker.keyed.BatchKeys;
 import dev.ebb.worker.keyed.ShardSelector;
@@ -22,13 +18,9 @@ import dev.ebb.worker.ownership.TaskTable;
 import dev.ebb.worker.task.GroupCommit;
 import dev.ebb.worker.task.Task;
 import dev.ebb.worker.topic.StateResult;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Reads one key's state for an operator. */
 public final class StateReader {
@@ -111,7 +103,8 @@ public final class StateReader {
         new StageState(taskState, stageName, keys, new StateExpiry(taskState, keys, () -> 0));
     try {
       return new StateResult.Found(
-          new StateFormatter(state).readStates(((Stage.KeyedProcess) stage.operation()).function()));
+          new StateFormatter(state)
+              .readStates(((Stage.KeyedProcess) stage.operation()).function()));
     } catch (StateUnavailableException _) {
       return new StateResult.Unavailable(taskId);
     }

@@ -1,16 +1,15 @@
 package dev.ebb.simulated;
 
-import dev.ebb.api.KeyedProcessFunction;
-import dev.ebb.api.codec.Bytes;
-import dev.ebb.api.state.ListState;
-import dev.ebb.api.state.MapState;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.KeyType;
 import dev.ebb.api.KeyedContext;
+import dev.ebb.api.KeyedProcessFunction;
 import dev.ebb.api.Pipeline;
+import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.state.ListState;
+import dev.ebb.api.state.MapState;
 import dev.ebb.api.state.ValueState;
 import dev.ebb.simulated.cluster.ClusterConfig;
 import dev.ebb.simulated.cluster.SimulatedCluster;
@@ -22,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
@@ -126,67 +126,88 @@ class StateReadTest {
                     + " java.lang.NoClassDefFoundError: Formatter?"));
   }
 
-@Test
-void showsTheStagesOwnStateIfAnotherStageUsesItsName() {
-  var map = new MapState.Descriptor<>("seen", Codecs.LONG, Codecs.LONG);
-  var real = new ValueState.Descriptor<>("seen", Codecs.DOUBLE, 0.0);
-  var integer = new ValueState.Descriptor<>("seen", Codecs.LONG, 0L);
-  // The function reaches all three descriptors, as it would the constants of its class.
-  Map<String, Object> states = readStates((_, context) -> {
-    context.getState(integer).set(3L);
-    if (context.getKey() != 0) {
-      context.getState(real).clear();
-      context.getState(map).clear();
-    }
-  });
-  assertThat(states).containsEntry("seen", 3L);
-}
+  @Test
+  void showsTheStagesOwnStateIfAnotherStageUsesItsName() {
+    var map = new MapState.Descriptor<>("seen", Codecs.LONG, Codecs.LONG);
+    var real = new ValueState.Descriptor<>("seen", Codecs.DOUBLE, 0.0);
+    var integer = new ValueState.Descriptor<>("seen", Codecs.LONG, 0L);
+    // The function reaches all three descriptors, as it would the constants of its class.
+    Map<String, Object> states =
+        readStates(
+            (_, context) -> {
+              context.getState(integer).set(3L);
+              if (context.getKey() != 0) {
+                context.getState(real).clear();
+                context.getState(map).clear();
+              }
+            });
+    assertThat(states).containsEntry("seen", 3L);
+  }
 
-@Test
-void showsEachEntryOfAMapWhoseKeysHaveNoDistinctText() {
-  var map = new MapState.Descriptor<>("map", Codecs.BYTES, Codecs.LONG);
-  Map<String, Object> states = readStates((_, context) -> {
-    context.getState(map).put(Bytes.encodeUtf8("a"), 1L);
-    context.getState(map).put(Bytes.encodeUtf8("b"), 2L);
-  });
-  assertThat(states).containsEntry("map", List.of(Map.of("key", Bytes.encodeUtf8("a"), "value", 1L), Map.of("key", Bytes.encodeUtf8("b"), "value", 2L)));
-}
+  @Test
+  void showsEachEntryOfAMapWhoseKeysHaveNoDistinctText() {
+    var map = new MapState.Descriptor<>("map", Codecs.BYTES, Codecs.LONG);
+    Map<String, Object> states =
+        readStates(
+            (_, context) -> {
+              context.getState(map).put(Bytes.encodeUtf8("a"), 1L);
+              context.getState(map).put(Bytes.encodeUtf8("b"), 2L);
+            });
+    assertThat(states)
+        .containsEntry(
+            "map",
+            List.of(
+                Map.of("key", Bytes.encodeUtf8("a"), "value", 1L),
+                Map.of("key", Bytes.encodeUtf8("b"), "value", 2L)));
+  }
 
-@Test
-void showsOnlyTheSizeOfCollectionsWithManyBytes() {
-  var list = new ListState.Descriptor<>("list", Codecs.STRING);
-  var map = new MapState.Descriptor<>("map", Codecs.INT, Codecs.STRING);
-  var small = new MapState.Descriptor<>("small", Codecs.INT, Codecs.STRING);
-  Map<String, Object> states = readStates((_, context) -> {
-    for (int index = context.getState(list).size(); index < 300; index++) {
-      context.getState(list).add("x".repeat(30_000));
-      context.getState(map).put(index, "x".repeat(30_000));
-      context.getState(small).put(1, "x");
-    }
-  });
-  assertThat(List.of("list", "map")).allMatch(name -> Map.of("size", 300).equals(states.get(name)));
-  assertThat(states.get("small")).isEqualTo(Map.of("1", "x"));
-}
+  @Test
+  void showsOnlyTheSizeOfCollectionsWithManyBytes() {
+    var list = new ListState.Descriptor<>("list", Codecs.STRING);
+    var map = new MapState.Descriptor<>("map", Codecs.INT, Codecs.STRING);
+    var small = new MapState.Descriptor<>("small", Codecs.INT, Codecs.STRING);
+    Map<String, Object> states =
+        readStates(
+            (_, context) -> {
+              for (int index = context.getState(list).size(); index < 300; index++) {
+                context.getState(list).add("x".repeat(30_000));
+                context.getState(map).put(index, "x".repeat(30_000));
+                context.getState(small).put(1, "x");
+              }
+            });
+    assertThat(List.of("list", "map"))
+        .allMatch(name -> Map.of("size", 300).equals(states.get(name)));
+    assertThat(states.get("small")).isEqualTo(Map.of("1", "x"));
+  }
 
-private static Map<String, Object> readStates(KeyedProcessFunction<Long, Long, Long> function) {
-  var pipeline = new Pipeline();
-  pipeline.readFrom("numbers").map("parse", NumberClient::toNumber, Codecs.LONG).keyBy(_ -> 0L, KeyType.LONG).process("stage", function, Codecs.LONG);
-  var simulation = new Simulation(1);
-  var cluster = new SimulatedCluster(simulation, new ClusterConfig(1, false, 3, 1, true, 64 << 20), pipeline);
-  var client = new NumberClient(cluster);
-  simulation.runFor(Duration.ofSeconds(2));
-  client.stopProducing();
-  var results = new ArrayList<StateResult>();
-  cluster.waitUntil("the state is read", () -> {
-    for (SimulatedNode node : cluster.listNodes(SimulatedNode::isWorker)) {
-      node.callWorker(worker -> worker.getStateReader().readState("stage", "0", results::add));
-    }
-    results.removeIf(StateResult.Unavailable.class::isInstance);
-    return !results.isEmpty();
-  });
-  assertThat(results.getFirst()).isInstanceOf(StateResult.Found.class);
-  return ((StateResult.Found) results.getFirst()).states();
-}
+  private static Map<String, Object> readStates(KeyedProcessFunction<Long, Long, Long> function) {
+    var pipeline = new Pipeline();
+    pipeline
+        .readFrom("numbers")
+        .map("parse", NumberClient::toNumber, Codecs.LONG)
+        .keyBy(_ -> 0L, KeyType.LONG)
+        .process("stage", function, Codecs.LONG);
+    var simulation = new Simulation(1);
+    var cluster =
+        new SimulatedCluster(
+            simulation, new ClusterConfig(1, false, 3, 1, true, 64 << 20), pipeline);
+    var client = new NumberClient(cluster);
+    simulation.runFor(Duration.ofSeconds(2));
+    client.stopProducing();
+    var results = new ArrayList<StateResult>();
+    cluster.waitUntil(
+        "the state is read",
+        () -> {
+          for (SimulatedNode node : cluster.listNodes(SimulatedNode::isWorker)) {
+            node.callWorker(
+                worker -> worker.getStateReader().readState("stage", "0", results::add));
+          }
+          results.removeIf(StateResult.Unavailable.class::isInstance);
+          return !results.isEmpty();
+        });
+    assertThat(results.getFirst()).isInstanceOf(StateResult.Found.class);
+    return ((StateResult.Found) results.getFirst()).states();
+  }
 
   private static Pipeline createPipeline() {
     var pipeline = new Pipeline();

@@ -1,20 +1,20 @@
 package dev.ebb.cli.topic;
 
-import dev.ebb.cluster.system.ConfigurationException;
-import tools.jackson.core.JsonGenerator;
-import tools.jackson.core.JsonParser;
-import dev.ebb.admin.http.Json;
-import java.nio.charset.StandardCharsets;
-import java.io.StringWriter;
 import static dev.ebb.cli.client.RetryingClient.encodeText;
 
+import dev.ebb.admin.http.Json;
 import dev.ebb.cli.client.AdminClient;
 import dev.ebb.cli.client.UrlOption;
+import dev.ebb.cluster.system.ConfigurationException;
 import java.io.IOException;
+import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
 
 /** {@code ebb state}. */
 @Command(
@@ -37,11 +37,14 @@ public final class StateCommand {
     @Override
     public Integer call() throws IOException, InterruptedException {
       // The JVM replaces each byte of an argument that the locale's encoding lacks.
-      if (key.indexOf(REPLACEMENT_CHARACTER) >= 0 && !"UTF-8".equals(System.getProperty("native.encoding"))) {
-        throw new ConfigurationException("KEY has characters that the locale's encoding lacks; set LC_ALL=C.UTF-8");
+      if (key.indexOf(REPLACEMENT_CHARACTER) >= 0
+          && !"UTF-8".equals(System.getProperty("native.encoding"))) {
+        throw new ConfigurationException(
+            "KEY has characters that the locale's encoding lacks; set LC_ALL=C.UTF-8");
       }
       try (AdminClient client = urlOption.createClient()) {
-        String json = client.getJsonText("/state?stage=" + encodeText(stage) + "&key=" + encodeText(key));
+        String json =
+            client.getJsonText("/state?stage=" + encodeText(stage) + "&key=" + encodeText(key));
         System.out.writeBytes((indentJson(json) + "\n").getBytes(StandardCharsets.UTF_8));
       }
       return 0;
@@ -52,7 +55,8 @@ public final class StateCommand {
   static String indentJson(String json) {
     var text = new StringWriter();
     try (JsonParser parser = Json.MAPPER.createParser(json);
-        JsonGenerator generator = Json.MAPPER.writerWithDefaultPrettyPrinter().createGenerator(text)) {
+        JsonGenerator generator =
+            Json.MAPPER.writerWithDefaultPrettyPrinter().createGenerator(text)) {
       while (parser.nextToken() != null) {
         if (parser.currentToken().isNumeric()) {
           generator.writeNumber(parser.getString());

@@ -1,8 +1,7 @@
 package dev.ebb.worker.keyed;
 
-import dev.ebb.api.codec.Schema;
-import java.util.Optional;
 import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Schema;
 import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
@@ -13,6 +12,7 @@ import dev.ebb.state.StateUnavailableException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package dev.ebb.worker.schema;
 
-import java.util.Optional;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
@@ -11,6 +10,7 @@ import dev.ebb.cluster.metadata.SchemaHistory;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 

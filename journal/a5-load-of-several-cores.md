@@ -1,0 +1,11 @@
+# A5: a worker with four cores had a load of 4
+
+**Found by** an independent test of the planner.
+
+**Cause.** The status divided the busy time of all cores by the interval alone.
+
+**Fix.** It also divides by the core count. `/capacity` still lets one hot key use all cores of a worker.
+
+**Test.** `StatusBuilderTest`, and `PlannerTest.limitsTheCapacityOfOneTaskToOneCore` for what remains.
+
+**Cost.** Not measured.
