@@ -91,6 +91,17 @@ class ExactValuesIT {
             "d801 2026-04-01T02:30:15Z 0.5 Integer:2",
             "d800 2026-03-31T21:30:15-05:00 1234567890.123456789 Long:3",
             "d801 2026-03-31T21:30:15-05:00 0.5 Long:4");
+
+    // The keys above share the state that 0.1.0 stored under "?". These have none under "?new".
+    Files.writeString(
+        directory.resolve("new-keys.jsonl"),
+        Files.readString(FIXTURES.resolve("events.jsonl")).replace("\", \"time", "new\", \"time"));
+    ebb.runEbb("produce", "events", "new-keys.jsonl", ebb.getUrlOption());
+
+    assertThat(readLines(ebb, "descriptions", 2))
+        .containsExactlyInAnyOrder(
+            "d800 2026-03-31T21:30:15-05:00 1234567890.123456789 Long:1",
+            "d801 2026-03-31T21:30:15-05:00 0.5 Long:1");
   }
 
   @Test
