@@ -22,4 +22,15 @@ public record Usage(
       case BASE -> 1;
     };
   }
+
+  public Usage withExecutionNanos(double newExecutionNanos) {
+    return new Usage(
+        newExecutionNanos,
+        localRecords,
+        remoteRecords,
+        byteCount,
+        messageCount,
+        hasProducers,
+        taskCount);
+  }
 }

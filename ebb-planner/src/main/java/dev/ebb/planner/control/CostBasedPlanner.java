@@ -86,6 +86,12 @@ public final class CostBasedPlanner implements Planner {
     }
     double maxRate = estimate.placement().computeMaxRate();
     Forecast forecast = forecaster.createForecast(leadSeconds).limitRate(maxRate);
+    double presentRate = Math.min(forecast.currentRate(), maxRate);
+    estimate = estimator.includeMeasuredWork(estimate, presentRate);
+    boolean mayScaleIn =
+        demand != null
+            && (!(demand.isThrottled() || demand.isSaturated())
+                || estimate.placement().copyAtRate(presentRate).hasHotTask());
     boolean isInformed = demand != null && forecaster.hasEnoughSamples();
 
     int minCount = Math.max(policy.minWorkers(), countPermanentWorkers(snapshot));
@@ -97,7 +103,7 @@ public final class CostBasedPlanner implements Planner {
                 snapshot,
                 minCount,
                 Math.max(minCount, policy.maxWorkers()),
-                demand != null && (!demand.isThrottled() || estimate.placement().hasHotTask()),
+                mayScaleIn,
                 leadSeconds,
                 isInformed ? elapsedSeconds : 0));
     intendedPlacement = isInformed ? solution.placement() : null;

@@ -5,6 +5,7 @@ import dev.ebb.planner.CapacityEstimate;
 import dev.ebb.planner.CostTerm;
 import dev.ebb.planner.Explanation;
 import dev.ebb.planner.ScalingPolicy;
+import dev.ebb.planner.Tuning;
 import dev.ebb.planner.estimate.Demand;
 import dev.ebb.planner.estimate.Estimate;
 import dev.ebb.planner.forecast.Forecast;
@@ -48,8 +49,9 @@ final class Explainer {
     String need =
         String.format(
             Locale.ROOT,
-            "%,.0f records/s need about %s at the target load of %d%%",
+            "%,.0f records/s%s need about %s at the target load of %d%%",
             forecast.sizingRate(),
+            describeExtraWork(solution.placement()),
             formatWorkers(requiredCount),
             toPercent(solution.placement().getModel().getTargetLoad()));
     if (policy.minWorkers() == policy.maxWorkers()) {
@@ -118,13 +120,23 @@ final class Explainer {
         };
     return String.format(
         Locale.ROOT,
-        "at %,.0f records/s (%s), %s takes the highest load from %d%% to %d%%; the target is %d%%",
+        "at %,.0f records/s (%s)%s, %s takes the highest load from %d%% to %d%%; the target is"
+            + " %d%%",
         forecast.sizingRate(),
         forecast.cause(),
+        describeExtraWork(scaling.before()),
         action,
         toPercent(scaling.before().copyAtRate(forecast.sizingRate()).predictPeakLoad()),
         toPercent(scaling.after().copyAtRate(forecast.sizingRate()).predictPeakLoad()),
         toPercent(scaling.after().getModel().getTargetLoad()));
+  }
+
+  /** Returns a phrase for the work that the rate does not explain, or "" if that is small. */
+  private static String describeExtraWork(Placement placement) {
+    double coreCount = placement.getModel().sumExtraWork();
+    return coreCount > 2 * Tuning.LOAD_TOLERANCE * placement.countBins()
+        ? String.format(Locale.ROOT, " and %.1f cores of other measured work", coreCount)
+        : "";
   }
 
   /** Returns what is closest to its limit. */

@@ -4,7 +4,7 @@ package dev.ebb.planner.estimate;
  * What the producers offer.
  *
  * @param rate in records per second
- * @param backlogRecords the records that wait in the producers for lack of workers
+ * @param backlogRecords the ingress records that wait in producers or tasks for lack of workers
  * @param backlogGrowth the records that are added to those per second
  * @param isSaturated whether work waits for the CPU of some worker
  * @param isThrottled whether producers wait, for any reason. They may then offer more than is seen.

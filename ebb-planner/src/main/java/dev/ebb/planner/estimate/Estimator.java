@@ -17,6 +17,7 @@ import dev.ebb.planner.model.Placement;
 import dev.ebb.planner.model.TaskProfile;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +45,7 @@ public final class Estimator {
   private final TargetLoadEstimator targetLoad = new TargetLoadEstimator();
 
   private CostModel costs;
+  private boolean isBacklogged;
 
   /** Creates an estimator that continues from an earlier leader's {@code recordedCosts}. */
   public Estimator(
@@ -72,10 +75,15 @@ public final class Estimator {
 
     traffic.decayWeights(Numerics.computeDecay(elapsedSeconds, Tuning.TRANSIENT_SECONDS));
     addTraffic(traffic, observations);
+    double[] offeredRates = sumByChain(TaskStatistics::getOfferedRate);
+    for (int chain = 0; chain < offeredRates.length; chain++) {
+      traffic.addIngress(chain, elapsedSeconds * offeredRates[chain]);
+    }
     costEstimator.advanceTime(elapsedSeconds);
     costs = costEstimator.fitCosts(traffic.listExecutionNanos());
     Placement placement = createPlacement(snapshot, flushInterval);
-    observations.forEach(observation -> explainLoad(observation, placement));
+    double[] extraFractions = computeExtraFractions(placement.getModel());
+    observations.forEach(observation -> explainLoad(observation, placement, extraFractions));
 
     addTraces(observations, placement, latencyLimit);
     targetLoad.advanceTime(elapsedSeconds);
@@ -94,6 +102,35 @@ public final class Estimator {
         hasOrphans ? null : estimateDemand(nowNanos, snapshot, placement));
   }
 
+  /**
+   * Returns {@code estimate} with the execution that each chain has measured beyond what {@code
+   * rate} explains: that of timers, of bursts, or of an input whose share of the rate has risen.
+   */
+  public Estimate includeMeasuredWork(Estimate estimate, double rate) {
+    Placement placement = estimate.placement();
+    double[] extraFractions = computeExtraFractions(placement.getModel().withRate(rate));
+    double[] measuredNanos = sumByChain(TaskStatistics::computeExecutionNanos);
+    double[] extraNanos = new double[chains.size()];
+    Arrays.setAll(extraNanos, chain -> extraFractions[chain] * measuredNanos[chain]);
+    var profiles = new ArrayList<TaskProfile>();
+    for (TaskProfile task : placement.getTasks()) {
+      // The extra execution is divided among the tasks as measured, and not as records arrive.
+      double chainNanos = measuredNanos[task.getChain()];
+      double extraFraction = extraFractions[task.getChain()];
+      double measuredShare =
+          Numerics.divideOrZero(getTask(task.id()).computeExecutionNanos(), chainNanos);
+      profiles.add(task.withShare(task.share() + extraFraction * (measuredShare - task.share())));
+    }
+    return new Estimate(
+        new Placement(
+            placement.getModel().withExtraNanos(extraNanos),
+            profiles,
+            placement.getBins().stream().map(Bin::getMachine).toList(),
+            TaskProfile::location),
+        estimate.measurements(),
+        estimate.demand());
+  }
+
   private void restartSlowMachines() {
     if (!areManyWorkersSaturated()) {
       machines.values().stream()
@@ -105,13 +142,14 @@ public final class Estimator {
   private void updateTasks(List<Observation> observations, double elapsedSeconds) {
     // A producer that one worker delays may fall behind on all its partitions.
     boolean isSaturated = isAnyWorkerSaturated();
+    isBacklogged = observations.stream().anyMatch(Observation::isBacklogged);
     for (Observation observation : observations) {
+      double coreSpeed = getMachine(observation.node()).getCoreSpeed();
       for (TaskReport report : observation.report().tasks()) {
         if (report.phase() != TaskReport.Phase.RECOVERING) {
-          tasks
-              .get(report.task().chain())
-              .get(report.task().shard())
-              .addReport(observation, report, isSaturated);
+          TaskStatistics task = getTask(report.task());
+          task.addReport(observation, report, isSaturated, isBacklogged);
+          task.addExecution(observation, coreSpeed * observation.getCpuNanos(report));
         }
       }
     }
@@ -148,7 +186,7 @@ public final class Estimator {
    * Compares a worker's load with the prediction for the records that it processed. Unlike its
    * tasks' arrival rates, those explain the load during an overload too.
    */
-  private void explainLoad(Observation observation, Placement placement) {
+  private void explainLoad(Observation observation, Placement placement, double[] extraFractions) {
     Bin bin = placement.findBin(observation.node());
     if (bin == null) {
       return;
@@ -165,7 +203,8 @@ public final class Estimator {
               shares[chain]
                   + Numerics.divideOrZero((double) task.processedRecords(), chainRecords));
     }
-    Usage usage = placement.predictUsage(bin, shares);
+    Usage usage =
+        addExtraExecution(placement.predictUsage(bin, shares), observation, extraFractions);
     measurements.put(observation.node(), new Estimate.Measurement(observation.getLoad(), usage));
     // The model cannot explain the backlog that a worker clears while nothing arrives.
     if (observation.isSaturated() && model.getRate() == 0) {
@@ -175,6 +214,32 @@ public final class Estimator {
     MachineStatistics machine = getMachine(observation.node());
     costEstimator.addSample(usage, speed, observation.getLoad(), machine.getFitWeight(observation));
     machine.addLoad(observation, usage);
+  }
+
+  /** Extra execution moves with its task, so it must not count as a cost of the machine. */
+  private Usage addExtraExecution(Usage usage, Observation observation, double[] extraFractions) {
+    double scale = getMachine(observation.node()).getCoreSpeed() / observation.getSeconds();
+    double measuredNanos = 0;
+    double extraNanos = 0;
+    for (TaskReport task : observation.report().tasks()) {
+      double nanos = scale * observation.getCpuNanos(task);
+      measuredNanos += nanos;
+      extraNanos += nanos * extraFractions[task.task().chain()];
+    }
+    return usage.withExecutionNanos(
+        usage.executionNanos() + Math.clamp(measuredNanos - usage.executionNanos(), 0, extraNanos));
+  }
+
+  /** Returns the fraction of each chain's measured execution that exceeds that of {@code model}. */
+  private double[] computeExtraFractions(LoadModel model) {
+    double[] measuredNanos = sumByChain(TaskStatistics::computeExecutionNanos);
+    return IntStream.range(0, chains.size())
+        .mapToDouble(
+            chain ->
+                Numerics.divideOrZero(
+                    Math.max(0, measuredNanos[chain] - model.predictExecutionNanos(chain)),
+                    measuredNanos[chain]))
+        .toArray();
   }
 
   /** Overloads and moves must not lower the target, which would add workers, and so moves. */
@@ -206,7 +271,7 @@ public final class Estimator {
       }
       isThrottled |= getMachine(owner).isThrottling() || !observation.isRepresentative();
     }
-    double rate = sumOverTasks(TaskStatistics::getOfferedRate);
+    double rate = placement.getModel().getRate();
     boolean isSaturated = isAnyWorkerSaturated();
     // While the others have room, the backlog of a slow worker calls for moves only.
     boolean hasRoom =
@@ -215,12 +280,30 @@ public final class Estimator {
     if (!isSaturated || hasRoom) {
       return new Demand(rate, 0, 0, isSaturated, isThrottled);
     }
+    double queuedRecords = traffic.convertToIngress(sumByChain(TaskStatistics::countQueuedRecords));
+    double saturatedSeconds =
+        machines.values().stream()
+            .mapToDouble(MachineStatistics::getSaturatedSeconds)
+            .max()
+            .orElseThrow();
     return new Demand(
         rate,
-        sumOverTasks(TaskStatistics::countWaitingRecords),
-        Math.max(0, rate - sumOverTasks(TaskStatistics::getAdmittedRate)),
+        sumOverTasks(TaskStatistics::countWaitingRecords) + queuedRecords,
+        // After large batches, the tasks' queues show the growth before the timestamps do.
+        Math.max(
+            queuedRecords / saturatedSeconds,
+            sumOverTasks(task -> task.getOfferedRate() - task.getAdmittedRate())),
         isSaturated,
         isThrottled);
+  }
+
+  /** Saturated workers are offered at least what they process, whenever they admitted it. */
+  private double estimateRate() {
+    double offeredRate = sumOverTasks(TaskStatistics::getOfferedRate);
+    return isBacklogged || isAnyWorkerSaturated()
+        ? Math.max(
+            offeredRate, traffic.convertToIngress(sumByChain(TaskStatistics::getProcessedRate)))
+        : offeredRate;
   }
 
   private Placement createPlacement(ClusterSnapshot snapshot, Duration flushInterval) {
@@ -230,7 +313,7 @@ public final class Estimator {
             traffic.listProfiles(),
             flushInterval,
             targetLoad.getTargetLoad(),
-            sumOverTasks(TaskStatistics::getOfferedRate)),
+            estimateRate()),
         listTaskProfiles(snapshot),
         snapshot.workers().stream()
             .map(slot -> getMachine(slot.node()).toMachine(slot, costs))
@@ -262,6 +345,16 @@ public final class Estimator {
 
   private double sumOverTasks(ToDoubleFunction<TaskStatistics> metric) {
     return tasks.stream().flatMap(List::stream).mapToDouble(metric).sum();
+  }
+
+  private double[] sumByChain(ToDoubleFunction<TaskStatistics> metric) {
+    return tasks.stream()
+        .mapToDouble(shards -> shards.stream().mapToDouble(metric).sum())
+        .toArray();
+  }
+
+  private TaskStatistics getTask(TaskId id) {
+    return tasks.get(id.chain()).get(id.shard());
   }
 
   /** If few workers are saturated, their machines have changed. If many are, the load has. */

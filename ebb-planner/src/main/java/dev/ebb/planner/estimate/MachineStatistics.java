@@ -81,6 +81,10 @@ final class MachineStatistics {
     return saturatedSeconds > Tuning.TRANSIENT_SECONDS;
   }
 
+  double getSaturatedSeconds() {
+    return saturatedSeconds;
+  }
+
   /** Returns the latest observation, or null if there is none or it has timed out. */
   @Nullable Observation findCurrent(long nowNanos) {
     return latest != null

@@ -32,6 +32,13 @@ public record Observation(NodeId node, long arrivalNanos, WorkerReport report) {
     return 2 * toLoad(report.saturatedNanos()) > 1;
   }
 
+  /** Returns whether the worker is saturated, and processes records while others are queued. */
+  boolean isBacklogged() {
+    return isSaturated()
+        && report.tasks().stream()
+            .anyMatch(task -> task.processedRecords() > 0 && task.backlogRecords() > 0);
+  }
+
   boolean hasOnlyRunningTasks() {
     return report.tasks().stream().allMatch(task -> task.phase() == TaskReport.Phase.RUNNING);
   }

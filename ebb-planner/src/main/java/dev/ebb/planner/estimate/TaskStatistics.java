@@ -7,9 +7,9 @@ import dev.ebb.planner.Tuning;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What arrives at one task. Under backpressure the admitted rate only shows the capacity, but the
- * records' timestamps still show how fast they were created. Only differences of timestamps are
- * used, so no clocks need to agree.
+ * What arrives at one task, and what it executes. Under backpressure the admitted rate only shows
+ * the capacity, but the records' timestamps still show how fast they were created. Only differences
+ * of timestamps are used, so no clocks need to agree.
  */
 final class TaskStatistics {
 
@@ -21,45 +21,105 @@ final class TaskStatistics {
   private double offeredRate;
   private double admittedRate;
   private double arrivalRate;
+  private double processedRate;
+  private boolean isStopped;
 
   /** How far the producers' timestamps have fallen behind the clock. */
   private double lagSeconds;
 
-  /** Adds {@code report}. Timestamps raise the rate only while some worker {@code isSaturated}. */
-  void addReport(Observation observation, TaskReport report, boolean isSaturated) {
+  /** The time since the latest report with admitted records. */
+  private double secondsSinceAdmission;
+
+  /** The time after that report for which its rates hold, while the cluster is backlogged. */
+  private double holdSeconds;
+
+  private double weightedExecutionNanos;
+  private double weightedSeconds;
+
+  /**
+   * Adds {@code report}.
+   *
+   * @param isSaturated whether some worker is. Only then do timestamps raise the rate.
+   * @param isBacklogged whether a saturated worker processes queued records. A task then admits a
+   *     large batch every few seconds, and a report without one does not mean that none is offered.
+   */
+  void addReport(
+      Observation observation, TaskReport report, boolean isSaturated, boolean isBacklogged) {
     double seconds = observation.getSeconds();
-    double creationSeconds = seconds;
-    long nextTimestampMs = report.ingressRecords() > 0 ? report.ingressTimestampMs() : timestampMs;
-    if (timestampMs != 0) {
-      double progressSeconds = (nextTimestampMs - timestampMs) / 1e3;
-      if (isSaturated || lagSeconds > seconds) {
-        // Timestamps that advance further than the lag explains are from a replay of old data.
-        creationSeconds =
-            Math.clamp(
-                progressSeconds,
-                isSaturated ? seconds / Tuning.MAX_GROWTH : seconds,
-                seconds + lagSeconds);
-      }
-      double elapsedSeconds = Numerics.toSeconds(observation.arrivalNanos() - reportNanos);
-      lagSeconds =
-          Math.clamp(lagSeconds + elapsedSeconds - progressSeconds, 0, Tuning.WARM_UP_SECONDS);
-    }
+    boolean hasAdmitted = report.ingressRecords() > 0;
+    secondsSinceAdmission += seconds;
+    double creationSeconds = updateLag(observation, report, isSaturated);
     // A new owner's first report covers only part of its interval.
     if (reporter == null || reporter.equals(observation.node())) {
+      if (hasAdmitted || !isBacklogged || secondsSinceAdmission > holdSeconds) {
+        offeredRate = report.ingressRecords() / creationSeconds;
+        admittedRate = report.ingressRecords() / (isBacklogged ? secondsSinceAdmission : seconds);
+        holdSeconds = Tuning.MAX_GROWTH * (creationSeconds - seconds);
+      }
       long handoffCount =
           report.processedRecords()
               + report.backlogRecords()
               - backlogRecords
               - report.ingressRecords();
-      offeredRate = report.ingressRecords() / creationSeconds;
-      admittedRate = report.ingressRecords() / seconds;
       arrivalRate = Math.max(0, offeredRate + handoffCount / seconds);
+      processedRate = report.processedRecords() / seconds;
+    }
+    if (hasAdmitted) {
+      secondsSinceAdmission = 0;
+      timestampMs = report.ingressTimestampMs();
     }
     reporter = observation.node();
     reportNanos = observation.arrivalNanos();
-    timestampMs = nextTimestampMs;
     backlogRecords = report.backlogRecords();
+    isStopped = report.phase() == TaskReport.Phase.STOPPED;
     stateBytes = report.stateBytes();
+  }
+
+  /** Returns the seconds in which producers created the records that {@code report} admitted. */
+  private double updateLag(Observation observation, TaskReport report, boolean isSaturated) {
+    double seconds = observation.getSeconds();
+    if (timestampMs == 0) {
+      return seconds;
+    }
+    double progressSeconds =
+        report.ingressRecords() > 0 ? (report.ingressTimestampMs() - timestampMs) / 1e3 : 0;
+    // If timestamps go back, one of them is wrong, and only the clock is reliable.
+    if (progressSeconds < 0) {
+      progressSeconds = secondsSinceAdmission;
+    }
+    // Timestamps that advance further than the lag explains are from a replay of old data.
+    double creationSeconds =
+        isSaturated || lagSeconds > seconds
+            ? Math.clamp(
+                progressSeconds,
+                isSaturated ? seconds / Tuning.MAX_GROWTH : seconds,
+                seconds + lagSeconds)
+            : seconds;
+    double elapsedSeconds = Numerics.toSeconds(observation.arrivalNanos() - reportNanos);
+    lagSeconds =
+        Math.clamp(lagSeconds + elapsedSeconds - progressSeconds, 0, Tuning.WARM_UP_SECONDS);
+    return creationSeconds;
+  }
+
+  /** Adds that the task executed for {@code nanos} on a core of speed 1 in {@code observation}. */
+  void addExecution(Observation observation, double nanos) {
+    double decay = Numerics.computeDecay(observation.getSeconds(), Tuning.TRANSIENT_SECONDS);
+    weightedExecutionNanos = decay * weightedExecutionNanos + observation.getWeight() * nanos;
+    weightedSeconds = decay * weightedSeconds + observation.getWeight() * observation.getSeconds();
+  }
+
+  /** Returns the recent execution per second, of records and timers, on a warm core of speed 1. */
+  double computeExecutionNanos() {
+    return Numerics.divideOrZero(weightedExecutionNanos, weightedSeconds);
+  }
+
+  double getProcessedRate() {
+    return processedRate;
+  }
+
+  /** Returns the records that wait in the task, unless it is stopped. */
+  double countQueuedRecords() {
+    return isStopped ? 0 : backlogRecords;
   }
 
   /** Returns the records per second from producers and from other tasks. */

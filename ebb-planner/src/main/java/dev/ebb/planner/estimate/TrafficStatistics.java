@@ -41,7 +41,6 @@ final class TrafficStatistics {
       for (int target = 0; target < task.sentRecords().size(); target++) {
         sums.sentRecords[target] += task.sentRecords().get(target);
       }
-      sums.ingressRecords += task.ingressRecords();
       sums.processedRecords += task.processedRecords();
       sums.outputRecords +=
           task.progress().outputs().stream().mapToLong(TaskProgress.Output::newRecords).sum();
@@ -49,6 +48,24 @@ final class TrafficStatistics {
       sums.timedRecords += weight * task.processedRecords();
       sums.executionNanos += weight * machine.getCoreSpeed() * observation.getCpuNanos(task);
     }
+  }
+
+  /** Adds the {@code recordCount} that producers have offered to {@code chain}. */
+  void addIngress(int chain, double recordCount) {
+    chains.get(chain).ingressRecords += recordCount;
+  }
+
+  /** Returns the ingress records that take as long as {@code recordCounts}, which is by chain. */
+  double convertToIngress(double[] recordCounts) {
+    double[] rates = computeRelativeRates();
+    List<Double> executionNanos = listExecutionNanos();
+    double totalNanos = 0;
+    double nanosPerIngressRecord = 0;
+    for (int chain = 0; chain < rates.length; chain++) {
+      totalNanos += recordCounts[chain] * executionNanos.get(chain);
+      nanosPerIngressRecord += rates[chain] * executionNanos.get(chain);
+    }
+    return Numerics.divideOrZero(totalNanos, nanosPerIngressRecord);
   }
 
   void decayWeights(double factor) {

@@ -21,6 +21,10 @@ public final class LoadModel {
 
   private final double targetLoad;
   private final double rate;
+
+  /** For each chain, the execution per second that does not depend on {@link #rate}. */
+  private final double[] extraNanos;
+
   private final double flushRate;
   private final double[] chainWork;
 
@@ -30,12 +34,23 @@ public final class LoadModel {
       Duration flushInterval,
       double targetLoad,
       double rate) {
+    this(costs, chains, flushInterval, targetLoad, rate, new double[chains.size()]);
+  }
+
+  private LoadModel(
+      CostModel costs,
+      List<ChainProfile> chains,
+      Duration flushInterval,
+      double targetLoad,
+      double rate,
+      double[] extraNanos) {
     this.costs = costs;
     this.chains = chains;
     this.flushInterval = flushInterval;
 
     this.targetLoad = targetLoad;
     this.rate = rate;
+    this.extraNanos = extraNanos;
     flushRate = 1 / Numerics.toSeconds(flushInterval);
     chainWork = new double[chains.size()];
     for (int chain = 0; chain < chainWork.length; chain++) {
@@ -46,11 +61,27 @@ public final class LoadModel {
   }
 
   public LoadModel withRate(double newRate) {
-    return new LoadModel(costs, chains, flushInterval, targetLoad, newRate);
+    return new LoadModel(costs, chains, flushInterval, targetLoad, newRate, extraNanos);
+  }
+
+  /** Returns a model in which each chain also executes for {@code newExtraNanos} per second. */
+  public LoadModel withExtraNanos(double[] newExtraNanos) {
+    return new LoadModel(costs, chains, flushInterval, targetLoad, rate, newExtraNanos);
+  }
+
+  /** Returns a model with {@code factor} times the rate and the extra execution. */
+  public LoadModel scaleDemand(double factor) {
+    double[] scaledNanos = Arrays.stream(extraNanos).map(nanos -> factor * nanos).toArray();
+    return new LoadModel(costs, chains, flushInterval, targetLoad, factor * rate, scaledNanos);
+  }
+
+  /** Returns the model of one record per second, without extra execution. */
+  public LoadModel toUnitRate() {
+    return new LoadModel(costs, chains, flushInterval, targetLoad, 1);
   }
 
   public LoadModel withTargetLoad(double newTargetLoad) {
-    return new LoadModel(costs, chains, flushInterval, newTargetLoad, rate);
+    return new LoadModel(costs, chains, flushInterval, newTargetLoad, rate, extraNanos);
   }
 
   public CostModel getCosts() {
@@ -63,6 +94,17 @@ public final class LoadModel {
 
   public double getRate() {
     return rate;
+  }
+
+  /** Returns the cores of speed 1 that the extra execution of all chains takes. */
+  public double sumExtraWork() {
+    return Arrays.stream(extraNanos).sum() / Numerics.NANOS_PER_SECOND;
+  }
+
+  /** Returns the execution of {@code chain} per second. */
+  public double predictExecutionNanos(int chain) {
+    return rate * chains.get(chain).relativeRate() * costs.executionNanos().get(chain)
+        + extraNanos[chain];
   }
 
   /** Returns the load at which a further worker saves as much risk as it costs. */
@@ -124,7 +166,7 @@ public final class LoadModel {
         + NEGLIGIBLE_WORK;
   }
 
-  /** Returns the part of {@link #computeWork} that is proportional to the rate. */
+  /** Returns the part of {@link #computeWork} that is proportional to the demand. */
   public double computeRecordWork(TaskProfile task) {
     return task.share() * chainWork[task.getChain()];
   }
@@ -138,7 +180,7 @@ public final class LoadModel {
     for (int source = 0; source < shares.length; source++) {
       ChainProfile chain = chains.get(source);
       double chainRate = rate * chain.relativeRate();
-      executionNanos += chainRate * shares[source] * costs.executionNanos().get(source);
+      executionNanos += shares[source] * predictExecutionNanos(source);
       byteCount += chainRate * shares[source] * chain.recordBytes();
       for (int target = 0; target < shares.length; target++) {
         double edgeRate = chainRate * chain.selectivities()[target];

@@ -74,7 +74,7 @@ public final class Placement {
             Tuning.MAX_GROWTH * recordLoad);
     return copyWithModel(
         model
-            .withRate(model.getRate() * Numerics.divideOrZero(newRecordLoad, recordLoad))
+            .scaleDemand(Numerics.divideOrZero(newRecordLoad, recordLoad))
             .withTargetLoad(Math.max(targetLoad, meanLoad + newRecordLoad - recordLoad)));
   }
 
@@ -207,7 +207,7 @@ public final class Placement {
   /** Returns the ingress rate at which the records of one task saturate the fastest worker. */
   public double computeMaxRate() {
     double topSpeed = bins.stream().mapToDouble(bin -> bin.getMachine().speed()).max().orElse(1);
-    return topSpeed / findLargestWork(tasks, model.withRate(1));
+    return topSpeed / findLargestWork(tasks, model.toUnitRate());
   }
 
   /** Returns whether the records of one task load its worker beyond the target. */

@@ -11,7 +11,7 @@ final class CostChangeDetector {
   private double changingSeconds;
 
   void addSample(Placement placement, double elapsedSeconds) {
-    LoadModel model = placement.getModel().withRate(1);
+    LoadModel model = placement.getModel().toUnitRate();
     double cost = placement.getTasks().stream().mapToDouble(model::computeRecordWork).sum();
     boolean isSteady = Math.abs(cost - previousCost) <= Tuning.LOAD_TOLERANCE * cost;
     previousCost = cost;

@@ -158,7 +158,9 @@ public final class Optimizer {
       candidates.add(createScaling(Action.SCALE_OUT, located.copyAtRate(rate), problem.maxCount()));
     }
     if (workerCount > problem.minCount() && problem.mayScaleIn()) {
-      Placement busier = located.copyAtRate(problem.forecast().scaleInMargin() * rate);
+      Placement busier =
+          located.copyWithModel(
+              located.getModel().withRate(rate).scaleDemand(problem.forecast().scaleInMargin()));
       candidates.add(createScaling(Action.SCALE_IN, busier, problem.minCount()));
     }
     if (workerCount < problem.maxCount() && problem.mayScaleIn() && isSettled) {

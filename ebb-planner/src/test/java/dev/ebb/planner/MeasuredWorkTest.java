@@ -1,0 +1,127 @@
+package dev.ebb.planner;
+
+import static dev.ebb.planner.synthetic.QueueingCluster.SHARD_COUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import dev.ebb.planner.synthetic.QueueingCluster;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The worker count where the admitted rate does not show the work. */
+class MeasuredWorkTest {
+  private final QueueingCluster cluster = new QueueingCluster(2, 8);
+
+  @ParameterizedTest
+  @ValueSource(strings = {"correct", "constant", "random"})
+  void addsWorkersWhileTasksAdmitLargeBatches(String timestamps) {
+    var random = new Random(1);
+    cluster.runSeconds(10);
+    cluster.setLoad(0, 4_000, 500e-6);
+    for (QueueingCluster.Shard shard : cluster.listShards(0)) {
+      shard.unsentRecords = 20 * shard.rate;
+      shard.toTimestampMs =
+          switch (timestamps) {
+            case "constant" -> _ -> 1_000;
+            case "random" -> timeMs -> timeMs + random.nextInt(-3_600_000, 3_600_000);
+            default -> timeMs -> timeMs;
+          };
+    }
+
+    List<Plan> plans = cluster.runSeconds(150);
+
+    assertThat(listCounts(plans.subList(10, 150))).allMatch(count -> count >= 3);
+    assertThat(plans.subList(8, 150))
+        .map(plan -> plan.explanation().inputRate())
+        .allMatch(rate -> rate > 1_500);
+    assertThat(cluster.sumRunnableSeconds()).isZero();
+    assertThat(plans.getLast().workerCount()).isLessThanOrEqualTo(5);
+  }
+
+  @Test
+  void keepsTheWorkersOfOneInputWhenABulkLoadOnAnotherEnds() {
+    cluster.setLoad(0, 330, 4e-3);
+    cluster.runSeconds(60);
+    cluster.setLoad(1, 30_000, 2e-6);
+    List<Plan> bulkPlans = cluster.runSeconds(25);
+    cluster.setLoad(1, 0, 2e-6);
+
+    assertThat(listCounts(bulkPlans)).allMatch(count -> count >= 2);
+    assertThat(listCounts(cluster.runSeconds(60))).allMatch(count -> count >= 2 && count <= 4);
+  }
+
+  @Test
+  void keepsTheWorkersForBurstsBetweenIdleSeconds() {
+    cluster.setLoad(0, 3_000, 500e-6);
+    cluster.listShards(0).forEach(shard -> shard.sendIntervalSeconds = 5);
+    cluster.runSeconds(60);
+
+    assertThat(listCounts(cluster.runSeconds(120))).allMatch(count -> count >= 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 50})
+  void sizesForTimersWhileTheInputIsIdle(int initialRate) {
+    cluster.setLoad(0, initialRate, 10e-6);
+    cluster.listShards(0).forEach(shard -> shard.timerSeconds = 1.3 / SHARD_COUNT);
+    cluster.runSeconds(40);
+    cluster.setLoad(0, 0, 10e-6);
+
+    List<Plan> plans = cluster.runSeconds(200);
+
+    assertThat(listCounts(plans)).allMatch(count -> count >= 2);
+    assertThat(plans.getLast().workerCount()).isLessThanOrEqualTo(3);
+    assertThat(cluster.sumRunnableSeconds()).isZero();
+
+    cluster.listShards(0).forEach(shard -> shard.timerSeconds = 0);
+
+    assertThat(cluster.runSeconds(90).getLast().workerCount()).isOne();
+  }
+
+  @Test
+  void measuresTheRateDespiteWrongTimestamps() {
+    var random = new Random(1);
+    cluster.setLoad(0, 1_560, 1e-3);
+    cluster
+        .listShards(0)
+        .forEach(shard -> shard.toTimestampMs = timeMs -> timeMs + random.nextInt(3_600_000));
+    cluster.runSeconds(60);
+
+    assertThat(cluster.runSeconds(60))
+        .allSatisfy(
+            plan ->
+                assertThat(plan.explanation().inputRate()).isCloseTo(1_560, withinPercentage(5)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void addsNoWorkersForOneHotKey(boolean isTimer) {
+    QueueingCluster.Shard shard = cluster.listShards(0).getFirst();
+    shard.recordSeconds = 2e-3;
+    shard.rate = isTimer ? 0 : 1_500;
+    shard.timerSeconds = isTimer ? 3 : 0;
+
+    // The second worker takes the other tasks.
+    assertThat(listCounts(cluster.runSeconds(120))).allMatch(count -> count <= 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void addsNoWorkersForTasksThatCannotRun(boolean isStopped) {
+    cluster.setLoad(0, 800, 500e-6);
+    cluster.runSeconds(30);
+    for (QueueingCluster.Shard shard : cluster.listShards(0).subList(0, SHARD_COUNT / 2)) {
+      shard.isStopped = isStopped;
+      shard.isWaitingForStore = !isStopped;
+    }
+
+    assertThat(listCounts(cluster.runSeconds(120))).containsOnly(1);
+  }
+
+  private static List<Integer> listCounts(List<Plan> plans) {
+    return plans.stream().map(Plan::workerCount).toList();
+  }
+}
