@@ -64,7 +64,11 @@ public final class JarLoader implements LoadedPipeline.Loader {
         var parameters =
             new RecordingParameters(
                 deployment.parameters(),
-                (name, _) -> Objects.requireNonNull(files.get(name), name));
+                (name, _) -> {
+                  byte[] content = Objects.requireNonNull(files.get(name), name);
+                  HeapGuard.CURRENT_PROCESS.requireSpace(name, content.length, instanceCount);
+                  return content;
+                });
         topologies.add(
             Topology.of(
                 definePipeline(classLoaders.getLast(), deployment.pipelineName(), parameters),

@@ -163,7 +163,10 @@ public final class PipelineVersions {
     }
   }
 
-  /** An error in a definition has touched no task, so it need not end the process. */
+  /**
+   * An error in a definition has touched no task, so it need not end the process. The JVM's options
+   * end it some seconds after an {@link OutOfMemoryError}, which suffices to refuse the candidate.
+   */
   private LoadedPipeline loadPipeline(Deployment deployment)
       throws IOException, ExecutionException {
     try {
@@ -172,7 +175,8 @@ public final class PipelineVersions {
         | LinkageError
         | ServiceConfigurationError
         | AssertionError
-        | StackOverflowError e) {
+        | StackOverflowError
+        | OutOfMemoryError e) {
       throw new ExecutionException(e);
     }
   }
