@@ -59,7 +59,7 @@ final class ContainerOrder {
               BeanDescription.Supplier description,
               ValueSerializer<?> standard) {
             return ClassUtil.isJDKClass(type.getRawClass()) || type.hasRawClass(ParsedSet.class)
-                ? wrapCollectionSerializer(standard, type)
+                ? wrapCollectionSerializer(standard, type, isStored)
                 : standard;
           }
 
@@ -81,10 +81,10 @@ final class ContainerOrder {
   }
 
   private static ValueSerializer<?> wrapCollectionSerializer(
-      ValueSerializer<?> standard, JavaType type) {
+      ValueSerializer<?> standard, JavaType type, boolean isStored) {
     return type.isTypeOrSubTypeOf(List.class) || type.isTypeOrSubTypeOf(EnumSet.class)
         ? standard
-        : new SetWriter(standard, type);
+        : new SetWriter(standard, type, isStored);
   }
 
   private static boolean isImmutableCollection(Object container) {
@@ -120,13 +120,16 @@ final class ContainerOrder {
   }
 
   private static final class SetWriter extends OrderingWriter {
-    SetWriter(ValueSerializer<?> standard, JavaType type) {
+    private final boolean isStored;
+
+    SetWriter(ValueSerializer<?> standard, JavaType type, boolean isStored) {
       super(standard, type);
+      this.isStored = isStored;
     }
 
     @Override
     OrderingWriter withStandard(ValueSerializer<?> newStandard) {
-      return new SetWriter(newStandard, type);
+      return new SetWriter(newStandard, type, isStored);
     }
 
     @Override
@@ -136,9 +139,13 @@ final class ContainerOrder {
           || (!(set instanceof ParsedSet) && ElementOrder.hasEncounterOrder(set))) {
         return container;
       }
-      if (!KeyEncoding.isActive()
-          || isImmutableCollection(set)
-          || ElementOrder.hasIdentityHash(set)) {
+      // Sorting would reorder the colliding elements of the decoded set, which may become a key.
+      boolean keepsOrder =
+          KeyEncoding.isActive()
+              || (isStored
+                  && !ElementOrder.mayHaveIdentityHash(
+                      type.getContentType(), context.getTypeFactory()));
+      if (!keepsOrder || isImmutableCollection(set) || ElementOrder.hasIdentityHash(set)) {
         return new LinkedHashSet<>(ElementOrder.sortElements(set));
       }
       return set instanceof ParsedSet ? copyToHashSet(set) : set;

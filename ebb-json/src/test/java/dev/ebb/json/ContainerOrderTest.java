@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.ebb.api.Format;
+import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.codec.KeyEncoding;
 import dev.ebb.api.codec.Revision;
 import java.math.BigDecimal;
 import java.util.Arrays;
@@ -72,6 +74,19 @@ class ContainerOrderTest {
       Arrays.stream(Month.values()).map(month -> new Item("a", month)).toList();
   private static final List<String> NAMES =
       IntStream.range(10, 40).mapToObj(number -> "name" + number).toList();
+
+  @Test
+  void keepsAKeysBytesThroughAHandoff() {
+    // These names have equal hash codes, so a HashSet keeps them in the order of their insertion.
+    var key = new Tags(new HashSet<>(List.of("BB", "Aa")));
+    var before = new Encoder();
+    var after = new Encoder();
+
+    KeyEncoding.encodeKey(TAGS, key, before);
+    KeyEncoding.encodeKey(TAGS, TAGS.fromByteArray(TAGS.toByteArray(key)), after);
+
+    assertThat(after.asBytes()).isEqualTo(before.asBytes());
+  }
 
   @Test
   void readsElementsWithIdentityHashesInInputOrder() {

@@ -72,7 +72,9 @@ final class KafkaJsWriter {
     var next = new ArrayList<Write>();
     for (Write write : writes) {
       Integer nextSequence = nextSequences.remove(write.sender());
-      boolean isNext = nextSequence != null && nextSequence == write.getBaseSequence();
+      boolean isNext =
+          write.batch().logged().producerId() == ProducerBatch.NO_PRODUCER_ID
+              || (nextSequence != null && nextSequence == write.getBaseSequence());
       (isNext || write.allowsDuplicates() || writes.size() == 1 ? next : unverified).add(write);
     }
     collectResults(

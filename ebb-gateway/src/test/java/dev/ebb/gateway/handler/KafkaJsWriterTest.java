@@ -51,6 +51,30 @@ final class KafkaJsWriterTest {
     }
   }
 
+  @Test
+  void queriesNoPositionForAProducerWithoutAnId() {
+    var batch =
+        new ValidBatch(
+            new ProducerBatch(ProducerBatch.NO_PRODUCER_ID, 0, 0, 1, 0, Bytes.EMPTY),
+            new DecodedBatch(Bytes.EMPTY, List.of(), 0));
+    var writes = new ArrayList<KafkaJsWriter.Write>();
+    for (int partition = 0; partition < 2; partition++) {
+      writes.add(
+          new KafkaJsWriter.Write(
+              new TopicDescriptor("input", true, 2),
+              new SequenceGaps.Sender(ProducerBatch.NO_PRODUCER_ID, "input", partition),
+              batch,
+              new KafkaJsIdentity(0, -1, 0),
+              false,
+              _ -> {}));
+    }
+    var recordCounts = new ArrayList<Integer>();
+
+    writer.writeRequest(writes, (_, _, sent, _) -> recordCounts.add(sent.logged().recordCount()));
+
+    assertThat(recordCounts).containsExactly(1, 1);
+  }
+
   /** Writes to a partition where a batch with fingerprint 0 has the same numbers. */
   private ProduceResult writeBatch(int sequence, long fingerprint, long ageMs) {
     var results = new ArrayList<ProduceResult>();

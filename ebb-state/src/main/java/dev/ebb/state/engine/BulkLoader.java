@@ -25,6 +25,9 @@ final class BulkLoader {
   /** The first read of a wait is the one that blocks the task. Further ones are speculative. */
   private static final int MAX_SPECULATIVE_KEYS = 8192;
 
+  /** Bounds what a wait loads in vain. A transaction that needs more misses again. */
+  private static final long MAX_BYTES_PER_WAIT = 32 << 20;
+
   private record Request(HashedKey key, @Nullable UnaryOperator<Bytes> referencedKeys) {}
 
   private final CacheLoader loader;
@@ -35,6 +38,7 @@ final class BulkLoader {
   private final List<Runnable> waiters = new ArrayList<>();
   private final Encoder key = new Encoder();
   private long admittedKeyCount;
+  private long maxRetainedBytes;
 
   /** Creates a loader whose steps {@code scheduler} runs later, between transactions. */
   BulkLoader(CacheLoader loader, BlockFetcher fetcher, Consumer<Runnable> scheduler) {
@@ -54,6 +58,7 @@ final class BulkLoader {
         .mapToObj(read.keysByIndex())
         .forEach(bytes -> addRequest(bytes, read.referencedKeys()));
     if (isFirst) {
+      maxRetainedBytes = loader.getRetainedBytes() + MAX_BYTES_PER_WAIT;
       scheduler.accept(this::runWave);
     }
   }
@@ -74,6 +79,10 @@ final class BulkLoader {
   }
 
   private void runWave() {
+    if (loader.getRetainedBytes() > maxRetainedBytes) {
+      requests.clear();
+      unsortedRequests.clear();
+    }
     if (requests.isEmpty()) {
       unsortedRequests.sort((first, second) -> first.key.compareTo(second.key));
       requests.addAll(unsortedRequests);
@@ -90,7 +99,7 @@ final class BulkLoader {
     var missed = new ArrayDeque<Request>();
     for (int index = 0; index < waveSize; index++) {
       Request request = requests.removeFirst();
-      if (!tryLoadRequest(request)) {
+      if (loader.getRetainedBytes() <= maxRetainedBytes && !tryLoadRequest(request)) {
         missed.push(request);
       }
     }

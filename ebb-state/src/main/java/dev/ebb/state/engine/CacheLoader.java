@@ -33,6 +33,8 @@ final class CacheLoader {
    */
   private Map<Bytes, Optional<Bytes>> retainedValues = new HashMap<>();
 
+  private long retainedBytes;
+
   CacheLoader(
       StateServices services,
       MemoryManager memory,
@@ -83,15 +85,22 @@ final class CacheLoader {
       CacheEntry.readValue(entry, 0, content, length);
       value = Optional.of(Bytes.wrap(content));
     }
-    retainedValues.put(Bytes.wrap(key.toByteArray()), value);
+    if (retainedValues.put(Bytes.wrap(key.toByteArray()), value) == null) {
+      retainedBytes += Math.max(length, 0);
+    }
     value.ifPresent(onValue);
     return true;
+  }
+
+  long getRetainedBytes() {
+    return retainedBytes;
   }
 
   /** Call it at each commit, which may outdate the retained values. */
   void releaseRetainedValues() {
     if (!retainedValues.isEmpty()) {
       retainedValues = new HashMap<>();
+      retainedBytes = 0;
     }
   }
 

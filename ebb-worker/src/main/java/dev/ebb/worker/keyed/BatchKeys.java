@@ -38,11 +38,16 @@ public final class BatchKeys {
   private int size;
   private int previousSize;
   private int currentIndex;
-  private int elementReadCount;
+  private long transactionNumber;
+
+  /** By table: the elements that were read in the transaction of {@link #countedTransactions}. */
+  private int[] elementReadCounts = {};
+
+  private long[] countedTransactions = {};
 
   public BatchKeys(TaskState state, Codec<Object> keyCodec) {
     this.state = state;
-    this.keyCodec = keyCodec;
+    this.keyCodec = KeyCodecs.toCanonical(keyCodec);
     legacyKeys = new LegacyKeySelector(state);
     storedKeyCodec = LegacyKeyCodec.wrapCodec(state, keyCodec, legacyKeys);
     rowTable = state.openTable("values");
@@ -83,13 +88,13 @@ public final class BatchKeys {
 
   /** Like {@link TaskStore#commit}, for a transaction that may have used a key's values. */
   public void commit() {
-    elementReadCount = 0;
+    transactionNumber++;
     rows.commit(state.takeAccessFlag());
   }
 
   /** Like {@link TaskStore#rollback}, for a transaction that may have used a key's values. */
   public void rollback() {
-    elementReadCount = 0;
+    transactionNumber++;
     state.getStore().rollback();
     rows.rollback();
   }
@@ -99,14 +104,19 @@ public final class BatchKeys {
     rows.storeRows();
   }
 
-  /** Counts a read of one element of a list or map. */
-  void countElementRead() {
-    elementReadCount++;
+  /** Counts a read of one element of the list or map in {@code table}. */
+  void countElementRead(int table) {
+    if (table >= elementReadCounts.length) {
+      elementReadCounts = Arrays.copyOf(elementReadCounts, table + 1);
+      countedTransactions = Arrays.copyOf(countedTransactions, table + 1);
+    }
+    elementReadCounts[table] = getElementReadCount(table) + 1;
+    countedTransactions[table] = transactionNumber;
   }
 
   /** Returns the count of the current transaction. */
-  int getElementReadCount() {
-    return elementReadCount;
+  int getElementReadCount(int table) {
+    return countedTransactions[table] == transactionNumber ? elementReadCounts[table] : 0;
   }
 
   Codec<Object> getCodec() {

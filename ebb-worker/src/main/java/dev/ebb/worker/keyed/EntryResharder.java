@@ -4,6 +4,7 @@ import dev.ebb.api.KeyType;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.codec.KeyEncoding;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -141,7 +142,7 @@ public final class EntryResharder {
     for (var decoder = new Decoder(chunk); decoder.getRemaining() > 0; ) {
       Object key = keyType.codec().decode(decoder);
       encoded.clear();
-      keyType.codec().encode(key, encoded);
+      KeyEncoding.encodeKey(keyType.codec(), key, encoded);
       if (queueName.equals(StateExpiry.QUEUE_NAME)) {
         StateExpiry.copyWakeupEntry(decoder, encoded, newTableNumbers);
       } else {

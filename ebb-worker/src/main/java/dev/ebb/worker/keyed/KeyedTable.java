@@ -47,13 +47,17 @@ record KeyedTable(TaskState state, int table, BatchKeys keys, AccessHistory hist
     return state.containsEntry(prefix);
   }
 
+  void countElementRead() {
+    keys.countElementRead(table);
+  }
+
   /**
    * Returns how many elements on each side of a missed one are worth loading with it. Each miss
    * restarts the call, so the window grows with the reads that the restart repeats. That keeps the
    * time of a loop over a collection linear.
    */
   long getReadWindow() {
-    int readCount = keys.getElementReadCount();
+    int readCount = keys.getElementReadCount(table);
     return readCount < MIN_ELEMENT_READS_FOR_WINDOW ? 0 : 2L * readCount;
   }
 

@@ -137,7 +137,7 @@ record StoredList<V>(KeyedTable table, Codec<V> codec) implements ListState<V> {
   }
 
   private V readElement(ListHeader header, long position) {
-    table.keys().countElementRead();
+    table.countElementRead();
     var elements = new ArrayList<V>(1);
     try {
       visitCells(

@@ -65,7 +65,7 @@ final class StoredMap<M, V> implements MapState<M, V> {
 
   @Override
   public void remove(M mapKey) {
-    table.keys().countElementRead();
+    table.countElementRead();
     try {
       removeMapping(mapKey);
     } catch (StateUnavailableException e) {
@@ -121,7 +121,7 @@ final class StoredMap<M, V> implements MapState<M, V> {
   }
 
   private @Nullable Mapping<V> findMapping(M mapKey) {
-    table.keys().countElementRead();
+    table.countElementRead();
     try {
       Mapping<V> mapping = table.selectAndRecord(MAPPINGS, keyCodec, mapKey, 0).get(mappingCodec);
       if (mapping != null) {

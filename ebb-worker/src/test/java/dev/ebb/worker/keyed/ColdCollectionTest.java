@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -97,6 +98,26 @@ class ColdCollectionTest {
 
     assertThat(read).isEqualTo(operation.equals("shuffled") ? shuffled : elements);
     assertThat(states.getWaitCount()).isBetween(1, MAX_WAIT_COUNT);
+  }
+
+  @Test
+  void loadsNoNeighborsForTheReadsOfAnotherCollection() {
+    openStage();
+    for (int index = 0; index < 100; index++) {
+      String name = Integer.toString(index);
+      runCall(state -> state.getHandle(LIST).add(name));
+      runCall(state -> state.getHandle(MAP).put(name, name.repeat(50_000)));
+    }
+    states.failOver(64 << 20);
+    openStage();
+
+    runCall(
+        state -> {
+          IntStream.range(0, 100).forEach(state.getHandle(LIST)::get);
+          assertThat(state.getHandle(MAP).get("50")).hasSize(100_000);
+        });
+
+    assertThat(states.getState().getStore().getCachedBytes()).isLessThan(1 << 20);
   }
 
   private static List<String> createElements(int length) {

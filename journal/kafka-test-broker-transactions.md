@@ -1,0 +1,7 @@
+# `KafkaConnectorsIT` failed now and then between its producer and Apache Kafka
+
+**Found by** CI, twice. In the second failure the test's own producer got a fatal `InvalidTxnStateException` for a Produce request to the broker. Ebb takes no part in that exchange.
+
+**Cause.** Probably a race in the broker between the marker of one transaction and the verification of the next, which the test starts at once. It was not reproduced.
+
+**Fix.** The test's broker uses transaction version 1 without that verification. The test's workload and assertions are unchanged.
