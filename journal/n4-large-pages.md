@@ -9,3 +9,6 @@
 **Test.** `TopicReaderTest`.
 
 **Cost.** A round trip for each partition that has records. Not measured.
+
+The first version had no timeout for sending, so twelve clients that stopped reading kept all other readers at status 429. An independent test of the clients found that. A write that
+takes 10 s now closes its connection (`StreamedResponseTest`).

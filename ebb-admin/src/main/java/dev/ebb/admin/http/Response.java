@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.OutputStreamWriter;
 import java.net.HttpURLConnection;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import tools.jackson.core.JacksonException;
@@ -12,6 +13,9 @@ import tools.jackson.core.StreamWriteFeature;
 
 /** A response with a UTF-8 body. */
 public record Response(int statusCode, Map<String, String> headers, Body body) {
+  /** A streamed response holds memory that other requests wait for. */
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);
+
   /** Sends the status line, the headers and the content. It is called once. */
   @FunctionalInterface
   public interface Body {
@@ -40,7 +44,10 @@ public record Response(int statusCode, Map<String, String> headers, Body body) {
         (exchange, status) -> {
           try {
             exchange.sendResponseHeaders(status, 0);
-            var output = new OutputStreamWriter(exchange.getResponseBody(), StandardCharsets.UTF_8);
+            var output =
+                new OutputStreamWriter(
+                    new TimedOutputStream(exchange.getResponseBody(), WRITE_TIMEOUT),
+                    StandardCharsets.UTF_8);
             Json.MAPPER
                 .writer()
                 .without(StreamWriteFeature.AUTO_CLOSE_TARGET)
