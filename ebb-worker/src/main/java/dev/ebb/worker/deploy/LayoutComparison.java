@@ -9,6 +9,7 @@ import dev.ebb.cluster.metadata.Layout.StateDescriptor;
 import dev.ebb.cluster.metadata.SchemaHistory;
 import dev.ebb.worker.schema.Change;
 import dev.ebb.worker.schema.Change.Severity;
+import dev.ebb.worker.schema.KeySchemas;
 import dev.ebb.worker.schema.SchemaConversion;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -95,8 +96,20 @@ public final class LayoutComparison {
     comparePairs(
         before.states(),
         after.states(),
-        (earlier, later) -> compareStates(later.name() + " of " + subject, earlier, later),
+        (earlier, later) -> compareStates(before, earlier, later),
         _ -> {});
+    compareTableCopies(after);
+  }
+
+  private void compareTableCopies(StageDescriptor stage) {
+    for (int chain = 0; chain < next.chains().size(); chain++) {
+      if (stage.states().contains(StageHistories.describeNewCopy(chain, next.version()))) {
+        addChange(
+            Severity.COMPATIBLE,
+            "table '%s' starts empty in the chain of stage '%s', so send its content again"
+                .formatted(stage.name(), next.chains().get(chain).stageNames().getFirst()));
+      }
+    }
   }
 
   private static Change describeRemoval(StageDescriptor stage) {
@@ -148,7 +161,8 @@ public final class LayoutComparison {
     }
   }
 
-  private void compareStates(String subject, StateDescriptor before, StateDescriptor after) {
+  private void compareStates(StageDescriptor stage, StateDescriptor before, StateDescriptor after) {
+    String subject = after.name() + " of " + describeStage(stage);
     if (after.isRemoved()) {
       if (!before.isRemoved()) {
         addChange(Severity.LOSSY, subject + " is removed");
@@ -158,8 +172,27 @@ public final class LayoutComparison {
     if (before.hasTtl() && !after.hasTtl()) {
       addChange(Severity.LOSSY, subject + " loses its TTL, but its existing entries still expire");
     }
-    compareKeys("the key of " + subject, before.key(), after.key());
+    if (before.key() != null && after.key() != null) {
+      compareStateKeys(
+          "the key of " + subject, StageHistories.listEarlierKeys(stage, before), before.key(), after.key());
+    }
     compareHistories(subject, before.values(), after.values());
+  }
+
+  /** Keys with a removed variant may still exist, so no other variant may take its position. */
+  private void compareStateKeys(String subject, List<Schema> earlier, Schema before, Schema after) {
+    if (!KeySchemas.listEncodingChanges(before, after).isEmpty()) {
+      compareKeys(subject, before, after);
+      return;
+    }
+    KeySchemas.listLosses(before, after).forEach(loss -> changes.add(loss.withSubject(subject)));
+    for (Schema schema : earlier) {
+      for (Change change : KeySchemas.listEncodingChanges(schema, after)) {
+        addChange(
+            Severity.INCOMPATIBLE,
+            subject + " must keep the position of each earlier variant, but " + change.description());
+      }
+    }
   }
 
   private void compareLinks(Link before, Link after) {

@@ -9,6 +9,7 @@ import dev.ebb.api.codec.Decoder;
 import dev.ebb.cluster.io.VersionedCodec;
 import dev.ebb.worker.deploy.Edge;
 import dev.ebb.worker.deploy.StageGraph;
+import dev.ebb.worker.deploy.StageHistories;
 import dev.ebb.worker.keyed.KeyCodecs;
 import dev.ebb.worker.keyed.TaskState;
 import dev.ebb.worker.schema.HistoryDecoder;
@@ -21,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -83,9 +85,13 @@ final class TableReplica extends AbstractMap<Object, Object> {
     updates =
         HistoryDecoder.forLink(
             chain.topology.layout(), chain.topology.getLinkIndex(edge), updateCodec);
-    indexTable = state.openTable(TABLE_PREFIX + source.name() + "/indexes");
-    slotTable = state.openTable(TABLE_PREFIX + source.name() + "/slots");
-    summaryTable = state.openTable(TABLE_PREFIX + source.name() + "/summary");
+    // A copy that has missed updates is abandoned, since a missed deletion is never sent again.
+    OptionalInt copyVersion =
+        StageHistories.findCopyVersion(chain.topology.layout(), source.name(), chain.task.chain());
+    String suffix = copyVersion.isPresent() ? "-" + copyVersion.getAsInt() : "";
+    indexTable = state.openTable(TABLE_PREFIX + source.name() + "/indexes" + suffix);
+    slotTable = state.openTable(TABLE_PREFIX + source.name() + "/slots" + suffix);
+    summaryTable = state.openTable(TABLE_PREFIX + source.name() + "/summary" + suffix);
   }
 
   @Override
