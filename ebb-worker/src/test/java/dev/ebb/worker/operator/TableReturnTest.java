@@ -6,6 +6,8 @@ import dev.ebb.api.KeyType;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.Stream;
 import dev.ebb.api.Table;
+import dev.ebb.api.Stage;
+import dev.ebb.api.TableUpdate;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.Format;
 import dev.ebb.cluster.TaskId;
@@ -38,7 +40,7 @@ class TableReturnTest {
         .map(Change::description)
         .contains("table 'table' starts empty in the chain of stage 'words', so send its content again");
     addRow(restored, "fresh");
-    assertThat(readRows(deployVersion("table", true))).containsExactly("[fresh]");
+    assertThat(readRows(deployVersion("table", true))).containsExactly("fresh");
     assertThat(changes).isEmpty();
   }
 
@@ -64,7 +66,15 @@ class TableReturnTest {
   }
 
   private TableReplica openReplica(Topology topology) {
-    return null;
+    var chain =
+        new ChainContext(
+            new TaskId(0, 0), topology, state, new SingleTask(topology, 0, List.of()), /* isSpeculative= */ false);
+    return new TableReplica(
+        chain,
+        topology.graph().getStages().stream()
+            .filter(stage -> stage.operation() instanceof Stage.KeyedProcess)
+            .findAny()
+            .orElseThrow());
   }
 
   private Topology deployVersion(String tableName, boolean hasLookUp) {
