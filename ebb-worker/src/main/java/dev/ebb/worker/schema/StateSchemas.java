@@ -3,6 +3,7 @@ package dev.ebb.worker.schema;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.codec.Revision;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.api.codec.StaleFields;
 import dev.ebb.cluster.metadata.Layout;
@@ -77,8 +78,13 @@ public final class StateSchemas {
             .computeIfAbsent(
                 "key/" + stateName, _ -> SchemaHistory.EMPTY.addSchema(version, schema))
             .getLatest();
+    if (stored.equals(schema)) {
+      return;
+    }
     List<Change> changes =
-        stored.equals(schema) ? List.of() : new SchemaConversion(stored, schema).getChanges();
+        Revision.getCurrent().isBefore(Revision.V3)
+            ? new SchemaConversion(stored, schema).getChanges()
+            : KeySchemas.listEncodingChanges(stored, schema);
     if (!changes.isEmpty()) {
       throw new IllegalStateException(
           "the key of " + stateName + " cannot change, but " + changes.getFirst().description());
