@@ -174,7 +174,10 @@ public final class LayoutComparison {
     }
     if (before.key() != null && after.key() != null) {
       compareStateKeys(
-          "the key of " + subject, StageHistories.listEarlierKeys(stage, before), before.key(), after.key());
+          "the key of " + subject,
+          StageHistories.listEarlierKeys(stage, before),
+          before.key(),
+          after.key());
     }
     compareHistories(subject, before.values(), after.values());
   }
@@ -190,7 +193,9 @@ public final class LayoutComparison {
       for (Change change : KeySchemas.listEncodingChanges(schema, after)) {
         addChange(
             Severity.INCOMPATIBLE,
-            subject + " must keep the position of each earlier variant, but " + change.description());
+            subject
+                + " must keep the position of each earlier variant, but "
+                + change.description());
       }
     }
   }

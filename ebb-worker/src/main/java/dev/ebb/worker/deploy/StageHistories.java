@@ -5,8 +5,12 @@ import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.metadata.Layout.StageDescriptor;
 import dev.ebb.cluster.metadata.Layout.StateDescriptor;
 import dev.ebb.cluster.metadata.SchemaHistory;
+import dev.ebb.worker.schema.KeySchemas;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.stream.Stream;
 
 /**
  * What a layout records about a stage's stored data, beyond its states. Each entry has the form of
@@ -39,11 +43,61 @@ public final class StageHistories {
         .toList();
   }
 
-  /** Returns the entry of {@link #listEarlierKeys} among {@code states}, with {@code key} added. */
-  static StateDescriptor addEarlierKey(
-      List<StateDescriptor> states, StateDescriptor state, Schema key, int version) {
-    String name = formatKeysName(state);
-    return createEntry(name, findHistory(states, name).addSchema(version, key));
+  /** Returns {@code next}, the layout of {@code graph}, with its entries since {@code previous}. */
+  static Layout addEntries(StageGraph graph, Layout previous, Layout next) {
+    var stages = new ArrayList<>(next.stages());
+    for (int index = 0; index < previous.stages().size(); index++) {
+      StageDescriptor stage = stages.get(index);
+      var states = new LinkedHashMap<String, StateDescriptor>();
+      Stream.of(
+              stage.states(),
+              listKeyEntries(previous.stages().get(index), stage, next.version()),
+              listCopyEntries(graph, previous, index, next.version()))
+          .flatMap(List::stream)
+          .forEach(state -> states.put(state.name(), state));
+      stages.set(
+          index,
+          new StageDescriptor(
+              stage.name(),
+              stage.kind(),
+              stage.chain(),
+              stage.key(),
+              stage.timing(),
+              List.copyOf(states.values()),
+              stage.isRemoved()));
+    }
+    return new Layout(next.version(), next.chains(), List.copyOf(stages), next.links());
+  }
+
+  private static List<StateDescriptor> listKeyEntries(
+      StageDescriptor before, StageDescriptor after, int version) {
+    var entries = new ArrayList<StateDescriptor>();
+    for (int index = 0; index < before.states().size(); index++) {
+      StateDescriptor state = before.states().get(index);
+      Schema nextKey = after.states().get(index).key();
+      if (state.key() != null
+          && nextKey != null
+          && !KeySchemas.listLosses(state.key(), nextKey).isEmpty()) {
+        String name = formatKeysName(state);
+        entries.add(
+            createEntry(name, findHistory(before.states(), name).addSchema(version, state.key())));
+      }
+    }
+    return entries;
+  }
+
+  /** A chain begins a new copy of a table unless {@code previous} sent it the table's updates. */
+  private static List<StateDescriptor> listCopyEntries(
+      StageGraph graph, Layout previous, int stageIndex, int version) {
+    return graph.getEdges().stream()
+        .filter(Edge::isBroadcast)
+        .filter(edge -> StageGraph.findStage(edge.upstream(), previous).orElse(-1) == stageIndex)
+        .filter(
+            edge ->
+                graph.findLink(edge, previous).stream()
+                    .allMatch(link -> previous.links().get(link).isRemoved()))
+        .map(edge -> describeNewCopy(graph.getChainIndex(edge.target()), version))
+        .toList();
   }
 
   private static String formatCopyName(int chain) {

@@ -32,7 +32,8 @@ public record Topology(StageGraph graph, Layout layout) {
     ShardCounts counts =
         isStateless ? new ShardCounts(requested.shardCount(), requested.shardCount()) : requested;
     var graph = new StageGraph(stages, isChainingEnabled, counts.hasIngressChains(), previous);
-    var topology = new Topology(graph, new LayoutBuilder(graph, previous).buildLayout(counts));
+    Layout layout = new LayoutBuilder(graph, previous).buildLayout(counts);
+    var topology = new Topology(graph, StageHistories.addEntries(graph, previous, layout));
     topology.validateLinks();
     return topology;
   }

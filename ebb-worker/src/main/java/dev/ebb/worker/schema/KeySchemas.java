@@ -25,7 +25,9 @@ public final class KeySchemas {
   /** Returns the removals of variants, after which some stored keys cannot be read. */
   public static List<Change> listLosses(Schema stored, Schema next) {
     return new SchemaConversion(stored, next)
-        .getChanges().stream().filter(change -> change.severity() == Change.Severity.LOSSY).toList();
+        .getChanges().stream()
+            .filter(change -> change.severity() == Change.Severity.LOSSY)
+            .toList();
   }
 
   /** Cuts each union of {@code stored} to the variant count that it has in {@code next}. */

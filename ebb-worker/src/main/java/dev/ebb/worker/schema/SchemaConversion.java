@@ -337,9 +337,12 @@ public final class SchemaConversion {
   private Transcoder compareMaps(MapOf written, MapOf expected, String location) {
     int previousChangeCount = changes.size();
     Transcoder key = compareSchemas(written.key(), expected.key(), location);
-    // Distinct keys could become equal, but not through a loss, which makes their values unreadable.
+    // Distinct keys could become equal, but not through a loss, which makes their values
+    // unreadable.
     boolean allowsLoss = !Revision.getCurrent().isBefore(Revision.V3);
-    return changes.stream().skip(previousChangeCount).anyMatch(change -> !allowsLoss || change.severity() != Severity.LOSSY)
+    return changes.stream()
+            .skip(previousChangeCount)
+            .anyMatch(change -> !allowsLoss || change.severity() != Severity.LOSSY)
         ? addFailure(Severity.INCOMPATIBLE, location + " has a map whose key type changes")
         : Transcoder.ofMap(key, compareSchemas(written.value(), expected.value(), location));
   }

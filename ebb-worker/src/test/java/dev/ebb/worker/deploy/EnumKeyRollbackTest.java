@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ebb.api.KeyType;
 import dev.ebb.api.Pipeline;
+import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
-import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.state.MapState;
 import dev.ebb.cluster.metadata.Layout;
@@ -24,25 +24,39 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EnumKeyRollbackTest {
   private interface Original {
-    enum Kind { CARD, CASH }
+    enum Kind {
+      CARD,
+      CASH
+    }
 
     record Label(Kind kind) {}
   }
 
   private interface Extended {
-    enum Kind { CARD, CASH, VOUCHER }
+    enum Kind {
+      CARD,
+      CASH,
+      VOUCHER
+    }
 
     record Label(Kind kind) {}
   }
 
   private interface Replaced {
-    enum Kind { CARD, CASH, GIFT }
+    enum Kind {
+      CARD,
+      CASH,
+      GIFT
+    }
 
     record Label(Kind kind) {}
   }
 
   private interface Shifted {
-    enum Kind { CARD, VOUCHER }
+    enum Kind {
+      CARD,
+      VOUCHER
+    }
 
     record Label(Kind kind) {}
   }
@@ -98,7 +112,9 @@ class EnumKeyRollbackTest {
     Codec<Map<Extended.Label, Long>> written = Codecs.ofMap(EXTENDED, Codecs.LONG);
     Codec<Map<Original.Label, Long>> expected = Codecs.ofMap(ORIGINAL, Codecs.LONG);
     deployMap(Codecs.LONG, written);
-    assertThat(deployMap(Codecs.LONG, expected)).map(Change::severity).containsExactly(Severity.LOSSY);
+    assertThat(deployMap(Codecs.LONG, expected))
+        .map(Change::severity)
+        .containsExactly(Severity.LOSSY);
 
     var reader = SchemaConversion.createReader(written.getSchema(), expected);
     byte[] cash = written.toByteArray(Map.of(new Extended.Label(Extended.Kind.CASH), 7L));

@@ -2,14 +2,14 @@ package dev.ebb.worker.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ebb.api.Format;
 import dev.ebb.api.KeyType;
 import dev.ebb.api.Pipeline;
+import dev.ebb.api.Stage;
 import dev.ebb.api.Stream;
 import dev.ebb.api.Table;
-import dev.ebb.api.Stage;
 import dev.ebb.api.TableUpdate;
 import dev.ebb.api.codec.Codecs;
-import dev.ebb.api.Format;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.metadata.ShardCounts;
@@ -38,7 +38,8 @@ class TableReturnTest {
     assertThat(readRows(restored)).isEmpty();
     assertThat(changes)
         .map(Change::description)
-        .contains("table 'table' starts empty in the chain of stage 'words', so send its content again");
+        .contains(
+            "table 'table' starts empty in the chain of stage 'words', so send its content again");
     addRow(restored, "fresh");
     assertThat(readRows(deployVersion("table", true))).containsExactly("fresh");
     assertThat(changes).isEmpty();
@@ -68,7 +69,11 @@ class TableReturnTest {
   private TableReplica openReplica(Topology topology) {
     var chain =
         new ChainContext(
-            new TaskId(0, 0), topology, state, new SingleTask(topology, 0, List.of()), /* isSpeculative= */ false);
+            new TaskId(0, 0),
+            topology,
+            state,
+            new SingleTask(topology, 0, List.of()),
+            /* isSpeculative= */ false);
     return new TableReplica(
         chain,
         topology.graph().getStages().stream()

@@ -1,0 +1,13 @@
+# No flag allowed the rollback of a constant in a map's key
+
+- **Found by** an independent test of deploys.
+- **Symptom.** A version appended a constant to an enum in the key of a map state. Its rollback was refused with every flag.
+- **Cause.** `LayoutComparison` and `StateSchemas` refused every reported change of a key, and `SchemaConversion` did so
+  for a map within a value. Appending is not reported, but its reverse is.
+- **Fix.** Removing the last variants leaves the other keys' bytes as they are (`KeySchemas`), so it needs only
+  `--allow-loss`. The layout keeps the longer list, since a later constant at the same position would inherit the removed
+  one's entries. That is refused. A map within a value is converted unless it has a removed constant.
+- **Open.** The key of a stage still cannot lose a constant: the queues of timers and expiry hold keys without a length,
+  so they cannot skip one that is unreadable.
+- **Test.** `EnumKeyRollbackTest`, which also shows the open case.
+- **Cost.** No format changes. Speed is not measured.
