@@ -2,11 +2,13 @@ package dev.ebb.simulated;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ebb.api.Format;
 import dev.ebb.api.KeyType;
 import dev.ebb.api.KeyedContext;
 import dev.ebb.api.KeyedProcessFunction;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
@@ -17,13 +19,16 @@ import dev.ebb.simulated.cluster.SimulatedNode;
 import dev.ebb.simulated.fault.Faults;
 import dev.ebb.simulation.Simulation;
 import dev.ebb.worker.topic.StateResult;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StateReadTest {
   private static final ClusterConfig CONFIG = new ClusterConfig(1, false, 3, 4, true, 1 << 20);
@@ -178,6 +183,30 @@ class StateReadTest {
     assertThat(List.of("list", "map"))
         .allMatch(name -> Map.of("size", 300).equals(states.get(name)));
     assertThat(states.get("small")).isEqualTo(Map.of("1", "x"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "All keys of a map are read before their size is measured",
+      withExceptions = AssertionError.class)
+  void readsABoundedPartOfAMapWithLargeKeys() {
+    var decodedBytes = new AtomicLong();
+    Codec<String> keyCodec =
+        Format.of(
+            key -> key.getBytes(StandardCharsets.UTF_8),
+            bytes -> {
+              decodedBytes.addAndGet(bytes.length);
+              return new String(bytes, StandardCharsets.UTF_8);
+            });
+    var map = new MapState.Descriptor<>("map", keyCodec, Codecs.INT);
+    readStates(
+        (_, context) -> {
+          for (int index = context.getState(map).size(); index < 400; index++) {
+            context.getState(map).put(index + "x".repeat(30_000), index);
+          }
+          decodedBytes.set(0);
+        });
+    assertThat(decodedBytes).hasValueLessThan(9 << 20);
   }
 
   private static Map<String, Object> readStates(KeyedProcessFunction<Long, Long, Long> function) {

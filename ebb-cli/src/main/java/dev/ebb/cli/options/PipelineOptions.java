@@ -7,6 +7,7 @@ import dev.ebb.cluster.metadata.ClusterSeed;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.ShardCounts;
 import dev.ebb.cluster.system.ConfigurationException;
+import dev.ebb.coordinator.history.PositionStore;
 import dev.ebb.worker.deploy.PipelineSource;
 import java.io.IOException;
 import java.util.Optional;
@@ -45,12 +46,15 @@ public final class PipelineOptions {
     if (restored.isPresent()) {
       return restored::get;
     }
-    var draft = draftFirstVersion(maxWorkers);
+    // A coordinator that joins an existing cluster needs no pipeline.
+    PipelineSource.Draft draft =
+        new PositionStore(store).hasCluster() ? null : draftFirstVersion(maxWorkers);
     // A coordinator with an empty disk may yet join a cluster whose store is not mounted.
     return () -> {
       try {
         store.initialize();
-        return new ClusterSeed(draft.storeContents(store));
+        return new ClusterSeed(
+            (draft != null ? draft : draftFirstVersion(maxWorkers)).storeContents(store));
       } catch (IOException failure) {
         throw new ConfigurationException("cannot write to --store: " + failure, failure);
       }

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OptionsTest {
   @Test
@@ -39,12 +38,11 @@ class OptionsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A coordinator with an empty disk drafts version 1 even if a cluster exists",
-      withExceptions = AssertionError.class)
   void needsNoPipelineOptionsIfTheStoreHasACluster(@TempDir Path directory) throws IOException {
     var store = new DirectoryObjectStore(directory);
     store.initialize();
+    assertThatThrownBy(() -> new PipelineOptions().prepareSeed(store, 3))
+        .hasMessage("--pipeline is required");
     store.put("metadata-positions/9.0000000000000001.cluster", new byte[0]);
     assertThatCode(() -> new PipelineOptions().prepareSeed(store, 3)).doesNotThrowAnyException();
   }

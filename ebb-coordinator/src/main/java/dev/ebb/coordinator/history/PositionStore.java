@@ -26,6 +26,10 @@ public record PositionStore(ObjectStore objectStore) {
     return false;
   }
 
+  public boolean hasCluster() throws IOException {
+    return objectStore.isInitialized() && !objectStore.listObjects(PREFIX).isEmpty();
+  }
+
   List<HistoryPosition> listPositions() throws IOException {
     var positions = new ArrayList<HistoryPosition>();
     for (String name : objectStore.listObjects(PREFIX)) {
