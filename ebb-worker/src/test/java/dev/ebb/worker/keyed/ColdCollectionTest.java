@@ -113,6 +113,7 @@ class ColdCollectionTest {
 
     runCall(
         state -> {
+          assertThat(state.getHandle(MAP).size()).isEqualTo(100);
           IntStream.range(0, 100).forEach(state.getHandle(LIST)::get);
           assertThat(state.getHandle(MAP).get("50")).hasSize(100_000);
         });
