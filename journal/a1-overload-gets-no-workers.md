@@ -12,11 +12,14 @@ records in the tasks' queues counted for nothing.
   cluster's rate is at least what it processes.
 - The tasks' queues are part of the backlog, and their growth since the saturation began is part of its growth.
 - A saturated worker prevents a scale-in, unless one task is hot.
+- A task without a long queue needs at most what it executes. The rest of the demand belongs to the lagging tasks.
 
-**Failed attempt.** Without the queues' growth, the test's cluster stayed at two workers for 13 to 16 s, since the first
-batch's timestamps say nothing about the rate.
+**Failed attempts.** Without the queues' growth, the test's cluster stayed at two workers for 13 to 16 s, since the first
+batch's timestamps say nothing about the rate. Without the last rule, one hot key with large batches got up to seven
+workers, since its rare arrivals left the shards' shares uniform. It gets two, or three if the other keys take 0.4 cores.
 
-**Test.** `MeasuredWorkTest.addsWorkersWhileTasksAdmitLargeBatches`, with correct, constant and random timestamps.
+**Tests.** `MeasuredWorkTest.addsWorkersWhileTasksAdmitLargeBatches`, with correct, constant and random timestamps, and
+`isolatesAKeyThatBecomesHotInLargeBatches`.
 
 **Cost.** A long backlog gets up to 2.5 times the workers of its rate until it is cleared: the test's two cores of work get
 eight workers, and then four. Planning time was not measured.

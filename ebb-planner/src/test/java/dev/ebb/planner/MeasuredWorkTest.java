@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The worker count where the admitted rate does not show the work. */
@@ -106,6 +107,17 @@ class MeasuredWorkTest {
 
     // The second worker takes the other tasks.
     assertThat(listCounts(cluster.runSeconds(120))).allMatch(count -> count <= 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1500, 0, 2", "1500, 200, 2", "6000, 0, 2", "6000, 200, 3"})
+  void isolatesAKeyThatBecomesHotInLargeBatches(int hotRate, int otherRate, int maxCount) {
+    cluster.setLoad(0, 200, 2e-3);
+    cluster.runSeconds(60);
+    cluster.setLoad(0, otherRate, 2e-3);
+    cluster.listShards(0).getFirst().rate = hotRate;
+
+    assertThat(listCounts(cluster.runSeconds(120))).allMatch(count -> count <= maxCount);
   }
 
   @ParameterizedTest

@@ -46,6 +46,7 @@ public final class Estimator {
 
   private CostModel costs;
   private boolean isBacklogged;
+  private double secondsSinceOverload = Double.POSITIVE_INFINITY;
 
   /** Creates an estimator that continues from an earlier leader's {@code recordedCosts}. */
   public Estimator(
@@ -71,6 +72,7 @@ public final class Estimator {
     observations.forEach(observation -> getMachine(observation.node()).addObservation(observation));
     restartSlowMachines();
     updateTasks(observations, elapsedSeconds);
+    secondsSinceOverload = isOverloaded() ? 0 : secondsSinceOverload + elapsedSeconds;
     updateSpeeds(observations);
 
     traffic.decayWeights(Numerics.computeDecay(elapsedSeconds, Tuning.TRANSIENT_SECONDS));
@@ -79,8 +81,14 @@ public final class Estimator {
     for (int chain = 0; chain < offeredRates.length; chain++) {
       traffic.addIngress(chain, elapsedSeconds * offeredRates[chain]);
     }
+    List<Double> executionNanos = traffic.listExecutionNanos();
+    for (int chain = 0; chain < chains.size(); chain++) {
+      for (TaskStatistics task : tasks.get(chain)) {
+        task.updateQueueDelay(executionNanos.get(chain), elapsedSeconds);
+      }
+    }
     costEstimator.advanceTime(elapsedSeconds);
-    costs = costEstimator.fitCosts(traffic.listExecutionNanos());
+    costs = costEstimator.fitCosts(executionNanos);
     Placement placement = createPlacement(snapshot, flushInterval);
     double[] extraFractions = computeExtraFractions(placement.getModel());
     observations.forEach(observation -> explainLoad(observation, placement, extraFractions));
@@ -300,7 +308,7 @@ public final class Estimator {
   /** Saturated workers are offered at least what they process, whenever they admitted it. */
   private double estimateRate() {
     double offeredRate = sumOverTasks(TaskStatistics::getOfferedRate);
-    return isBacklogged || isAnyWorkerSaturated()
+    return isOverloaded()
         ? Math.max(
             offeredRate, traffic.convertToIngress(sumByChain(TaskStatistics::getProcessedRate)))
         : offeredRate;
@@ -325,6 +333,7 @@ public final class Estimator {
     var profiles = new ArrayList<TaskProfile>();
     for (int chain = 0; chain < chains.size(); chain++) {
       List<TaskStatistics> shards = tasks.get(chain);
+      double[] shares = computeShares(chain);
       for (int shard = 0; shard < shards.size(); shard++) {
         var id = new TaskId(chain, shard);
         TaskStatistics task = shards.get(shard);
@@ -332,15 +341,41 @@ public final class Estimator {
             (snapshot.migrations().containsKey(id) ? snapshot.migrations() : snapshot.placement())
                 .get(id);
         profiles.add(
-            new TaskProfile(
-                id,
-                profiles.size(),
-                shardShares.get(chain).getShare(shard),
-                task.getStateBytes(),
-                location));
+            new TaskProfile(id, profiles.size(), shares[shard], task.getStateBytes(), location));
       }
     }
     return profiles;
+  }
+
+  /**
+   * Returns each shard's share of the work of {@code chain}. Under saturation, a task without a
+   * long queue needs at most what it executes, so the rest belongs to the lagging ones. That shows
+   * a hot key whose batches are too rare for the arrival rates to show it.
+   */
+  private double[] computeShares(int chain) {
+    List<TaskStatistics> shards = tasks.get(chain);
+    double[] shares = new double[shards.size()];
+    Arrays.setAll(shares, shardShares.get(chain)::getShare);
+    double chainNanos = shards.stream().mapToDouble(TaskStatistics::computeExecutionNanos).sum();
+    int[] laggingShards =
+        IntStream.range(0, shares.length).filter(shard -> shards.get(shard).isLagging()).toArray();
+    if (secondsSinceOverload > Tuning.TRANSIENT_SECONDS
+        || chainNanos == 0
+        || laggingShards.length == 0) {
+      return shares;
+    }
+    double surplusShare = 0;
+    for (int shard = 0; shard < shares.length; shard++) {
+      double measuredShare = shards.get(shard).computeExecutionNanos() / chainNanos;
+      if (!shards.get(shard).isLagging() && shares[shard] > measuredShare) {
+        surplusShare += shares[shard] - measuredShare;
+        shares[shard] = measuredShare;
+      }
+    }
+    for (int shard : laggingShards) {
+      shares[shard] += surplusShare / laggingShards.length;
+    }
+    return shares;
   }
 
   private double sumOverTasks(ToDoubleFunction<TaskStatistics> metric) {
@@ -361,6 +396,10 @@ public final class Estimator {
   private boolean areManyWorkersSaturated() {
     return machines.values().stream().filter(MachineStatistics::isSaturated).count()
         >= Math.sqrt(machines.size());
+  }
+
+  private boolean isOverloaded() {
+    return isBacklogged || isAnyWorkerSaturated();
   }
 
   private boolean isAnyWorkerSaturated() {

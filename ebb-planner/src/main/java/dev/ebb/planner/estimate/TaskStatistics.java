@@ -33,6 +33,7 @@ final class TaskStatistics {
   /** The time after that report for which its rates hold, while the cluster is backlogged. */
   private double holdSeconds;
 
+  private double secondsSinceLongQueue = Double.POSITIVE_INFINITY;
   private double weightedExecutionNanos;
   private double weightedSeconds;
 
@@ -111,6 +112,19 @@ final class TaskStatistics {
   /** Returns the recent execution per second, of records and timers, on a warm core of speed 1. */
   double computeExecutionNanos() {
     return Numerics.divideOrZero(weightedExecutionNanos, weightedSeconds);
+  }
+
+  /** Records whether the queue, at {@code recordNanos} a record, takes the task over a second. */
+  void updateQueueDelay(double recordNanos, double elapsedSeconds) {
+    double minNanos = Tuning.LOAD_TOLERANCE * Numerics.NANOS_PER_SECOND;
+    boolean isQueueLong =
+        countQueuedRecords() * recordNanos > Math.max(minNanos, computeExecutionNanos());
+    secondsSinceLongQueue = isQueueLong ? 0 : secondsSinceLongQueue + elapsedSeconds;
+  }
+
+  /** Returns whether the queue was long lately. It is short at the end of each large batch. */
+  boolean isLagging() {
+    return secondsSinceLongQueue <= Tuning.TRANSIENT_SECONDS;
   }
 
   double getProcessedRate() {
