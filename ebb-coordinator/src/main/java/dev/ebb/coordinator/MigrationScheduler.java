@@ -191,11 +191,13 @@ final class MigrationScheduler {
             / Math.max(1, report.intervalNanos() * report.coreCount());
   }
 
+  /** A task that does not run repeats its recovery on the target, so only a drain moves it. */
   private boolean isMovable(Route route) {
     TaskReport report = reports.getTaskReport(route);
     return report != null
         && (report.phase() == TaskReport.Phase.RUNNING
-            || report.phase() == TaskReport.Phase.MIGRATING);
+            || report.phase() == TaskReport.Phase.MIGRATING
+            || isDraining(route.owner()));
   }
 
   /** A worker starts to listen after its join, and before its first report. */

@@ -170,4 +170,16 @@ public sealed interface Command {
 
   /** Stores the planner's fitted costs by the name of their term, for the next leader. */
   record RecordCosts(Map<String, Double> unitCosts) implements Command {}
+
+  /**
+   * Starts the open ranges of recovering tasks at {@code startIndex}, so that {@code owner}'s log
+   * can be truncated. The tasks have no entry in that log before it.
+   *
+   * @param tasks each is ignored unless {@code owner} has it in that epoch
+   */
+  record AdvanceOpenRanges(Incarnation owner, List<TaskEpoch> tasks, long startIndex)
+      implements Command {
+    /** A task, and the epoch in which it has logged nothing. */
+    public record TaskEpoch(TaskId task, int epoch) {}
+  }
 }

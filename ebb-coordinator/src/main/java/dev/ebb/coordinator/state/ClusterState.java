@@ -155,6 +155,7 @@ public final class ClusterState {
       case Command.RetainTask retain -> ownerships.retain(retain);
       case Command.CommitCheckpoint commit -> commitCheckpoint(commit);
       case Command.CommitCheckpoints(var commits) -> commitCheckpoints(commits);
+      case Command.AdvanceOpenRanges advance -> ownerships.advanceOpenRanges(advance);
       case Command.AllocateWorker allocate -> membership.allocate(allocate.node());
       case Command.ReleaseWorker release -> releaseWorker(release.node());
       case Command.SetWorkerCount change -> setWorkerCount(change.workerCount());

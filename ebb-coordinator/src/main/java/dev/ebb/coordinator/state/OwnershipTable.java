@@ -191,6 +191,31 @@ public final class OwnershipTable {
     return ACCEPTED;
   }
 
+  Outcome advanceOpenRanges(Command.AdvanceOpenRanges command) {
+    Incarnation owner = command.owner();
+    if (membership.isFenced(owner)) {
+      return reject(owner + " is fenced");
+    }
+    for (Command.AdvanceOpenRanges.TaskEpoch each : command.tasks()) {
+      Ownership record = records.get(each.task());
+      if (record != null && record.epoch() == each.epoch() && owner.equals(record.owner())) {
+        var ranges = new ArrayList<>(record.ranges());
+        long startIndex = Math.max(command.startIndex(), ranges.removeLast().startIndex());
+        ranges.add(new LogRange(owner, startIndex, LogRange.OPEN));
+        replace(
+            record,
+            new Ownership(
+                record.task(),
+                record.epoch(),
+                owner,
+                record.checkpoint(),
+                List.copyOf(ranges),
+                record.faults()));
+      }
+    }
+    return ACCEPTED;
+  }
+
   Outcome recordCrash(Command.RecordCrash command) {
     Ownership record = records.get(command.task());
     if (record != null && !membership.isFenced(command.owner())) {

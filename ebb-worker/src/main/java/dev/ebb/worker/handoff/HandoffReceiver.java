@@ -66,7 +66,6 @@ final class HandoffReceiver implements Receiver<HandoffMessage> {
   @Override
   public void onMessage(Connection<HandoffMessage> connection, HandoffMessage message) {
     if (!(message instanceof HandoffMessage.Frame frame)
-        || services.groupCommit().isStalled()
         || !sessions
             .computeIfAbsent(connection, _ -> new Session(connection, frame))
             .tryReceive(frame)) {
@@ -98,8 +97,16 @@ final class HandoffReceiver implements Receiver<HandoffMessage> {
       linkId = firstFrame.linkId();
     }
 
-    /** Returns false if {@code frame} is malformed. */
+    /**
+     * Returns false if {@code frame} is malformed, or would queue behind a stalled log. A new
+     * session is then answered from the checkpoints: the sender's replay may need that to end, and
+     * to free the disks.
+     */
     boolean tryReceive(HandoffMessage.Frame frame) {
+      boolean isLogStalled = services.groupCommit().isStalled();
+      if (isLogStalled && durableFrameCount < frameCount) {
+        return false;
+      }
       long offsetMs =
           clockOffset.updateOffsetMs(frame.sendTimeMs(), services.loop().getWallTimeMs());
       List<Input.Slice> slices;
@@ -110,8 +117,12 @@ final class HandoffReceiver implements Receiver<HandoffMessage> {
         return false;
       }
       frame.receipts().forEach(receipt -> onReceipt.accept(sender, receipt));
-      offerSlices(frame, slices, offsetMs);
+      offerSlices(frame, slices, offsetMs, isLogStalled);
       long newFrameCount = ++frameCount;
+      if (isLogStalled) {
+        onDurable(newFrameCount, /* needsPromptReceipt= */ true);
+        return true;
+      }
       boolean needsPromptReceipt = frame.needsPromptReceipt();
       Duration maxDeferral = linkId == HandoffMessage.NO_LINK_ID ? Duration.ZERO : MAX_DEFERRAL;
       services
@@ -141,7 +152,9 @@ final class HandoffReceiver implements Receiver<HandoffMessage> {
       return slices;
     }
 
-    private void offerSlices(HandoffMessage.Frame frame, List<Input.Slice> slices, long offsetMs) {
+    /** While {@code isLogStalled}, no task admits a slice, so only duplicates are accepted. */
+    private void offerSlices(
+        HandoffMessage.Frame frame, List<Input.Slice> slices, long offsetMs, boolean isLogStalled) {
       var oldestIndexes = new IntOpenHashSet(frame.oldestIndexes());
       var tracesByIndex = new Int2ObjectOpenHashMap<Trace>(frame.tracesByIndex());
       var refusedIndexes = new ArrayList<Integer>();
@@ -150,7 +163,10 @@ final class HandoffReceiver implements Receiver<HandoffMessage> {
       for (int index = 0; index < slices.size(); ) {
         TaskId target = slices.get(index).target();
         Task task = tasks.apply(target);
-        try (SliceIntake intake = task == null ? null : task.openSliceIntake()) {
+        try (SliceIntake intake =
+            task == null || (isLogStalled && !task.isCheckpointed())
+                ? null
+                : task.openSliceIntake()) {
           for (; index < slices.size() && slices.get(index).target().equals(target); index++) {
             Input.Slice slice = slices.get(index);
             Trace trace = receiveTrace(tracesByIndex.get(index), offsetMs);

@@ -55,8 +55,11 @@ public final class Migrations implements AutoCloseable {
 
   /** Starts to move a task, unless the request is stale or a repeat. */
   public void startMigration(Migrate request) {
-    OwnedTask owned = table.getOwnedTask(request.task());
     Member target = worker.control().findLiveMember(request.target());
+    if (target != null) {
+      table.transferWaitingTask(request.task(), request.epoch(), request.target());
+    }
+    OwnedTask owned = table.getOwnedTask(request.task());
     if (owned == null || target == null || owned.getEpoch() != request.epoch()) {
       return;
     }

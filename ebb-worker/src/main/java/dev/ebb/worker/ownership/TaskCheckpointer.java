@@ -120,6 +120,7 @@ final class TaskCheckpointer {
 
   void recordManifest(String name, Manifest manifest) {
     committedBlockNumber = manifest.snapshot().nextBlockNumber();
+    task.markCheckpointed(committedBlockNumber);
     committedUnprocessedCount = manifest.snapshot().blocks().size();
     task.getEffectRecorder().onCheckpointCommitted(manifest.snapshot());
     collectGarbage(name, manifest);

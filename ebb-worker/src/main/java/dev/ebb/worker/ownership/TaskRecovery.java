@@ -35,6 +35,9 @@ final class TaskRecovery implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final int POLLS_PER_OWNERSHIP_READ = 10;
 
+  /** A recovery that lasts longer is taken to wait, for an operator or for another task. */
+  private static final Duration MIN_WAIT_DURATION = Duration.ofSeconds(10);
+
   /** Learns of a recovery's progress. */
   interface Listener {
     /** Receives the task, which is still to replay. */
@@ -113,6 +116,16 @@ final class TaskRecovery implements AutoCloseable {
 
   boolean isStoppedByCrashes() {
     return !hasStartedLoading && faults.isCrashLimitReached();
+  }
+
+  /** Returns whether the task waits, and has no entry in this worker's log. */
+  boolean isWaitingUnlogged() {
+    if (loadedTask != null && !loadedTask.getReplay().isOnlyRepeating()) {
+      return false;
+    }
+    return isStoppedByCrashes()
+        || (loadedTask != null && loadedTask.isStopped())
+        || getElapsedMs() >= MIN_WAIT_DURATION.toMillis();
   }
 
   String describeProgress() {

@@ -1,9 +1,11 @@
 package dev.ebb.worker.ownership;
 
+import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.Outcome;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.control.TaskReport;
+import dev.ebb.cluster.metadata.Command.AdvanceOpenRanges.TaskEpoch;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.worker.task.Task;
 import java.time.Duration;
@@ -26,17 +28,23 @@ public final class TaskTable implements AutoCloseable {
   /** By then, a suspected worker has been replaced or has answered. */
   private static final Duration SPECULATION_TIMEOUT = Duration.ofSeconds(3);
 
+  private static final long RANGE_ADVANCE_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
+
   private final WorkerServices worker;
   private final Map<TaskId, OwnedTask> tasks = new LinkedHashMap<>();
   private final Map<TaskId, TaskRecovery> recoveries = new LinkedHashMap<>();
   private final Map<TaskId, TaskRecovery> speculativeRecoveries = new LinkedHashMap<>();
   private final Set<TaskId> tasksAwaitingOutcome = new HashSet<>();
   private final CheckpointScheduler checkpoints;
+  private long rangeAdvanceNanos;
+  private long advancedLogIndex;
+  private boolean isAdvancingRanges;
   private boolean isClosed;
 
   public TaskTable(WorkerServices worker, Duration checkpointInterval) {
     this.worker = worker;
     checkpoints = new CheckpointScheduler(worker, checkpointInterval, tasks::containsKey);
+    rangeAdvanceNanos = worker.loop().getNanoTime();
   }
 
   public @Nullable OwnedTask getOwnedTask(TaskId id) {
@@ -101,6 +109,18 @@ public final class TaskTable implements AutoCloseable {
             });
   }
 
+  /**
+   * Gives a task whose recovery waits to {@code target}, which recovers it from the same checkpoint
+   * and ranges. It does nothing for any other task.
+   */
+  public void transferWaitingTask(TaskId id, int epoch, Incarnation target) {
+    TaskRecovery recovery = recoveries.get(id);
+    if (recovery != null && recovery.getRoute().epoch() == epoch && recovery.isWaitingUnlogged()) {
+      dropTask(id);
+      claimNextEpoch(id, new Command.TransferTask(id, epoch, target, 0, 0), _ -> {});
+    }
+  }
+
   /** Starts to recover a task that this worker will probably own in {@code epoch}. */
   public void prepareRecovery(TaskId id, int epoch) {
     if (isClosed || !isAbsent(id) || speculativeRecoveries.containsKey(id)) {
@@ -128,9 +148,7 @@ public final class TaskTable implements AutoCloseable {
     }
     OwnedTask owned = tasks.get(id);
     if (owned != null && owned.getEpoch() < route.epoch()) {
-      tasks.remove(id);
-      endRecovery(id);
-      owned.close();
+      dropTask(id);
     }
     if (route.owner().equals(worker.getIncarnation()) && isAbsent(id)) {
       startRecovery(route);
@@ -144,12 +162,22 @@ public final class TaskTable implements AutoCloseable {
     for (OwnedTask owned : tasks.values()) {
       owned.getTask().tick(nowMs);
     }
-    checkpoints.tick(worker.loop().getNanoTime());
+    long nowNanos = worker.loop().getNanoTime();
+    checkpoints.tick(nowNanos);
+    if (!isAdvancingRanges && nowNanos - rangeAdvanceNanos >= RANGE_ADVANCE_INTERVAL_NANOS) {
+      rangeAdvanceNanos = nowNanos;
+      advanceOpenRanges();
+    }
   }
 
   public List<TaskReport> takeReports() {
     var reports = new LinkedHashMap<TaskId, TaskReport>();
     tasks.forEach((id, owned) -> reports.put(id, owned.getTask().takeReport()));
+    List<TaskId> backpressuredTasks =
+        reports.values().stream()
+            .filter(TaskReport::isBackpressured)
+            .map(TaskReport::task)
+            .toList();
     List<Long> noRecords =
         Collections.nCopies(worker.taskServices().versions().getLayout().chains().size(), 0L);
     recoveries.forEach(
@@ -179,6 +207,14 @@ public final class TaskTable implements AutoCloseable {
                     0));
           }
         });
+    backpressuredTasks.forEach(
+        id ->
+            reports.computeIfPresent(
+                id,
+                (_, report) ->
+                    report.phase() == TaskReport.Phase.RECOVERING && report.detail().isEmpty()
+                        ? report.withDetail("its replay waits until later tasks accept its outputs")
+                        : report));
     reports.replaceAll(
         (id, report) ->
             worker.stateEngine().describeLostObject(id).map(report::withDetail).orElse(report));
@@ -193,6 +229,32 @@ public final class TaskTable implements AutoCloseable {
     List<OwnedTask> closing = List.copyOf(tasks.values());
     tasks.clear();
     closing.forEach(OwnedTask::close);
+  }
+
+  /** A waiting task takes no checkpoint, and would otherwise prevent the log's truncation. */
+  private void advanceOpenRanges() {
+    long logIndex = worker.taskServices().groupCommit().getNextIndex();
+    List<TaskEpoch> waitingTasks =
+        recoveries.values().stream()
+            .filter(TaskRecovery::isWaitingUnlogged)
+            .map(TaskRecovery::getRoute)
+            .map(route -> new TaskEpoch(route.task(), route.epoch()))
+            .toList();
+    if (waitingTasks.isEmpty() || logIndex == advancedLogIndex) {
+      return;
+    }
+    advancedLogIndex = logIndex;
+    isAdvancingRanges = true;
+    var command = new Command.AdvanceOpenRanges(worker.getIncarnation(), waitingTasks, logIndex);
+    worker.loop().whenSucceeded(worker.control().submit(command), _ -> isAdvancingRanges = false);
+  }
+
+  private void dropTask(TaskId id) {
+    OwnedTask owned = tasks.remove(id);
+    endRecovery(id);
+    if (owned != null) {
+      owned.close();
+    }
   }
 
   private void startRecovery(Route route) {

@@ -40,6 +40,7 @@ public final class Replay {
 
   private Waiver waiver = Waiver.NONE;
   private @Nullable Runnable onStarved;
+  private boolean hasNewChecksums;
 
   Replay(
       TaskId task,
@@ -99,6 +100,24 @@ public final class Replay {
     }
   }
 
+  /** Returns whether the task has only repeated earlier owners' work, and so has logged nothing. */
+  public boolean isOnlyRepeating() {
+    return switch (lifecycle.getPhase()) {
+      case REPLAYING, CATCHING_UP, STOPPED -> !hasNewChecksums;
+      case AWAITING_CHECKPOINT, RUNNING, FROZEN, CLOSED -> false;
+    };
+  }
+
+  /**
+   * Ends the replay before {@code next} if no earlier owner has logged a result from there on. The
+   * remaining blocks are then an ordinary backlog, which a checkpoint can hold.
+   */
+  void finishBefore(Block next) {
+    if (lifecycle.getPhase() == Phase.CATCHING_UP && waiver == Waiver.NONE && !hasReadPast(next)) {
+      finish();
+    }
+  }
+
   /** Returns whether the log has been read far enough to hold the block's checksums, if any. */
   boolean hasReadPast(Block block) {
     return checksumsByBlock.ceilingKey(block.number()) != null;
@@ -143,9 +162,11 @@ public final class Replay {
   /** Returns the block's checksums from an earlier owner's log, or null if it has none. */
   int @Nullable [] takeChecksums(Block block) {
     if (checksumsByBlock.isEmpty()) {
+      hasNewChecksums = true;
       return null;
     }
     LogRecord.Checksums checksums = checksumsByBlock.get(block.number());
+    hasNewChecksums |= checksums == null;
     checksumsByBlock.headMap(block.number(), true).clear();
     return checksums == null ? null : checksums.values();
   }

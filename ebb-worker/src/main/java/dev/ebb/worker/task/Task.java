@@ -58,6 +58,7 @@ public final class Task {
   private boolean hasQueuedOutputs;
   private boolean hasUnfinishedWork;
 
+  private long checkpointedBlockNumber = -1;
   private long admittedBytes;
   private long reportedExecutionNanos;
 
@@ -199,6 +200,9 @@ public final class Task {
       stalls.recordTick(taskTimeMs, hasCapacity(), ingress.takeBlockedProducerFlag());
     }
     if (next != null) {
+      if (outbox.blocksProcessing()) {
+        replay.finishBefore(next);
+      }
       execution.scheduleIfRunnable(); // Its version may have loaded, or a congestion has ended.
     } else if (canOpenBlock() && needsEmptyBlock(taskTimeMs)) {
       inbox.open(nowMs);
@@ -235,6 +239,16 @@ public final class Task {
             binding.takeSnapshot());
     effects.onSnapshotTaken(snapshot);
     return snapshot;
+  }
+
+  /** Records that a committed checkpoint holds the inputs before {@code nextBlockNumber}. */
+  public void markCheckpointed(long nextBlockNumber) {
+    checkpointedBlockNumber = nextBlockNumber;
+  }
+
+  /** Returns whether a committed checkpoint holds every input that the task has admitted. */
+  public boolean isCheckpointed() {
+    return checkpointedBlockNumber == inbox.getNextBlockNumber();
   }
 
   public TransientState getTransientState() {

@@ -9,6 +9,7 @@ import dev.ebb.worker.output.Outbox;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,7 @@ final class TaskExecution {
   private final TaskState state;
   private final Inbox inbox;
   private final Outbox outbox;
+  private final LongSupplier outboxLimitBytes;
   private final Replay replay;
   private final ExecutorBinding binding;
   private final BlockRunner runner;
@@ -46,6 +48,7 @@ final class TaskExecution {
     this.outbox = outbox;
     this.binding = binding;
     scheduler = services.scheduler();
+    outboxLimitBytes = services.limits()::getOutboxBytes;
     replay = task.getReplay();
     version = services.versions().getLayout().version();
     runner = new BlockRunner(task, services, state, inbox, this::isBoundFor);
@@ -229,11 +232,17 @@ final class TaskExecution {
     }
   }
 
+  /** Throttling does not delay a replay, which must end before the task can checkpoint. */
+  private boolean isBlockedByOutbox(Block block) {
+    return outbox.blocksProcessing()
+        && (!replay.hasReadPast(block) || outbox.getSizeBytes() >= outboxLimitBytes.getAsLong());
+  }
+
   boolean canProcess() {
     Block block = inbox.peekUnprocessed();
     if (block == null
         || !runner.hasWork()
-        || (runner.isBetweenBlocks() && outbox.blocksProcessing())
+        || (runner.isBetweenBlocks() && isBlockedByOutbox(block))
         || !binding.canBind(findRequiredVersion())) {
       return false;
     }

@@ -1,0 +1,139 @@
+package dev.ebb.simulated;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ebb.api.KeyType;
+import dev.ebb.api.Pipeline;
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.metadata.Ownership;
+import dev.ebb.cluster.metadata.Waiver;
+import dev.ebb.coordinator.ClusterStatus;
+import dev.ebb.coordinator.OperatorRequest;
+import dev.ebb.simulated.cluster.ClusterConfig;
+import dev.ebb.simulated.cluster.SimulatedCluster;
+import dev.ebb.simulated.cluster.SimulatedNode;
+import dev.ebb.simulation.Machine;
+import dev.ebb.simulation.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A task that waits for an operator prevents neither the truncation of a log nor a drain. */
+class WaitingTaskTest {
+  private static final ClusterConfig CONFIG = new ClusterConfig(1, false, 4, 8, true, 1 << 20, 4, 1, 1);
+
+  enum Fault {
+    /** The task is not loaded. */
+    CRASH,
+    /** The task stops within its replay. */
+    DIVERGENCE
+  }
+
+  private final Simulation simulation = new Simulation(Long.getLong("ebb.fuzzSeed", 1));
+  private Predicate<Long> impureFilter = _ -> true;
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(simulation, CONFIG, definePipeline());
+  private final NumberClient client = new NumberClient(cluster);
+
+  @ParameterizedTest
+  @EnumSource
+  void releasesTheLogOfItsOwner(Fault fault) {
+    Ownership stopped = stopTask(fault);
+    Incarnation owner = requireNonNull(stopped.owner());
+    long firstIndex = stopped.ranges().getLast().startIndex();
+
+    simulation.runFor(Duration.ofSeconds(120));
+
+    assertThat(requireNonNull(cluster.readMetadata().getLog(owner)).startIndex())
+        .isGreaterThan(firstIndex);
+    resumeAndVerifyOutputs(stopped, fault);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void leavesADrainingNodeAndStaysStopped(Fault fault) {
+    Ownership stopped = stopTask(fault);
+    NodeId node = requireNonNull(stopped.owner()).node();
+
+    cluster.submit(new OperatorRequest.Drain(node, false));
+    simulation.runFor(Duration.ofSeconds(60));
+
+    assertThat(cluster.readMetadata().findReleaseBlocker(node)).isEmpty();
+    assertThat(cluster.findStatus().orElseThrow().tasks().stopped()).isEqualTo(1);
+    cluster.getNode(node).stop(Machine::crash);
+    resumeAndVerifyOutputs(stopped, fault);
+  }
+
+  private Pipeline definePipeline() {
+    var pipeline = new Pipeline();
+    pipeline
+        .readFrom("numbers")
+        .map("parse", NumberClient::toNumber, Codecs.LONG)
+        .filter("impure", number -> impureFilter.test(number))
+        .keyBy(number -> number, KeyType.LONG)
+        .map("copy", number -> number, Codecs.LONG)
+        .sinkTo("out", NumberClient::toMessage);
+    return pipeline;
+  }
+
+  private Ownership stopTask(Fault fault) {
+    simulation.runFor(Duration.ofSeconds(5));
+    List<SimulatedNode> workers = cluster.listNodes(SimulatedNode::isWorker);
+    for (SimulatedNode node : workers) {
+      node.getMachine()
+          .setFailureHandler(
+              _ -> {
+                node.stop(Machine::kill);
+                cluster.getLoop().schedule(Duration.ofSeconds(1), node::start);
+              });
+    }
+    long faultyNumber = client.getNextNumber() + 10;
+    client.retryUntilAcknowledged(faultyNumber);
+    if (fault == Fault.CRASH) {
+      impureFilter =
+          number -> {
+            if (number == faultyNumber) {
+              throw new OutOfMemoryError();
+            }
+            return true;
+          };
+    } else {
+      cluster.waitUntil("it is acknowledged", () -> client.acknowledged.contains(faultyNumber));
+      simulation.runFor(Duration.ofMillis(300));
+      impureFilter = number -> number != faultyNumber;
+      workers.forEach(node -> node.stop(Machine::crash));
+      workers.forEach(SimulatedNode::start);
+    }
+    simulation.runFor(Duration.ofSeconds(15));
+    ClusterStatus status = cluster.findStatus().orElseThrow();
+    assertThat(status.tasks().stopped()).isEqualTo(1);
+    return cluster.readMetadata().getOwnerships().getRecords().stream()
+        .filter(each -> status.waits().stream().anyMatch(wait -> wait.startsWith(each.task() + " ")))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void resumeAndVerifyOutputs(Ownership stopped, Fault fault) {
+    impureFilter = _ -> true;
+    if (fault == Fault.CRASH) {
+      cluster.submit(new OperatorRequest.ResumeTask(stopped.task().toString(), Waiver.NONE));
+    } else {
+      // The next replay is exact.
+      List<SimulatedNode> workers = cluster.listNodes(SimulatedNode::isWorker);
+      workers.forEach(node -> node.stop(Machine::crash));
+      workers.forEach(SimulatedNode::start);
+      simulation.runFor(Duration.ofSeconds(3));
+    }
+    cluster.waitForStatus("all tasks run", ClusterStatus::isReady);
+    client.stopProducing();
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(client.listReceived("out", 0))
+        .doesNotHaveDuplicates()
+        .containsAll(client.acknowledged);
+  }
+}
