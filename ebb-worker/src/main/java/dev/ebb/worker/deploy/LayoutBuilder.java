@@ -162,7 +162,10 @@ final class LayoutBuilder {
     if (!counts.hasIngressChains()) {
       return counts.getDownstreamShardCount();
     }
-    if (chain.stages().getFirst().isTopic()) {
+    Stage first = chain.stages().getFirst();
+    // A sink that only the ingress chain's end has detached is the chain of the first key. Without
+    // a chain of that count, the layout would not show that it has ingress chains.
+    if (first.isTopic() && !isDetachedByIngressChain(first)) {
       return counts.getOutputPartitionCount();
     }
     boolean assignsFirstKey =
@@ -171,6 +174,16 @@ final class LayoutBuilder {
                 edge ->
                     edge.assignsFirstKey() && graph.getChainIndex(edge.target()) == chain.index());
     return assignsFirstKey ? counts.shardCount() : counts.getDownstreamShardCount();
+  }
+
+  private boolean isDetachedByIngressChain(Stage sink) {
+    return graph.getEdges().stream()
+        .anyMatch(
+            edge ->
+                edge.target().index() == sink.index()
+                    && edge.assignsFirstKey()
+                    && !edge.input().startsNewChain()
+                    && graph.getChains().get(graph.getChainIndex(edge.upstream())).isSource());
   }
 
   /**

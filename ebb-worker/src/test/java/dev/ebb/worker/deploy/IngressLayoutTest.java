@@ -16,6 +16,16 @@ class IngressLayoutTest {
       pipeline.readFrom("in").keyBy(Message::timestampMs, KeyType.LONG);
 
   @Test
+  void keepsItsCountsIfTheFirstKeyLeadsToASink() {
+    keyed.sinkTo("out", message -> message);
+
+    Layout layout = createLayout(new ShardCounts(8, 4));
+
+    assertThat(layout.getShardCounts()).isEqualTo(new ShardCounts(8, 4));
+    assertThat(layout.withShardCount(6).getShardCounts()).isEqualTo(new ShardCounts(6, 4));
+  }
+
+  @Test
   void shrinksForAWarmUpWithTheSameChains() {
     keyed
         .process("first", (message, context) -> context.emit(message), Message.CODEC)
