@@ -47,7 +47,7 @@ class WaitingTaskTest {
     Incarnation owner = requireNonNull(stopped.owner());
     long firstIndex = stopped.ranges().getLast().startIndex();
 
-    simulation.runFor(Duration.ofSeconds(120));
+    simulation.runFor(Duration.ofSeconds(45));
 
     assertThat(requireNonNull(cluster.readMetadata().getLog(owner)).startIndex())
         .isGreaterThan(firstIndex);
@@ -61,7 +61,7 @@ class WaitingTaskTest {
     NodeId node = requireNonNull(stopped.owner()).node();
 
     cluster.submit(new OperatorRequest.Drain(node, false));
-    simulation.runFor(Duration.ofSeconds(60));
+    simulation.runFor(Duration.ofSeconds(40));
 
     assertThat(cluster.readMetadata().findReleaseBlocker(node)).isEmpty();
     assertThat(cluster.findStatus().orElseThrow().tasks().stopped()).isEqualTo(1);

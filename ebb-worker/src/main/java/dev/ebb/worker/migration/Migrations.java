@@ -64,6 +64,11 @@ public final class Migrations implements AutoCloseable {
       return;
     }
     Attempt previous = attempts.get(request.task());
+    // A migration could not end then, and would exclude the checkpoints that free the disks.
+    boolean isLogStalled = worker.taskServices().groupCommit().isStalled();
+    if (isLogStalled && previous != null && previous.migration != null) {
+      previous.migration.abort("its source's log has stalled");
+    }
     if (previous != null && previous.request.attemptId() == request.attemptId()) {
       previous.reportAbort();
       return;
@@ -72,7 +77,9 @@ public final class Migrations implements AutoCloseable {
       previous.migration.abort("the leader has replaced the request");
     }
     // Otherwise a repeat of the request will start it.
-    if (owned.getTask().isRunning() && (previous == null || previous.migration == null)) {
+    if (owned.getTask().isRunning()
+        && !isLogStalled
+        && (previous == null || previous.migration == null)) {
       var attempt = new Attempt(request);
       attempts.put(request.task(), attempt);
       attempt.migration =
