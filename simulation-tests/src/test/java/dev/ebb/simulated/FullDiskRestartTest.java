@@ -22,7 +22,9 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Workers restart while logs fill their disks, and their replays send more than an outbox holds. */
+/**
+ * Workers restart while logs fill their disks, and their replays send more than an outbox holds.
+ */
 class FullDiskRestartTest {
   /** Less than a log replica needs, and enough for checkpoints. */
   private static final long FULL_CAPACITY_BYTES = 200 << 20;
@@ -42,7 +44,8 @@ class FullDiskRestartTest {
         .sinkTo("out", NumberClient::toMessage);
     var simulation = new Simulation(Long.getLong("ebb.fuzzSeed", 1));
     var cluster =
-        new SimulatedCluster(simulation, new ClusterConfig(1, false, 3, 3, true, 1 << 20), pipeline);
+        new SimulatedCluster(
+            simulation, new ClusterConfig(1, false, 3, 3, true, 1 << 20), pipeline);
     List<SimulatedNode> workers = cluster.listNodes(SimulatedNode::isWorker);
     simulation.getObjectStore().setAvailable(false);
     var client = new NumberClient(cluster);

@@ -8,6 +8,7 @@ import dev.ebb.api.Pipeline;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.Ownership;
 import dev.ebb.cluster.metadata.Waiver;
 import dev.ebb.coordinator.ClusterStatus;
@@ -20,12 +21,15 @@ import dev.ebb.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A task that waits for an operator prevents neither the truncation of a log nor a drain. */
 class WaitingTaskTest {
-  private static final ClusterConfig CONFIG = new ClusterConfig(1, false, 4, 8, true, 1 << 20, 4, 1, 1);
+  private static final ClusterConfig CONFIG =
+      new ClusterConfig(1, false, 4, 8, true, 1 << 20, 4, 1, 1);
 
   enum Fault {
     /** The task is not loaded. */
@@ -67,6 +71,34 @@ class WaitingTaskTest {
     assertThat(cluster.findStatus().orElseThrow().tasks().stopped()).isEqualTo(1);
     cluster.getNode(node).stop(Machine::crash);
     resumeAndVerifyOutputs(stopped, fault);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the task needs a range of the source's log until its next checkpoint",
+      withExceptions = AssertionError.class)
+  void releasesTheSourceOfAMigrationThatPrecedesTheStop() {
+    simulation.runFor(Duration.ofSeconds(5));
+    var task = new TaskId(0, 0);
+    NodeId source = getOwnerNode(task);
+    simulation.getObjectStore().setAvailable(false); // Delays the checkpoint on the target.
+    cluster.submit(new OperatorRequest.Drain(source, false));
+    cluster.waitUntil("the task has moved", () -> !getOwnerNode(task).equals(source));
+
+    impureFilter = number -> number % CONFIG.partitionCount() != task.shard();
+    SimulatedNode target = cluster.getNode(getOwnerNode(task));
+    target.stop(Machine::crash);
+    target.start();
+    simulation.getObjectStore().setAvailable(true);
+    cluster.waitForStatus("the task stops", status -> status.tasks().stopped() == 1);
+    simulation.runFor(Duration.ofSeconds(40));
+
+    assertThat(cluster.readMetadata().findReleaseBlocker(source)).isEmpty();
+  }
+
+  private NodeId getOwnerNode(TaskId task) {
+    Ownership record = requireNonNull(cluster.readMetadata().getOwnerships().getRecord(task));
+    return requireNonNull(record.owner()).node();
   }
 
   private Pipeline definePipeline() {
@@ -113,7 +145,8 @@ class WaitingTaskTest {
     ClusterStatus status = cluster.findStatus().orElseThrow();
     assertThat(status.tasks().stopped()).isEqualTo(1);
     return cluster.readMetadata().getOwnerships().getRecords().stream()
-        .filter(each -> status.waits().stream().anyMatch(wait -> wait.startsWith(each.task() + " ")))
+        .filter(
+            each -> status.waits().stream().anyMatch(wait -> wait.startsWith(each.task() + " ")))
         .findFirst()
         .orElseThrow();
   }
