@@ -12,3 +12,7 @@
 - **Test.** `StateChangesIT`.
 - **Cost.** Every deploy downloads and defines the current version, which only those with JSON did. If that fails, and an
   earlier release stored the layout, another stage's state may be reported as removed. No format changes. The time is not measured.
+
+An independent test of deploys found two regressions in the first version. It missed a state behind a method of the input record, an enum constant's body or `andThen`, so a rename passed
+without a flag. And an `Error` from a lazy static initializer ended the command. A call now also reaches the sealed and nested subtypes of its receiver, and such an initializer's failure is
+ignored. `StateChangesIT` has all four cases. The command still runs the initializers of the objects that a function reads.

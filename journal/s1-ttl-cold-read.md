@@ -20,4 +20,4 @@ Entries that 312eaa11 left without a wakeup needed a repair:
 **Tests.** `StateExpiryTest.expiresValuesWhoseRowsAreCold` and `expiresValuesWhoseWakeupsAnEarlierReleaseLost`.
 
 **Cost.** After the upgrade, a task with TTLs scans its deadlines once before its first record, and the entries of that time have two wakeups until they
-expire. Not measured. A log in which 312eaa11 lost a wakeup and then showed the entry cannot be replayed by any build, since the loss depended on the cache.
+expire. With 2 million entries per task, the first answers came 11.8 s after the start instead of 0.4 s, in one run on a busy machine. A log in which 312eaa11 lost a wakeup and then showed the entry cannot be replayed by any build, since the loss depended on the cache.

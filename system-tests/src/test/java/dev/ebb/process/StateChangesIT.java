@@ -44,6 +44,32 @@ class StateChangesIT {
           }
         }
 
+        sealed interface Event {
+          void apply(KeyedContext<?, ?> context);
+        }
+
+        record Reset() implements Event {
+          public void apply(KeyedContext<?, ?> context) { context.getState(STATE).clear(); }
+        }
+
+        enum Action {
+          RESET { void apply(KeyedContext<?, ?> context) { context.getState(STATE).clear(); } };
+
+          abstract void apply(KeyedContext<?, ?> context);
+        }
+
+        static class Composed {
+          static final java.util.function.Consumer<KeyedContext<?, ?>> FIRST =
+              context -> context.getState(STATE).clear();
+          static final java.util.function.Consumer<KeyedContext<?, ?>> BOTH = FIRST.andThen(_ -> {});
+        }
+
+        static class Lazy {
+          static final Object MODEL = load();
+
+          static Object load() { throw new AssertionError("only the workers have the model"); }
+        }
+
         static class Helper {
           static final List<ListState.Descriptor<?>> ALL = List.of(STATE);
 
@@ -84,6 +110,10 @@ class StateChangesIT {
         "(_, context) -> context.getState(local).clear()",
         "(_, context) -> Helper.clearAll(context)",
         "this::count",
+        "(record, context) -> ((Event) (Object) record).apply(context)",
+        "(record, context) -> Action.valueOf(record.toString()).apply(context)",
+        "(_, context) -> Composed.BOTH.accept(context)",
+        "(_, context) -> { Lazy.MODEL.hashCode(); context.getState(STATE).clear(); }",
         "new Counter(STATE)",
         "new KeyedProcessFunction<Integer, Long, Long>() {"
             + " public void process(Long record, KeyedContext<Integer, Long> context) {}"

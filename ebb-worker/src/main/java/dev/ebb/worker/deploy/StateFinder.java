@@ -14,6 +14,7 @@ import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
 import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.invoke.MethodType;
 import java.lang.invoke.SerializedLambda;
@@ -153,13 +154,22 @@ public final class StateFinder {
       boolean isScanned = findCode(type).isPresent();
       for (Field field : listFields(type)) {
         if (!Modifier.isStatic(field.getModifiers())) {
-          fieldReads.runWhenUsed(field, () -> visitObject(readField(field, object), depth + 1));
+          fieldReads.runWhenUsed(field, () -> visitField(field, object, depth + 1));
           if (!isScanned) {
             fieldReads.markUsed(field);
           }
         }
       }
     }
+  }
+
+  private void visitField(Field field, @Nullable Object owner, int depth) {
+    Object value = readField(field, owner);
+    if (value != null && value.getClass().isHidden() && value.getClass().getModule().isNamed()) {
+      // A lambda of the JDK, such as the result of andThen, does not show the ones that it calls.
+      visitLambdasOfType(field.getDeclaringClass().getNestHost(), value);
+    }
+    visitObject(value, depth);
   }
 
   /** Unless {@link InspectionClassLoader} has loaded it, it may be any lambda of its type. */
@@ -172,8 +182,12 @@ public final class StateFinder {
           host,
           ClassDesc.ofInternalName(found.getImplClass()),
           new Signature(found.getImplMethodName(), found.getImplMethodSignature()));
-      return;
+    } else {
+      visitLambdasOfType(host, lambda);
     }
+  }
+
+  private void visitLambdasOfType(Class<?> host, Object lambda) {
     List<String> interfaces =
         Arrays.stream(lambda.getClass().getInterfaces()).map(Class::descriptorString).toList();
     for (Class<?> member : host.getNestMembers()) {
@@ -274,11 +288,35 @@ public final class StateFinder {
       owners.stream().limit(1).forEach(this::addInstantiatedClass);
     } else if (isVirtual) {
       virtualCalls.markUsed(signature);
+      owners.stream().limit(1).forEach(owner -> addPossibleReceivers(caller, owner));
+    }
+  }
+
+  /** The receiver of a call may come from a record or from state, where no instance is visible. */
+  private void addPossibleReceivers(Class<?> caller, Class<?> owner) {
+    if (owner.getPackageName().startsWith(KeyedProcessFunction.class.getPackageName())
+        || findCode(owner).isEmpty()) {
+      return;
+    }
+    Stream.of(owner, caller)
+        .flatMap(type -> Arrays.stream(type.getNestHost().getNestMembers()))
+        .filter(type -> owner.isAssignableFrom(type) && !type.equals(owner))
+        .forEach(this::addInstantiatedClass);
+    addPermittedSubclasses(owner);
+  }
+
+  private void addPermittedSubclasses(Class<?> type) {
+    if (type.isSealed()) {
+      for (Class<?> subclass : type.getPermittedSubclasses()) {
+        addInstantiatedClass(subclass);
+        addPermittedSubclasses(subclass);
+      }
     }
   }
 
   private void visitFieldRead(Class<?> caller, FieldInstruction access) {
-    if (access.typeSymbol().isPrimitive()) {
+    // Reading a static field initializes its class, which may be costly or have side effects.
+    if (!mayHoldDescriptor(access.typeSymbol())) {
       return;
     }
     loadSupertypes(caller, access.owner().asSymbol()).stream()
@@ -290,9 +328,15 @@ public final class StateFinder {
               if (!Modifier.isStatic(field.getModifiers())) {
                 fieldReads.markUsed(field);
               } else if (findCode(field.getDeclaringClass()).isPresent()) {
-                visitObject(readField(field, null), 0);
+                visitField(field, null, 0);
               }
             });
+  }
+
+  private static boolean mayHoldDescriptor(ClassDesc type) {
+    return type.isArray()
+        ? mayHoldDescriptor(type.componentType())
+        : !type.isPrimitive() && !type.equals(ConstantDescs.CD_String);
   }
 
   private static @Nullable Object readField(Field field, @Nullable Object owner) {
@@ -300,7 +344,7 @@ public final class StateFinder {
       return field.trySetAccessible() ? field.get(owner) : null;
     } catch (IllegalAccessException e) {
       throw new IllegalStateException("cannot inspect " + field, e);
-    } catch (LinkageError e) {
+    } catch (Error e) {
       if (DESCRIPTOR_TYPES.contains(field.getType())) {
         throw e;
       }
