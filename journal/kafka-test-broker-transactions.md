@@ -4,4 +4,6 @@
 
 **Cause.** Probably a race in the broker between the marker of one transaction and the verification of the next, which the test starts at once. It was not reproduced.
 
-**Fix.** The test's broker uses transaction version 1 without that verification. The test's workload and assertions are unchanged.
+**Fix.** The test's producer waits until its previous transaction is complete. Its records and the assertions are unchanged.
+
+**Failed attempt.** Transaction version 1 without verification would also avoid the race, but an independent review noted that the sink would then not be tested against Kafka 4's defaults.

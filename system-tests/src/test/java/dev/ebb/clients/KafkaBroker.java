@@ -23,17 +23,13 @@ record KafkaBroker(String address, Program program) {
         log.dirs=%3$s
         transaction.state.log.replication.factor=1
         transaction.state.log.min.isr=1
-        transaction.partition.verification.enable=false
         transaction.state.log.num.partitions=1
         """
             .formatted(address, port + 1, directory.resolve("broker")));
     new Program(
             Client.append(
                 Client.createKafkaCommand("kafka.tools.StorageTool"),
-                "format --feature=transaction.version=1 --cluster-id="
-                    + Uuid.randomUuid()
-                    + " --config "
-                    + configFile),
+                "format --cluster-id=" + Uuid.randomUuid() + " --config " + configFile),
             directory)
         .awaitExit(0);
     return new KafkaBroker(

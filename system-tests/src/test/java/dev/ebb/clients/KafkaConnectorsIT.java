@@ -17,12 +17,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -109,17 +111,17 @@ class KafkaConnectorsIT {
         pollUntil(
             consumer,
             () -> {
-              sendTransaction(producer);
+              sendTransaction(producer, admin);
               return countRecords(receivedByKey) >= expectedCount;
             });
       }
       pollUntil(consumer, () -> countRecords(receivedByKey) >= countRecords(sentByKey));
       waitUntilSinkHasCommitted(cluster);
       deleteCopiedRecords(admin, cluster);
-      verifyRefusalAfterAnotherClustersSink(producer, cluster);
+      verifyRefusalAfterAnotherClustersSink(producer, admin, cluster);
       programs.stream().skip(1).forEach(Program::close);
       int port = startRestoredCluster(cluster);
-      sendTransaction(producer);
+      sendTransaction(producer, admin);
       startConnector("source telemetry --kafka-topic in --url http://127.0.0.1:" + (port + 1));
       startConnector("sink rejects --kafka-topic out --bootstrap 127.0.0.1:" + port);
       pollUntil(consumer, () -> countRecords(receivedByKey) >= countRecords(sentByKey));
@@ -193,8 +195,9 @@ class KafkaConnectorsIT {
   }
 
   private void verifyRefusalAfterAnotherClustersSink(
-      KafkaProducer<String, String> producer, LocalCluster cluster) throws InterruptedException {
-    producer.beginTransaction();
+      KafkaProducer<String, String> producer, Admin admin, LocalCluster cluster)
+      throws InterruptedException {
+    beginTransaction(producer, admin);
     producer.send(new ProducerRecord<>("ebb-sink-offsets", "ebb-sink:other:alerts:out/0", "5"));
     producer.commitTransaction();
     startConnector("sink alerts --kafka-topic out --bootstrap " + cluster.getBootstrapAddress());
@@ -205,19 +208,35 @@ class KafkaConnectorsIT {
     startEbb(arguments).awaitExit(0);
   }
 
-  private void sendTransaction(KafkaProducer<String, String> producer) {
+  private void sendTransaction(KafkaProducer<String, String> producer, Admin admin) {
     int firstNumber = countRecords(sentByKey);
-    producer.beginTransaction();
+    beginTransaction(producer, admin);
     producer.send(new ProducerRecord<>("in", "aborted", "aborted"));
     producer.flush();
     producer.abortTransaction();
-    producer.beginTransaction();
+    beginTransaction(producer, admin);
     for (int number = firstNumber; number < firstNumber + 100; number++) {
       var record = new ProducerRecord<>("in", "key-" + number % 17, "value-" + number);
       sentByKey.computeIfAbsent(record.key(), _ -> new ArrayList<>()).add(record.value());
       producer.send(record);
     }
     producer.commitTransaction();
+  }
+
+  /** The broker can fail a transaction that starts while it writes the previous one's markers. */
+  private static void beginTransaction(KafkaProducer<String, String> producer, Admin admin) {
+    await()
+        .atMost(Program.TIMEOUT)
+        .pollDelay(Duration.ZERO)
+        .pollInterval(Duration.ofMillis(2))
+        .until(
+            () -> admin.describeTransactions(List.of("test")).description("test").get().state(),
+            Set.of(
+                    TransactionState.EMPTY,
+                    TransactionState.COMPLETE_ABORT,
+                    TransactionState.COMPLETE_COMMIT)
+                ::contains);
+    producer.beginTransaction();
   }
 
   private void pollUntil(KafkaConsumer<String, String> consumer, BooleanSupplier condition) {
