@@ -14,7 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * The same blocks give the same outputs and state, whatever misses the cache, yields or restarts.
+ * The same blocks give the same outputs and state, whatever misses the cache, yields, restarts or is replayed from its logged effects.
  * The system property {@code ebb.differential.seeds} sets the number of seeds.
  */
 class DifferentialTest {
@@ -27,6 +27,7 @@ class DifferentialTest {
     ManualCluster expected = runPipeline(seed, null);
     ManualCluster actual = runPipeline(seed, new Random(seed));
 
+    assertThat(actual.effectReplayCount).isPositive();
     assertThat(actual.blockSummaries).isEqualTo(expected.blockSummaries);
     assertThat(actual.getTextsByTopic()).isEqualTo(expected.getTextsByTopic());
     assertThat(actual.getStateEntryCount()).isEqualTo(expected.getStateEntryCount());

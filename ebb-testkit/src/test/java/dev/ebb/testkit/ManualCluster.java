@@ -1,5 +1,12 @@
 package dev.ebb.testkit;
 
+import dev.ebb.worker.operator.CombineBuffer;
+import dev.ebb.worker.format.TaskSnapshot;
+import dev.ebb.worker.format.Input;
+import dev.ebb.worker.format.BlockEffects;
+import dev.ebb.worker.format.Block;
+import dev.ebb.worker.effects.EffectReplayer;
+import dev.ebb.worker.effects.EffectRecorder;
 import dev.ebb.api.Format;
 import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
@@ -40,9 +47,10 @@ final class ManualCluster {
 
   long timeMs = START_MS;
   long maxBlockBytes;
+  int effectReplayCount;
   Revision revision = Revision.LATEST;
 
-  /** If present, it causes cache misses, yields and restarts. */
+  /** If present, it causes cache misses, yields, restarts and replays of logged effects. */
   @Nullable RandomGenerator faults;
 
   private final int shardCount;
@@ -134,8 +142,8 @@ final class ManualCluster {
 
   private final class Task implements ChainOutput {
     final TaskId id;
-    final InMemoryTaskStore store = new InMemoryTaskStore();
     final List<Handoff> inbox = new ArrayList<>();
+    InMemoryTaskStore store = new InMemoryTaskStore();
     TaskState state = new TaskState(store, List.of(), Map.of());
     ChainExecutor executor;
     long nextBlockNumber;
@@ -169,8 +177,53 @@ final class ManualCluster {
       }
       blockBytes = 0;
       blockRecordCount = 0;
+      List<CombineBuffer> replayedBuffers = drawFault(3) ? tryReplayEffects(texts, handoffs) : null;
+      if (replayedBuffers == null) {
+        executeBlock(texts, handoffs);
+      }
+      nextBlockNumber++;
+      hasUnfinishedWork = executor.hasUnfinishedWork();
+      maxBlockBytes = Math.max(maxBlockBytes, blockBytes);
+      blockSummaries.add(
+          id + " " + Arrays.toString(executor.getChecksums()) + " " + blockRecordCount);
+      if (replayedBuffers != null) {
+        executor = new ChainExecutor(id, topology, state, this, replayedBuffers);
+      }
+    }
+
+    /**
+     * Runs the block on a copy of the store, as an owner that then fails, and applies its effects.
+     * Returns the combine buffers after it, or null if it has logged no effects and must run again.
+     */
+    private @Nullable List<CombineBuffer> tryReplayEffects(
+        List<String> texts, List<Handoff> handoffs) {
+      InMemoryTaskStore checkpointStore = store;
+      TaskState checkpointState = state.createDetachedView();
+      List<CombineBuffer> buffers = executor.takeSnapshot();
+      store = new InMemoryTaskStore();
+      checkpointStore.forEachCommitted((key, value) -> store.writeCommitted(key, value.array()));
+      state = new TaskState(store, state.getTableNames(), state.getSchemas().takeSnapshot());
+      EffectRecorder recorder = EffectSeries.startSeries(state, buffers);
+      executor = new ChainExecutor(id, topology, state, recorder, buffers);
+      recorder.recordStep(
+          () -> {
+            executeBlock(texts, handoffs);
+            return true;
+          });
+      BlockEffects effects = recorder.finishBlock(EffectSeries.LARGE_BLOCK, executor::takeSnapshot);
+      store = checkpointStore;
+      state = checkpointState;
+      if (effects == null) {
+        executor = new ChainExecutor(id, topology, state, this, buffers);
+        return null;
+      }
+      effectReplayCount++;
+      return EffectReplayer.applyEffects(effects, store, this, buffers);
+    }
+
+    private void executeBlock(List<String> texts, List<Handoff> handoffs) {
       executor.setRevision(revision);
-      executor.beginBlock(nextBlockNumber++, timeMs);
+      executor.beginBlock(nextBlockNumber, timeMs);
       if (texts.isEmpty() && handoffs.isEmpty()) {
         executor.releaseQueuedOutputs();
       }
@@ -178,10 +231,6 @@ final class ManualCluster {
       offerInBatches(texts, text -> executor.offerMessage(Format.TEXT.toMessage(text)));
       offerInBatches(handoffs, handoff -> executor.offerHandoff(handoff.record, handoff.version));
       executor.finishBlock();
-      hasUnfinishedWork = executor.hasUnfinishedWork();
-      maxBlockBytes = Math.max(maxBlockBytes, blockBytes);
-      blockSummaries.add(
-          id + " " + Arrays.toString(executor.getChecksums()) + " " + blockRecordCount);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.ebb.state.offline;
 
+import dev.ebb.state.format.EntryCursor;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.io.ObjectRange;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** A store that needs no engine and no loop. A subclass holds the committed entries. */
 public abstract class SynchronousTaskStore implements TaskStore {
   private final Map<Bytes, Optional<byte[]>> uncommittedWrites = new HashMap<>();
+  private @Nullable Consumer<Bytes> writeObserver;
 
   protected abstract byte @Nullable [] readCommitted(Bytes key);
 
@@ -108,13 +110,13 @@ public abstract class SynchronousTaskStore implements TaskStore {
 
   @Override
   public void commit() {
-    uncommittedWrites.forEach((key, value) -> writeCommitted(key, value.orElse(null)));
+    uncommittedWrites.forEach((key, value) -> commitWrite(key, value.orElse(null)));
     uncommittedWrites.clear();
   }
 
   @Override
   public void observeWrites(@Nullable Consumer<Bytes> observer) {
-    throw new UnsupportedOperationException("a synchronous store has no log");
+    writeObserver = observer;
   }
 
   @Override
@@ -186,6 +188,19 @@ public abstract class SynchronousTaskStore implements TaskStore {
 
   @Override
   public void close() {}
+
+  private void commitWrite(Bytes key, byte @Nullable [] value) {
+    writeCommitted(key, value);
+    if (writeObserver != null) {
+      var entry = new Encoder();
+      EntryCursor.writeHeader(entry, key.length(), value == null ? EntryCursor.TOMBSTONE : value.length);
+      entry.writeRaw(key.array(), key.offset(), key.length());
+      if (value != null) {
+        entry.writeRaw(value, 0, value.length);
+      }
+      writeObserver.accept(entry.asBytes());
+    }
+  }
 
   private byte @Nullable [] findValue(Bytes key) {
     Optional<byte[]> written = uncommittedWrites.get(key);
