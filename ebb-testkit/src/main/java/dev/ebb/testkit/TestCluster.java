@@ -108,7 +108,7 @@ final class TestCluster {
     return new AssertionError(
         ("the replay of step %d gave other outputs at '%s', so one of the stages %s is not"
                 + " deterministic. Look for state in a field, the system clock, unseeded"
-                + " randomness, the order of a hash set, or a catch of Error or Throwable.")
+                + " randomness, or the order of a hash set.")
             .formatted(
                 entry.stepNumber,
                 stageNames.get(stageIndex),

@@ -14,8 +14,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * The same blocks give the same outputs and state, whatever misses the cache, yields, restarts or is replayed from its logged effects.
- * The system property {@code ebb.differential.seeds} sets the number of seeds.
+ * The same blocks give the same outputs and state, whatever misses the cache, yields, restarts or
+ * is replayed from its logged effects. The system property {@code ebb.differential.seeds} sets the
+ * number of seeds.
  */
 class DifferentialTest {
   private static final int SHARD_COUNT = 3;

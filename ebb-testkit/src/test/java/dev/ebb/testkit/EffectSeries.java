@@ -15,7 +15,12 @@ import java.util.List;
 final class EffectSeries {
   /** Its slice gives a series the maximum credit. */
   static final Block LARGE_BLOCK =
-      new Block(0, 0, List.of(new Input.Slice(new TaskId(0, 0), new TaskId(1, 0), 0, 1, 1, 0, Bytes.wrap(new byte[1 << 20]))));
+      new Block(
+          0,
+          0,
+          List.of(
+              new Input.Slice(
+                  new TaskId(0, 0), new TaskId(1, 0), 0, 1, 1, 0, Bytes.wrap(new byte[1 << 20]))));
 
   private EffectSeries() {}
 
@@ -24,8 +29,18 @@ final class EffectSeries {
     var recorder = new EffectRecorder(state, ChainOutput.NONE);
     recorder.finishBlock(LARGE_BLOCK, () -> combineBuffers);
     recorder.onSnapshotTaken(
-        new TaskSnapshot(0, 0, List.of(), 0, TaskSnapshot.EMPTY.producers(), List.of(), List.of(), List.of(),
-            state.getTableNames(), state.getSchemas().takeSnapshot(), combineBuffers));
+        new TaskSnapshot(
+            0,
+            0,
+            List.of(),
+            0,
+            TaskSnapshot.EMPTY.producers(),
+            List.of(),
+            List.of(),
+            List.of(),
+            state.getTableNames(),
+            state.getSchemas().takeSnapshot(),
+            combineBuffers));
     return recorder;
   }
 }

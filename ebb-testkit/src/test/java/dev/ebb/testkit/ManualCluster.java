@@ -1,12 +1,5 @@
 package dev.ebb.testkit;
 
-import dev.ebb.worker.operator.CombineBuffer;
-import dev.ebb.worker.format.TaskSnapshot;
-import dev.ebb.worker.format.Input;
-import dev.ebb.worker.format.BlockEffects;
-import dev.ebb.worker.format.Block;
-import dev.ebb.worker.effects.EffectReplayer;
-import dev.ebb.worker.effects.EffectRecorder;
 import dev.ebb.api.Format;
 import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
@@ -19,9 +12,13 @@ import dev.ebb.cluster.metadata.ShardCounts;
 import dev.ebb.state.StateUnavailableException;
 import dev.ebb.worker.deploy.Chain;
 import dev.ebb.worker.deploy.Topology;
+import dev.ebb.worker.effects.EffectRecorder;
+import dev.ebb.worker.effects.EffectReplayer;
+import dev.ebb.worker.format.BlockEffects;
 import dev.ebb.worker.keyed.TaskState;
 import dev.ebb.worker.operator.ChainExecutor;
 import dev.ebb.worker.operator.ChainOutput;
+import dev.ebb.worker.operator.CombineBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

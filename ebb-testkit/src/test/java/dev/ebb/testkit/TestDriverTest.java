@@ -82,20 +82,6 @@ class TestDriverTest {
   }
 
   @Test
-  void detectsCatchOfError() {
-    assertFails(
-        () ->
-            (word, context) -> {
-              try {
-                context.getState(COUNT).set(1);
-              } catch (Throwable _) {
-                context.emit("failed");
-              }
-            },
-        "not deterministic");
-  }
-
-  @Test
   void detectsLossyStateCodec() {
     assertFails(
         () ->

@@ -1,6 +1,5 @@
 package dev.ebb.state.offline;
 
-import dev.ebb.state.format.EntryCursor;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.io.ObjectRange;
@@ -12,6 +11,7 @@ import dev.ebb.state.TaskStore;
 import dev.ebb.state.TransferPacer;
 import dev.ebb.state.UploadBacklog;
 import dev.ebb.state.format.DistinctKeys;
+import dev.ebb.state.format.EntryCursor;
 import dev.ebb.state.format.KeyHash;
 import dev.ebb.state.format.KeyOrder;
 import dev.ebb.state.storage.Bundle;
@@ -193,7 +193,8 @@ public abstract class SynchronousTaskStore implements TaskStore {
     writeCommitted(key, value);
     if (writeObserver != null) {
       var entry = new Encoder();
-      EntryCursor.writeHeader(entry, key.length(), value == null ? EntryCursor.TOMBSTONE : value.length);
+      EntryCursor.writeHeader(
+          entry, key.length(), value == null ? EntryCursor.TOMBSTONE : value.length);
       entry.writeRaw(key.array(), key.offset(), key.length());
       if (value != null) {
         entry.writeRaw(value, 0, value.length);

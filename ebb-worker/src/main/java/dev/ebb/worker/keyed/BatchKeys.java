@@ -51,7 +51,7 @@ public final class BatchKeys {
     legacyKeys = new LegacyKeySelector(state);
     storedKeyCodec = LegacyKeyCodec.wrapCodec(state, keyCodec, legacyKeys);
     rowTable = state.openTable("values");
-    rows = new ValueRows(state.getStore());
+    rows = new ValueRows(state);
   }
 
   /** Returns the index of the added key. */

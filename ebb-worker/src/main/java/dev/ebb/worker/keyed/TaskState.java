@@ -5,6 +5,7 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.metadata.SchemaHistory;
+import dev.ebb.state.StateUnavailableException;
 import dev.ebb.state.TaskStore;
 import dev.ebb.worker.schema.StateSchemas;
 import java.util.ArrayList;
@@ -58,6 +59,7 @@ public final class TaskState {
   private final Encoder value = new Encoder();
   private boolean isAccessed;
   private @Nullable StackProbe stackProbe;
+  private @Nullable StateUnavailableException miss;
 
   public TaskState(TaskStore store, List<String> tableNames, Map<String, SchemaHistory> schemas) {
     this.store = store;
@@ -115,7 +117,7 @@ public final class TaskState {
   }
 
   public <V> @Nullable V get(Codec<V> codec) {
-    if (!store.get(key, value)) {
+    if (!readValue()) {
       return null;
     }
     decoder.reset(value.getArray(), 0, value.getSize());
@@ -125,12 +127,12 @@ public final class TaskState {
   /** Returns whether {@code otherKey} has an entry, and leaves the current key as it is. */
   boolean containsEntry(Encoder otherKey) {
     isAccessed = true;
-    return store.read(otherKey, 0, new byte[0], 0) >= 0;
+    return readRange(otherKey, 0, new byte[0], 0) >= 0;
   }
 
   /** Returns a copy of the stored bytes. */
   public byte @Nullable [] getRaw() {
-    return store.get(key, value) ? value.toByteArray() : null;
+    return readValue() ? value.toByteArray() : null;
   }
 
   public <V> V getOrDefault(Codec<V> codec, V defaultValue) {
@@ -145,7 +147,7 @@ public final class TaskState {
 
   /** See {@link TaskStore#read}. */
   public int read(int offset, byte[] target, int length) {
-    return store.read(key, offset, target, length);
+    return readRange(key, offset, target, length);
   }
 
   /** See {@link TaskStore#addPrefetch}. */
@@ -180,5 +182,43 @@ public final class TaskState {
 
   public void remove() {
     store.remove(key);
+  }
+
+  /** Starts a call of user code, which must end with {@link #rethrowMiss}. */
+  public void clearMiss() {
+    if (miss != null) {
+      miss = null;
+    }
+  }
+
+  /**
+   * Throws if a read of the call has missed. User code may have caught or wrapped that error, as
+   * reflection does, and the call's outcome would then depend on the cache.
+   */
+  public void rethrowMiss() {
+    if (miss != null) {
+      throw miss;
+    }
+  }
+
+  StateUnavailableException recordMiss(StateUnavailableException newMiss) {
+    miss = newMiss;
+    return newMiss;
+  }
+
+  private boolean readValue() {
+    try {
+      return store.get(key, value);
+    } catch (StateUnavailableException e) {
+      throw recordMiss(e);
+    }
+  }
+
+  private int readRange(Encoder storeKey, int offset, byte[] target, int length) {
+    try {
+      return store.read(storeKey, offset, target, length);
+    } catch (StateUnavailableException e) {
+      throw recordMiss(e);
+    }
   }
 }

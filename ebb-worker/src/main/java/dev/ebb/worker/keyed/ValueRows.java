@@ -5,6 +5,7 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.state.KeyBatch;
+import dev.ebb.state.StateUnavailableException;
 import dev.ebb.state.TaskStore;
 import java.util.Arrays;
 
@@ -27,6 +28,7 @@ final class ValueRows {
   private static final int MAX_BUFFER_BYTES = 1 << 20;
   private static final int MAX_RETAINED_BYTES = 64 << 10;
 
+  private final TaskState state;
   private final TaskStore store;
   private final KeyBatch keys;
   private final Decoder decoder = Decoder.createCopying();
@@ -47,8 +49,9 @@ final class ValueRows {
   private int newCellOffset;
   private boolean hasReadStore;
 
-  ValueRows(TaskStore store) {
-    this.store = store;
+  ValueRows(TaskState state) {
+    this.state = state;
+    store = state.getStore();
     keys = store.createKeyBatch();
   }
 
@@ -215,7 +218,11 @@ final class ValueRows {
 
   private long loadRow(int row) {
     int start = buffer.getSize();
-    keys.appendValue(row, buffer);
+    try {
+      keys.appendValue(row, buffer);
+    } catch (StateUnavailableException e) {
+      throw state.recordMiss(e);
+    }
     hasReadStore = true;
     ranges[row] = getRangeFrom(start);
     storedRanges[row] = ranges[row];

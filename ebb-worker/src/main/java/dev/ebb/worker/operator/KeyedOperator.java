@@ -54,7 +54,12 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
   @Override
   void process(Object record, int keyIndex) {
     keys.select(keyIndex);
-    function.process(record, this);
+    chain.state.clearMiss();
+    try {
+      function.process(record, this);
+    } finally {
+      chain.state.rethrowMiss();
+    }
     if (chain.isSpeculative) {
       keys.rollback();
     } else {
@@ -256,7 +261,12 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
     beginCall(nextWakeupIndex, chain.getTimerPosition(stage, getKey(), timeMs));
     try {
       chain.checkCall(this);
-      function.onTimer(timeMs, this);
+      chain.state.clearMiss();
+      try {
+        function.onTimer(timeMs, this);
+      } finally {
+        chain.state.rethrowMiss();
+      }
     } catch (Exception | AssertionError e) {
       abortCall();
       keys.select(nextWakeupIndex);

@@ -24,7 +24,12 @@ final class LookupOperator extends Operator {
   @Override
   void process(Object record, int keyIndex) {
     if (!(record instanceof TableUpdate update)) {
-      lookup.function().process(record, getView(), this);
+      chain.state.clearMiss();
+      try {
+        lookup.function().process(record, getView(), this);
+      } finally {
+        chain.state.rethrowMiss();
+      }
     } else if (!chain.isSpeculative) {
       table.applyUpdate(update);
     }
