@@ -41,9 +41,6 @@ class DelayedInputTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A current record amid a backlog is taken for its end",
-      withExceptions = AssertionError.class)
   void waitsForABacklogThatContainsACurrentRecord() {
     for (int ageMinutes : new int[] {60, 59, 0, 58, 57}) {
       sendRecord(0, Duration.ofMinutes(ageMinutes));

@@ -19,6 +19,7 @@ import dev.ebb.worker.keyed.TaskState;
 import dev.ebb.worker.operator.ChainExecutor;
 import dev.ebb.worker.operator.ChainOutput;
 import dev.ebb.worker.operator.CombineBuffer;
+import dev.ebb.worker.operator.Stall;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -74,6 +75,12 @@ final class ManualCluster {
   /** Keeps only what a checkpoint holds. */
   void restartTasks() {
     tasks.values().forEach(Task::restart);
+  }
+
+  /** Lets {@code durationMs} pass without a block, and reports that to each task's next one. */
+  void stallTasks(long durationMs) {
+    timeMs += durationMs;
+    tasks.values().forEach(task -> task.executor.offerStall(new Stall(durationMs, true)));
   }
 
   /** Runs one block of the source {@code task}, and no other. */

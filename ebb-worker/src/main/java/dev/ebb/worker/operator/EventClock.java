@@ -56,16 +56,44 @@ record EventClock(
         isStart ? nowMs - latestMs : startLagMs);
   }
 
-  Watermark toWatermark(Stage.EventTime settings, boolean isIdle, long caughtUpTimeMs) {
-    long disorderMs = settings.maxDisorder().toMillis();
-    long elapsedMs = activityTimeMs - startTimeMs;
+  /**
+   * Discounts the lag that the input has added between its last record and one with {@code
+   * eventTimeMs}, because the cluster has held it back. A clock that is already skewed stays so.
+   */
+  EventClock excludeStall(Stage.EventTime settings, long eventTimeMs, long nowMs) {
+    long lostMs = nowMs - activityTimeMs - Math.max(0, eventTimeMs - maxEventTimeMs);
+    return lostMs <= 0 || !hasStartedBehind(settings) || isSkewed(settings)
+        ? this
+        : new EventClock(
+            maxEventTimeMs,
+            advanceTimeMs,
+            activityTimeMs,
+            startTimeMs + lostMs,
+            startLagMs + lostMs);
+  }
+
+  boolean isBacklog(Stage.EventTime settings) {
     long gainMs = startLagMs - (activityTimeMs - maxEventTimeMs);
-    boolean isSkewed =
-        startLagMs > settings.getMaxLag().toMillis()
-            && elapsedMs >= settings.idleTimeout().toMillis()
-            && gainMs <= disorderMs + (long) (MAX_DRIFT_RATE * (double) elapsedMs);
-    return new Watermark(
-        Math.max(0, maxEventTimeMs - disorderMs), isIdle, isSkewed, caughtUpTimeMs);
+    return gainMs > settings.maxDisorder().toMillis() + getMaxDriftMs(activityTimeMs - startTimeMs);
+  }
+
+  static long getMaxDriftMs(long durationMs) {
+    return (long) (MAX_DRIFT_RATE * (double) durationMs);
+  }
+
+  Watermark toWatermark(Stage.EventTime settings, boolean isIdle, long caughtUpTimeMs) {
+    long timeMs = Math.max(0, maxEventTimeMs - settings.maxDisorder().toMillis());
+    return new Watermark(timeMs, isIdle, isSkewed(settings), caughtUpTimeMs);
+  }
+
+  private boolean isSkewed(Stage.EventTime settings) {
+    return hasStartedBehind(settings)
+        && activityTimeMs - startTimeMs >= settings.idleTimeout().toMillis()
+        && !isBacklog(settings);
+  }
+
+  private boolean hasStartedBehind(Stage.EventTime settings) {
+    return startLagMs > settings.getMaxLag().toMillis();
   }
 
   private boolean isAdvancedBy(long eventTimeMs) {

@@ -5,6 +5,7 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Revision;
 import dev.ebb.worker.keyed.TaskValue;
 import dev.ebb.worker.topic.SourceReport;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -18,18 +19,19 @@ import java.util.TreeMap;
  */
 final class EventTimeOperator extends Operator implements WatermarkSource {
   private record Progress(
-      EventClock producers,
+      ProducerClock producers,
       IdleTimer idleTimer,
       Map<Long, EventClock> clocksBySource,
       MergedWatermark merged,
       InheritedTime inherited) {
     /** Returns whether its producers held back the watermark. */
     boolean isAwaited() {
-      return !merged.current().isIdle() && (producers.hasRecords() || clocksBySource.isEmpty());
+      return !merged.current().isIdle()
+          && (producers.clock().hasRecords() || clocksBySource.isEmpty());
     }
 
     long getAwaitedTimeMs() {
-      return Math.max(producers.maxEventTimeMs(), inherited.holdMs());
+      return Math.max(producers.clock().maxEventTimeMs(), inherited.holdMs());
     }
   }
 
@@ -43,7 +45,8 @@ final class EventTimeOperator extends Operator implements WatermarkSource {
     }
 
     Progress upgrade() {
-      return new Progress(producers, idleTimer, clocksBySource, merged, InheritedTime.NONE);
+      return new Progress(
+          ProducerClock.of(producers), idleTimer, clocksBySource, merged, InheritedTime.NONE);
     }
   }
 
@@ -66,6 +69,9 @@ final class EventTimeOperator extends Operator implements WatermarkSource {
   private final long maxSkewMs;
   private final MergedWatermark.Limits limits;
   private final TaskValue<Progress> progress;
+
+  /** The batch's event times, if ordinary producers have sent it. */
+  private final LongArrayList batchTimesMs = new LongArrayList();
 
   /** The batch's latest event time that is not ahead of the task's time. */
   private long batchMaxTimeMs = NO_TIME;
@@ -97,13 +103,14 @@ final class EventTimeOperator extends Operator implements WatermarkSource {
     List<Progress> predecessors = values.stream().map(PROGRESS_CODEC::fromByteArray).toList();
     EventClock producers =
         predecessors.stream()
-            .map(Progress::producers)
+            .map(each -> each.producers.clock())
             .filter(EventClock::hasRecords)
             .min(Comparator.comparingLong(EventClock::maxEventTimeMs))
             .orElse(EventClock.createEmpty(0));
     long latestMs =
         predecessors.stream()
-            .mapToLong(each -> Math.max(each.producers.maxEventTimeMs(), each.inherited.latestMs()))
+            .mapToLong(
+                each -> Math.max(each.producers.getLatestTimeMs(), each.inherited.latestMs()))
             .reduce(0, Math::max);
     long holdMs =
         heldValues.stream()
@@ -116,7 +123,7 @@ final class EventTimeOperator extends Operator implements WatermarkSource {
         value -> clocksBySource.putAll(PROGRESS_CODEC.fromByteArray(value).clocksBySource));
     return PROGRESS_CODEC.toByteArray(
         new Progress(
-            producers,
+            ProducerClock.of(producers),
             IdleTimer.UNSTARTED,
             clocksBySource,
             MergedWatermark.INITIAL,
@@ -130,6 +137,9 @@ final class EventTimeOperator extends Operator implements WatermarkSource {
       timeMs = Math.min(timeMs, chain.timeMs);
       batchMaxTimeMs = Math.max(batchMaxTimeMs, timeMs);
       SourceReport source = chain.sourceReport;
+      if (source == null && watermark != null && !chain.isSpeculative) {
+        batchTimesMs.add(timeMs);
+      }
       if (source != null && timeMs - source.maxTimestampMs() <= maxSkewMs) {
         batchMaxSourceTimeMs = Math.max(batchMaxSourceTimeMs, timeMs);
       }
@@ -147,7 +157,7 @@ final class EventTimeOperator extends Operator implements WatermarkSource {
     Progress previous = progress.get();
     progress.set(
         new Progress(
-            previous.producers,
+            previous.producers.applyStall(stall, idleTimeoutMs, chain.timeMs),
             previous.idleTimer.applyStall(stall, idleTimeoutMs, chain.timeMs),
             previous.clocksBySource,
             previous.merged.applyStall(stall, limits, chain.timeMs),
@@ -157,22 +167,29 @@ final class EventTimeOperator extends Operator implements WatermarkSource {
   @Override
   public Watermark updateWatermark() {
     Progress previous = progress.get();
-    EventClock producers = previous.producers;
+    ProducerClock producers = previous.producers;
     InheritedTime inherited = previous.inherited;
     IdleTimer idleTimer = previous.idleTimer.advanceTime(idleTimeoutMs, chain.timeMs);
-    if (chain.sourceReport == null && isBatchPlausible(producers)) {
-      producers = addBatch(producers, previous.idleTimer.hasExpired(idleTimeoutMs));
+    if (chain.sourceReport == null && isBatchPlausible(producers.clock())) {
+      boolean wasIdle = previous.idleTimer.hasExpired(idleTimeoutMs);
+      producers =
+          chain.revision.isBefore(Revision.V3)
+              ? ProducerClock.of(addBatch(producers.clock(), wasIdle))
+              : producers.addBatch(batchTimesMs, wasIdle, settings, chain.timeMs);
       idleTimer = IdleTimer.start(chain.timeMs);
       inherited = inherited.releaseHold();
     }
+    producers = producers.advanceTime(settings, chain.timeMs);
     if (idleTimer.idleMs() > previous.idleTimer.idleMs() && !idleTimer.hasExpired(idleTimeoutMs)) {
       // A producer may be waiting for another task. If that is down, the handoff reveals the stall.
       chain.requestWatermarkRepeat();
     }
     Watermark producerWatermark =
         inherited.raiseWatermark(
-            producers.toWatermark(
-                settings, idleTimer.hasExpired(idleTimeoutMs), Watermark.ALWAYS_CAUGHT_UP),
+            producers
+                .clock()
+                .toWatermark(
+                    settings, idleTimer.hasExpired(idleTimeoutMs), Watermark.ALWAYS_CAUGHT_UP),
             settings.maxDisorder().toMillis());
 
     var clocksBySource = new TreeMap<Long, EventClock>();
@@ -182,7 +199,7 @@ final class EventTimeOperator extends Operator implements WatermarkSource {
       clocksBySource.put(source.report().id(), clock);
       inputs.add(clock.toWatermark(settings, isIdle(source, clock), source.caughtUpTimeMs()));
     }
-    if (producers.hasRecords()) {
+    if (producers.clock().hasRecords()) {
       inputs.add(producerWatermark);
     }
     MergedWatermark merged =
@@ -190,6 +207,7 @@ final class EventTimeOperator extends Operator implements WatermarkSource {
             ? new MergedWatermark(producerWatermark, 0)
             : previous.merged.mergeInputs(inputs, limits, chain.timeMs);
     progress.set(new Progress(producers, idleTimer, clocksBySource, merged, inherited));
+    batchTimesMs.clear();
     batchMaxTimeMs = NO_TIME;
     batchMaxSourceTimeMs = NO_TIME;
     return merged.current();
@@ -201,7 +219,8 @@ final class EventTimeOperator extends Operator implements WatermarkSource {
     return current == null
         ? 0
         : Math.min(
-            current.idleTimer.getNextStepTimeMs(idleTimeoutMs), current.merged.getUpdateTimeMs());
+            current.idleTimer.getNextStepTimeMs(idleTimeoutMs),
+            Math.min(current.producers.getUpdateTimeMs(), current.merged.getUpdateTimeMs()));
   }
 
   private EventClock updateSourceClock(SourceTable.Entry source, Progress previous) {
