@@ -28,12 +28,14 @@ public final class Failures {
 
   /**
    * Makes any thread's failure {@link #halt} the process. It prepares all that a halt needs, since
-   * the heap may be full by then.
+   * the heap may be full by then. Calls may repeat.
    */
-  public static void haltOnUncaughtFailures() {
+  public static synchronized void haltOnUncaughtFailures() {
     Thread.setDefaultUncaughtExceptionHandler(Failures::handleUncaughtFailure);
     RUNTIME.removeShutdownHook(HALT_TIMER); // Initializes the JDK's classes that a halt uses.
-    HALT_TIMER.start();
+    if (!HALT_TIMER.isAlive()) {
+      HALT_TIMER.start();
+    }
   }
 
   /** Prints {@code failure}, with a stack trace if it is a bug, and returns the exit code. */

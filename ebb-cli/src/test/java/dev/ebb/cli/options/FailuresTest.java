@@ -39,6 +39,7 @@ class FailuresTest {
 
     static void main(String[] arguments) {
       Failures.haltOnUncaughtFailures();
+      Failures.haltOnUncaughtFailures(); // Each node of the AOT cache's training run calls it.
       System.out.println("started");
       LockSupport.parkNanos(1); // Links the calls that must work on a full heap.
       long endNanos = System.nanoTime() + Duration.ofSeconds(30).toNanos();
