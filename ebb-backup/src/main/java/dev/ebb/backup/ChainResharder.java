@@ -1,5 +1,6 @@
 package dev.ebb.backup;
 
+import dev.ebb.worker.keyed.KeyVariants;
 import dev.ebb.api.KeyType;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
@@ -101,7 +102,7 @@ final class ChainResharder {
         .forEachEntry(
             (key, value) -> {
               String tableName = oldTableNames.get((int) new Decoder(key).readVarLong());
-              if (tableName.startsWith(OutputPartition.TABLE_PREFIX)) {
+              if (tableName.startsWith(OutputPartition.TABLE_PREFIX) || KeyVariants.containsTable(tableName)) {
                 return;
               }
               if (tableName.equals(StoredProducers.TABLE_NAME)) {

@@ -1,5 +1,7 @@
 package dev.ebb.json;
 
+import tools.jackson.databind.ser.jdk.StringCollectionSerializer;
+import tools.jackson.databind.ser.jdk.CollectionSerializer;
 import dev.ebb.api.codec.KeyEncoding;
 import java.math.BigDecimal;
 import java.util.AbstractSet;
@@ -36,7 +38,7 @@ import tools.jackson.databind.util.ClassUtil;
 
 /**
  * Gives sets and maps the same order in every process, when they are read and when they are
- * written. A key keeps the order of earlier releases wherever that was reproducible.
+ * written. In a key, the order depends only on the content.
  */
 final class ContainerOrder {
   /** Iterates in the order of the input, but is written like any set without an order. */
@@ -58,7 +60,7 @@ final class ContainerOrder {
               CollectionType type,
               BeanDescription.Supplier description,
               ValueSerializer<?> standard) {
-            return ClassUtil.isJDKClass(type.getRawClass()) || type.hasRawClass(ParsedSet.class)
+            return ClassUtil.isJDKClass(type.getRawClass()) || standard instanceof CollectionSerializer || standard instanceof StringCollectionSerializer
                 ? wrapCollectionSerializer(standard, type, isStored)
                 : standard;
           }
@@ -134,28 +136,23 @@ final class ContainerOrder {
 
     @Override
     Object orderElements(Object container, SerializationContext context) {
-      if (!(container instanceof Set<?> set)
-          || container instanceof EnumSet
-          || (!(set instanceof ParsedSet) && ElementOrder.hasEncounterOrder(set))) {
-        return container;
-      }
-      // Sorting would reorder the colliding elements of the decoded set, which may become a key.
-      boolean keepsOrder =
-          KeyEncoding.isActive()
-              || (isStored
-                  && !ElementOrder.mayHaveIdentityHash(
-                      type.getContentType(), context.getTypeFactory()));
-      if (!keepsOrder || isImmutableCollection(set) || ElementOrder.hasIdentityHash(set)) {
-        return new LinkedHashSet<>(ElementOrder.sortElements(set));
-      }
-      return set instanceof ParsedSet ? copyToHashSet(set) : set;
+      return container instanceof Set<?> set && (KeyEncoding.isActive() || needsSorting(set, context))
+          ? new LinkedHashSet<>(ElementOrder.sortElements(set))
+          : container;
     }
 
-    /** The copy constructor would choose another capacity than Jackson, and so another order. */
-    private static Set<Object> copyToHashSet(Collection<?> elements) {
-      var copy = new HashSet<Object>();
-      copy.addAll(elements);
-      return copy;
+    private boolean needsSorting(Set<?> set, SerializationContext context) {
+      if (set instanceof ParsedSet) {
+        return true;
+      }
+      if (set instanceof EnumSet || ElementOrder.hasEncounterOrder(set) || !ClassUtil.isJDKClass(set.getClass())) {
+        return false;
+      }
+      // Sorting would reorder the colliding elements of the decoded set.
+      return !isStored
+          || ElementOrder.mayHaveIdentityHash(type.getContentType(), context.getTypeFactory())
+          || isImmutableCollection(set)
+          || ElementOrder.hasIdentityHash(set);
     }
   }
 
@@ -203,9 +200,10 @@ final class ContainerOrder {
     @Override
     Object orderElements(Object container, SerializationContext context) {
       Map<?, ?> map = (Map<?, ?>) container;
-      if (map.size() < 2 || map instanceof SortedMap) {
-        return map;
+      if (map.size() > 1 && KeyEncoding.isActive() && (ClassUtil.isJDKClass(type.getRawClass()) || map.getClass().getTypeParameters().length == 2)) {
+        return copyInOrder(map, ElementOrder.sortElements(map.keySet()));
       }
+      if (map.size() < 2 || map instanceof SortedMap) { return map; }
       if (isDeclaredSequenced && map instanceof SequencedMap && !KeyEncoding.isActive()) {
         return copyInOrder(map, map.keySet());
       }

@@ -1,5 +1,7 @@
 package dev.ebb.json;
 
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
@@ -50,7 +52,7 @@ final class ElementOrder {
   static <E extends @Nullable Object> List<E> sortElements(Collection<E> elements) {
     return elements.stream()
         .map(element -> new SortEntry<>(createSortKey(element, MAX_DEPTH), element))
-        .sorted(Comparator.comparing(SortEntry::sortKey))
+        .sorted(Comparator.comparing(SortEntry<E>::sortKey).thenComparing(entry -> describeContent(entry.element, Collections.newSetFromMap(new IdentityHashMap<>()))))
         .map(SortEntry::element)
         .toList();
   }
@@ -126,6 +128,24 @@ final class ElementOrder {
               ? value.toString()
               : joinSortKeys(value, depth) + '\0' + value.getClass().getName();
     };
+  }
+
+  /** Unlike a sort key, the result shows each part's class and bounds, at any depth. */
+  private static String describeContent(@Nullable Object value, Set<Object> ancestors) {
+    if (value == null || !ancestors.add(value)) {
+      return "";
+    }
+    String kind = switch (value) {
+      case Set<?> _ -> "set";
+      case Map<?, ?> _ -> "map";
+      case Collection<?> _, Map.Entry<?, ?> _, Optional<?> _ -> "list";
+      default -> value.getClass().getName();
+    };
+    boolean isScalar = kind.equals(value.getClass().getName()) && ClassUtil.isJDKClass(value.getClass()) && overridesHashCode(value.getClass());
+    Stream<String> parts = isScalar || value instanceof Enum ? Stream.of(value.toString()) : listParts(value).map(part -> describeContent(part, ancestors));
+    String content = (value instanceof Set || value instanceof Map ? parts.sorted() : parts).map(part -> part.length() + ":" + part).collect(Collectors.joining());
+    ancestors.remove(value);
+    return kind + ' ' + content;
   }
 
   private static String createSortKey(long number) {

@@ -1,5 +1,7 @@
 package dev.ebb.json;
 
+import java.util.Comparator;
+import java.util.TreeMap;
 import static dev.ebb.json.JsonTexts.readMessage;
 import static dev.ebb.json.JsonTexts.storeAndRead;
 import static dev.ebb.json.JsonTexts.writeKey;
@@ -145,16 +147,33 @@ class ContainerOrderTest {
   }
 
   @Test
-  void keepsReproducibleHashOrderInKeysAndReplays() {
+  void keepsHashOrderInReplays() {
     var tags = new Tags(new HashSet<>(NAMES));
     String expected = "{\"names\":[" + joinFormatted(List.copyOf(tags.names()), "\"%s\"") + "]}";
-    assertThat(writeKey(TAGS, tags)).isEqualTo(expected);
+    assertThat(Revision.V2.call(() -> writeKey(TAGS, tags))).isEqualTo(expected);
     assertThat(Revision.V2.call(() -> writeMessage(TAGS, tags))).isEqualTo(expected);
+  }
 
-    Format<Untyped> format = Json.createFormat(Untyped.class);
-    String json = "{\"values\":[" + joinFormatted(NAMES, "\"%s\"") + "]}";
-    assertThat(writeKey(format, readMessage(format, json)))
-        .isEqualTo(Revision.V2.call(() -> writeKey(format, readMessage(format, json))));
+  @Test
+  void writesEqualKeysAsEqualBytes() {
+    List<Object> values = List.of("Aa", "BB", "1.5", 1.5, 7, 7L, "", Month.MAY, Set.of("x", "y"),
+        List.of(List.of("a"), List.of("b", "c")), List.of(List.of("a", "b"), List.of("c")));
+    for (Format<Untyped> format : List.of(Json.createFormat(Untyped.class), Json.createFormat(Untyped.class, new JsonMapper()))) {
+      var setKeys = new HashSet<String>();
+      var mapKeys = new HashSet<String>();
+      for (List<Object> order : List.of(values, values.reversed())) {
+        for (Set<Object> set : List.of(new HashSet<>(order), new LinkedHashSet<>(order), Set.copyOf(order))) {
+          setKeys.add(writeKey(format, new Untyped(set)));
+          setKeys.add(writeKey(format, storeAndRead(format, new Untyped(set), Revision.LATEST)));
+        }
+        for (Map<String, Integer> map : List.<Map<String, Integer>>of(new HashMap<>(), new LinkedHashMap<>(), new TreeMap<>(Comparator.reverseOrder()))) {
+          order.stream().filter(String.class::isInstance).forEach(name -> map.put((String) name, 1));
+          mapKeys.add(writeKey(format, new Untyped(Set.of(map))));
+        }
+      }
+      assertThat(setKeys).hasSize(1);
+      assertThat(mapKeys).hasSize(1);
+    }
   }
 
   @Test

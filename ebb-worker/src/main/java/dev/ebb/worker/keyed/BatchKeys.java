@@ -47,7 +47,7 @@ public final class BatchKeys {
 
   public BatchKeys(TaskState state, Codec<Object> keyCodec) {
     this.state = state;
-    this.keyCodec = KeyCodecs.toCanonical(keyCodec);
+    this.keyCodec = keyCodec;
     legacyKeys = new LegacyKeySelector(state);
     storedKeyCodec = LegacyKeyCodec.wrapCodec(state, keyCodec, legacyKeys);
     rowTable = state.openTable("values");

@@ -90,6 +90,7 @@ public final class EntryResharder {
     }
     var merged = new LinkedHashSet<>(columns);
     merged.addAll(tableNames);
+merged.removeIf(KeyVariants::containsTable);
     return List.copyOf(merged);
   }
 
@@ -142,7 +143,7 @@ public final class EntryResharder {
     for (var decoder = new Decoder(chunk); decoder.getRemaining() > 0; ) {
       Object key = keyType.codec().decode(decoder);
       encoded.clear();
-      KeyEncoding.encodeKey(keyType.codec(), key, encoded);
+      keyType.codec().encode(key, encoded);
       if (queueName.equals(StateExpiry.QUEUE_NAME)) {
         StateExpiry.copyWakeupEntry(decoder, encoded, newTableNumbers);
       } else {

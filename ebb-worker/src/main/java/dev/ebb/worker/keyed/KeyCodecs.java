@@ -1,5 +1,8 @@
 package dev.ebb.worker.keyed;
 
+import dev.ebb.api.codec.Bytes;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
@@ -37,5 +40,14 @@ public final class KeyCodecs {
   static boolean mayUseFormat(Codec<?> codec) {
     return Schemas.listParts(codec.getSchema())
         .anyMatch(part -> part instanceof Schema.Document || part instanceof Schema.Opaque);
+  }
+
+  /** Returns null if the supplier of the key or {@code codec} rejects it. */
+  static <K> @Nullable Bytes tryEncodeKey(Codec<K> codec, Supplier<K> key) {
+    try {
+      return Bytes.wrap(codec.toByteArray(key.get()));
+    } catch (RuntimeException _) {
+      return null;
+    }
   }
 }

@@ -1,37 +1,69 @@
 package dev.ebb.worker.keyed;
 
-import dev.ebb.api.codec.Bytes;
-import dev.ebb.api.codec.Codec;
-import dev.ebb.api.codec.Decoder;
-import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.Revision;
+import dev.ebb.api.codec.Encoder;
+import java.util.LinkedHashSet;
+import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Schema;
+import java.util.stream.Stream;
+import dev.ebb.api.codec.Bytes;
+import java.util.Optional;
+import dev.ebb.worker.schema.StateSchemas;
+import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Arrays;
 import dev.ebb.worker.schema.Schemas;
-
+import java.util.function.Supplier;
+import java.util.function.Predicate;
+import java.util.List;
+import dev.ebb.api.codec.Decoder;
 /**
- * Encodes a key as release 0.1.0 did, if its entries are stored that way. That encoding lacks
- * unpaired surrogates and the exact forms of JSON, so it cannot be converted in advance.
+ * Encodes a key as an earlier release did, if its entries are stored that way. Both wrote JSON sets
+ * in any order. Release 0.1.0 also lacks unpaired surrogates and the exact forms of JSON, so its
+ * keys cannot be converted in advance.
  */
-final class LegacyKeyCodec<K> implements Codec<K> {
-  /** Chooses between two different encodings of a key. It may read the store. */
+public final class LegacyKeyCodec<K> implements Codec<K> {
+  /**
+   * The encodings under which one key may have entries.
+   *
+   * @param encodings in the order of preference
+   * @param blobEncoding the one under which it may have blobs
+   */
+  record Candidates(Bytes canonical, List<Bytes> encodings, Bytes blobEncoding) {
+    Optional<Bytes> findEncoding(Predicate<Bytes> hasEntry) {
+      return encodings.stream().filter(hasEntry).findFirst();
+    }
+  }
+
+  /** Chooses between several encodings of a key. It may read the store. */
   @FunctionalInterface
   interface Selector {
-    boolean isLegacy(Bytes exactEncoding, Bytes legacyEncoding);
+    Bytes selectEncoding(Candidates candidates);
   }
 
   /** Begins each surrogate in WTF-8. */
   private static final byte SURROGATE_FIRST_BYTE = (byte) 0xED;
 
-  private final TaskState state;
+  private final StateSchemas schemas;
+  private final KeyVariants variants;
+  private final Codec<K> valueCodec;
   private final Codec<K> codec;
   private final Selector selector;
   private final boolean mayUseFormat;
 
   private LegacyKeyCodec(TaskState state, Codec<K> codec, Selector selector) {
-    this.state = state;
+    schemas = state.getSchemas();
+    variants = new KeyVariants(state);
+    valueCodec = codec;
     this.codec = KeyCodecs.toCanonical(codec);
     this.selector = selector;
     mayUseFormat = KeyCodecs.mayUseFormat(codec);
+  }
+
+  /** Like {@link #wrapCodec}, for keys that each name one entry. */
+  public static <K> Codec<K> wrapNameCodec(TaskState state, Codec<K> codec, Predicate<Bytes> hasEntry) {
+    return wrapCodec(state, codec, candidates -> candidates.findEncoding(hasEntry).orElse(candidates.canonical));
   }
 
   /**
@@ -48,10 +80,17 @@ final class LegacyKeyCodec<K> implements Codec<K> {
   public void encode(K key, Encoder encoder) {
     int start = encoder.getSize();
     codec.encode(key, encoder);
-    if (state.getSchemas().hasLegacyKeys()
-        && (mayUseFormat || mayContainSurrogate(encoder, start))
-        && !Revision.getCurrent().isBefore(Revision.V3)) {
-      selectEncoding(key, encoder, start);
+    boolean mayHaveOtherEncoding = mayUseFormat
+        ? schemas.hasLegacyKeys() || !variants.isEmpty()
+        : schemas.hasLegacyKeys() && mayContainSurrogate(encoder, start);
+    if (!mayHaveOtherEncoding || Revision.getCurrent().isBefore(Revision.V3)) {
+      return;
+    }
+    Candidates candidates = findCandidates(key, Bytes.wrap(Arrays.copyOfRange(encoder.getArray(), start, encoder.getSize())));
+    if (candidates.encodings.size() > 1) {
+      Bytes selected = selector.selectEncoding(candidates);
+      encoder.truncate(start);
+      encoder.writeRaw(selected.array(), selected.offset(), selected.length());
     }
   }
 
@@ -60,18 +99,53 @@ final class LegacyKeyCodec<K> implements Codec<K> {
     return codec.decode(decoder);
   }
 
-  private void selectEncoding(K key, Encoder encoder, int start) {
-    var exact = new Bytes(encoder.getArray(), start, encoder.getSize() - start);
-    Bytes legacy;
-    try {
-      legacy = Bytes.wrap(Revision.V1.call(() -> codec.toByteArray(key)));
-    } catch (RuntimeException _) {
-      return; // Release 0.1.0 could store nothing under this key.
+  private Candidates findCandidates(K key, Bytes canonical) {
+    var indexed = new ArrayList<>(listVariants(canonical, canonical));
+    var encodings = new LinkedHashSet<Bytes>();
+    // State that an earlier release has split cannot be merged, so each order keeps its own.
+    if (!indexed.isEmpty()) {
+      encodings.add(Bytes.wrap(valueCodec.toByteArray(key)));
+      encodings.retainAll(indexed);
     }
-    if (!legacy.equals(exact) && selector.isLegacy(Bytes.wrap(exact.toByteArray()), legacy)) {
-      encoder.truncate(start);
-      encoder.writeRaw(legacy.array(), legacy.offset(), legacy.length());
+    encodings.add(canonical);
+    encodings.addAll(indexed);
+    List<Bytes> legacyEncodings = listLegacyEncodings(key, canonical);
+    for (Bytes legacy : legacyEncodings) {
+      Bytes reencoded = Objects.requireNonNullElse(reencodeKey(legacy), legacy);
+      boolean isExactForOtherKey = isSimilar(reencoded, legacy);
+      if (schemas.hasLegacyKeys() || !isExactForOtherKey) {
+        encodings.add(legacy);
+        encodings.add(isExactForOtherKey ? reencoded : legacy);
+        indexed.addAll(listVariants(legacy, reencoded));
+        encodings.addAll(indexed);
+      }
     }
+    Bytes unindexed = schemas.hasSkippedSecondRelease() && !legacyEncodings.isEmpty() ? legacyEncodings.getFirst() : canonical;
+    return new Candidates(canonical, List.copyOf(encodings), encodings.stream().filter(indexed::contains).findFirst().orElse(unindexed));
+  }
+
+  /** Returns the encodings of release 0.1.0 that differ from {@code canonical} beyond their order. */
+  private List<Bytes> listLegacyEncodings(K key, Bytes canonical) {
+    // That release may have parsed the key, which converted its times to UTC.
+    return Revision.V1.call(() ->
+        Stream.<Supplier<K>>of(() -> key, () -> codec.fromByteArray(codec.toByteArray(key)))
+            .flatMap(form -> Stream.ofNullable(KeyCodecs.tryEncodeKey(codec, form)))
+            .filter(legacy -> !isSimilar(legacy, canonical))
+            .distinct()
+            .toList());
+  }
+
+  /** Returns the indexed permutations of {@code encoding} that are the key {@code canonical}. */
+  private List<Bytes> listVariants(Bytes encoding, Bytes canonical) {
+    return variants.listSimilarEncodings(encoding).stream().filter(stored -> canonical.equals(reencodeKey(stored))).toList();
+  }
+
+  private @Nullable Bytes reencodeKey(Bytes encoding) {
+    return KeyCodecs.tryEncodeKey(codec, () -> codec.decode(new Decoder(encoding)));
+  }
+
+  private static boolean isSimilar(Bytes first, Bytes second) {
+    return KeyVariants.computeFingerprint(first) == KeyVariants.computeFingerprint(second);
   }
 
   private static boolean mayContainSurrogate(Encoder encoder, int start) {

@@ -1,5 +1,7 @@
 package dev.ebb.worker.keyed;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
 import java.util.HashMap;
@@ -9,8 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Keeps all entries of a stream's key under one encoding. A key has that of release 0.1.0 as long
- * as it has state there and none under the exact one.
+ * Keeps all entries of a stream's key under one encoding. A key has that of an earlier release as long as it has state there and none under a preferred one.
  */
 final class LegacyKeySelector implements LegacyKeyCodec.Selector {
   private static final String BLOB_TABLE_PREFIX = "blob/";
@@ -21,29 +22,32 @@ final class LegacyKeySelector implements LegacyKeyCodec.Selector {
 
   private final TaskState state;
 
-  /** By the exact encoding. A batch's rows and calls rely on a choice that does not change. */
-  private final Map<Bytes, Boolean> choices = new HashMap<>();
+  /** Whether an encoding had state. A batch's rows and calls rely on a choice that does not change. */
+  private final Map<Bytes, Boolean> presence = new HashMap<>();
+
+  /** The canonical encodings that were chosen in preference to others. */
+  private final Set<Bytes> choices = new HashSet<>();
 
   LegacyKeySelector(TaskState state) {
     this.state = state;
   }
 
   @Override
-  public boolean isLegacy(Bytes exactEncoding, Bytes legacyEncoding) {
+  public Bytes selectEncoding(LegacyKeyCodec.Candidates candidates) {
     // Only its name finds a blob, so any key may have one unless markExactKey has excluded that.
-    return choices.computeIfAbsent(
-        exactEncoding,
-        _ ->
-            !hasState(exactEncoding)
-                && (findTables(BLOB_TABLE_PREFIX).findAny().isPresent()
-                    || hasState(legacyEncoding)));
+    Bytes selected = candidates.findEncoding(encoding -> presence.computeIfAbsent(encoding, this::hasState))
+        .orElseGet(() -> findTables(BLOB_TABLE_PREFIX).findAny().isPresent() ? candidates.blobEncoding() : candidates.canonical());
+    if (selected.equals(candidates.canonical())) {
+      choices.add(selected);
+    }
+    return selected;
   }
 
   /**
    * Records that the key with {@code encoding} has a blob in {@code blobTable}, if it had a choice.
    */
   void markExactKey(int blobTable, Bytes encoding) {
-    if (!choices.getOrDefault(encoding, true)) {
+    if (choices.contains(encoding)) {
       state.beginKey(blobTable).writeRaw(encoding.array(), encoding.offset(), encoding.length());
       state.putRaw(Bytes.EMPTY);
     }
@@ -55,6 +59,7 @@ final class LegacyKeySelector implements LegacyKeyCodec.Selector {
 
   void clearChoices() {
     choices.clear();
+presence.clear();
   }
 
   private boolean hasState(Bytes encoding) {

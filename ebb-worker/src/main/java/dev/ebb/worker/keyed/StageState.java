@@ -178,10 +178,7 @@ public final class StageState implements StatePrefetcher {
   private static <M> Codec<M> createNameCodec(KeyedTable table, Codec<M> codec) {
     return codec.equals(StateExpiry.REMAINING_BYTES)
         ? codec
-        : LegacyKeyCodec.wrapCodec(
-            table.state(),
-            codec,
-            (exact, legacy) -> !table.containsName(exact) && table.containsName(legacy));
+        : LegacyKeyCodec.wrapNameCodec(table.state(), codec, table::containsName);
   }
 
   /** Expiry moves stored values as they are, with their tags. */

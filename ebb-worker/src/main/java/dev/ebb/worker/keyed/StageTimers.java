@@ -45,7 +45,7 @@ public final class StageTimers {
     this.state = state;
     this.stageName = stageName;
     this.keys = keys;
-    this.keyCodec = KeyCodecs.toCanonical(keyCodec);
+    this.keyCodec = keyCodec;
     keyTimers =
         new StoredValue<>(state, keys, "timers-", stageName, KeyTimers.CODEC, () -> KeyTimers.NONE);
     overflowDueTimes = new KeyedTable(state, state.openTable("timer-overflow/" + stageName), keys);

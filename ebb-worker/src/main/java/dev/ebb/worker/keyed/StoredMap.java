@@ -1,5 +1,7 @@
 package dev.ebb.worker.keyed;
 
+import dev.ebb.api.codec.Revision;
+import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
@@ -21,6 +23,8 @@ final class StoredMap<M, V> implements MapState<M, V> {
 
   private record Mapping<V>(int slot, V value) {}
 
+  private static final Codec<Mapping<Bytes>> RAW_MAPPING_CODEC = createMappingCodec(StateExpiry.REMAINING_BYTES);
+
   private final KeyedTable table;
   private final Codec<M> keyCodec;
   private final Codec<Mapping<V>> mappingCodec;
@@ -31,8 +35,11 @@ final class StoredMap<M, V> implements MapState<M, V> {
   StoredMap(KeyedTable table, Codec<M> keyCodec, Codec<V> valueCodec) {
     this.table = table;
     this.keyCodec = keyCodec;
-    mappingCodec =
-        new Codec<>() {
+    mappingCodec = createMappingCodec(valueCodec);
+  }
+
+  private static <V> Codec<Mapping<V>> createMappingCodec(Codec<V> valueCodec) {
+    return new Codec<>() {
           @Override
           public void encode(Mapping<V> mapping, Encoder encoder) {
             encoder.writeVarLong(mapping.slot);
@@ -48,13 +55,13 @@ final class StoredMap<M, V> implements MapState<M, V> {
 
   @Override
   public @Nullable V get(M mapKey) {
-    Mapping<V> mapping = findMapping(mapKey);
+    Mapping<V> mapping = findMapping(mapKey, mappingCodec);
     return mapping == null ? null : mapping.value;
   }
 
   @Override
   public void put(M mapKey, V value) {
-    Mapping<V> previous = findMapping(mapKey);
+    Mapping<?> previous = decodesUnreadEntries() ? findMapping(mapKey, mappingCodec) : findMapping(mapKey, RAW_MAPPING_CODEC);
     int slot = previous == null ? size() : previous.slot;
     selectMapping(mapKey).put(mappingCodec, new Mapping<>(slot, value));
     if (previous == null) {
@@ -67,25 +74,23 @@ final class StoredMap<M, V> implements MapState<M, V> {
   public void remove(M mapKey) {
     table.countElementRead();
     try {
-      removeMapping(mapKey);
-    } catch (StateUnavailableException e) {
+      if (decodesUnreadEntries()) { removeMapping(mapKey, keyCodec, mappingCodec); } else { removeMapping(mapKey, StateExpiry.REMAINING_BYTES, RAW_MAPPING_CODEC); } } catch (StateUnavailableException e) {
       requestWindow(e);
       throw e;
     }
   }
 
-  private void removeMapping(M mapKey) {
-    Mapping<V> removed = selectMapping(mapKey).get(mappingCodec);
+  private <N, T> void removeMapping(M mapKey, Codec<N> nameCodec, Codec<Mapping<T>> codec) { Mapping<T> removed = selectMapping(mapKey).get(codec);
     if (removed == null) {
       return;
     }
     recentSlot = removed.slot;
     int lastSlot = size() - 1;
     if (removed.slot != lastSlot) {
-      M lastKey = selectSlot(lastSlot).getExisting(keyCodec);
-      V lastValue = selectMapping(lastKey).getExisting(mappingCodec).value;
-      selectMapping(lastKey).put(mappingCodec, new Mapping<>(removed.slot, lastValue));
-      selectSlot(removed.slot).put(keyCodec, lastKey);
+      N lastKey = selectSlot(lastSlot).getExisting(nameCodec);
+      T lastValue = table.select(MAPPINGS, nameCodec, lastKey).getExisting(codec).value;
+      table.select(MAPPINGS, nameCodec, lastKey).put(codec, new Mapping<>(removed.slot, lastValue));
+      selectSlot(removed.slot).put(nameCodec, lastKey);
     }
     selectMapping(mapKey).remove();
     selectSlot(lastSlot).remove();
@@ -99,10 +104,14 @@ final class StoredMap<M, V> implements MapState<M, V> {
 
   @Override
   public List<M> getKeys() {
+return listKeys(keyCodec);
+}
+
+private <N> List<N> listKeys(Codec<N> nameCodec) {
     int size = size();
     try {
       return IntStream.range(0, size)
-          .mapToObj(slot -> selectSlot(slot).getExisting(keyCodec))
+          .mapToObj(slot -> selectSlot(slot).getExisting(nameCodec))
           .toList();
     } catch (StateUnavailableException e) {
       table.requestEntries(e, SLOTS, LongStream.range(0, size).toArray());
@@ -112,18 +121,30 @@ final class StoredMap<M, V> implements MapState<M, V> {
 
   @Override
   public void clear() {
-    List<M> keys = getKeys();
+Codec<?> nameCodec = decodesUnreadEntries() ? keyCodec : StateExpiry.REMAINING_BYTES;
+removeMappings(nameCodec);
+}
+
+private <N> void removeMappings(Codec<N> nameCodec) { List<N> keys = listKeys(nameCodec);
     for (int slot = 0; slot < keys.size(); slot++) {
-      selectMapping(keys.get(slot)).remove();
+      table.select(MAPPINGS, nameCodec, keys.get(slot)).remove();
       selectSlot(slot).remove();
     }
     setSize(0);
   }
 
-  private @Nullable Mapping<V> findMapping(M mapKey) {
+  /**
+   * Earlier releases decoded the entries that a write replaces or moves, which fails for a constant
+   * that a deploy has removed.
+   */
+  private static boolean decodesUnreadEntries() {
+    return Revision.getCurrent().isBefore(Revision.V3);
+  }
+
+  private <T> @Nullable Mapping<T> findMapping(M mapKey, Codec<Mapping<T>> codec) {
     table.countElementRead();
     try {
-      Mapping<V> mapping = table.selectAndRecord(MAPPINGS, keyCodec, mapKey, 0).get(mappingCodec);
+      Mapping<T> mapping = table.selectAndRecord(MAPPINGS, keyCodec, mapKey, 0).get(codec);
       if (mapping != null) {
         recentSlot = mapping.slot;
       }

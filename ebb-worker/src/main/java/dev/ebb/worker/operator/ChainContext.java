@@ -1,5 +1,6 @@
 package dev.ebb.worker.operator;
 
+import dev.ebb.worker.keyed.KeyVariantScan;
 import dev.ebb.api.KeyType;
 import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
@@ -55,6 +56,7 @@ final class ChainContext {
   @Nullable BiConsumer<Edge, Object> keyObserver;
 
   final BoundedOutput output;
+final KeyVariantScan keyScan;
   CallGuard guard = new CallGuard(Runnable::run);
   final Map<String, TableReplica> tablesByName = new HashMap<>();
   final DeadLetters deadLetters = new DeadLetters(this);
@@ -81,7 +83,13 @@ final class ChainContext {
     this.output = new BoundedOutput(state, output, topology.getVersion());
     state.getSchemas().setLayout(topology.layout());
     sources = topology.getChain(task).isSource() ? new SourceTable(state) : null;
-    keyType = topology.getChain(task).findKeyType();
+    // The second release opens the sources before the rows, which only 0.1.0 can thus have opened.
+List<String> tableNames = state.getTableNames();
+if (sources != null && tableNames.subList(0, tableNames.indexOf(SourceTable.TABLE_NAME)).contains("values")) {
+  state.getSchemas().markInheritedKeys();
+}
+keyType = topology.getChain(task).findKeyType();
+keyScan = new KeyVariantScan(state, keyType == null ? null : keyType.codec());
     keys = keyType == null ? null : new BatchKeys(state, keyType.codec());
     expiry = keys == null ? null : new StateExpiry(state, keys, () -> timeMs);
   }

@@ -301,7 +301,7 @@ public final class ChainExecutor {
   private boolean drainOperators(BooleanSupplier shouldYield) {
     if (!chain.isSpeculative) {
       prepareBlock();
-      if (chain.expiry != null && !chain.expiry.repairWakeups(shouldYield)) {
+      if (!chain.keyScan.continueScan(shouldYield) || (chain.expiry != null && !chain.expiry.repairWakeups(shouldYield))) {
         return false;
       }
     }
@@ -404,7 +404,7 @@ public final class ChainExecutor {
   /** Returns a time before which a block without inputs has nothing to do. */
   public long getWakeupTimeMs() {
     if (hasUnfinishedWork()
-        || combineStages.hasUnrestoredBuffers()
+        || combineStages.hasUnrestoredBuffers() || chain.keyScan.hasUnscannedTables()
         || (chain.expiry != null && chain.expiry.needsRepair())) {
       return 0;
     }

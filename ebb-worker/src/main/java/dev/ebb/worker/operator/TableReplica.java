@@ -1,5 +1,7 @@
 package dev.ebb.worker.operator;
 
+import dev.ebb.worker.keyed.LegacyKeyCodec;
+import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.Stage;
 import dev.ebb.api.TableUpdate;
 import dev.ebb.api.codec.Bytes;
@@ -80,7 +82,8 @@ final class TableReplica extends AbstractMap<Object, Object> {
                         && graph.getChainIndex(each.target()) == chain.task.chain())
             .findAny()
             .orElseThrow();
-    keyCodec = KeyCodecs.toCanonical(Objects.requireNonNull(source.keyType()).codec());
+    Codec<Object> declaredKeyCodec = Objects.requireNonNull(source.keyType()).codec();
+keyCodec = LegacyKeyCodec.wrapNameCodec(state, declaredKeyCodec, this::containsEncoding);
     updateCodec = edge.input().codec();
     updates =
         HistoryDecoder.forLink(
@@ -89,7 +92,9 @@ final class TableReplica extends AbstractMap<Object, Object> {
     OptionalInt copyVersion =
         StageHistories.findCopyVersion(chain.topology.layout(), source.name(), chain.task.chain());
     String suffix = copyVersion.isPresent() ? "-" + copyVersion.getAsInt() : "";
-    indexTable = state.openTable(TABLE_PREFIX + source.name() + "/indexes" + suffix);
+    String indexTableName = TABLE_PREFIX + source.name() + "/indexes" + suffix;
+indexTable = state.openTable(indexTableName);
+chain.keyScan.addTable(indexTableName, declaredKeyCodec);
     slotTable = state.openTable(TABLE_PREFIX + source.name() + "/slots" + suffix);
     summaryTable = state.openTable(TABLE_PREFIX + source.name() + "/summary" + suffix);
   }
@@ -190,6 +195,13 @@ final class TableReplica extends AbstractMap<Object, Object> {
   private TaskState selectKey(Object key) {
     keyCodec.encode(key, state.beginKey(indexTable));
     return state;
+  }
+
+  private boolean containsEncoding(Bytes encoding) {
+    var key = new Encoder();
+    key.writeVarLong(indexTable);
+    key.writeRaw(encoding.array(), encoding.offset(), encoding.length());
+    return state.getStore().get(key, new Encoder());
   }
 
   private TaskState selectSlot(int index) {

@@ -26,6 +26,9 @@ public final class StateSchemas {
    */
   private static final String LEGACY_KEYS = "legacy-keys";
 
+  /** Marks a task that release 0.1.0 has run, and the second release after it. */
+  private static final String INHERITED_KEYS = "inherited-keys";
+
   private final Map<String, SchemaHistory> histories;
   private final Map<Integer, StaleFields> staleFieldsByTag = new HashMap<>();
   private Layout layout = Layout.EMPTY;
@@ -34,7 +37,7 @@ public final class StateSchemas {
 
   public StateSchemas(Map<String, SchemaHistory> histories) {
     this.histories = new HashMap<>(histories);
-    hasLegacyKeys = histories.containsKey(LEGACY_KEYS);
+    hasLegacyKeys = histories.containsKey(LEGACY_KEYS) || histories.containsKey(INHERITED_KEYS);
   }
 
   /** Returns whether the task may have entries under the keys that release 0.1.0 encoded. */
@@ -42,8 +45,21 @@ public final class StateSchemas {
     return hasLegacyKeys;
   }
 
+  /** Returns whether this release has taken the task over from release 0.1.0. */
+  public boolean hasSkippedSecondRelease() {
+    return histories.containsKey(LEGACY_KEYS);
+  }
+
   public void markLegacyKeys() {
-    histories.put(LEGACY_KEYS, SchemaHistory.EMPTY.addSchema(1, new Schema.Opaque()));
+    addLegacyMark(LEGACY_KEYS);
+  }
+
+  /** Like {@link #markLegacyKeys}, for a task that the second release has checkpointed. */
+  public void markInheritedKeys() {
+    addLegacyMark(INHERITED_KEYS);
+  }
+
+  private void addLegacyMark(String name) { histories.put(name, SchemaHistory.EMPTY.addSchema(1, new Schema.Opaque()));
     hasLegacyKeys = true;
   }
 
@@ -69,6 +85,11 @@ public final class StateSchemas {
 
   public Optional<Schema> findLatestSchema(String stateName) {
     return Optional.ofNullable(histories.get(stateName)).map(SchemaHistory::getLatest);
+  }
+
+  /** Returns the schema of the keys of the map or blob state {@code stateName}. */
+  public Optional<Schema> findKeySchema(String stateName) {
+    return findLatestSchema("key/" + stateName);
   }
 
   /** Throws if {@code stateName} has had other keys, under which its entries would be hidden. */

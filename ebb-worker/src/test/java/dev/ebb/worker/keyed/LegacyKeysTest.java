@@ -182,7 +182,7 @@ class LegacyKeysTest {
 
   @Test
   @ExpectedToFail(
-      value = "A checkpoint of the second release does not say that it has legacy keys",
+      value = "Only in a source's chain does a checkpoint of the second release show its origin",
       withExceptions = AssertionError.class)
   void findsStateOfFirstReleaseInCheckpointOfSecondRelease() {
     runInFirstRelease("key\ud800", _ -> stage.getHandle(VALUE).set("a"));

@@ -1,0 +1,132 @@
+package dev.ebb.worker.keyed;
+
+import java.util.function.BooleanSupplier;
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Revision;
+import dev.ebb.state.StateUnavailableException;
+import dev.ebb.state.PrefixScan;
+import java.util.Set;
+import dev.ebb.api.codec.Decoder;
+import java.util.ArrayDeque;
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Schema;
+import dev.ebb.worker.schema.Schemas;
+import org.jspecify.annotations.Nullable;
+/**
+ * Fills a task's {@link KeyVariants}, once. The result depends only on the store's content, so a
+ * replay repeats it.
+ */
+public final class KeyVariantScan {
+  private static final Set<String> KEYED_KINDS = Set.of("values", "value", "timers-value", "map", "list", "blob");
+
+  /** A JSON record of these has had one encoding in all releases. */
+  private static final Set<String> PLAIN_TYPES = Set.of("String", "int", "long", "boolean", "Integer", "Long", "Boolean", "UUID");
+
+  private final TaskState state;
+  private final @Nullable Codec<Object> keyCodec;
+  private final KeyVariants variants;
+  private final TaskState.Table marker;
+  private final ArrayDeque<String> tableNames = new ArrayDeque<>();
+  private final ArrayDeque<PrefixScan.Entry> entries = new ArrayDeque<>();
+  private @Nullable PrefixScan scan;
+  private boolean hasKeys;
+
+  /** {@code keyCodec} is that of the chain's stages, or null if they have no key. */
+  public KeyVariantScan(TaskState state, @Nullable Codec<Object> keyCodec) {
+    this.state = state;
+    this.keyCodec = keyCodec == null ? null : KeyCodecs.toCanonical(keyCodec);
+    variants = new KeyVariants(state);
+    marker = state.getTable(KeyVariants.MARKER_TABLE_NAME);
+    hasKeys = keyCodec != null;
+    if (keyCodec != null && !marker.exists()) {
+      state.getTableNames().stream()
+          .filter(name -> KEYED_KINDS.contains(getKind(name)))
+          .filter(name -> mayHaveVariants(keyCodec.getSchema()) || mayHaveNameVariants(name))
+          .forEach(tableNames::add);
+    }
+  }
+
+  /** Includes a table whose entries are named by {@code codec} alone. */
+  public void addTable(String tableName, Codec<?> codec) {
+    if (!marker.exists() && mayHaveVariants(codec.getSchema())) {
+      hasKeys = true;
+      tableNames.add(tableName);
+    }
+  }
+
+  public boolean hasUnscannedTables() {
+    return !tableNames.isEmpty();
+  }
+
+  /** Returns false if {@code shouldYield} cut the scan short. Call it at the start of a block. */
+  public boolean continueScan(BooleanSupplier shouldYield) {
+    if (!hasKeys || marker.exists() || Revision.getCurrent().isBefore(Revision.V3)) {
+      return true;
+    }
+    while (hasUnscannedTables()) {
+      runStep(tableNames.getFirst());
+      if (shouldYield.getAsBoolean()) {
+        return false;
+      }
+    }
+    marker.open();
+    return true;
+  }
+
+  private void runStep(String tableName) {
+    if (scan == null) {
+      scan = state.getStore().openScan(Bytes.wrap(state.beginKey(state.openTable(tableName)).toByteArray()));
+    } else if (!entries.isEmpty()) {
+      try {
+        indexEntry(tableName, entries.getFirst().key());
+      } catch (StateUnavailableException e) {
+        state.getStore().rollback();
+        throw e;
+      }
+      state.getStore().commit();
+      entries.removeFirst();
+    } else if (scan.isFinished()) {
+      scan = null;
+      tableNames.removeFirst();
+    } else {
+      entries.addAll(scan.readEntries());
+    }
+  }
+
+  private void indexEntry(String tableName, Bytes storeKey) {
+    var decoder = new Decoder(storeKey);
+    decoder.readVarLong();
+    Bytes suffix = decoder.readRaw(decoder.getRemaining());
+    if (keyCodec == null || !KEYED_KINDS.contains(getKind(tableName))) {
+      variants.addEncoding(suffix);
+      return;
+    }
+    var rest = new Decoder(suffix);
+    Bytes canonical = KeyCodecs.tryEncodeKey(keyCodec, () -> keyCodec.decode(rest));
+    if (canonical == null) {
+      return; // The key has a constant that a deploy has removed.
+    }
+    var stored = new Bytes(suffix.array(), suffix.offset(), suffix.length() - rest.getRemaining());
+    // Only the index shows that a key has blobs.
+    if (mayHaveVariants(keyCodec.getSchema()) && (!stored.equals(canonical) || getKind(tableName).equals("blob"))) {
+      variants.addEncoding(stored);
+    }
+    if (mayHaveNameVariants(tableName) && rest.getRemaining() > 0 && rest.readByte() == 0) {
+      variants.addEncoding(rest.readRaw(rest.getRemaining()));
+    }
+  }
+
+  private boolean mayHaveNameVariants(String tableName) {
+    return state.getSchemas().findKeySchema(tableName).filter(KeyVariantScan::mayHaveVariants).isPresent();
+  }
+
+  private static boolean mayHaveVariants(Schema schema) {
+    return Schemas.listParts(schema)
+        .anyMatch(part -> part instanceof Schema.Opaque
+            || (part instanceof Schema.Document(var fieldTypes) && (fieldTypes.isEmpty() || !PLAIN_TYPES.containsAll(fieldTypes.values()))));
+  }
+
+  private static String getKind(String tableName) {
+    return tableName.split("/", 2)[0];
+  }
+}

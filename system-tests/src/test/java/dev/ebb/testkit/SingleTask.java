@@ -1,0 +1,94 @@
+package dev.ebb.testkit;
+
+import dev.ebb.api.codec.Bytes;
+import java.util.function.Consumer;
+import dev.ebb.worker.operator.ChainOutput;
+import dev.ebb.worker.operator.ChainExecutor;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
+import dev.ebb.testkit.InMemoryTaskStore;
+import java.util.HashMap;
+import dev.ebb.worker.deploy.Topology;
+import java.util.List;
+import dev.ebb.api.Message;
+import dev.ebb.api.Pipeline;
+import dev.ebb.state.StateUnavailableException;
+import java.util.ArrayList;
+import java.util.random.RandomGenerator;
+import dev.ebb.api.codec.Revision;
+import dev.ebb.api.Format;
+import dev.ebb.worker.keyed.TaskState;
+import dev.ebb.api.codec.Encoder;
+import dev.ebb.cluster.TaskId;
+/** The first task of a pipeline, which restarts before each block and drops its handoffs. */
+final class SingleTask implements ChainOutput {
+  static final long START_MS = 1_800_000_000_000L;
+
+  /** If present, it causes cache misses and yields. */
+  @Nullable RandomGenerator faults;
+
+  private final InMemoryTaskStore store = new InMemoryTaskStore();
+  private final Map<String, List<String>> textsByTopic = new HashMap<>();
+  private Topology topology;
+  private TaskState state;
+  private long timeMs = START_MS;
+  private long blockNumber;
+
+  SingleTask(int shardCount, List<String> tableNames, Consumer<Pipeline> definition) {
+    var pipeline = new Pipeline();
+    definition.accept(pipeline);
+    this(Topology.createFirst(pipeline.getStages(), true, shardCount), tableNames);
+  }
+
+  SingleTask(Topology topology, List<String> tableNames) {
+    this.topology = topology;
+    state = new TaskState(store, tableNames, Map.of());
+  }
+
+  void setTopology(Topology topology) {
+    this.topology = topology;
+  }
+
+  void advanceTime(long durationMs) {
+    timeMs += durationMs;
+    runBlock(Revision.LATEST);
+  }
+
+  void runBlock(Revision revision, String... texts) {
+    state = state.createDetachedView();
+    var executor = new ChainExecutor(new TaskId(0, 0), topology, state, this, List.of());
+    executor.setRevision(revision);
+    executor.beginBlock(blockNumber++, timeMs);
+    drainExecutor(executor);
+    Arrays.stream(texts).map(Format.TEXT::toMessage).forEach(executor::offerMessage);
+    drainExecutor(executor);
+    executor.finishBlock();
+  }
+
+  List<String> getTexts(String topic) {
+    return textsByTopic.computeIfAbsent(topic, _ -> new ArrayList<>());
+  }
+
+  @Override
+  public void appendHandoff(int targetChain, int targetShard, Encoder record) {}
+
+  @Override
+  public void appendMessage(String topic, long timestampMs, Encoder encoded) {
+    Bytes value = Message.CODEC.fromByteArray(encoded.toByteArray()).value();
+    getTexts(topic).add(value == null ? "" : value.decodeUtf8());
+  }
+
+  private void drainExecutor(ChainExecutor executor) {
+    if (faults != null) {
+      store.clearCache();
+    }
+    for (boolean isDrained = false; !isDrained; ) {
+      try {
+        isDrained = executor.drain(() -> faults != null && faults.nextBoolean());
+      } catch (StateUnavailableException _) {
+        // The store has cached the key, so the repeated call gets further.
+      }
+    }
+  }
+}
