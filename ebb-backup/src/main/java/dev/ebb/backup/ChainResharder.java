@@ -1,6 +1,5 @@
 package dev.ebb.backup;
 
-import dev.ebb.worker.keyed.KeyVariants;
 import dev.ebb.api.KeyType;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
@@ -14,6 +13,7 @@ import dev.ebb.worker.deploy.Chain;
 import dev.ebb.worker.format.TaskSnapshot;
 import dev.ebb.worker.input.ProducerResharder;
 import dev.ebb.worker.keyed.EntryResharder;
+import dev.ebb.worker.keyed.KeyVariants;
 import dev.ebb.worker.keyed.TaskState;
 import dev.ebb.worker.operator.EventTimeTables;
 import dev.ebb.worker.operator.ReplicatedTables;
@@ -102,7 +102,8 @@ final class ChainResharder {
         .forEachEntry(
             (key, value) -> {
               String tableName = oldTableNames.get((int) new Decoder(key).readVarLong());
-              if (tableName.startsWith(OutputPartition.TABLE_PREFIX) || KeyVariants.containsTable(tableName)) {
+              if (tableName.startsWith(OutputPartition.TABLE_PREFIX)
+                  || KeyVariants.containsTable(tableName)) {
                 return;
               }
               if (tableName.equals(StoredProducers.TABLE_NAME)) {

@@ -1,7 +1,5 @@
 package dev.ebb.json;
 
-import tools.jackson.databind.ser.jdk.StringCollectionSerializer;
-import tools.jackson.databind.ser.jdk.CollectionSerializer;
 import dev.ebb.api.codec.KeyEncoding;
 import java.math.BigDecimal;
 import java.util.AbstractSet;
@@ -31,6 +29,8 @@ import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.ser.ValueSerializerModifier;
+import tools.jackson.databind.ser.jdk.CollectionSerializer;
+import tools.jackson.databind.ser.jdk.StringCollectionSerializer;
 import tools.jackson.databind.type.CollectionType;
 import tools.jackson.databind.type.MapType;
 import tools.jackson.databind.type.TypeFactory;
@@ -60,7 +60,9 @@ final class ContainerOrder {
               CollectionType type,
               BeanDescription.Supplier description,
               ValueSerializer<?> standard) {
-            return ClassUtil.isJDKClass(type.getRawClass()) || standard instanceof CollectionSerializer || standard instanceof StringCollectionSerializer
+            return ClassUtil.isJDKClass(type.getRawClass())
+                    || standard instanceof CollectionSerializer
+                    || standard instanceof StringCollectionSerializer
                 ? wrapCollectionSerializer(standard, type, isStored)
                 : standard;
           }
@@ -136,7 +138,8 @@ final class ContainerOrder {
 
     @Override
     Object orderElements(Object container, SerializationContext context) {
-      return container instanceof Set<?> set && (KeyEncoding.isActive() || needsSorting(set, context))
+      return container instanceof Set<?> set
+              && (KeyEncoding.isActive() || needsSorting(set, context))
           ? new LinkedHashSet<>(ElementOrder.sortElements(set))
           : container;
     }
@@ -145,7 +148,9 @@ final class ContainerOrder {
       if (set instanceof ParsedSet) {
         return true;
       }
-      if (set instanceof EnumSet || ElementOrder.hasEncounterOrder(set) || !ClassUtil.isJDKClass(set.getClass())) {
+      if (set instanceof EnumSet
+          || ElementOrder.hasEncounterOrder(set)
+          || !ClassUtil.isJDKClass(set.getClass())) {
         return false;
       }
       // Sorting would reorder the colliding elements of the decoded set.
@@ -200,10 +205,15 @@ final class ContainerOrder {
     @Override
     Object orderElements(Object container, SerializationContext context) {
       Map<?, ?> map = (Map<?, ?>) container;
-      if (map.size() > 1 && KeyEncoding.isActive() && (ClassUtil.isJDKClass(type.getRawClass()) || map.getClass().getTypeParameters().length == 2)) {
+      if (map.size() > 1
+          && KeyEncoding.isActive()
+          && (ClassUtil.isJDKClass(type.getRawClass())
+              || map.getClass().getTypeParameters().length == 2)) {
         return copyInOrder(map, ElementOrder.sortElements(map.keySet()));
       }
-      if (map.size() < 2 || map instanceof SortedMap) { return map; }
+      if (map.size() < 2 || map instanceof SortedMap) {
+        return map;
+      }
       if (isDeclaredSequenced && map instanceof SequencedMap && !KeyEncoding.isActive()) {
         return copyInOrder(map, map.keySet());
       }

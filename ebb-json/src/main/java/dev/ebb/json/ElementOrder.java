@@ -1,7 +1,5 @@
 package dev.ebb.json;
 
-import java.util.Collections;
-import java.util.IdentityHashMap;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
@@ -9,9 +7,11 @@ import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -52,7 +52,12 @@ final class ElementOrder {
   static <E extends @Nullable Object> List<E> sortElements(Collection<E> elements) {
     return elements.stream()
         .map(element -> new SortEntry<>(createSortKey(element, MAX_DEPTH), element))
-        .sorted(Comparator.comparing(SortEntry<E>::sortKey).thenComparing(entry -> describeContent(entry.element, Collections.newSetFromMap(new IdentityHashMap<>()))))
+        .sorted(
+            Comparator.comparing(SortEntry<E>::sortKey)
+                .thenComparing(
+                    entry ->
+                        describeContent(
+                            entry.element, Collections.newSetFromMap(new IdentityHashMap<>()))))
         .map(SortEntry::element)
         .toList();
   }
@@ -135,15 +140,25 @@ final class ElementOrder {
     if (value == null || !ancestors.add(value)) {
       return "";
     }
-    String kind = switch (value) {
-      case Set<?> _ -> "set";
-      case Map<?, ?> _ -> "map";
-      case Collection<?> _, Map.Entry<?, ?> _, Optional<?> _ -> "list";
-      default -> value.getClass().getName();
-    };
-    boolean isScalar = kind.equals(value.getClass().getName()) && ClassUtil.isJDKClass(value.getClass()) && overridesHashCode(value.getClass());
-    Stream<String> parts = isScalar || value instanceof Enum ? Stream.of(value.toString()) : listParts(value).map(part -> describeContent(part, ancestors));
-    String content = (value instanceof Set || value instanceof Map ? parts.sorted() : parts).map(part -> part.length() + ":" + part).collect(Collectors.joining());
+    String kind =
+        switch (value) {
+          case Set<?> _ -> "set";
+          case Map<?, ?> _ -> "map";
+          case Collection<?> _, Map.Entry<?, ?> _, Optional<?> _ -> "list";
+          default -> value.getClass().getName();
+        };
+    boolean isScalar =
+        kind.equals(value.getClass().getName())
+            && ClassUtil.isJDKClass(value.getClass())
+            && overridesHashCode(value.getClass());
+    Stream<String> parts =
+        isScalar || value instanceof Enum
+            ? Stream.of(value.toString())
+            : listParts(value).map(part -> describeContent(part, ancestors));
+    String content =
+        (value instanceof Set || value instanceof Map ? parts.sorted() : parts)
+            .map(part -> part.length() + ":" + part)
+            .collect(Collectors.joining());
     ancestors.remove(value);
     return kind + ' ' + content;
   }

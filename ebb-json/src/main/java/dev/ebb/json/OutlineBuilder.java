@@ -72,7 +72,8 @@ final class OutlineBuilder {
     if (hasProperties(type)) {
       return "object";
     }
-    return ClassUtil.isJDKClass(type.getRawClass()) && !type.isJavaLangObject()
+    return type.isPrimitive()
+            || (ClassUtil.isJDKClass(type.getRawClass()) && !type.isJavaLangObject())
         ? MethodType.methodType(type.getRawClass()).unwrap().returnType().getSimpleName()
         : DocumentOutline.ANY;
   }

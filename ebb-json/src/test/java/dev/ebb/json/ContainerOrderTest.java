@@ -1,7 +1,5 @@
 package dev.ebb.json;
 
-import java.util.Comparator;
-import java.util.TreeMap;
 import static dev.ebb.json.JsonTexts.readMessage;
 import static dev.ebb.json.JsonTexts.storeAndRead;
 import static dev.ebb.json.JsonTexts.writeKey;
@@ -16,6 +14,7 @@ import dev.ebb.api.codec.KeyEncoding;
 import dev.ebb.api.codec.Revision;
 import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -156,18 +156,36 @@ class ContainerOrderTest {
 
   @Test
   void writesEqualKeysAsEqualBytes() {
-    List<Object> values = List.of("Aa", "BB", "1.5", 1.5, 7, 7L, "", Month.MAY, Set.of("x", "y"),
-        List.of(List.of("a"), List.of("b", "c")), List.of(List.of("a", "b"), List.of("c")));
-    for (Format<Untyped> format : List.of(Json.createFormat(Untyped.class), Json.createFormat(Untyped.class, new JsonMapper()))) {
+    List<Object> values =
+        List.of(
+            "Aa",
+            "BB",
+            "1.5",
+            1.5,
+            7,
+            7L,
+            "",
+            Month.MAY,
+            Set.of("x", "y"),
+            List.of(List.of("a"), List.of("b", "c")),
+            List.of(List.of("a", "b"), List.of("c")));
+    for (Format<Untyped> format :
+        List.of(
+            Json.createFormat(Untyped.class), Json.createFormat(Untyped.class, new JsonMapper()))) {
       var setKeys = new HashSet<String>();
       var mapKeys = new HashSet<String>();
       for (List<Object> order : List.of(values, values.reversed())) {
-        for (Set<Object> set : List.of(new HashSet<>(order), new LinkedHashSet<>(order), Set.copyOf(order))) {
+        for (Set<Object> set :
+            List.of(new HashSet<>(order), new LinkedHashSet<>(order), Set.copyOf(order))) {
           setKeys.add(writeKey(format, new Untyped(set)));
           setKeys.add(writeKey(format, storeAndRead(format, new Untyped(set), Revision.LATEST)));
         }
-        for (Map<String, Integer> map : List.<Map<String, Integer>>of(new HashMap<>(), new LinkedHashMap<>(), new TreeMap<>(Comparator.reverseOrder()))) {
-          order.stream().filter(String.class::isInstance).forEach(name -> map.put((String) name, 1));
+        for (Map<String, Integer> map :
+            List.<Map<String, Integer>>of(
+                new HashMap<>(), new LinkedHashMap<>(), new TreeMap<>(Comparator.reverseOrder()))) {
+          order.stream()
+              .filter(String.class::isInstance)
+              .forEach(name -> map.put((String) name, 1));
           mapKeys.add(writeKey(format, new Untyped(Set.of(map))));
         }
       }

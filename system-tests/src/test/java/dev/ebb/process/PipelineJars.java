@@ -9,11 +9,11 @@ import java.nio.file.Path;
 import java.util.spi.ToolProvider;
 
 /** Builds a pipeline's jar from source, as its author would. */
-final class PipelineJars {
+public final class PipelineJars {
   private PipelineJars() {}
 
   /** Compiles {@code source} in the directory {@code root}, and packs that into ROOT.jar. */
-  static void buildJar(Path root, String className, String source) throws IOException {
+  public static void buildJar(Path root, String className, String source) throws IOException {
     Path services = Files.createDirectories(root.resolve("META-INF/services"));
     Files.writeString(services.resolve(PipelineDefinition.class.getName()), className);
     Path sourceFile = Files.writeString(root.resolve(className + ".java"), source);

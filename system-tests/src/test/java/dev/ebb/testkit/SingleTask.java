@@ -1,26 +1,26 @@
 package dev.ebb.testkit;
 
-import dev.ebb.api.codec.Bytes;
-import java.util.function.Consumer;
-import dev.ebb.worker.operator.ChainOutput;
-import dev.ebb.worker.operator.ChainExecutor;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
-import dev.ebb.testkit.InMemoryTaskStore;
-import java.util.HashMap;
-import dev.ebb.worker.deploy.Topology;
-import java.util.List;
+import dev.ebb.api.Format;
 import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
-import dev.ebb.state.StateUnavailableException;
-import java.util.ArrayList;
-import java.util.random.RandomGenerator;
-import dev.ebb.api.codec.Revision;
-import dev.ebb.api.Format;
-import dev.ebb.worker.keyed.TaskState;
+import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.codec.Revision;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.state.StateUnavailableException;
+import dev.ebb.worker.deploy.Topology;
+import dev.ebb.worker.keyed.TaskState;
+import dev.ebb.worker.operator.ChainExecutor;
+import dev.ebb.worker.operator.ChainOutput;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
 /** The first task of a pipeline, which restarts before each block and drops its handoffs. */
 final class SingleTask implements ChainOutput {
   static final long START_MS = 1_800_000_000_000L;

@@ -1,33 +1,34 @@
 package dev.ebb.testkit;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.ebb.api.codec.Revision;
-import dev.ebb.api.codec.Encoder;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.ebb.api.state.BlobState;
-import dev.ebb.api.KeyType;
-import dev.ebb.api.codec.Codec;
-import dev.ebb.api.KeyedContext;
-import org.junit.jupiter.api.Test;
-import dev.ebb.api.Format;
-import java.util.Random;
-import org.junit.jupiter.params.provider.EnumSource;
-import java.util.Objects;
-import java.util.function.Function;
-import java.util.Set;
-import dev.ebb.api.KeyedProcessFunction;
-import dev.ebb.api.codec.Codecs;
-import dev.ebb.api.state.MapState;
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.List;
-import dev.ebb.api.codec.Decoder;
-import dev.ebb.api.state.ValueState;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ebb.api.Format;
+import dev.ebb.api.KeyType;
+import dev.ebb.api.KeyedContext;
+import dev.ebb.api.KeyedProcessFunction;
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.codec.Revision;
+import dev.ebb.api.state.BlobState;
+import dev.ebb.api.state.MapState;
+import dev.ebb.api.state.ValueState;
 import dev.ebb.json.Json;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** Keys that earlier releases have encoded differently. Each input is one key in JSON. */
 class StoredKeysTest {
-  
 
   /** The order in which release 0.1.0 opened the tables of a source's task. */
   private static final List<String> FIRST_RELEASE_TABLES = List.of("values");
@@ -74,7 +75,8 @@ class StoredKeysTest {
   void findsTimestampKeyThatSecondReleaseHasHidden() {
     Format<Stamp> format = Json.createFormat(Stamp.class);
     var isFirstRelease = new AtomicBoolean(true);
-    SingleTask task = createTask(1, List.of(), format, switchCodec(format, isFirstRelease), key -> key);
+    SingleTask task =
+        createTask(1, List.of(), format, switchCodec(format, isFirstRelease), key -> key);
     task.runBlock(Revision.V2, "{\"time\":1000}");
     isFirstRelease.set(false);
     task.runBlock(Revision.V3, "{\"time\":1000}");
@@ -87,12 +89,19 @@ class StoredKeysTest {
   void findsUntypedLongOnlyInTaskThatFirstReleaseCreated(boolean hasFirstReleaseTables) {
     Format<Untyped> format = Json.createFormat(Untyped.class);
     var isFirstRelease = new AtomicBoolean(true);
-    SingleTask task = createTask(1, hasFirstReleaseTables ? FIRST_RELEASE_TABLES : List.of(), format, switchCodec(format, isFirstRelease), _ -> new Untyped(7L));
+    SingleTask task =
+        createTask(
+            1,
+            hasFirstReleaseTables ? FIRST_RELEASE_TABLES : List.of(),
+            format,
+            switchCodec(format, isFirstRelease),
+            _ -> new Untyped(7L));
     task.runBlock(Revision.V2, "{}");
     isFirstRelease.set(false);
     task.runBlock(Revision.V3, "{}");
 
-    assertThat(task.getTexts("counts")).containsExactly("1 1 1", hasFirstReleaseTables ? "2 2 2" : "1 1 1");
+    assertThat(task.getTexts("counts"))
+        .containsExactly("1 1 1", hasFirstReleaseTables ? "2 2 2" : "1 1 1");
   }
 
   @Test
@@ -124,7 +133,9 @@ class StoredKeysTest {
     return new Codec<>() {
       @Override
       public void encode(K key, Encoder encoder) {
-        byte[] bytes = (isFirstRelease.get() ? Revision.V1 : Revision.getCurrent()).call(() -> format.toByteArray(key));
+        byte[] bytes =
+            (isFirstRelease.get() ? Revision.V1 : Revision.getCurrent())
+                .call(() -> format.toByteArray(key));
         encoder.writeRaw(bytes, 0, bytes.length);
       }
 
@@ -135,29 +146,44 @@ class StoredKeysTest {
     };
   }
 
-  private static <K> SingleTask createTask(int shardCount, List<String> tableNames, Class<K> type, Function<K, K> selector) {
+  private static <K> SingleTask createTask(
+      int shardCount, List<String> tableNames, Class<K> type, Function<K, K> selector) {
     Format<K> format = Json.createFormat(type);
     return createTask(shardCount, tableNames, format, format, selector);
   }
 
-  private static <K> SingleTask createTask(int shardCount, List<String> tableNames, Format<K> format, Codec<K> keyCodec, Function<K, K> selector) {
-    return new SingleTask(shardCount, tableNames, pipeline -> pipeline.readFrom("keys")
-        .map("parse", format::readValue, format)
-        .keyBy(selector, KeyType.of(keyCodec, key -> key instanceof Local ? key.toString() : ""))
-        .process("count", new Counter<>(keyCodec), Codecs.STRING)
-        .sinkTo("counts", Format.TEXT::toMessage));
+  private static <K> SingleTask createTask(
+      int shardCount,
+      List<String> tableNames,
+      Format<K> format,
+      Codec<K> keyCodec,
+      Function<K, K> selector) {
+    return new SingleTask(
+        shardCount,
+        tableNames,
+        pipeline ->
+            pipeline
+                .readFrom("keys")
+                .map("parse", format::readValue, format)
+                .keyBy(
+                    selector,
+                    KeyType.of(keyCodec, key -> key instanceof Local ? key.toString() : ""))
+                .process("count", new Counter<>(keyCodec), Codecs.STRING)
+                .sinkTo("counts", Format.TEXT::toMessage));
   }
 
   /** Counts in a value, and under the key as the name of a mapping and of a blob. */
   private record Counter<K>(Codec<K> codec) implements KeyedProcessFunction<K, K, String> {
-    static final ValueState.Descriptor<Integer> COUNT = new ValueState.Descriptor<>("count", Codecs.INT, 0);
+    static final ValueState.Descriptor<Integer> COUNT =
+        new ValueState.Descriptor<>("count", Codecs.INT, 0);
 
     @Override
     public void process(K record, KeyedContext<K, String> context) {
       K key = context.getKey();
       ValueState<Integer> count = context.getState(COUNT);
       count.set(count.get() + 1);
-      MapState<K, Integer> map = context.getState(new MapState.Descriptor<>("map", codec, Codecs.INT));
+      MapState<K, Integer> map =
+          context.getState(new MapState.Descriptor<>("map", codec, Codecs.INT));
       map.put(key, Objects.requireNonNullElse(map.get(key), 0) + 1);
       BlobState<K> blobs = context.getState(new BlobState.Descriptor<>("blobs", codec));
       int length = Math.max(0, blobs.read(key, 0, new byte[0], 0)) + 1;

@@ -7,6 +7,7 @@ import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.system.FileOperations;
 import java.io.Closeable;
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -27,12 +28,12 @@ public final class JarLoader implements LoadedPipeline.Loader {
   private final Path scratchDirectory;
   private final int instanceCount;
 
-  /** Deletes the jars that an earlier process has left in {@code scratchDirectory}. */
+  /** Deletes the files that an earlier process has left in {@code scratchDirectory}. */
   public JarLoader(ObjectStore store, Path scratchDirectory, int instanceCount) throws IOException {
     this.store = new ContentStore(store);
     this.scratchDirectory = FileOperations.createPrivateDirectory(scratchDirectory);
     this.instanceCount = instanceCount;
-    try (var jars = Files.newDirectoryStream(scratchDirectory, "*.jar")) {
+    try (var jars = Files.newDirectoryStream(scratchDirectory, "*.{jar,parameter}")) {
       for (Path jar : jars) {
         Files.delete(jar);
       }
@@ -44,19 +45,25 @@ public final class JarLoader implements LoadedPipeline.Loader {
     Path jar =
         Files.createTempFile(scratchDirectory, "version-" + deployment.getVersion() + "-", ".jar");
     var classLoaders = new ArrayList<URLClassLoader>();
+    var files = new HashMap<String, Path>();
     Closeable resources =
         () -> {
           for (URLClassLoader classLoader : classLoaders) {
             classLoader.close();
           }
           Files.deleteIfExists(jar);
+          for (Path file : files.values()) {
+            Files.deleteIfExists(file);
+          }
         };
     try {
       Files.write(jar, store.getContent(deployment.jarHash()));
       // Read here, so that a failure of the store is not taken for one of the pipeline's code.
-      var files = new HashMap<String, byte[]>();
+      // They wait on disk, so that the heap holds only the instances' copies.
       for (var file : deployment.fileHashes().entrySet()) {
-        files.put(file.getKey(), store.getContent(file.getValue()));
+        Path path = Files.createTempFile(scratchDirectory, "file-", ".parameter");
+        files.put(file.getKey(), path);
+        Files.write(path, store.getContent(file.getValue()));
       }
       var topologies = new ArrayList<Topology>();
       while (topologies.size() < instanceCount) {
@@ -65,9 +72,13 @@ public final class JarLoader implements LoadedPipeline.Loader {
             new RecordingParameters(
                 deployment.parameters(),
                 (name, _) -> {
-                  byte[] content = Objects.requireNonNull(files.get(name), name);
-                  HeapGuard.CURRENT_PROCESS.requireSpace(name, content.length, instanceCount);
-                  return content;
+                  Path file = Objects.requireNonNull(files.get(name), name);
+                  int sizeBytes = Math.toIntExact(Files.size(file));
+                  HeapGuard.CURRENT_PROCESS.requireSpace(name, sizeBytes, instanceCount);
+                  // Files.readAllBytes would keep a direct buffer of the same size.
+                  try (var input = new FileInputStream(file.toFile())) {
+                    return input.readAllBytes();
+                  }
                 });
         topologies.add(
             Topology.of(

@@ -143,10 +143,22 @@ public final class LayoutComparison {
 
   /** The stages of a chain share their rows and their expiry queue, so removed stages count too. */
   private void checkKey(StageDescriptor stage) {
-    previous.stages().stream()
-        .filter(other -> other.chain() == stage.chain())
-        .forEach(
-            other -> compareKeys("the key of " + describeStage(stage), other.key(), stage.key()));
+    String subject = "the key of " + describeStage(stage);
+    for (StageDescriptor other : previous.stages()) {
+      if (other.chain() != stage.chain() || other.key() == null || stage.key() == null) {
+        continue;
+      }
+      // The loss of a removed stage's keys has been accepted.
+      boolean isLost =
+          other.isRemoved()
+              && !other.name().equals(stage.name())
+              && KeySchemas.listEncodingChanges(other.key(), stage.key()).isEmpty();
+      compareStateKeys(
+          subject,
+          StageHistories.listEarlierKeys(other),
+          isLost ? stage.key() : other.key(),
+          stage.key());
+    }
   }
 
   private void compareKeys(String subject, @Nullable Schema before, @Nullable Schema after) {
@@ -216,13 +228,17 @@ public final class LayoutComparison {
     for (var sample : new TreeMap<>(before.sampleKeys()).entrySet()) {
       String key = after.sampleKeys().get(sample.getKey());
       if (key != null && !key.equals(sample.getValue())) {
-        addChange(
-            Severity.REKEYING,
-            "the keyBy after %s selects '%s' instead of '%s' from a sample record, but existing state stays under its old keys"
-                .formatted(after.name(), key, sample.getValue()));
+        changes.add(describeKeyChange(after.name(), sample.getValue(), key));
         return;
       }
     }
+  }
+
+  static Change describeKeyChange(String linkName, String previousKey, String nextKey) {
+    return new Change(
+        Severity.REKEYING,
+        "the keyBy after %s selects '%s' instead of '%s' from a sample record, but existing state stays under its old keys"
+            .formatted(linkName, nextKey, previousKey));
   }
 
   private void checkAddedLink(Link link) {

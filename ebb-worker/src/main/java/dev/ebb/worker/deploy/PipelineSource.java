@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +58,8 @@ public record PipelineSource(
       Deployment deployment,
       List<byte[]> contents,
       HandoffSides sides,
-      FormatComparison.Result formats) {}
+      FormatComparison.Result formats,
+      List<Change> selectorChanges) {}
 
   /** Checks the pipeline by defining it, and describes it as version 1 of a new cluster. */
   public Draft draftFirstVersion(ShardCounts counts) throws IOException {
@@ -67,7 +69,9 @@ public record PipelineSource(
 
   /** Checks the pipeline by defining it, and describes it as the successor of {@code current}. */
   public Draft draftNextVersion(Deployment current, ContentReader reader) throws IOException {
-    Predecessor predecessor = Predecessor.inspectVersion(current, reader);
+    Predecessor predecessor =
+        Predecessor.inspectVersion(
+            current, reader, SelectorComparison.listConstants(jar, parameters));
     Definition definition = defineVersion(current, current.layout().getShardCounts(), predecessor);
     Layout layout = definition.deployment.layout();
     ClassCatalog catalog =
@@ -83,6 +87,11 @@ public record PipelineSource(
             LayoutComparison.listChanges(
                 predecessor.layout(), predecessor.sides(), layout, definition.sides));
     changes.addAll(definition.formats.changes());
+    if (changes.stream()
+        .map(Change::severity)
+        .noneMatch(Set.of(Change.Severity.INCOMPATIBLE, Change.Severity.REKEYING)::contains)) {
+      changes.addAll(definition.selectorChanges);
+    }
     catalog.ambiguousFields().forEach(text -> changes.add(new Change(Change.Severity.LOSSY, text)));
     return new Draft(
         definition.deployment.withLayout(RestoredFields.addCatalog(layout, catalog, catalogHash)),
@@ -97,11 +106,20 @@ public record PipelineSource(
     String jarHash = addContent(contents, Files.readAllBytes(jar));
     String previousHash =
         previous == null ? null : addContent(contents, Deployment.CODEC.toByteArray(previous));
+    var files = new TreeMap<String, byte[]>();
     var recording =
-        new RecordingParameters(parameters, (_, path) -> Files.readAllBytes(Path.of(path)));
+        new RecordingParameters(
+            parameters,
+            (name, path) -> {
+              if (!files.containsKey(name)) {
+                files.put(name, Files.readAllBytes(Path.of(path)));
+              }
+              return files.get(name).clone();
+            });
     Layout layout;
     HandoffSides sides;
     FormatComparison.Result formats;
+    List<Change> selectorChanges;
     try (var classLoader = new InspectionClassLoader(jar)) {
       Pipeline pipeline = JarLoader.definePipeline(classLoader, pipelineName, recording);
       Topology topology =
@@ -110,12 +128,11 @@ public record PipelineSource(
       layout = topology.layout();
       sides = HandoffSides.of(topology.graph());
       formats = predecessor.formatCheck().apply(topology);
+      selectorChanges = predecessor.selectorCheck().apply(topology);
     }
     recording.requireAllRead();
     var fileHashes = new TreeMap<String, String>();
-    recording
-        .getReadFiles()
-        .forEach((name, content) -> fileHashes.put(name, addContent(contents, content)));
+    files.forEach((name, content) -> fileHashes.put(name, addContent(contents, content)));
     return new Definition(
         new Deployment(
             pipelineName,
@@ -127,7 +144,8 @@ public record PipelineSource(
             layout),
         contents,
         sides,
-        formats);
+        formats,
+        selectorChanges);
   }
 
   private static ClassCatalog readCatalog(Deployment deployment, ContentReader reader)

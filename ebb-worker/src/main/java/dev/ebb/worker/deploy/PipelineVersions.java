@@ -7,11 +7,14 @@ import dev.ebb.cluster.metadata.Layout;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.ServiceConfigurationError;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +30,9 @@ public final class PipelineVersions {
   private static final Logger LOG = LoggerFactory.getLogger(PipelineVersions.class);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
+  /** How long a version stays loaded after a task has last had a handoff from it. */
+  private static final Duration SENDER_RETENTION = Duration.ofSeconds(5);
+
   private record CandidateLoad(Deployment deployment, CompletableFuture<LoadedPipeline> result) {}
 
   private final EventLoop loop;
@@ -34,6 +40,8 @@ public final class PipelineVersions {
   private final LoadedPipeline.Loader loader;
   private final NavigableMap<Integer, CompletableFuture<LoadedPipeline>> loadsByVersion =
       new TreeMap<>();
+  private final Map<Integer, Long> senderUseNanosByVersion = new HashMap<>();
+  private final Set<Integer> unloadableVersions = ConcurrentHashMap.newKeySet();
   private final int coreCount;
   private Deployment current;
   private Set<Integer> promptSenders;
@@ -93,6 +101,17 @@ public final class PipelineVersions {
         : null;
   }
 
+  /** Like {@link #findTopology}, for a version that no task of this worker needs to run. */
+  public @Nullable Topology findSenderTopology(int version, int coreIndex) {
+    senderUseNanosByVersion.put(version, loop.getNanoTime());
+    return isUnloadable(version) ? null : findTopology(version, coreIndex);
+  }
+
+  /** Returns whether the code of {@code version} has failed to load in this process. */
+  public boolean isUnloadable(int version) {
+    return unloadableVersions.contains(version);
+  }
+
   /** Loads the next version in the background, in place of any earlier candidate. */
   public CompletableFuture<LoadedPipeline> loadCandidate(Deployment deployment) {
     releaseCandidate();
@@ -124,8 +143,13 @@ public final class PipelineVersions {
 
   /** Releases the versions before {@code version}. A replay that needs one loads it again. */
   public void releaseVersionsBefore(int version) {
+    senderUseNanosByVersion
+        .values()
+        .removeIf(useNanos -> loop.getNanoTime() - useNanos > SENDER_RETENTION.toNanos());
     Collection<CompletableFuture<LoadedPipeline>> released =
-        loadsByVersion.headMap(version).values();
+        loadsByVersion
+            .headMap(senderUseNanosByVersion.keySet().stream().reduce(version, Math::min))
+            .values();
     released.forEach(this::releaseLoad);
     released.clear();
   }
@@ -154,6 +178,7 @@ public final class PipelineVersions {
     } catch (ExecutionException e) {
       Layout layout = deployment.layout();
       if (version == latest.getVersion() || !layout.hasSameStructure(latest.layout())) {
+        unloadableVersions.add(version);
         throw e;
       }
 

@@ -3,6 +3,7 @@ package dev.ebb.worker.deploy;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.worker.schema.Change;
+import dev.ebb.worker.schema.ProbeValues;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.ServiceConfigurationError;
+import java.util.Set;
 import java.util.function.Function;
 
 /**
@@ -17,15 +19,21 @@ import java.util.function.Function;
  *
  * @param layout the base of the next version's layout
  * @param formatCheck compares the next version's formats with this one's
+ * @param selectorCheck does the same for their key selectors
  */
 record Predecessor(
-    Layout layout, HandoffSides sides, Function<Topology, FormatComparison.Result> formatCheck) {
+    Layout layout,
+    HandoffSides sides,
+    Function<Topology, FormatComparison.Result> formatCheck,
+    Function<Topology, List<Change>> selectorCheck) {
   /** What precedes version 1. */
   static final Predecessor NONE =
-      new Predecessor(Layout.EMPTY, HandoffSides.UNKNOWN, _ -> FormatComparison.Result.EMPTY);
+      new Predecessor(
+          Layout.EMPTY, HandoffSides.UNKNOWN, _ -> FormatComparison.Result.EMPTY, _ -> List.of());
 
   /** Runs the jar of {@code current}. If that fails, only the stored layout is known. */
-  static Predecessor inspectVersion(Deployment current, PipelineSource.ContentReader reader)
+  static Predecessor inspectVersion(
+      Deployment current, PipelineSource.ContentReader reader, Set<Object> nextConstants)
       throws IOException {
     var files = new HashMap<String, byte[]>();
     for (var file : current.fileHashes().entrySet()) {
@@ -33,18 +41,22 @@ record Predecessor(
     }
     var parameters =
         new RecordingParameters(
-            current.parameters(), (name, _) -> Objects.requireNonNull(files.get(name), name));
+            current.parameters(),
+            (name, _) -> Objects.requireNonNull(files.get(name), name).clone());
     Path jar = Files.createTempFile("ebb-version-" + current.getVersion() + "-", ".jar");
     try {
-      return inspectJar(
-          current, Files.write(jar, reader.getContent(current.jarHash())), parameters);
+      Files.write(jar, reader.getContent(current.jarHash()));
+      Set<Object> constants = SelectorComparison.listConstants(jar, current.parameters());
+      constants.addAll(nextConstants);
+      return inspectJar(current, jar, parameters, new ProbeValues(constants));
     } finally {
       Files.delete(jar);
     }
   }
 
   private static Predecessor inspectJar(
-      Deployment current, Path jar, RecordingParameters parameters) throws IOException {
+      Deployment current, Path jar, RecordingParameters parameters, ProbeValues probeValues)
+      throws IOException {
     try (var classLoader = new InspectionClassLoader(jar)) {
       Topology topology =
           Topology.of(
@@ -53,7 +65,8 @@ record Predecessor(
       return new Predecessor(
           new LayoutBuilder(topology.graph(), current.layout()).correctStates(),
           HandoffSides.of(topology.graph()),
-          next -> new FormatComparison(next).compareWith(formats));
+          next -> new FormatComparison(next).compareWith(formats),
+          new SelectorComparison(topology, probeValues)::listChanges);
     } catch (RuntimeException
         | LinkageError
         | ServiceConfigurationError
@@ -70,7 +83,8 @@ record Predecessor(
           next ->
               new FormatComparison(next).isEmpty()
                   ? FormatComparison.Result.EMPTY
-                  : new FormatComparison.Result(List.of(unknown), List.of()));
+                  : new FormatComparison.Result(List.of(unknown), List.of()),
+          _ -> List.of());
     }
   }
 }

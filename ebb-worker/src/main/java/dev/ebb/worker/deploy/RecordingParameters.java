@@ -6,7 +6,6 @@ import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** Parameters that remember which of them the pipeline read, and which as files. */
@@ -20,8 +19,8 @@ public final class RecordingParameters implements Parameters {
   private final Map<String, String> values;
   private final FileLoader fileLoader;
   private final Set<String> readNames = new TreeSet<>();
-  private final Map<String, byte[]> readFiles = new TreeMap<>();
 
+  /** {@code fileLoader} must return a new array each time, which the pipeline may change. */
   public RecordingParameters(Map<String, String> values, FileLoader fileLoader) {
     this.values = values;
     this.fileLoader = fileLoader;
@@ -35,12 +34,7 @@ public final class RecordingParameters implements Parameters {
 
   @Override
   public Optional<byte[]> getFile(String name) {
-    return getString(name)
-        .map(value -> readFiles.computeIfAbsent(name, _ -> loadFile(name, value)).clone());
-  }
-
-  Map<String, byte[]> getReadFiles() {
-    return readFiles;
+    return getString(name).map(value -> loadFile(name, value));
   }
 
   /** Rejects a parameter that the pipeline never read, which is most likely misspelled. */

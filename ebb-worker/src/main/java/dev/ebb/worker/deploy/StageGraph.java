@@ -2,11 +2,14 @@ package dev.ebb.worker.deploy;
 
 import dev.ebb.api.InvalidPipelineException;
 import dev.ebb.api.Stage;
+import dev.ebb.api.codec.Schema;
 import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.worker.schema.KeySchemas;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -37,7 +40,9 @@ public final class StageGraph {
       boolean mayChain = isChainingEnabled || attachedIndexes.contains(stage.index());
       if (chainIndex < 0
           || !canJoin(stage, inputs, groups.get(chainIndex), mayChain)
-          || (hasIngressChains && addsKeyToSource(stage, groups.get(chainIndex)))) {
+          || (addsKeyToSource(stage, groups.get(chainIndex))
+              && (hasIngressChains
+                  || isOutsideSourceChain(stage, groups.get(chainIndex), known)))) {
         chainIndex = groups.size();
         groups.add(new ArrayList<>());
       }
@@ -223,6 +228,52 @@ public final class StageGraph {
 
   private static boolean addsKeyToSource(Stage stage, List<Stage> chain) {
     return stage.keyType() != null && chain.getFirst().operation() instanceof Stage.Source;
+  }
+
+  /**
+   * Returns whether the branch that {@code stage} starts must stay out of {@code sourceChain},
+   * because of the state that {@code known} has there or elsewhere.
+   */
+  private boolean isOutsideSourceChain(Stage stage, List<Stage> sourceChain, Layout known) {
+    OptionalInt source = findChain(sourceChain.getFirst(), known);
+    if (source.isEmpty() || sourceChain.stream().anyMatch(member -> member.keyType() != null)) {
+      return false;
+    }
+    var branch = new HashSet<>(Set.of(stage.index()));
+    for (Stage later : stages.subList(stage.index(), stages.size())) {
+      if (later.inputs().size() == 1
+          && later.inputs().stream()
+              .allMatch(
+                  input ->
+                      branch.contains(input.upstreamIndex())
+                          && input.keySelector() == null
+                          && !input.startsNewChain())) {
+        branch.add(later.index());
+      }
+      if (branch.contains(later.index()) && findChain(later, known).isPresent()) {
+        return !findChain(later, known).equals(source);
+      }
+    }
+    Schema key = Objects.requireNonNull(stage.keyType()).codec().getSchema();
+    return stages.stream()
+            .anyMatch(
+                other ->
+                    other.keyType() != null
+                        && !other.isTopic()
+                        && findChain(other, known).equals(source)
+                        && !dependsOn(other, stage))
+        || known.stages().stream()
+            .anyMatch(
+                other ->
+                    other.chain() == source.getAsInt()
+                        && other.key() != null
+                        && !KeySchemas.listEncodingChanges(other.key(), key).isEmpty());
+  }
+
+  private boolean dependsOn(Stage stage, Stage upstream) {
+    return stage.index() == upstream.index()
+        || stage.inputs().stream()
+            .anyMatch(input -> dependsOn(stages.get(input.upstreamIndex()), upstream));
   }
 
   private boolean canJoin(

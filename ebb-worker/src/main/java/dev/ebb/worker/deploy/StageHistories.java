@@ -17,6 +17,8 @@ import java.util.stream.Stream;
  * a removed state, which keeps the layout's format.
  */
 public final class StageHistories {
+  private static final String STAGE_KEYS_NAME = "earlier keys of the stage";
+
   private StageHistories() {}
 
   /**
@@ -38,7 +40,16 @@ public final class StageHistories {
 
   /** Returns the earlier schemas of the keys of {@code state} that had variants which it lacks. */
   static List<Schema> listEarlierKeys(StageDescriptor stage, StateDescriptor state) {
-    return findHistory(stage.states(), formatKeysName(state)).revisions().stream()
+    return listSchemas(stage, formatKeysName(state));
+  }
+
+  /** Returns the same for the keys of {@code stage} itself. */
+  static List<Schema> listEarlierKeys(StageDescriptor stage) {
+    return listSchemas(stage, STAGE_KEYS_NAME);
+  }
+
+  private static List<Schema> listSchemas(StageDescriptor stage, String entryName) {
+    return findHistory(stage.states(), entryName).revisions().stream()
         .map(SchemaHistory.Revision::schema)
         .toList();
   }
@@ -82,6 +93,15 @@ public final class StageHistories {
         entries.add(
             createEntry(name, findHistory(before.states(), name).addSchema(version, state.key())));
       }
+    }
+    if (before.kind() == Layout.Kind.KEYED
+        && before.key() != null
+        && after.key() != null
+        && !KeySchemas.listLosses(before.key(), after.key()).isEmpty()) {
+      entries.add(
+          createEntry(
+              STAGE_KEYS_NAME,
+              findHistory(before.states(), STAGE_KEYS_NAME).addSchema(version, before.key())));
     }
     return entries;
   }

@@ -47,9 +47,11 @@ public final class BatchKeys {
 
   public BatchKeys(TaskState state, Codec<Object> keyCodec) {
     this.state = state;
-    this.keyCodec = keyCodec;
+    this.keyCodec = UnreadableKey.extendCodec(state, keyCodec.getSchema(), keyCodec);
     legacyKeys = new LegacyKeySelector(state);
-    storedKeyCodec = LegacyKeyCodec.wrapCodec(state, keyCodec, legacyKeys);
+    storedKeyCodec =
+        UnreadableKey.extendCodec(
+            state, keyCodec.getSchema(), LegacyKeyCodec.wrapCodec(state, keyCodec, legacyKeys));
     rowTable = state.openTable("values");
     rows = new ValueRows(state);
   }

@@ -2,9 +2,9 @@ package dev.ebb.worker.keyed;
 
 import dev.ebb.api.KeyType;
 import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.api.codec.KeyEncoding;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -49,6 +49,7 @@ public final class EntryResharder {
   private final TaskState state;
   private final boolean mayHaveInexactKeys;
   private final KeyType<Object> keyType;
+  private final Codec<Object> keyCodec;
   private final int shardCount;
   private final Output output;
   private final List<String> tableNames;
@@ -66,6 +67,7 @@ public final class EntryResharder {
       Output output) {
     this.state = state;
     this.keyType = keyType;
+    keyCodec = UnreadableKey.extendCodec(state, keyType.codec().getSchema(), keyType.codec());
     this.shardCount = shardCount;
     this.output = output;
     mayHaveInexactKeys =
@@ -90,7 +92,7 @@ public final class EntryResharder {
     }
     var merged = new LinkedHashSet<>(columns);
     merged.addAll(tableNames);
-merged.removeIf(KeyVariants::containsTable);
+    merged.removeIf(KeyVariants::containsTable);
     return List.copyOf(merged);
   }
 
@@ -101,10 +103,12 @@ merged.removeIf(KeyVariants::containsTable);
   public boolean canMoveEntry(Bytes key, int oldShard, int oldShardCount) {
     var decoder = new Decoder(key);
     String kind = tableKinds.get((int) decoder.readVarLong());
-    return !mayHaveInexactKeys
-        || !KEYED_KINDS.contains(kind)
-        || shardSelector.selectShard(keyType, keyType.codec().decode(decoder), oldShardCount)
-            == oldShard;
+    if (!mayHaveInexactKeys || !KEYED_KINDS.contains(kind)) {
+      return true;
+    }
+    Object decoded = keyCodec.decode(decoder);
+    return decoded instanceof UnreadableKey
+        || shardSelector.selectShard(keyType, decoded, oldShardCount) == oldShard;
   }
 
   /** Passes on one entry of the task's store. */
@@ -132,25 +136,30 @@ merged.removeIf(KeyVariants::containsTable);
 
   private void moveKeyedEntry(int table, Decoder key, Bytes value) {
     Bytes suffix = key.readRaw(key.getRemaining());
+    Object decoded = keyCodec.decode(new Decoder(suffix));
+    if (decoded instanceof UnreadableKey) {
+      return; // It has no text form, and thus no shard.
+    }
     encoded.clear();
     encoded.writeVarLong(newTableNumbers[table]);
     encoded.writeRaw(suffix.array(), suffix.offset(), suffix.length());
-    output.addEntry(
-        selectShard(keyType.codec().decode(new Decoder(suffix))), encoded.asBytes(), value);
+    output.addEntry(selectShard(decoded), encoded.asBytes(), value);
   }
 
   private void moveWakeups(String queueName, long dueTimeMs, Bytes chunk) {
     for (var decoder = new Decoder(chunk); decoder.getRemaining() > 0; ) {
-      Object key = keyType.codec().decode(decoder);
+      Object key = keyCodec.decode(decoder);
       encoded.clear();
-      keyType.codec().encode(key, encoded);
+      keyCodec.encode(key, encoded);
       if (queueName.equals(StateExpiry.QUEUE_NAME)) {
         StateExpiry.copyWakeupEntry(decoder, encoded, newTableNumbers);
       } else {
         StageTimers.OVERFLOW_TIME_CODEC.encode(
             StageTimers.OVERFLOW_TIME_CODEC.decode(decoder), encoded);
       }
-      output.addWakeup(selectShard(key), queueName, dueTimeMs, encoded.asBytes());
+      if (!(key instanceof UnreadableKey)) {
+        output.addWakeup(selectShard(key), queueName, dueTimeMs, encoded.asBytes());
+      }
     }
   }
 

@@ -1,14 +1,14 @@
 package dev.ebb.worker.keyed;
 
 import dev.ebb.api.codec.Bytes;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.KeyEncoding;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.worker.schema.Schemas;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Adapts a pipeline's codecs for use in the store's keys. */
 public final class KeyCodecs {

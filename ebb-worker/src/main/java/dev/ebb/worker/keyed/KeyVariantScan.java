@@ -1,26 +1,29 @@
 package dev.ebb.worker.keyed;
 
-import java.util.function.BooleanSupplier;
 import dev.ebb.api.codec.Bytes;
-import dev.ebb.api.codec.Revision;
-import dev.ebb.state.StateUnavailableException;
-import dev.ebb.state.PrefixScan;
-import java.util.Set;
-import dev.ebb.api.codec.Decoder;
-import java.util.ArrayDeque;
 import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.Revision;
 import dev.ebb.api.codec.Schema;
+import dev.ebb.state.PrefixScan;
+import dev.ebb.state.StateUnavailableException;
 import dev.ebb.worker.schema.Schemas;
+import java.util.ArrayDeque;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Fills a task's {@link KeyVariants}, once. The result depends only on the store's content, so a
  * replay repeats it.
  */
 public final class KeyVariantScan {
-  private static final Set<String> KEYED_KINDS = Set.of("values", "value", "timers-value", "map", "list", "blob");
+  private static final Set<String> KEYED_KINDS =
+      Set.of("values", "value", "timers-value", "map", "list", "blob");
 
   /** A JSON record of these has had one encoding in all releases. */
-  private static final Set<String> PLAIN_TYPES = Set.of("String", "int", "long", "boolean", "Integer", "Long", "Boolean", "UUID");
+  private static final Set<String> PLAIN_TYPES =
+      Set.of("String", "int", "long", "boolean", "Integer", "Long", "Boolean", "UUID");
 
   private final TaskState state;
   private final @Nullable Codec<Object> keyCodec;
@@ -75,7 +78,10 @@ public final class KeyVariantScan {
 
   private void runStep(String tableName) {
     if (scan == null) {
-      scan = state.getStore().openScan(Bytes.wrap(state.beginKey(state.openTable(tableName)).toByteArray()));
+      scan =
+          state
+              .getStore()
+              .openScan(Bytes.wrap(state.beginKey(state.openTable(tableName)).toByteArray()));
     } else if (!entries.isEmpty()) {
       try {
         indexEntry(tableName, entries.getFirst().key());
@@ -108,7 +114,8 @@ public final class KeyVariantScan {
     }
     var stored = new Bytes(suffix.array(), suffix.offset(), suffix.length() - rest.getRemaining());
     // Only the index shows that a key has blobs.
-    if (mayHaveVariants(keyCodec.getSchema()) && (!stored.equals(canonical) || getKind(tableName).equals("blob"))) {
+    if (mayHaveVariants(keyCodec.getSchema())
+        && (!stored.equals(canonical) || getKind(tableName).equals("blob"))) {
       variants.addEncoding(stored);
     }
     if (mayHaveNameVariants(tableName) && rest.getRemaining() > 0 && rest.readByte() == 0) {
@@ -117,13 +124,21 @@ public final class KeyVariantScan {
   }
 
   private boolean mayHaveNameVariants(String tableName) {
-    return state.getSchemas().findKeySchema(tableName).filter(KeyVariantScan::mayHaveVariants).isPresent();
+    return state
+        .getSchemas()
+        .findKeySchema(tableName)
+        .filter(KeyVariantScan::mayHaveVariants)
+        .isPresent();
   }
 
   private static boolean mayHaveVariants(Schema schema) {
     return Schemas.listParts(schema)
-        .anyMatch(part -> part instanceof Schema.Opaque
-            || (part instanceof Schema.Document(var fieldTypes) && (fieldTypes.isEmpty() || !PLAIN_TYPES.containsAll(fieldTypes.values()))));
+        .anyMatch(
+            part ->
+                part instanceof Schema.Opaque
+                    || (part instanceof Schema.Document(var fieldTypes)
+                        && (fieldTypes.isEmpty()
+                            || !PLAIN_TYPES.containsAll(fieldTypes.values()))));
   }
 
   private static String getKind(String tableName) {

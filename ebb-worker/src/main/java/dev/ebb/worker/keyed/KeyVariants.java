@@ -1,12 +1,13 @@
 package dev.ebb.worker.keyed;
 
-import java.util.zip.CRC32C;
-import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.Bytes;
-import java.util.List;
-import java.util.ArrayList;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.codec.Encoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+
 /**
  * An index of the encodings under which earlier releases have stored keys. They wrote the elements
  * of a JSON set or map in any order, which a key does not show. {@link KeyVariantScan} fills it.

@@ -1,23 +1,24 @@
 package dev.ebb.worker.keyed;
 
-import dev.ebb.api.codec.Revision;
-import dev.ebb.api.codec.Encoder;
-import java.util.LinkedHashSet;
-import dev.ebb.api.codec.Codec;
-import dev.ebb.api.codec.Schema;
-import java.util.stream.Stream;
 import dev.ebb.api.codec.Bytes;
-import java.util.Optional;
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.codec.Revision;
+import dev.ebb.api.codec.Schema;
+import dev.ebb.worker.schema.Schemas;
 import dev.ebb.worker.schema.StateSchemas;
 import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import java.util.Arrays;
-import dev.ebb.worker.schema.Schemas;
-import java.util.function.Supplier;
-import java.util.function.Predicate;
+import java.util.LinkedHashSet;
 import java.util.List;
-import dev.ebb.api.codec.Decoder;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Encodes a key as an earlier release did, if its entries are stored that way. Both wrote JSON sets
  * in any order. Release 0.1.0 also lacks unpaired surrogates and the exact forms of JSON, so its
@@ -62,8 +63,10 @@ public final class LegacyKeyCodec<K> implements Codec<K> {
   }
 
   /** Like {@link #wrapCodec}, for keys that each name one entry. */
-  public static <K> Codec<K> wrapNameCodec(TaskState state, Codec<K> codec, Predicate<Bytes> hasEntry) {
-    return wrapCodec(state, codec, candidates -> candidates.findEncoding(hasEntry).orElse(candidates.canonical));
+  public static <K> Codec<K> wrapNameCodec(
+      TaskState state, Codec<K> codec, Predicate<Bytes> hasEntry) {
+    return wrapCodec(
+        state, codec, candidates -> candidates.findEncoding(hasEntry).orElse(candidates.canonical));
   }
 
   /**
@@ -80,13 +83,16 @@ public final class LegacyKeyCodec<K> implements Codec<K> {
   public void encode(K key, Encoder encoder) {
     int start = encoder.getSize();
     codec.encode(key, encoder);
-    boolean mayHaveOtherEncoding = mayUseFormat
-        ? schemas.hasLegacyKeys() || !variants.isEmpty()
-        : schemas.hasLegacyKeys() && mayContainSurrogate(encoder, start);
+    boolean mayHaveOtherEncoding =
+        mayUseFormat
+            ? schemas.hasLegacyKeys() || !variants.isEmpty()
+            : schemas.hasLegacyKeys() && mayContainSurrogate(encoder, start);
     if (!mayHaveOtherEncoding || Revision.getCurrent().isBefore(Revision.V3)) {
       return;
     }
-    Candidates candidates = findCandidates(key, Bytes.wrap(Arrays.copyOfRange(encoder.getArray(), start, encoder.getSize())));
+    Candidates candidates =
+        findCandidates(
+            key, Bytes.wrap(Arrays.copyOfRange(encoder.getArray(), start, encoder.getSize())));
     if (candidates.encodings.size() > 1) {
       Bytes selected = selector.selectEncoding(candidates);
       encoder.truncate(start);
@@ -120,24 +126,35 @@ public final class LegacyKeyCodec<K> implements Codec<K> {
         encodings.addAll(indexed);
       }
     }
-    Bytes unindexed = schemas.hasSkippedSecondRelease() && !legacyEncodings.isEmpty() ? legacyEncodings.getFirst() : canonical;
-    return new Candidates(canonical, List.copyOf(encodings), encodings.stream().filter(indexed::contains).findFirst().orElse(unindexed));
+    Bytes unindexed =
+        schemas.hasSkippedSecondRelease() && !legacyEncodings.isEmpty()
+            ? legacyEncodings.getFirst()
+            : canonical;
+    return new Candidates(
+        canonical,
+        List.copyOf(encodings),
+        encodings.stream().filter(indexed::contains).findFirst().orElse(unindexed));
   }
 
-  /** Returns the encodings of release 0.1.0 that differ from {@code canonical} beyond their order. */
+  /**
+   * Returns the encodings of release 0.1.0 that differ from {@code canonical} beyond their order.
+   */
   private List<Bytes> listLegacyEncodings(K key, Bytes canonical) {
     // That release may have parsed the key, which converted its times to UTC.
-    return Revision.V1.call(() ->
-        Stream.<Supplier<K>>of(() -> key, () -> codec.fromByteArray(codec.toByteArray(key)))
-            .flatMap(form -> Stream.ofNullable(KeyCodecs.tryEncodeKey(codec, form)))
-            .filter(legacy -> !isSimilar(legacy, canonical))
-            .distinct()
-            .toList());
+    return Revision.V1.call(
+        () ->
+            Stream.<Supplier<K>>of(() -> key, () -> codec.fromByteArray(codec.toByteArray(key)))
+                .flatMap(form -> Stream.ofNullable(KeyCodecs.tryEncodeKey(codec, form)))
+                .filter(legacy -> !isSimilar(legacy, canonical))
+                .distinct()
+                .toList());
   }
 
   /** Returns the indexed permutations of {@code encoding} that are the key {@code canonical}. */
   private List<Bytes> listVariants(Bytes encoding, Bytes canonical) {
-    return variants.listSimilarEncodings(encoding).stream().filter(stored -> canonical.equals(reencodeKey(stored))).toList();
+    return variants.listSimilarEncodings(encoding).stream()
+        .filter(stored -> canonical.equals(reencodeKey(stored)))
+        .toList();
   }
 
   private @Nullable Bytes reencodeKey(Bytes encoding) {

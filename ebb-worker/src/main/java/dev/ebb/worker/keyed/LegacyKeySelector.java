@@ -1,17 +1,18 @@
 package dev.ebb.worker.keyed;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Keeps all entries of a stream's key under one encoding. A key has that of an earlier release as long as it has state there and none under a preferred one.
+ * Keeps all entries of a stream's key under one encoding. A key has that of an earlier release as
+ * long as it has state there and none under a preferred one.
  */
 final class LegacyKeySelector implements LegacyKeyCodec.Selector {
   private static final String BLOB_TABLE_PREFIX = "blob/";
@@ -22,7 +23,9 @@ final class LegacyKeySelector implements LegacyKeyCodec.Selector {
 
   private final TaskState state;
 
-  /** Whether an encoding had state. A batch's rows and calls rely on a choice that does not change. */
+  /**
+   * Whether an encoding had state. A batch's rows and calls rely on a choice that does not change.
+   */
   private final Map<Bytes, Boolean> presence = new HashMap<>();
 
   /** The canonical encodings that were chosen in preference to others. */
@@ -35,8 +38,14 @@ final class LegacyKeySelector implements LegacyKeyCodec.Selector {
   @Override
   public Bytes selectEncoding(LegacyKeyCodec.Candidates candidates) {
     // Only its name finds a blob, so any key may have one unless markExactKey has excluded that.
-    Bytes selected = candidates.findEncoding(encoding -> presence.computeIfAbsent(encoding, this::hasState))
-        .orElseGet(() -> findTables(BLOB_TABLE_PREFIX).findAny().isPresent() ? candidates.blobEncoding() : candidates.canonical());
+    Bytes selected =
+        candidates
+            .findEncoding(encoding -> presence.computeIfAbsent(encoding, this::hasState))
+            .orElseGet(
+                () ->
+                    findTables(BLOB_TABLE_PREFIX).findAny().isPresent()
+                        ? candidates.blobEncoding()
+                        : candidates.canonical());
     if (selected.equals(candidates.canonical())) {
       choices.add(selected);
     }
@@ -59,7 +68,7 @@ final class LegacyKeySelector implements LegacyKeyCodec.Selector {
 
   void clearChoices() {
     choices.clear();
-presence.clear();
+    presence.clear();
   }
 
   private boolean hasState(Bytes encoding) {

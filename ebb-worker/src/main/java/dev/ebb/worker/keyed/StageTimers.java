@@ -45,7 +45,7 @@ public final class StageTimers {
     this.state = state;
     this.stageName = stageName;
     this.keys = keys;
-    this.keyCodec = keyCodec;
+    this.keyCodec = UnreadableKey.extendCodec(state, keyCodec.getSchema(), keyCodec);
     keyTimers =
         new StoredValue<>(state, keys, "timers-", stageName, KeyTimers.CODEC, () -> KeyTimers.NONE);
     overflowDueTimes = new KeyedTable(state, state.openTable("timer-overflow/" + stageName), keys);
@@ -153,6 +153,14 @@ public final class StageTimers {
    * wakeup's key current, until it returns nothing.
    */
   public OptionalLong takeTimer(Wakeup wakeup) {
+    OptionalLong timeMs;
+    do {
+      timeMs = removeDueTimer(wakeup);
+    } while (timeMs.isPresent() && wakeup.key instanceof UnreadableKey);
+    return timeMs;
+  }
+
+  private OptionalLong removeDueTimer(Wakeup wakeup) {
     KeyTimers timers = keyTimers.get();
     Long timeMs = wakeup.overflowTimeMs;
     if (timeMs != null) {

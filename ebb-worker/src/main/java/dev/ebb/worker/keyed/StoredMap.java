@@ -1,11 +1,11 @@
 package dev.ebb.worker.keyed;
 
-import dev.ebb.api.codec.Revision;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.codec.Revision;
 import dev.ebb.api.state.MapState;
 import dev.ebb.state.StateUnavailableException;
 import java.util.List;
@@ -23,7 +23,8 @@ final class StoredMap<M, V> implements MapState<M, V> {
 
   private record Mapping<V>(int slot, V value) {}
 
-  private static final Codec<Mapping<Bytes>> RAW_MAPPING_CODEC = createMappingCodec(StateExpiry.REMAINING_BYTES);
+  private static final Codec<Mapping<Bytes>> RAW_MAPPING_CODEC =
+      createMappingCodec(StateExpiry.REMAINING_BYTES);
 
   private final KeyedTable table;
   private final Codec<M> keyCodec;
@@ -40,17 +41,17 @@ final class StoredMap<M, V> implements MapState<M, V> {
 
   private static <V> Codec<Mapping<V>> createMappingCodec(Codec<V> valueCodec) {
     return new Codec<>() {
-          @Override
-          public void encode(Mapping<V> mapping, Encoder encoder) {
-            encoder.writeVarLong(mapping.slot);
-            valueCodec.encode(mapping.value, encoder);
-          }
+      @Override
+      public void encode(Mapping<V> mapping, Encoder encoder) {
+        encoder.writeVarLong(mapping.slot);
+        valueCodec.encode(mapping.value, encoder);
+      }
 
-          @Override
-          public Mapping<V> decode(Decoder decoder) {
-            return new Mapping<>((int) decoder.readVarLong(), valueCodec.decode(decoder));
-          }
-        };
+      @Override
+      public Mapping<V> decode(Decoder decoder) {
+        return new Mapping<>((int) decoder.readVarLong(), valueCodec.decode(decoder));
+      }
+    };
   }
 
   @Override
@@ -61,7 +62,10 @@ final class StoredMap<M, V> implements MapState<M, V> {
 
   @Override
   public void put(M mapKey, V value) {
-    Mapping<?> previous = decodesUnreadEntries() ? findMapping(mapKey, mappingCodec) : findMapping(mapKey, RAW_MAPPING_CODEC);
+    Mapping<?> previous =
+        decodesUnreadEntries()
+            ? findMapping(mapKey, mappingCodec)
+            : findMapping(mapKey, RAW_MAPPING_CODEC);
     int slot = previous == null ? size() : previous.slot;
     selectMapping(mapKey).put(mappingCodec, new Mapping<>(slot, value));
     if (previous == null) {
@@ -74,13 +78,19 @@ final class StoredMap<M, V> implements MapState<M, V> {
   public void remove(M mapKey) {
     table.countElementRead();
     try {
-      if (decodesUnreadEntries()) { removeMapping(mapKey, keyCodec, mappingCodec); } else { removeMapping(mapKey, StateExpiry.REMAINING_BYTES, RAW_MAPPING_CODEC); } } catch (StateUnavailableException e) {
+      if (decodesUnreadEntries()) {
+        removeMapping(mapKey, keyCodec, mappingCodec);
+      } else {
+        removeMapping(mapKey, StateExpiry.REMAINING_BYTES, RAW_MAPPING_CODEC);
+      }
+    } catch (StateUnavailableException e) {
       requestWindow(e);
       throw e;
     }
   }
 
-  private <N, T> void removeMapping(M mapKey, Codec<N> nameCodec, Codec<Mapping<T>> codec) { Mapping<T> removed = selectMapping(mapKey).get(codec);
+  private <N, T> void removeMapping(M mapKey, Codec<N> nameCodec, Codec<Mapping<T>> codec) {
+    Mapping<T> removed = selectMapping(mapKey).get(codec);
     if (removed == null) {
       return;
     }
@@ -104,10 +114,10 @@ final class StoredMap<M, V> implements MapState<M, V> {
 
   @Override
   public List<M> getKeys() {
-return listKeys(keyCodec);
-}
+    return listKeys(keyCodec);
+  }
 
-private <N> List<N> listKeys(Codec<N> nameCodec) {
+  private <N> List<N> listKeys(Codec<N> nameCodec) {
     int size = size();
     try {
       return IntStream.range(0, size)
@@ -121,11 +131,12 @@ private <N> List<N> listKeys(Codec<N> nameCodec) {
 
   @Override
   public void clear() {
-Codec<?> nameCodec = decodesUnreadEntries() ? keyCodec : StateExpiry.REMAINING_BYTES;
-removeMappings(nameCodec);
-}
+    Codec<?> nameCodec = decodesUnreadEntries() ? keyCodec : StateExpiry.REMAINING_BYTES;
+    removeMappings(nameCodec);
+  }
 
-private <N> void removeMappings(Codec<N> nameCodec) { List<N> keys = listKeys(nameCodec);
+  private <N> void removeMappings(Codec<N> nameCodec) {
+    List<N> keys = listKeys(nameCodec);
     for (int slot = 0; slot < keys.size(); slot++) {
       table.select(MAPPINGS, nameCodec, keys.get(slot)).remove();
       selectSlot(slot).remove();

@@ -1,6 +1,5 @@
 package dev.ebb.worker.operator;
 
-import dev.ebb.worker.keyed.KeyVariantScan;
 import dev.ebb.api.KeyType;
 import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
@@ -12,6 +11,7 @@ import dev.ebb.state.TaskStore;
 import dev.ebb.worker.deploy.Edge;
 import dev.ebb.worker.deploy.Topology;
 import dev.ebb.worker.keyed.BatchKeys;
+import dev.ebb.worker.keyed.KeyVariantScan;
 import dev.ebb.worker.keyed.ShardSelector;
 import dev.ebb.worker.keyed.StateExpiry;
 import dev.ebb.worker.keyed.TaskState;
@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +57,8 @@ final class ChainContext {
   @Nullable BiConsumer<Edge, Object> keyObserver;
 
   final BoundedOutput output;
-final KeyVariantScan keyScan;
+  final KeyVariantScan keyScan;
+  IntFunction<@Nullable Topology> senderVersions = _ -> null;
   CallGuard guard = new CallGuard(Runnable::run);
   final Map<String, TableReplica> tablesByName = new HashMap<>();
   final DeadLetters deadLetters = new DeadLetters(this);
@@ -84,12 +86,13 @@ final KeyVariantScan keyScan;
     state.getSchemas().setLayout(topology.layout());
     sources = topology.getChain(task).isSource() ? new SourceTable(state) : null;
     // The second release opens the sources before the rows, which only 0.1.0 can thus have opened.
-List<String> tableNames = state.getTableNames();
-if (sources != null && tableNames.subList(0, tableNames.indexOf(SourceTable.TABLE_NAME)).contains("values")) {
-  state.getSchemas().markInheritedKeys();
-}
-keyType = topology.getChain(task).findKeyType();
-keyScan = new KeyVariantScan(state, keyType == null ? null : keyType.codec());
+    List<String> tableNames = state.getTableNames();
+    if (sources != null
+        && tableNames.subList(0, tableNames.indexOf(SourceTable.TABLE_NAME)).contains("values")) {
+      state.getSchemas().markInheritedKeys();
+    }
+    keyType = topology.getChain(task).findKeyType();
+    keyScan = new KeyVariantScan(state, keyType == null ? null : keyType.codec());
     keys = keyType == null ? null : new BatchKeys(state, keyType.codec());
     expiry = keys == null ? null : new StateExpiry(state, keys, () -> timeMs);
   }

@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -126,6 +127,11 @@ public final class ChainExecutor {
   /** Sets the task's guard, which outlives its executors. */
   public void setCallGuard(CallGuard guard) {
     chain.guard = guard;
+  }
+
+  /** Sets the source of the earlier versions that have sent handoffs. It may return null. */
+  public void setSenderVersions(IntFunction<@Nullable Topology> senderVersions) {
+    chain.senderVersions = senderVersions;
   }
 
   /** Passes each key that a selector returns to {@code observer}, with the selector's edge. */
@@ -301,7 +307,8 @@ public final class ChainExecutor {
   private boolean drainOperators(BooleanSupplier shouldYield) {
     if (!chain.isSpeculative) {
       prepareBlock();
-      if (!chain.keyScan.continueScan(shouldYield) || (chain.expiry != null && !chain.expiry.repairWakeups(shouldYield))) {
+      if (!chain.keyScan.continueScan(shouldYield)
+          || (chain.expiry != null && !chain.expiry.repairWakeups(shouldYield))) {
         return false;
       }
     }
@@ -404,7 +411,8 @@ public final class ChainExecutor {
   /** Returns a time before which a block without inputs has nothing to do. */
   public long getWakeupTimeMs() {
     if (hasUnfinishedWork()
-        || combineStages.hasUnrestoredBuffers() || chain.keyScan.hasUnscannedTables()
+        || combineStages.hasUnrestoredBuffers()
+        || chain.keyScan.hasUnscannedTables()
         || (chain.expiry != null && chain.expiry.needsRepair())) {
       return 0;
     }

@@ -6,6 +6,7 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Revision;
 import dev.ebb.worker.deploy.Edge;
+import dev.ebb.worker.deploy.Topology;
 import dev.ebb.worker.keyed.BatchKeys;
 import dev.ebb.worker.schema.HistoryDecoder;
 import java.util.Objects;
@@ -22,6 +23,7 @@ final class HandoffReader implements CallSite {
   private final @Nullable Function<Object, Object> keySelector;
   private final Codec<Object> codec;
   private final int version;
+  private final int linkIndex;
   private final HistoryDecoder<Object> earlierRecords;
   private final Decoder decoder = new Decoder(Bytes.EMPTY);
   private long callNumber;
@@ -37,6 +39,7 @@ final class HandoffReader implements CallSite {
     this.edge = edge;
     this.target = target;
     this.router = router;
+    this.linkIndex = linkIndex;
     keyType = edge.getKeyType();
     keySelector = edge.input().keySelector();
     codec = edge.input().codec();
@@ -98,7 +101,7 @@ final class HandoffReader implements CallSite {
                 : earlierRecords.decode(senderVersion, decoder));
     if (keySelector != null) {
       if (senderVersion != version && !chain.revision.isBefore(Revision.V3)) {
-        rerouteRecord(record);
+        rerouteRecord(record, senderVersion);
         return;
       }
       key = Objects.requireNonNull(keySelector.apply(record));
@@ -120,12 +123,43 @@ final class HandoffReader implements CallSite {
   }
 
   /** The sender's version may have selected another key, and thus another task. */
-  private void rerouteRecord(Object record) {
+  private void rerouteRecord(Object record, int senderVersion) {
     try {
-      router.routeRecord(record, BatchKeys.NO_KEY, position);
+      Object senderKey = findSenderKey(record, senderVersion);
+      if (senderKey == null || !chain.ownsKey(Objects.requireNonNull(keyType), senderKey)) {
+        router.routeRecord(record, BatchKeys.NO_KEY, position);
+      } else {
+        target.getInputs().add(record, chain.getKeys().add(senderKey), position, edge);
+      }
     } catch (Exception | AssertionError e) {
       target.rejectInput(edge, null, record, e);
     }
+  }
+
+  /**
+   * Returns the sender's key if the record must keep it: the task of its new key may have closed
+   * its window. A watermark keeps its order only with the records of its own channel.
+   */
+  private @Nullable Object findSenderKey(Object record, int senderVersion) {
+    Topology sender = chain.senderVersions.apply(senderVersion);
+    KeyType<Object> ownKeyType = Objects.requireNonNull(keyType);
+    if (sender == null
+        || !chain.topology.graph().carriesWatermarks(edge)
+        || chain.ownsKey(ownKeyType, Objects.requireNonNull(keySelector).apply(record))) {
+      return null;
+    }
+    for (Edge sent : sender.graph().listHandoffEdges()) {
+      Function<Object, Object> selector = sent.input().keySelector();
+      if (selector != null && sender.getLinkIndex(sent) == linkIndex) {
+        decoder.reset(array, offset, length);
+        Object key = selector.apply(sent.input().codec().decode(decoder));
+        // The versions have different classes, but a key's encoding cannot change.
+        return ownKeyType
+            .codec()
+            .fromByteArray(Objects.requireNonNull(sent.getKeyType()).codec().toByteArray(key));
+      }
+    }
+    return null;
   }
 
   private void requireOwnKey(Object key) {

@@ -1,18 +1,19 @@
 package dev.ebb.worker.operator;
 
-import dev.ebb.api.codec.Revision;
 import dev.ebb.api.KeyType;
 import dev.ebb.api.codec.Codec;
-import dev.ebb.api.codec.Schema;
-import java.util.stream.Stream;
 import dev.ebb.api.codec.DocumentOutline;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Arrays;
-import dev.ebb.worker.schema.Schemas;
-import dev.ebb.worker.keyed.KeyCodecs;
+import dev.ebb.api.codec.Revision;
+import dev.ebb.api.codec.Schema;
 import dev.ebb.worker.deploy.Edge;
+import dev.ebb.worker.keyed.KeyCodecs;
 import dev.ebb.worker.schema.RestoredFields;
+import dev.ebb.worker.schema.Schemas;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Stops a task before a record leaves its state of release 0.1.0 behind. That release parsed JSON
  * times as UTC, so an unchanged selector can now give another key, which may be in another task.
@@ -50,19 +51,31 @@ final class LegacyTimeCheck {
 
   /** Throws unless {@code key} finds the state that release 0.1.0 has kept for {@code record}. */
   void checkKey(Object record, Object key, int shardCount) {
-    if (chain.isSpeculative || chain.keyObserver != null || chain.revision.isBefore(Revision.V3) || !chain.state.getSchemas().hasSkippedSecondRelease()) {
+    if (chain.isSpeculative
+        || chain.keyObserver != null
+        || chain.revision.isBefore(Revision.V3)
+        || !chain.state.getSchemas().hasSkippedSecondRelease()) {
       return;
     }
     try {
-      Object legacyKey = Revision.V1.call(() -> Objects.requireNonNull(edge.input().keySelector()).apply(copyValue(edge.input().codec(), record)));
+      Object legacyKey =
+          Revision.V1.call(
+              () ->
+                  Objects.requireNonNull(edge.input().keySelector())
+                      .apply(copyValue(edge.input().codec(), record)));
       // LegacyKeyCodec finds the key's form in UTC, but only within the task.
-      boolean isFound = Arrays.equals(encodeInUtc(key), encodeInUtc(legacyKey))
-          && chain.shardSelector.selectShard(keyType, key, shardCount) == chain.shardSelector.selectShard(keyType, legacyKey, shardCount);
+      boolean isFound =
+          Arrays.equals(encodeInUtc(key), encodeInUtc(legacyKey))
+              && chain.shardSelector.selectShard(keyType, key, shardCount)
+                  == chain.shardSelector.selectShard(keyType, legacyKey, shardCount);
       if (!isFound) {
         throw new ChangedKeyError(
-            ("stage '%s' gets the key '%s' where release 0.1.0, which parsed times as UTC, had '%s'. To keep the state,"
-                + " convert the time to UTC in the key selector, and deploy that with --allow-key-change. To start with the new keys, deploy any other version")
-                .formatted(edge.target().name(), keyType.formatKey(key), keyType.formatKey(legacyKey)));
+            ("stage '%s' gets the key '%s' where release 0.1.0, which parsed times as UTC, had"
+                    + " '%s'. To keep the state, convert the time to UTC in the key selector, and"
+                    + " deploy that with --allow-key-change. To start with the new keys, deploy any"
+                    + " other version")
+                .formatted(
+                    edge.target().name(), keyType.formatKey(key), keyType.formatKey(legacyKey)));
       }
     } catch (RuntimeException _) {
       // Release 0.1.0 could store nothing for such a record.
@@ -79,7 +92,13 @@ final class LegacyTimeCheck {
 
   private static boolean hasOffsetTime(Codec<?> codec) {
     return Schemas.listParts(codec.getSchema())
-        .flatMap(schema -> schema instanceof Schema.Document(DocumentOutline outline) ? outline.getParts().stream() : Stream.empty())
-        .anyMatch(part -> part.type().contains("OffsetDateTime") || part.type().contains("ZonedDateTime"));
+        .flatMap(
+            schema ->
+                schema instanceof Schema.Document(DocumentOutline outline)
+                    ? outline.getParts().stream()
+                    : Stream.empty())
+        .anyMatch(
+            part ->
+                part.type().contains("OffsetDateTime") || part.type().contains("ZonedDateTime"));
   }
 }

@@ -21,7 +21,7 @@ final class Router implements CallSite {
   private final int header;
   private final int targetChain;
   private final int shardCount;
-private final @Nullable LegacyTimeCheck legacyTimes;
+  private final @Nullable LegacyTimeCheck legacyTimes;
   private @Nullable RecordBatch currentBatch;
   private int currentIndex;
   private long firstCallNumber;
@@ -38,7 +38,7 @@ private final @Nullable LegacyTimeCheck legacyTimes;
     header = HandoffHeader.ofRecord(chain.topology.getLinkIndex(edge));
     targetChain = chain.topology.graph().getChainIndex(edge.target());
     shardCount = chain.topology.getShardCount(targetChain);
-legacyTimes = LegacyTimeCheck.createIfNeeded(chain, edge);
+    legacyTimes = LegacyTimeCheck.createIfNeeded(chain, edge);
   }
 
   Edge getEdge() {
@@ -117,7 +117,9 @@ legacyTimes = LegacyTimeCheck.createIfNeeded(chain, edge);
     Object key = keySelector == null ? chain.findKey(keyIndex) : keySelector.apply(record);
     Objects.requireNonNull(key, "the key is null");
     chain.reportKey(edge, key);
-if (legacyTimes != null) { legacyTimes.checkKey(record, key, shardCount); }
+    if (legacyTimes != null) {
+      legacyTimes.checkKey(record, key, shardCount);
+    }
     int shard = chain.shardSelector.selectShard(keyType, key, shardCount);
     if (localTarget != null && shard == chain.task.shard()) {
       localTarget.getInputs().add(record, chain.getKeys().add(key), position, edge);

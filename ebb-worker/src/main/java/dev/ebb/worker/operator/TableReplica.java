@@ -1,18 +1,17 @@
 package dev.ebb.worker.operator;
 
-import dev.ebb.worker.keyed.LegacyKeyCodec;
-import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.Stage;
 import dev.ebb.api.TableUpdate;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.io.VersionedCodec;
 import dev.ebb.worker.deploy.Edge;
 import dev.ebb.worker.deploy.StageGraph;
 import dev.ebb.worker.deploy.StageHistories;
-import dev.ebb.worker.keyed.KeyCodecs;
+import dev.ebb.worker.keyed.LegacyKeyCodec;
 import dev.ebb.worker.keyed.TaskState;
 import dev.ebb.worker.schema.HistoryDecoder;
 import java.util.AbstractMap;
@@ -83,7 +82,7 @@ final class TableReplica extends AbstractMap<Object, Object> {
             .findAny()
             .orElseThrow();
     Codec<Object> declaredKeyCodec = Objects.requireNonNull(source.keyType()).codec();
-keyCodec = LegacyKeyCodec.wrapNameCodec(state, declaredKeyCodec, this::containsEncoding);
+    keyCodec = LegacyKeyCodec.wrapNameCodec(state, declaredKeyCodec, this::containsEncoding);
     updateCodec = edge.input().codec();
     updates =
         HistoryDecoder.forLink(
@@ -93,8 +92,8 @@ keyCodec = LegacyKeyCodec.wrapNameCodec(state, declaredKeyCodec, this::containsE
         StageHistories.findCopyVersion(chain.topology.layout(), source.name(), chain.task.chain());
     String suffix = copyVersion.isPresent() ? "-" + copyVersion.getAsInt() : "";
     String indexTableName = TABLE_PREFIX + source.name() + "/indexes" + suffix;
-indexTable = state.openTable(indexTableName);
-chain.keyScan.addTable(indexTableName, declaredKeyCodec);
+    indexTable = state.openTable(indexTableName);
+    chain.keyScan.addTable(indexTableName, declaredKeyCodec);
     slotTable = state.openTable(TABLE_PREFIX + source.name() + "/slots" + suffix);
     summaryTable = state.openTable(TABLE_PREFIX + source.name() + "/summary" + suffix);
   }

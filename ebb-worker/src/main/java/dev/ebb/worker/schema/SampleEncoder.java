@@ -1,6 +1,7 @@
 package dev.ebb.worker.schema;
 
 import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.DocumentOutline;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.api.codec.Schema.Document;
@@ -19,6 +20,8 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes synthetic values of a schema. Layouts store results that derive from them, so a schema
@@ -34,7 +37,10 @@ public final class SampleEncoder {
   /** Every other sample has only digits in its strings, for code that parses them. */
   private final boolean hasNumericStrings;
 
-  private SampleEncoder(int sampleIndex) {
+  private final @Nullable ProbeValues probeValues;
+
+  private SampleEncoder(int sampleIndex, @Nullable ProbeValues probeValues) {
+    this.probeValues = probeValues;
     // Consecutive seeds give nearly equal first values.
     random = new Random(sampleIndex * 0x9E3779B97F4A7C15L);
     hasNumericStrings = sampleIndex % 2 == 1;
@@ -42,7 +48,13 @@ public final class SampleEncoder {
 
   /** Returns nothing if the value would contain a recursive type, or bytes of unknown structure. */
   public static Optional<Bytes> encodeSample(Schema schema, int sampleIndex) {
-    var encoder = new SampleEncoder(sampleIndex);
+    return encodeSample(schema, sampleIndex, null);
+  }
+
+  /** Draws the fields from {@code probeValues}, if present. Such a sample must not be stored. */
+  public static Optional<Bytes> encodeSample(
+      Schema schema, int sampleIndex, @Nullable ProbeValues probeValues) {
+    var encoder = new SampleEncoder(sampleIndex, probeValues);
     return encoder.tryWriteValue(schema, "value")
         ? Optional.of(encoder.output.asBytes())
         : Optional.empty();
@@ -50,6 +62,22 @@ public final class SampleEncoder {
 
   private boolean tryWriteValue(Schema schema, String fieldName) {
     return switch (schema) {
+      case Scalar scalar when probeValues != null -> {
+        probeValues.writeScalar(scalar, random, output);
+        yield true;
+      }
+      case Document(DocumentOutline outline) when probeValues != null -> {
+        output.writeBytes(Bytes.encodeUtf8(probeValues.createJson(outline, random)));
+        yield true;
+      }
+      case NullableOf _, ListOf _, MapOf _ when probeValues != null && random.nextInt(4) == 0 -> {
+        output.writeByte(0);
+        yield true;
+      }
+      case ListOf(Schema element) when probeValues != null && random.nextBoolean() -> {
+        output.writeByte(2);
+        yield IntStream.range(0, 2).allMatch(_ -> tryWriteValue(element, fieldName));
+      }
       case Scalar scalar -> {
         writeScalar(scalar, fieldName);
         yield true;

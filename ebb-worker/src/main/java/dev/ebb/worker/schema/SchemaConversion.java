@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
@@ -147,6 +148,19 @@ public final class SchemaConversion {
     return input ->
         conversion.documentReset.resetFields(
             codec.decode(new Decoder(conversion.convertValue(input))));
+  }
+
+  /**
+   * Returns the length of the value at the start of {@code bytes}, if {@code schema} describes it.
+   */
+  public static OptionalInt measureValue(Schema schema, Bytes bytes) {
+    var input = new Decoder(bytes);
+    try {
+      new SchemaConversion(schema, schema).transcoder.transcode(input, new Encoder());
+      return OptionalInt.of(bytes.length() - input.getRemaining());
+    } catch (DecodingException | IndexOutOfBoundsException _) {
+      return OptionalInt.empty();
+    }
   }
 
   /** Returns whether {@code next} has a field that {@code history} had, and no longer has. */

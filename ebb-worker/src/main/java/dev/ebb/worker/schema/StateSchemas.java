@@ -29,6 +29,8 @@ public final class StateSchemas {
   /** Marks a task that release 0.1.0 has run, and the second release after it. */
   private static final String INHERITED_KEYS = "inherited-keys";
 
+  private static final String STAGE_KEYS = "stage-keys";
+
   private final Map<String, SchemaHistory> histories;
   private final Map<Integer, StaleFields> staleFieldsByTag = new HashMap<>();
   private Layout layout = Layout.EMPTY;
@@ -59,7 +61,8 @@ public final class StateSchemas {
     addLegacyMark(INHERITED_KEYS);
   }
 
-  private void addLegacyMark(String name) { histories.put(name, SchemaHistory.EMPTY.addSchema(1, new Schema.Opaque()));
+  private void addLegacyMark(String name) {
+    histories.put(name, SchemaHistory.EMPTY.addSchema(1, new Schema.Opaque()));
     hasLegacyKeys = true;
   }
 
@@ -90,6 +93,20 @@ public final class StateSchemas {
   /** Returns the schema of the keys of the map or blob state {@code stateName}. */
   public Optional<Schema> findKeySchema(String stateName) {
     return findLatestSchema("key/" + stateName);
+  }
+
+  /** Records a schema of the keys of the chain's stages. */
+  public void addStageKey(Schema schema) {
+    if (!listStageKeys().contains(schema)) {
+      SchemaHistory history = histories.getOrDefault(STAGE_KEYS, SchemaHistory.EMPTY);
+      histories.put(STAGE_KEYS, history.addSchema(history.revisions().size() + 1, schema));
+    }
+  }
+
+  public List<Schema> listStageKeys() {
+    return histories.getOrDefault(STAGE_KEYS, SchemaHistory.EMPTY).revisions().stream()
+        .map(SchemaHistory.Revision::schema)
+        .toList();
   }
 
   /** Throws if {@code stateName} has had other keys, under which its entries would be hidden. */

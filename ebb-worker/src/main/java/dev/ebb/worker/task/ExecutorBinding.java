@@ -6,6 +6,7 @@ import dev.ebb.cluster.control.TaskProgress;
 import dev.ebb.worker.deploy.PipelineVersions;
 import dev.ebb.worker.deploy.Topology;
 import dev.ebb.worker.effects.EffectReplayer;
+import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.BlockEffects;
 import dev.ebb.worker.keyed.TaskState;
 import dev.ebb.worker.operator.CallGuard;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class ExecutorBinding {
   private final TaskId task;
   private final PipelineVersions versions;
+  private final SenderVersions senders;
   private final TaskState state;
   private final CallGuard callGuard;
   private final ChainOutput output;
@@ -46,6 +48,7 @@ final class ExecutorBinding {
     this.output = output;
     this.combineBuffers = combineBuffers;
     versions = services.versions();
+    senders = new SenderVersions(versions);
     coreIndex = services.scheduler().getCores().assignCore();
   }
 
@@ -67,10 +70,16 @@ final class ExecutorBinding {
     return version == getVersion() || versions.findTopology(version, coreIndex) != null;
   }
 
+  /** See {@link SenderVersions#loadVersions}. */
+  boolean loadSenders(Block block, int version) {
+    return senders.loadVersions(block, version, coreIndex);
+  }
+
   ChainExecutor bindVersion(int version) {
     Topology topology = Objects.requireNonNull(versions.findTopology(version, coreIndex));
     executor = new ChainExecutor(task, topology, state, output, takeSnapshot());
     executor.setCallGuard(callGuard);
+    executor.setSenderVersions(senders::findTopology);
     combineBuffers = List.of();
     return executor;
   }

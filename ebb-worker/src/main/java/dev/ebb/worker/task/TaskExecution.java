@@ -222,7 +222,8 @@ final class TaskExecution {
   }
 
   private boolean isBoundFor(Block block) {
-    return replay.getVersion(block, version) == binding.getVersion();
+    return replay.getVersion(block, version) == binding.getVersion()
+        && !SenderVersions.hasEarlierSender(block, binding.getVersion());
   }
 
   private void bindExecutor() {
@@ -243,7 +244,8 @@ final class TaskExecution {
     if (block == null
         || !runner.hasWork()
         || (runner.isBetweenBlocks() && isBlockedByOutbox(block))
-        || !binding.canBind(findRequiredVersion())) {
+        || !binding.canBind(findRequiredVersion())
+        || !binding.loadSenders(block, findRequiredVersion())) {
       return false;
     }
     return task.allowsProcessing(block);

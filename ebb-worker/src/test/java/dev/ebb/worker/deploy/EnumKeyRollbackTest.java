@@ -20,7 +20,6 @@ import dev.ebb.worker.schema.StateSchemas;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EnumKeyRollbackTest {
   private interface Original {
@@ -126,9 +125,6 @@ class EnumKeyRollbackTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "it is refused, since a timer of a key with that constant could not be read",
-      withExceptions = AssertionError.class)
   void reportsTheRemovalOfAConstantOfAStageKeyAsALoss() {
     deployStageKey(EXTENDED);
     assertThat(deployStageKey(ORIGINAL)).map(Change::severity).containsOnly(Severity.LOSSY);

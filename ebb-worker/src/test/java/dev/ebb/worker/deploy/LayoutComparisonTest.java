@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LayoutComparisonTest {
   private Layout layout = Layout.EMPTY;
@@ -190,13 +189,23 @@ class LayoutComparisonTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The first keyBy in definition order takes the source's chain",
-      withExceptions = AssertionError.class)
   void acceptsKeyedBranchesInAnotherOrder() {
     deployStages(input -> List.of("user", "shop").forEach(name -> addChain(input, name)));
     deployStages(input -> List.of("shop", "user").forEach(name -> addChain(input, name)));
     assertThat(listChanges(Severity.INCOMPATIBLE)).isEmpty();
+  }
+
+  @Test
+  void acceptsRemovalOfFirstKeyedBranchAndItsRollback() {
+    deployStages(input -> List.of("user", "shop").forEach(name -> addChain(input, name)));
+    deployStages(input -> addChain(input, "shop"));
+    assertThat(listChanges(Severity.INCOMPATIBLE)).isEmpty();
+    assertThat(listChanges(Severity.LOSSY))
+        .isNotEmpty()
+        .noneMatch(change -> change.contains("shop"));
+
+    deployStages(input -> List.of("city", "user", "shop").forEach(name -> addChain(input, name)));
+    assertThat(changes).allMatch(change -> change.severity() == Severity.COMPATIBLE);
   }
 
   private void assertRefused(String expectedReason) {

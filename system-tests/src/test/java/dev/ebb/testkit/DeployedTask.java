@@ -1,0 +1,75 @@
+package dev.ebb.testkit;
+
+import dev.ebb.api.Pipeline;
+import dev.ebb.api.codec.Revision;
+import dev.ebb.cluster.metadata.Deployment;
+import dev.ebb.cluster.metadata.ShardCounts;
+import dev.ebb.state.objects.DirectoryObjectStore;
+import dev.ebb.worker.deploy.ContentStore;
+import dev.ebb.worker.deploy.JarLoader;
+import dev.ebb.worker.deploy.LoadedPipeline;
+import dev.ebb.worker.deploy.PipelineSource;
+import dev.ebb.worker.deploy.Topology;
+import dev.ebb.worker.schema.Change;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A {@link SingleTask} whose versions come from jars, and pass the checks of a deploy. */
+final class DeployedTask implements AutoCloseable {
+  private final DirectoryObjectStore store;
+  private final JarLoader loader;
+  private final List<LoadedPipeline> loadedVersions = new ArrayList<>();
+  private final SingleTask task;
+  private Deployment current;
+
+  DeployedTask(Path directory, PipelineSource source) throws IOException {
+    store = new DirectoryObjectStore(Files.createTempDirectory(directory, "store"));
+    store.initialize();
+    loader = new JarLoader(store, Files.createTempDirectory(directory, "jars"), 1);
+    task = new SingleTask(loadDraft(source.draftFirstVersion(ShardCounts.of(1))), List.of());
+  }
+
+  /**
+   * Returns "refused", or else deploys {@code source} and returns the flag that it needs, or "ok".
+   */
+  String deployVersion(PipelineSource source) throws IOException {
+    PipelineSource.Draft draft =
+        source.draftNextVersion(current, new ContentStore(store)::getContent);
+    List<Change.Severity> severities = draft.changes().stream().map(Change::severity).toList();
+    if (severities.contains(Change.Severity.INCOMPATIBLE)) {
+      return "refused";
+    }
+    task.setTopology(loadDraft(draft));
+    if (severities.contains(Change.Severity.REKEYING)) {
+      return "key-change";
+    }
+    return severities.contains(Change.Severity.LOSSY) ? "loss" : "ok";
+  }
+
+  /** Returns the outputs of {@code text}, and of the timers within {@code delayMs} before it. */
+  String sendText(long delayMs, String text) {
+    task.getTexts("out").clear();
+    task.getTexts(Pipeline.DEAD_LETTER_TOPIC).clear();
+    task.advanceTime(delayMs);
+    task.runBlock(Revision.LATEST, text);
+    return task.getTexts(Pipeline.DEAD_LETTER_TOPIC).isEmpty()
+        ? String.join(";", task.getTexts("out"))
+        : "dead letter";
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (LoadedPipeline loaded : loadedVersions) {
+      loaded.resources().close();
+    }
+  }
+
+  private Topology loadDraft(PipelineSource.Draft draft) throws IOException {
+    current = draft.storeContents(store);
+    loadedVersions.add(loader.loadPipeline(current));
+    return loadedVersions.getLast().topologies().getFirst();
+  }
+}
