@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,12 +30,20 @@ import org.slf4j.LoggerFactory;
 final class Provisioning implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Provisioning.class);
 
+  private static final Duration MIN_START_INTERVAL = Duration.ofSeconds(3);
+
+  /** Changes nothing, since the recorded totals never decrease. */
+  private static final Command NO_OPERATION = new Command.RecordUsage(0, 0);
+
   private final EventLoop loop;
   private final Membership membership;
   private final Proposer proposer;
   private final Provisioner provisioner;
   private final Predicate<Incarnation> isConnected;
-  private final Set<NodeId> startedNodes = new HashSet<>();
+
+  /** The latest start of each node that may still join because of it. */
+  private final Map<NodeId, CompletableFuture<Void>> pendingStarts = new HashMap<>();
+
   private final Set<NodeId> nodesBeingReleased = new HashSet<>();
 
   /** The generation at which each node was released. One that rejoins is released again. */
@@ -63,6 +72,10 @@ final class Provisioning implements AutoCloseable {
   List<NodeId> selectNodes(int nodeCount) {
     var excludedNodes = new TreeSet<>(membership.getAllocatedNodes());
     excludedNodes.addAll(nodesBeingReleased);
+    // An earlier leader may still delete what is left of these.
+    membership.getReleasedNodes().stream()
+        .filter(node -> isReleasable(node) && !releasedGenerations.containsKey(node))
+        .forEach(excludedNodes::add);
     membership.getMembers().stream()
         .filter(Provisioning::isUnmanaged)
         .forEach(member -> excludedNodes.add(member.getNodeId()));
@@ -85,16 +98,16 @@ final class Provisioning implements AutoCloseable {
       Member member = membership.getMember(node);
       releasedGenerations.remove(node);
       if (member != null && (isRunning(member) || isUnmanaged(member))) {
-        startedNodes.remove(node);
-      } else if (!nodesBeingReleased.contains(node) && startedNodes.add(node)) {
+        pendingStarts.keySet().remove(node);
+      } else if (!nodesBeingReleased.contains(node) && !pendingStarts.containsKey(node)) {
         startWorker(node);
       }
     }
     for (NodeId node : membership.getReleasedNodes()) {
       Member member = membership.getMember(node);
       Integer generation = member == null ? 0 : member.generation();
-      startedNodes.remove(node);
-      if ((member == null || !member.descriptor().isCoordinator())
+      pendingStarts.keySet().remove(node);
+      if (isReleasable(node)
           && !generation.equals(releasedGenerations.get(node))
           && nodesBeingReleased.add(node)) {
         releaseWorker(node, generation);
@@ -112,15 +125,26 @@ final class Provisioning implements AutoCloseable {
     return member.descriptor().isCoordinator() && member.status() != Status.STANDBY;
   }
 
+  private boolean isReleasable(NodeId node) {
+    Member member = membership.getMember(node);
+    return member == null || !member.descriptor().isCoordinator();
+  }
+
   private boolean isRunning(Member member) {
     return (member.status() == Status.ACTIVE || member.status() == Status.DRAINING)
         && isConnected.test(member.getIncarnation());
   }
 
   private void startWorker(NodeId node) {
+    CompletableFuture<Void> start = provisioner.startWorker(node);
+    pendingStarts.put(node, start);
     loop.whenComplete(
-        provisioner.startWorker(node),
+        start,
         _ -> {
+          // The start may have found the pod of a failed machine, or its process may exit.
+          loop.schedule(
+              Collections.max(List.of(getExpectedDelay(), MIN_START_INTERVAL)),
+              () -> pendingStarts.remove(node, start));
           Member member = membership.getMember(node);
           if (!isClosed && member != null && member.status() == Status.STANDBY) {
             proposer.propose(new Command.SetStatus(member.getIncarnation(), Status.ACTIVE));
@@ -128,13 +152,13 @@ final class Provisioning implements AutoCloseable {
         },
         failure -> {
           LOG.warn("Cannot start {}, and will retry: {}", node, failure.toString());
-          startedNodes.remove(node);
+          pendingStarts.remove(node, start);
         });
   }
 
   private void releaseWorker(NodeId node, int generation) {
     loop.whenComplete(
-        provisioner.releaseWorker(node),
+        provisioner.releaseWorker(node, () -> proposer.submit(NO_OPERATION)),
         _ -> {
           nodesBeingReleased.remove(node);
           releasedGenerations.put(node, generation);

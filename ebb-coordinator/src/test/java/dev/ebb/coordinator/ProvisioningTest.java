@@ -3,15 +3,11 @@ package dev.ebb.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ProvisioningTest {
   private final TestCluster cluster = new TestCluster(1, 6, false);
 
   @Test
-  @ExpectedToFail(
-      value = "A start that succeeded is not repeated if the worker never joins",
-      withExceptions = AssertionError.class)
   void startsAFailedWorkerAgainIfItsPodIsDeletedLater() {
     cluster.waitForWorkers(6);
     cluster.ignoredStartCount = 6;

@@ -185,7 +185,8 @@ final class TestCluster {
     }
 
     @Override
-    public CompletableFuture<Void> releaseWorker(NodeId node) {
+    public CompletableFuture<Void> releaseWorker(
+        NodeId node, Supplier<CompletableFuture<?>> leadershipCheck) {
       stopNode(node.value());
       return CompletableFuture.completedFuture(null);
     }

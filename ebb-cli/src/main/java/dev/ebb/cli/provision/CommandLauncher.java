@@ -13,8 +13,8 @@ record CommandLauncher(String startCommand, String stopCommand, Duration timeout
   }
 
   @Override
-  public void stopWorker(NodeId node) throws IOException, InterruptedException {
-    runCommand("--stop-command", stopCommand, node);
+  public Call prepareStop(NodeId node) {
+    return () -> runCommand("--stop-command", stopCommand, node);
   }
 
   /** Errors name the option and not the command, which may hold a secret. */

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -22,9 +23,10 @@ record KubernetesLauncher(KubernetesClient client, String templateName) implemen
   public void startWorker(NodeId node) throws IOException {
     ObjectNode pod = createPod(node);
     List<ObjectNode> claims = extractClaims(pod);
-    String phase = createIfAbsent(PODS, pod).at("/status/phase").asString("");
+    JsonNode currentPod = createIfAbsent(PODS, pod);
+    String phase = currentPod.at("/status/phase").asString("");
     if (phase.equals("Failed") || phase.equals("Succeeded")) {
-      sendIfPresent("DELETE", PODS, pod);
+      deleteObject(PODS, currentPod);
       throw new IOException("pod " + getName(pod) + " had ended, and was deleted");
     }
     for (ObjectNode claim : claims) {
@@ -33,12 +35,21 @@ record KubernetesLauncher(KubernetesClient client, String templateName) implemen
   }
 
   @Override
-  public void stopWorker(NodeId node) throws IOException {
+  public Call prepareStop(NodeId node) throws IOException {
     ObjectNode pod = createPod(node);
-    sendIfPresent("DELETE", PODS, pod);
+    Optional<JsonNode> currentPod = findObject(PODS, pod);
+    var currentClaims = new ArrayList<JsonNode>();
     for (ObjectNode claim : extractClaims(pod)) {
-      sendIfPresent("DELETE", CLAIMS, claim);
+      findObject(CLAIMS, claim).ifPresent(currentClaims::add);
     }
+    return () -> {
+      if (currentPod.isPresent()) {
+        deleteObject(PODS, currentPod.get());
+      }
+      for (JsonNode claim : currentClaims) {
+        deleteObject(CLAIMS, claim);
+      }
+    };
   }
 
   @Override
@@ -115,19 +126,30 @@ record KubernetesLauncher(KubernetesClient client, String templateName) implemen
   }
 
   private boolean isTerminating(String collection, ObjectNode object) throws IOException {
-    return sendIfPresent("GET", collection, object)
-        .filter(KubernetesLauncher::isTerminating)
-        .isPresent();
+    return findObject(collection, object).filter(KubernetesLauncher::isTerminating).isPresent();
   }
 
   private static boolean isTerminating(JsonNode object) {
     return object.path("metadata").has("deletionTimestamp");
   }
 
-  private Optional<JsonNode> sendIfPresent(String method, String collection, ObjectNode object)
-      throws IOException {
+  /** Leaves a later object of the same name in place. */
+  private void deleteObject(String collection, JsonNode object) throws IOException {
+    ObjectNode options = JsonNodeFactory.instance.objectNode();
+    options.putObject("preconditions").set("uid", object.at("/metadata/uid"));
     try {
-      return Optional.of(client.send(method, collection + "/" + getName(object), null));
+      client.send("DELETE", collection + "/" + getName(object), options);
+    } catch (KubernetesClient.ApiException failure) {
+      if (failure.statusCode != HttpURLConnection.HTTP_NOT_FOUND
+          && failure.statusCode != HttpURLConnection.HTTP_CONFLICT) {
+        throw failure;
+      }
+    }
+  }
+
+  private Optional<JsonNode> findObject(String collection, ObjectNode object) throws IOException {
+    try {
+      return Optional.of(client.send("GET", collection + "/" + getName(object), null));
     } catch (KubernetesClient.ApiException failure) {
       if (failure.statusCode != HttpURLConnection.HTTP_NOT_FOUND) {
         throw failure;
@@ -136,7 +158,7 @@ record KubernetesLauncher(KubernetesClient client, String templateName) implemen
     }
   }
 
-  private static String getName(ObjectNode object) {
+  private static String getName(JsonNode object) {
     return object.at("/metadata/name").asString();
   }
 

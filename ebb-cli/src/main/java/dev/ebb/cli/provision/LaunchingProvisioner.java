@@ -4,13 +4,13 @@ import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.coordinator.provision.Provisioner;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Gives each new worker the lowest free id, and runs a {@link WorkerLauncher} off the loop. */
@@ -23,10 +23,6 @@ final class LaunchingProvisioner implements Provisioner {
   private final Set<NodeId> coordinators;
   private final Duration provisionDelay;
   private final Duration startTime;
-
-  private interface LauncherCall {
-    void run(NodeId node) throws IOException, InterruptedException;
-  }
 
   /**
    * Creates a provisioner that never starts or stops {@code coordinators}.
@@ -57,17 +53,23 @@ final class LaunchingProvisioner implements Provisioner {
 
   @Override
   public CompletableFuture<Void> startWorker(NodeId node) {
-    return scheduleCall(provisionDelay, launcher::startWorker, node);
+    return coordinators.contains(node)
+        ? CompletableFuture.completedFuture(null)
+        : scheduleCall(provisionDelay, () -> launcher.startWorker(node));
   }
 
   /** Completes once the worker has stopped, so that a scale-out chooses other ids until then. */
   @Override
-  public CompletableFuture<Void> releaseWorker(NodeId node) {
+  public CompletableFuture<Void> releaseWorker(
+      NodeId node, Supplier<CompletableFuture<?>> leadershipCheck) {
+    if (coordinators.contains(node)) {
+      return CompletableFuture.completedFuture(null);
+    }
     var stopped = new CompletableFuture<Void>();
     loop.whenComplete(
-        scheduleCall(Duration.ZERO, launcher::stopWorker, node),
-        _ -> repeatUntilDone(Duration.ZERO, () -> !launcher.isStopping(node), stopped),
-        stopped::completeExceptionally);
+        loop.offload(() -> launcher.prepareStop(node)),
+        stop -> loop.whenSucceeded(leadershipCheck.get(), _ -> stopWorker(node, stop, stopped)),
+        failure -> failAfterDelay(stopped, failure));
     return stopped;
   }
 
@@ -76,15 +78,23 @@ final class LaunchingProvisioner implements Provisioner {
     return provisionDelay.plus(startTime);
   }
 
-  private CompletableFuture<Void> scheduleCall(Duration delay, LauncherCall call, NodeId node) {
-    if (coordinators.contains(node)) {
-      return CompletableFuture.completedFuture(null);
-    }
+  private void stopWorker(NodeId node, WorkerLauncher.Call stop, CompletableFuture<Void> stopped) {
+    loop.whenComplete(
+        scheduleCall(Duration.ZERO, stop),
+        _ -> repeatUntilDone(Duration.ZERO, () -> !launcher.isStopping(node), stopped),
+        stopped::completeExceptionally);
+  }
+
+  private void failAfterDelay(CompletableFuture<Void> result, Throwable failure) {
+    loop.schedule(RETRY_DELAY, () -> result.completeExceptionally(failure));
+  }
+
+  private CompletableFuture<Void> scheduleCall(Duration delay, WorkerLauncher.Call call) {
     var result = new CompletableFuture<Void>();
     repeatUntilDone(
         delay,
         () -> {
-          call.run(node);
+          call.run();
           return true;
         },
         result);
@@ -105,7 +115,6 @@ final class LaunchingProvisioner implements Provisioner {
                     repeatUntilDone(RETRY_DELAY, call, result);
                   }
                 },
-                failure ->
-                    loop.schedule(RETRY_DELAY, () -> result.completeExceptionally(failure))));
+                failure -> failAfterDelay(result, failure)));
   }
 }

@@ -21,8 +21,8 @@ record SupervisorLauncher(EventLoop loop, Network network, Address supervisor)
   }
 
   @Override
-  public void stopWorker(NodeId node) throws IOException {
-    sendRequest(new ProvisioningMessage.ReleaseWorker(node));
+  public Call prepareStop(NodeId node) {
+    return () -> sendRequest(new ProvisioningMessage.ReleaseWorker(node));
   }
 
   private void sendRequest(ProvisioningMessage request) throws IOException {

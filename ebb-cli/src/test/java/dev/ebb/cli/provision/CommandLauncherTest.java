@@ -19,7 +19,7 @@ class CommandLauncherTest {
 
     launcher.startWorker(NODE);
     assertThat(directory.resolve("worker-7")).exists();
-    launcher.stopWorker(NODE);
+    launcher.prepareStop(NODE).run();
     assertThat(directory).isEmptyDirectory();
   }
 
@@ -29,7 +29,10 @@ class CommandLauncherTest {
             () -> new CommandLauncher("exit 3", "", Duration.ofMinutes(1)).startWorker(NODE))
         .hasMessage("--start-command exited with code 3");
     assertThatThrownBy(
-            () -> new CommandLauncher("", "exec sleep 60", Duration.ofSeconds(1)).stopWorker(NODE))
+            () ->
+                new CommandLauncher("", "exec sleep 60", Duration.ofSeconds(1))
+                    .prepareStop(NODE)
+                    .run())
         .hasMessage("--stop-command has not exited within 1 s");
   }
 }

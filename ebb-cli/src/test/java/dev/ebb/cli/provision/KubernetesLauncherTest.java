@@ -42,9 +42,22 @@ class KubernetesLauncherTest {
     assertThat(readPod(4, "{.metadata.uid} {.spec.hostname} {.spec.containers[0].env[0].value}"))
         .isEqualTo(uid + " ebb-worker-4 4");
 
-    launcher.stopWorker(new NodeId(4));
-    launcher.stopWorker(new NodeId(4));
+    launcher.prepareStop(new NodeId(4)).run();
+    launcher.prepareStop(new NodeId(4)).run();
     assertThat(readPod(4, "{.metadata.uid}")).isEmpty();
+  }
+
+  @Test
+  void delayedStopLeavesALaterWorkerWithTheSameId() throws Exception {
+    var node = new NodeId(12);
+    launcher.startWorker(node);
+    WorkerLauncher.Call delayedStop = launcher.prepareStop(node);
+    replaceWorker(node);
+
+    delayedStop.run();
+
+    assertThat(readPod(12, "{.metadata.uid}")).isNotEmpty();
+    assertThat(launcher.isStopping(node)).isFalse();
   }
 
   @Test
@@ -61,7 +74,7 @@ class KubernetesLauncherTest {
   void failsWhileThePreviousPodIsTerminating() throws Exception {
     launcher.startWorker(new NodeId(6));
     patchPod(6, "{\"metadata\": {\"finalizers\": [\"example.com/test\"]}}", "");
-    launcher.stopWorker(new NodeId(6));
+    launcher.prepareStop(new NodeId(6)).run();
 
     assertThatThrownBy(() -> launcher.startWorker(new NodeId(6)))
         .hasMessage("pod ebb-worker-6 is still terminating");
@@ -72,7 +85,7 @@ class KubernetesLauncherTest {
     var node = new NodeId(10);
     launcher.startWorker(node);
     patchPod(10, "{\"metadata\": {\"finalizers\": [\"example.com/test\"]}}", "");
-    launcher.stopWorker(node);
+    launcher.prepareStop(node).run();
     String removal = "{\"metadata\": {\"finalizers\": null}}";
     server.runKubectl("patch", "pvc/ebb-worker-10-data", "--patch=" + removal);
     assertThat(launcher.isStopping(node)).isTrue();
@@ -145,13 +158,22 @@ class KubernetesLauncherTest {
         "--output=jsonpath={.metadata.uid}{.metadata.ownerReferences}{.metadata.deletionTimestamp}";
     assertThat(server.runKubectl("get", claim, identity)).isEqualTo(uid);
 
-    launcher.stopWorker(new NodeId(9));
+    launcher.prepareStop(new NodeId(9)).run();
     assertThat(server.runKubectl("get", claim, "--ignore-not-found", identity)).isNotEqualTo(uid);
   }
 
   private static KubernetesLauncher createLauncher(String serviceAccount) throws Exception {
     var client = new KubernetesClient(server.getUrl(), server.writeCredentials(serviceAccount));
     return new KubernetesLauncher(client, "ebb-worker");
+  }
+
+  private static void replaceWorker(NodeId node) throws Exception {
+    launcher.prepareStop(node).run();
+    server.runKubectl(
+        "patch",
+        "pvc/ebb-worker-" + node.value() + "-data",
+        "--patch={\"metadata\": {\"finalizers\": null}}");
+    launcher.startWorker(node);
   }
 
   private static String readPod(int id, String jsonPath) throws Exception {

@@ -7,14 +7,15 @@ import java.util.Collection;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Starts and releases workers. Calls come from the leader's loop and must not block; any thread may
  * complete the futures.
  *
  * <p>The leader records each decision in the replicated state before it calls, and repeats calls
- * after a failure or an election. Starting a running node and releasing a stopped one must
- * therefore succeed without an effect.
+ * after a failure or an election, and while a started worker has not joined. Starting a running
+ * node and releasing a stopped one must therefore succeed without an effect.
  */
 public interface Provisioner {
   /**
@@ -32,8 +33,15 @@ public interface Provisioner {
    */
   CompletableFuture<Void> startWorker(NodeId node);
 
-  /** Gives up {@code node}, which holds nothing that the cluster needs. */
-  CompletableFuture<Void> releaseWorker(NodeId node);
+  /**
+   * Gives up {@code node}, which holds nothing that the cluster needs.
+   *
+   * @param leadershipCheck to be called on the leader's loop; its future completes only if no later
+   *     leader had been elected at that call, since such a leader may have started {@code node}
+   *     again
+   */
+  CompletableFuture<Void> releaseWorker(
+      NodeId node, Supplier<CompletableFuture<?>> leadershipCheck);
 
   /** Returns the usual time from {@link #startWorker} until the worker can take tasks. */
   Duration getExpectedDelay();

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Takes workers from the members that run as standbys. A released worker is fenced, and is back in
@@ -55,7 +56,8 @@ public final class StandbyPoolProvisioner implements Provisioner {
   }
 
   @Override
-  public CompletableFuture<Void> releaseWorker(NodeId node) {
+  public CompletableFuture<Void> releaseWorker(
+      NodeId node, Supplier<CompletableFuture<?>> leadershipCheck) {
     return CompletableFuture.completedFuture(null);
   }
 
