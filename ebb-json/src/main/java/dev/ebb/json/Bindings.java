@@ -2,24 +2,31 @@ package dev.ebb.json;
 
 import dev.ebb.api.Format;
 import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.KeyEncoding;
 import dev.ebb.api.codec.Revision;
 import dev.ebb.api.codec.StaleFields;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The binding of one type in each {@link Revision}. Only a replay creates an earlier one. */
 final class Bindings<T> {
+  @FunctionalInterface
+  interface Factory<T> {
+    Binding<T> createBinding(boolean isKey);
+  }
+
   private final Class<T> type;
-  private final Supplier<Binding<T>> factory;
+
+  private final Factory<T> factory;
   private final Binding<T> latest;
   private volatile @Nullable Binding<T> secondRelease;
+  private volatile @Nullable Binding<T> keys;
 
   /** {@code factory} creates the binding of the current revision. */
-  Bindings(Class<T> type, Supplier<Binding<T>> factory) {
+  Bindings(Class<T> type, Factory<T> factory) {
     this.type = type;
     this.factory = factory;
-    latest = Revision.LATEST.call(factory);
+    latest = Revision.LATEST.call(() -> factory.createBinding(/* isKey= */ false));
   }
 
   /** Returns a format that tries {@code directReader} first. */
@@ -38,13 +45,25 @@ final class Bindings<T> {
         });
   }
 
+  private Binding<T> getKeyBinding() {
+    Binding<T> binding = keys;
+    if (binding == null) {
+      binding = factory.createBinding(/* isKey= */ true);
+      keys = binding;
+    }
+    return binding;
+  }
+
   private Binding<T> getCurrent() {
+    if (KeyEncoding.isActive() && Revision.getCurrent() == Revision.LATEST) {
+      return getKeyBinding();
+    }
     if (Revision.getCurrent() != Revision.V2) {
       return latest; // It also has the plain mapper of V1.
     }
     Binding<T> binding = secondRelease;
     if (binding == null) {
-      binding = factory.get();
+      binding = factory.createBinding(/* isKey= */ false);
       secondRelease = binding;
     }
     return binding;

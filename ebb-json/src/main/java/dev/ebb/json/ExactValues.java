@@ -33,7 +33,7 @@ import tools.jackson.databind.util.StdConverter;
 
 /** Keeps what Jackson drops by default: offsets, zones, fractions of seconds and map entries. */
 final class ExactValues {
-  private static final String TEXT_MARKER = "=";
+  static final String TEXT_MARKER = "=";
 
   private ExactValues() {}
 

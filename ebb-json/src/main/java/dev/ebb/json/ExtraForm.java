@@ -2,6 +2,7 @@ package dev.ebb.json;
 
 import java.lang.invoke.MethodType;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.BeanDescription;
@@ -25,6 +26,13 @@ final class ExtraForm extends DelegatingDeserializer {
   /** {@code tokenReader} returns null if the current token does not have its form. */
   static SimpleModule createModule(
       String moduleName, Class<?> type, Function<JsonParser, @Nullable Object> tokenReader) {
+    return createModule(moduleName, type::isAssignableFrom, tokenReader);
+  }
+
+  static SimpleModule createModule(
+      String moduleName,
+      Predicate<Class<?>> hasForm,
+      Function<JsonParser, @Nullable Object> tokenReader) {
     var modifier =
         new ValueDeserializerModifier() {
           @Override
@@ -34,9 +42,7 @@ final class ExtraForm extends DelegatingDeserializer {
               ValueDeserializer<?> standard) {
             Class<?> boxedType =
                 MethodType.methodType(description.getBeanClass()).wrap().returnType();
-            return type.isAssignableFrom(boxedType)
-                ? new ExtraForm(standard, tokenReader)
-                : standard;
+            return hasForm.test(boxedType) ? new ExtraForm(standard, tokenReader) : standard;
           }
         };
     return new SimpleModule(moduleName).setDeserializerModifier(modifier);

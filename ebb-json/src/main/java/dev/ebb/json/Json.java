@@ -114,14 +114,16 @@ public final class Json {
     var messages =
         new Bindings<>(
             type,
-            () ->
+            _ ->
                 Binding.forMessages(type, createMessageMapper(type, messageMapper), messageMapper));
     var stored =
         new Bindings<>(
             type,
-            () ->
+            isKey ->
                 Binding.forStoredValues(
-                    type, createStoredMapper(type, lenientMapper, classLoader), lenientMapper));
+                    type,
+                    createStoredMapper(type, lenientMapper, classLoader, isKey),
+                    lenientMapper));
     return messages
         .toFormat(directReader, /* isStored= */ false)
         .withStoredForm(
@@ -141,10 +143,14 @@ public final class Json {
   }
 
   private static ObjectMapper createStoredMapper(
-      Class<?> type, ObjectMapper base, ClassLoader classLoader) {
+      Class<?> type, ObjectMapper base, ClassLoader classLoader, boolean isKey) {
     MapperBuilder<?, ?> builder = base.rebuild();
     if (!Revision.getCurrent().isBefore(Revision.V3)) {
       AnnotatedReaders.register(builder);
+      PresentationRules.registerReaders(builder);
+      if (!isKey) {
+        PresentationRules.registerWriters(builder);
+      }
       // The first module's serializer is the outermost, and so decides on the order.
       builder.addModules(
           ContainerOrder.createModule(type, /* isStored= */ true),

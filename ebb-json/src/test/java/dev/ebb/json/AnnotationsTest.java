@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.ebb.api.Format;
 import dev.ebb.api.codec.Revision;
@@ -142,7 +143,39 @@ class AnnotationsTest {
       @JsonFormat(pattern = "yyyy-MM-dd'X'HH:mm") OffsetDateTime local,
       @JsonFormat(pattern = "yyyy-MM-dd'T'HH:mmXXX") OffsetDateTime offset) {}
 
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  record Cart(
+      List<String> items,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) Integer count,
+      @JsonInclude(content = JsonInclude.Include.NON_EMPTY) Map<String, String> notes,
+      @JsonFormat(pattern = "yyyy-MM-dd HH:mm:ss", timezone = "UTC") Instant instant,
+      @JsonFormat(pattern = "yyyy-MM-dd HH:mmXXX", timezone = "UTC") List<OffsetDateTime> times,
+      @JsonFormat(pattern = "yyyy-MM-dd") Date day) {}
+
+  record Price(
+      @JsonFormat(shape = JsonFormat.Shape.STRING) BigDecimal amount,
+      @JsonFormat(shape = JsonFormat.Shape.STRING) long id) {}
+
   private static final Item ITEM = new Item("a", 250);
+
+  @Test
+  void appliesPresentationToMessagesAndKeysButNotToStoredValues() {
+    Format<Cart> format = Json.createFormat(Cart.class);
+    var time = OffsetDateTime.parse("2026-03-01T03:04:05.678+05:00");
+    var cart =
+        new Cart(List.of(), 0, Map.of("a", ""), time.toInstant(), List.of(time), new Date(5));
+    var price = new Price(new BigDecimal("1.50"), 7);
+
+    assertThat(storeAndRead(format, cart, Revision.LATEST)).isEqualTo(cart);
+    assertThat(storeAndRead(format, cart, Revision.V2).instant())
+        .isEqualTo(time.withNano(0).toInstant());
+    for (Revision writer : List.of(Revision.V1, Revision.LATEST)) {
+      assertThat(storeAndRead(Json.createFormat(Price.class), price, writer)).isEqualTo(price);
+    }
+    assertThat(writeMessage(format, cart)).doesNotContain("items", "678");
+    assertThat(JsonTexts.writeKey(format, cart))
+        .isEqualTo(Revision.V2.call(() -> writeStored(format, cart)));
+  }
 
   @ParameterizedTest
   @EnumSource

@@ -1,0 +1,140 @@
+package dev.ebb.json;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.OffsetDateTime;
+import java.time.OffsetTime;
+import java.time.YearMonth;
+import java.time.ZonedDateTime;
+import java.util.Date;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.AnnotationIntrospector;
+import tools.jackson.databind.BeanDescription;
+import tools.jackson.databind.BeanProperty;
+import tools.jackson.databind.MapperFeature;
+import tools.jackson.databind.SerializationConfig;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.annotation.JsonDeserialize;
+import tools.jackson.databind.cfg.MapperBuilder;
+import tools.jackson.databind.cfg.MapperConfig;
+import tools.jackson.databind.introspect.Annotated;
+import tools.jackson.databind.introspect.AnnotationIntrospectorPair;
+import tools.jackson.databind.module.SimpleModule;
+import tools.jackson.databind.ser.ValueSerializerModifier;
+import tools.jackson.databind.ser.std.ToStringSerializerBase;
+
+/**
+ * Keeps {@link JsonInclude} and {@link JsonFormat} from dropping a part of a stored value. They
+ * still apply to messages, and to keys, whose bytes must not change.
+ */
+@SuppressWarnings("JavaUtilDate") // Pipelines may use this type.
+final class PresentationRules {
+  private static final Map<Class<?>, Function<String, Object>> TIME_PARSERS =
+      Map.of(
+          Instant.class, Instant::parse,
+          OffsetDateTime.class, OffsetDateTime::parse,
+          ZonedDateTime.class, ZonedDateTime::parse,
+          LocalDateTime.class, LocalDateTime::parse,
+          LocalDate.class, LocalDate::parse,
+          LocalTime.class, LocalTime::parse,
+          OffsetTime.class, OffsetTime::parse,
+          YearMonth.class, YearMonth::parse,
+          Duration.class, Duration::parse,
+          Date.class, text -> Date.from(Instant.parse(text)));
+
+  private PresentationRules() {}
+
+  /** Lets {@code builder} read both what the annotations write, and the exact forms. */
+  static void registerReaders(MapperBuilder<?, ?> builder) {
+    builder.enable(MapperFeature.ALLOW_COERCION_OF_SCALARS);
+    TIME_PARSERS.forEach(
+        (type, textParser) ->
+            builder.addModule(
+                ExtraForm.createModule(
+                    "exact " + type.getName(),
+                    type::equals,
+                    parser ->
+                        ExactValues.isAtTextForm(parser)
+                            ? textParser.apply(
+                                parser.getString().substring(ExactValues.TEXT_MARKER.length()))
+                            : null)));
+  }
+
+  static void registerWriters(MapperBuilder<?, ?> builder) {
+    AnnotationIntrospector annotations = builder.annotationIntrospector();
+    builder
+        .changeDefaultPropertyInclusion(PresentationRules::widenInclusion)
+        .annotationIntrospector(
+            new AnnotationIntrospectorPair(annotations, AnnotationIntrospector.nopInstance()) {
+              @Override
+              public JsonInclude.Value findPropertyInclusion(
+                  MapperConfig<?> config, Annotated annotated) {
+                return widenInclusion(super.findPropertyInclusion(config, annotated));
+              }
+            })
+        .addModule(
+            new SimpleModule(PresentationRules.class.getName())
+                .setSerializerModifier(
+                    new ValueSerializerModifier() {
+                      @Override
+                      public ValueSerializer<?> modifySerializer(
+                          SerializationConfig config,
+                          BeanDescription.Supplier description,
+                          ValueSerializer<?> standard) {
+                        Class<?> type = description.getBeanClass();
+                        return TIME_PARSERS.containsKey(type)
+                            ? new TimeWriter(standard, type)
+                            : standard;
+                      }
+                    }));
+  }
+
+  /** A null stays omitted, since a setter that has never got one may reject it. */
+  private static JsonInclude.Value widenInclusion(JsonInclude.Value declared) {
+    return JsonInclude.Value.construct(
+        switch (declared.getValueInclusion()) {
+          case USE_DEFAULTS, ALWAYS -> declared.getValueInclusion();
+          default -> JsonInclude.Include.NON_NULL;
+        },
+        JsonInclude.Include.USE_DEFAULTS);
+  }
+
+  private static final class TimeWriter extends SerializerDecorator {
+    private final Class<?> type;
+
+    TimeWriter(ValueSerializer<?> standard, Class<?> type) {
+      super(standard);
+      this.type = type;
+    }
+
+    @Override
+    protected ValueSerializer<Object> newDelegatingInstance(ValueSerializer<?> standard) {
+      return new TimeWriter(standard, type);
+    }
+
+    @Override
+    public ValueSerializer<?> createContextual(
+        SerializationContext context, @Nullable BeanProperty property) {
+      // A property's own deserializer would not know the exact form.
+      if (findFormatOverrides(context, property, type).equals(JsonFormat.Value.empty())
+          || (property != null && property.getAnnotation(JsonDeserialize.class) != null)) {
+        return context.handleSecondaryContextualization(_delegatee, property);
+      }
+      return new ToStringSerializerBase(type) {
+        @Override
+        public String valueToString(Object time) {
+          return ExactValues.TEXT_MARKER
+              + (time instanceof Date date ? Instant.ofEpochMilli(date.getTime()) : time);
+        }
+      };
+    }
+  }
+}
