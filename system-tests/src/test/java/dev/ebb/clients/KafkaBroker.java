@@ -32,6 +32,12 @@ record KafkaBroker(String address, Program program) {
                 "format --cluster-id=" + Uuid.randomUuid() + " --config " + configFile),
             directory)
         .awaitExit(0);
+    return resume(address, directory);
+  }
+
+  /** Starts a broker on the files that an earlier one has left in {@code directory}. */
+  static KafkaBroker resume(String address, Path directory) {
+    Path configFile = directory.resolve("broker.properties");
     return new KafkaBroker(
         address,
         new Program(

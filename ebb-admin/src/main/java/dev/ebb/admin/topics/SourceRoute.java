@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Accepts the records of {@code ebb connect source}, and the commands that an operator sends to
@@ -38,14 +39,30 @@ public final class SourceRoute {
   private static final int MAX_ELEMENT_COUNT = 250_000;
   private static final int MAX_NAME_LENGTH = 249;
   private static final Set<String> PARAMETER_NAMES =
-      Set.of("source", "name", "partition", "start", "end", "caught_up", "lag");
+      Set.of(
+          "source",
+          "name",
+          "partition",
+          "start",
+          "end",
+          "caught_up",
+          "lag",
+          "location",
+          "checksum");
 
   /** An upstream partition, as the status lists it among a source's stopped ones. */
   public record Retirement(long id, int partition) {}
 
   /** A batch without records. Its fields are the query parameters of one that has records. */
   public record Heartbeat(
-      String source, String name, int partition, long start, long end, long caughtUp, long lag) {
+      String source,
+      String name,
+      int partition,
+      long start,
+      long end,
+      long caughtUp,
+      long lag,
+      SourceWriter.@Nullable RecordTag lastRecord) {
     public Heartbeat {
       Objects.requireNonNull(source, "source is missing");
       if (name.length() > MAX_NAME_LENGTH
@@ -79,15 +96,22 @@ public final class SourceRoute {
       }
       int partition = (int) query.getNumber("partition", Integer.MAX_VALUE);
       var writer = new SourceWriter(client, topic, query.getRequired("source"), name, partition);
+      if (isQuery) {
+        return Response.createJson(writer.readStoredPosition());
+      }
+      SourceWriter.RecordTag lastRecord =
+          query.find("location") == null
+              ? null
+              : new SourceWriter.RecordTag(
+                  query.getNumber("location", Long.MAX_VALUE),
+                  (int) query.getNumber("checksum", Integer.MAX_VALUE));
       long offset =
-          isQuery
-              ? writer.readOffset()
-              : writer.appendRecords(
-                  query.getNumber("start", Long.MAX_VALUE),
-                  query.getNumber("end", Long.MAX_VALUE),
-                  messages,
-                  query.getNumber("caught_up", Long.MAX_VALUE),
-                  query.getNumber("lag", Long.MAX_VALUE));
+          writer.appendRecords(
+              query.getNumber("start", Long.MAX_VALUE),
+              new SourceWriter.Position(query.getNumber("end", Long.MAX_VALUE), lastRecord),
+              messages,
+              query.getNumber("caught_up", Long.MAX_VALUE),
+              query.getNumber("lag", Long.MAX_VALUE));
       return Response.createJson(Map.of("offset", offset));
     } finally {
       requests.release();
@@ -113,7 +137,11 @@ public final class SourceRoute {
   private long appendHeartbeat(RelayMessage.Topic topic, Heartbeat heartbeat) {
     return new SourceWriter(client, topic, heartbeat.source, heartbeat.name, heartbeat.partition)
         .appendRecords(
-            heartbeat.start, heartbeat.end, List.of(), heartbeat.caughtUp, heartbeat.lag);
+            heartbeat.start,
+            new SourceWriter.Position(heartbeat.end, heartbeat.lastRecord),
+            List.of(),
+            heartbeat.caughtUp,
+            heartbeat.lag);
   }
 
   Response retireSource(Request request) throws IOException {

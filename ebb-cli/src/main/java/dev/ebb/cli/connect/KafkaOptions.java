@@ -40,7 +40,8 @@ final class KafkaOptions {
   @Option(
       names = "--allow-loss",
       description =
-          "At the start, skip the records that retention has deleted before they were copied.")
+          "At the start, skip the records that retention has deleted before they were copied."
+              + " A source also continues after Kafka has truncated its log.")
   private boolean isLossAllowed;
 
   /** Makes {@code consumer} resume at {@code offset}, and fail if that is deleted. */

@@ -14,7 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -23,10 +23,15 @@ import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.Metric;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -51,12 +56,15 @@ final class KafkaSource implements AutoCloseable {
   private final RetryingClient client;
   private final Admin admin;
   private final KafkaConsumer<byte[], byte[]> consumer;
+  private final Metric connectionMetric;
   private final Map<TopicPartition, PartitionCopier> copiers = new ConcurrentHashMap<>();
   private final ExecutorService copyExecutor = Executors.newFixedThreadPool(THREAD_COUNT);
   private final ExecutorService heartbeatExecutor = Executors.newSingleThreadExecutor();
 
   /** Ebb's time at its latest answer to heartbeats. */
   private volatile long clusterTimeMs;
+
+  private double connectionCount;
 
   KafkaSource(
       String inputTopic,
@@ -71,6 +79,11 @@ final class KafkaSource implements AutoCloseable {
     this.admin = admin;
     this.consumer = consumer;
     start = new SourceStart(consumer, kafka, startTime);
+    connectionMetric =
+        consumer.metrics().values().stream()
+            .filter(metric -> metric.metricName().name().equals("connection-creation-total"))
+            .findAny()
+            .orElseThrow();
   }
 
   /** Returns only by an exception. */
@@ -86,13 +99,11 @@ final class KafkaSource implements AutoCloseable {
               }
             });
     while (!heartbeats.isDone()) {
-      seekMismatchedPartitions();
-      ConsumerRecords<byte[], byte[]> records = KafkaClients.pollRecords(consumer);
-      // The consumer follows the name, and a new topic's records must not get the old one's id.
-      addNewPartitions(describeSameTopic(description));
-      copyRecords(records);
-      copiers.forEach(
-          (partition, copier) -> copier.setConsumerPosition(consumer.position(partition)));
+      try {
+        copyNextRecords(description);
+      } catch (OffsetOutOfRangeException e) {
+        handleMissingOffsets(e);
+      }
     }
     awaitResult(heartbeats, "cannot report the progress of '" + description.name() + "'");
   }
@@ -101,6 +112,48 @@ final class KafkaSource implements AutoCloseable {
   public void close() {
     heartbeatExecutor.shutdownNow();
     copyExecutor.shutdownNow();
+  }
+
+  private void copyNextRecords(TopicDescription description)
+      throws IOException, InterruptedException {
+    seekMismatchedPartitions();
+    ConsumerRecords<byte[], byte[]> records = KafkaClients.pollRecords(consumer);
+    // A broker that was restored from a copy of its disk repeats its leader epochs, so the consumer
+    // notices nothing.
+    if (hasNewConnections()) {
+      copiers.values().forEach(PartitionCopier::requestSeek);
+    }
+    // The consumer follows the name, and a new topic's records must not get the old one's id.
+    addNewPartitions(describeSameTopic(description));
+    copyRecords(records);
+    copiers.forEach(
+        (partition, copier) -> copier.setConsumerPosition(consumer.position(partition)));
+  }
+
+  private boolean hasNewConnections() {
+    double previousCount = connectionCount;
+    connectionCount = (Double) connectionMetric.metricValue();
+    return connectionCount > previousCount;
+  }
+
+  /** Rethrows {@code failure} if retention has caused it, and not a truncation. */
+  private void handleMissingOffsets(OffsetOutOfRangeException failure)
+      throws IOException, InterruptedException {
+    Map<TopicPartition, OffsetAndMetadata> divergentOffsets =
+        failure instanceof LogTruncationException truncation
+            ? truncation.divergentOffsets()
+            : Map.of();
+    for (var end : consumer.endOffsets(failure.partitions()).entrySet()) {
+      PartitionCopier copier = Objects.requireNonNull(copiers.get(end.getKey()));
+      OffsetAndMetadata divergent = divergentOffsets.get(end.getKey());
+      if (!(failure instanceof LogTruncationException)
+          && copier.getPosition().offset() <= end.getValue()) {
+        throw failure;
+      }
+      copier.acceptTruncation(divergent == null ? end.getValue() : divergent.offset());
+    }
+    // The failed poll has discarded the records of the other partitions.
+    copiers.values().forEach(PartitionCopier::requestSeek);
   }
 
   private TopicDescription describeSameTopic(TopicDescription earlier)
@@ -121,7 +174,9 @@ final class KafkaSource implements AutoCloseable {
     for (TopicPartition partition : partitions) {
       if (!copiers.containsKey(partition)) {
         added.put(
-            partition, new PartitionCopier(client, inputTopic, description.topicId(), partition));
+            partition,
+            new PartitionCopier(
+                client, inputTopic, description.topicId(), partition, kafka.isLossAllowed()));
       }
     }
     if (added.isEmpty()) {
@@ -160,18 +215,31 @@ final class KafkaSource implements AutoCloseable {
             .mapToInt(entry -> entry.getKey().partition())
             .max()
             .orElse(Integer.MAX_VALUE);
-    var awaitedTimesMs = new HashMap<TopicPartition, OptionalLong>();
-    selected.forEach(
-        (partition, copier) ->
-            awaitedTimesMs.put(
-                partition,
-                start.seekToStart(
-                    partition, copier.getOffset(), partition.partition() > lastStoredIndex)));
-    // The consumer gives no position until all of its partitions have one.
-    for (var entry : awaitedTimesMs.entrySet()) {
-      Objects.requireNonNull(selected.get(entry.getKey()))
-          .finishSeek(consumer.position(entry.getKey()), entry.getValue());
+    var starts = listOffsets(selected.keySet(), OffsetSpec.earliest());
+    var ends = listOffsets(selected.keySet(), OffsetSpec.latest());
+    for (var entry : selected.entrySet()) {
+      TopicPartition partition = entry.getKey();
+      var log =
+          new SourceStart.LogState(
+              Objects.requireNonNull(starts.get(partition)).offset(),
+              Objects.requireNonNull(ends.get(partition))
+                  .leaderEpoch()
+                  .orElse(SourcePosition.NO_LEADER_EPOCH));
+      SourceStart.SeekResult result =
+          start.seekToStart(
+              partition,
+              entry.getValue().getPosition(),
+              log,
+              partition.partition() > lastStoredIndex);
+      entry.getValue().finishSeek(result.offset(), result.awaitedTimeMs());
     }
+  }
+
+  private Map<TopicPartition, ListOffsetsResultInfo> listOffsets(
+      Set<TopicPartition> partitions, OffsetSpec spec) throws IOException, InterruptedException {
+    Map<TopicPartition, OffsetSpec> query =
+        partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> spec));
+    return awaitResult(admin.listOffsets(query).all(), "cannot list Kafka's offsets");
   }
 
   /** Reads the last partition's offset last, since a second instance stores it first. */
@@ -184,7 +252,7 @@ final class KafkaSource implements AutoCloseable {
   }
 
   private static boolean hasOffset(PartitionCopier copier) {
-    return copier.getOffset() != SourceWriter.NO_OFFSET;
+    return copier.getPosition().offset() != SourceWriter.NO_OFFSET;
   }
 
   private static TopicPartition findLastPartition(Map<TopicPartition, PartitionCopier> selected) {
@@ -202,10 +270,7 @@ final class KafkaSource implements AutoCloseable {
       throws IOException, InterruptedException {
     long timeMs = clusterTimeMs;
     // These ends include open transactions, whose records may yet arrive.
-    Map<TopicPartition, OffsetSpec> query =
-        selected.keySet().stream()
-            .collect(Collectors.toMap(partition -> partition, _ -> OffsetSpec.latest()));
-    var ends = awaitResult(admin.listOffsets(query).all(), "cannot list the end offsets");
+    var ends = listOffsets(selected.keySet(), OffsetSpec.latest());
     selected.forEach(
         (partition, copier) ->
             copier.setLatestEnd(

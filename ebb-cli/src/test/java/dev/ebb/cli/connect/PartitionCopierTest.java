@@ -1,19 +1,21 @@
 package dev.ebb.cli.connect;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.ebb.admin.http.HttpServers;
+import dev.ebb.admin.http.Json;
 import dev.ebb.admin.http.QueryParameters;
 import dev.ebb.admin.http.Request;
 import dev.ebb.admin.topics.SourceRoute;
 import dev.ebb.cli.client.AdminClient;
 import dev.ebb.cli.client.RetryingClient;
 import dev.ebb.cluster.Address;
+import dev.ebb.gateway.relay.SourceWriter;
 import java.io.IOException;
 import java.net.URI;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -31,7 +33,6 @@ import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each record's timestamp is its offset, unless a test gives another. */
 class PartitionCopierTest {
@@ -45,7 +46,9 @@ class PartitionCopierTest {
       new RetryingClient(
           new AdminClient(URI.create("http://127.0.0.1:" + server.getAddress().getPort()), null));
   private final PartitionCopier copier =
-      new PartitionCopier(client, "input", Uuid.ONE_UUID, new TopicPartition("events", 0));
+      new PartitionCopier(client, "input", Uuid.ONE_UUID, new TopicPartition("events", 0), false);
+
+  private volatile SourceWriter.RecordTag storedTag;
 
   @AfterEach
   void stopServer() {
@@ -102,14 +105,11 @@ class PartitionCopierTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Ebb stores no leader epoch, so a restarted source misses a truncation",
-      withExceptions = AssertionError.class)
   void resumesWithTheLeaderEpochThatLetsKafkaDetectATruncation() throws Exception {
     var partition = new TopicPartition("events", 0);
     seekToStoredOffset(OptionalLong.empty());
     copyRecords(0, 4);
-    var restarted = new PartitionCopier(client, "input", Uuid.ONE_UUID, partition);
+    var restarted = new PartitionCopier(client, "input", Uuid.ONE_UUID, partition, false);
     restarted.loadOffset();
     var positions = new ArrayList<OffsetAndMetadata>();
     try (var consumer =
@@ -125,14 +125,34 @@ class PartitionCopierTest {
           }
         }) {
       new SourceStart(consumer, new KafkaOptions(), null)
-          .seekToStart(partition, restarted.getOffset(), false);
+          .seekToStart(
+              partition,
+              restarted.getPosition(),
+              new SourceStart.LogState(4, LEADER_EPOCH + 1),
+              false);
     }
     assertThat(positions).containsExactly(new OffsetAndMetadata(4, Optional.of(LEADER_EPOCH), ""));
   }
 
+  @Test
+  void continuesOnlyIfKafkaStillHasTheLastCopiedRecord() throws Exception {
+    seekToStoredOffset(OptionalLong.empty());
+    copyRecords(0, 2);
+    seekToStoredOffset(OptionalLong.empty());
+    copyRecords(1, 4);
+    seekToStoredOffset(OptionalLong.empty());
+
+    assertThatThrownBy(
+            () -> copier.appendRecords(List.of(createRecord(3, 30), createRecord(4, 40))))
+        .hasMessageContaining("Kafka has truncated events-0 below offset 4");
+
+    assertThat(storedTimestamps).containsExactly(0L, 1L, 2L, 3L);
+    assertThat(sendHeartbeat()).isEmpty();
+  }
+
   private void seekToStoredOffset(OptionalLong awaitedTimeMs) throws Exception {
     copier.loadOffset();
-    copier.finishSeek(copier.getOffset(), awaitedTimeMs);
+    copier.finishSeek(copier.getPosition().offset(), awaitedTimeMs);
   }
 
   private void copyRecords(long startOffset, long endOffset) throws Exception {
@@ -158,11 +178,24 @@ class PartitionCopierTest {
       var query =
           new QueryParameters(
               new Request(exchange, ""),
-              Set.of("source", "name", "partition", "start", "end", "caught_up", "lag"));
+              Set.of(
+                  "source",
+                  "name",
+                  "partition",
+                  "start",
+                  "end",
+                  "caught_up",
+                  "lag",
+                  "location",
+                  "checksum"));
       byte[] body = exchange.getRequestBody().readAllBytes();
       if (query.find("end") != null
           && storedOffset.compareAndSet(
               query.getNumber("start", Long.MAX_VALUE), query.getNumber("end", Long.MAX_VALUE))) {
+        storedTag =
+            new SourceWriter.RecordTag(
+                query.getNumber("location", Long.MAX_VALUE),
+                (int) query.getNumber("checksum", Integer.MAX_VALUE));
         SourceRoute.BATCH_CODEC
             .fromByteArray(body)
             .forEach(message -> storedTimestamps.add(message.timestampMs()));
@@ -170,7 +203,9 @@ class PartitionCopierTest {
       exchange.sendResponseHeaders(200, 0);
       exchange
           .getResponseBody()
-          .write(("{\"offset\":" + storedOffset + "}").getBytes(StandardCharsets.UTF_8));
+          .write(
+              Json.MAPPER.writeValueAsBytes(
+                  new SourceWriter.Position(storedOffset.get(), storedTag)));
     }
   }
 

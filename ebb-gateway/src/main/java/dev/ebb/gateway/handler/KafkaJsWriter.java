@@ -135,7 +135,7 @@ final class KafkaJsWriter {
   /** Repeats the write under the stored batch's fingerprint, if it is a retry of that. */
   private void resolveConflict(
       Write write, ProduceResult queryResult, BatchSink sink, Consumer<ProduceResult> callback) {
-    if (!(queryResult instanceof ProduceResult.Position(_, long storedFingerprint))) {
+    if (!(queryResult instanceof ProduceResult.Position(_, long storedFingerprint, _))) {
       callback.accept(queryResult);
     } else if (storedFingerprint == write.identity().byteFingerprint()
         || (write.identity().hasSameContent(storedFingerprint) && hasRenewedTimestamp(write))) {

@@ -7,6 +7,7 @@ import dev.ebb.gateway.relay.RelayException.Kind;
 import dev.ebb.gateway.relay.RelayMessage.Body;
 import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;
+import dev.ebb.worker.topic.RecordFingerprint;
 import dev.ebb.worker.topic.SourceBatch;
 import dev.ebb.worker.topic.SourcePayload;
 import dev.ebb.worker.topic.SourceReport;
@@ -14,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies an outside log, such as a Kafka partition, into one input partition. The task stores the
@@ -24,6 +26,23 @@ public final class SourceWriter {
   public static final long NO_OFFSET = -1;
 
   private static final String OPERATOR_SOURCE_NAME = "operator";
+
+  /**
+   * How far a source is copied.
+   *
+   * @param offset {@link #NO_OFFSET} if the source has never stored one
+   * @param lastRecord what the source has stored to recognize its last record, if anything
+   */
+  public record Position(long offset, @Nullable RecordTag lastRecord) {}
+
+  /** Opaque to Ebb. A batch stores it in place of a {@link RecordFingerprint}. */
+  public record RecordTag(long location, int checksum) {
+    public RecordTag {
+      if (location < 0) {
+        throw new IllegalArgumentException("location must not be negative, but is " + location);
+      }
+    }
+  }
 
   private final TopicClient client;
   private final RelayMessage.Topic topic;
@@ -48,17 +67,19 @@ public final class SourceWriter {
     producerId = Long.MIN_VALUE + (hash.getLeastSignificantBits() & (Long.MAX_VALUE >> 1));
   }
 
-  /** Returns the source's offset, or {@link #NO_OFFSET} if it has never stored one. */
-  public long readOffset() {
+  public Position readStoredPosition() {
     ProduceResult.Position position = readPosition();
-    return position.equals(new ProduceResult.Position(0, 0))
-        ? NO_OFFSET
-        : position.lastFingerprint();
+    RecordFingerprint last = position.lastRecord();
+    return new Position(
+        position.equals(new ProduceResult.Position(0, 0)) ? NO_OFFSET : position.lastFingerprint(),
+        last.equals(RecordFingerprint.NONE)
+            ? null
+            : new RecordTag(last.timestampMs(), last.checksum()));
   }
 
   /**
    * Appends {@code messages} if the source is at {@code startOffset}, and returns its offset then:
-   * {@code endOffset} after a success. Without messages, it only stores that offset. {@link
+   * that of {@code end} after a success. Without messages, it only stores {@code end}. {@link
    * SourceReport} describes {@code caughtUpTimeMs} and {@code lagRecords}.
    *
    * @throws RelayException if it is unknown whether they were appended, in which case a retry is
@@ -66,7 +87,7 @@ public final class SourceWriter {
    */
   public long appendRecords(
       long startOffset,
-      long endOffset,
+      Position end,
       List<Message> messages,
       long caughtUpTimeMs,
       long lagRecords) {
@@ -88,7 +109,7 @@ public final class SourceWriter {
             /* isRetired= */ false);
     Bytes records =
         messages.isEmpty() ? Bytes.EMPTY : BatchEncoder.encodePayload(messages, sizeBytes);
-    return appendBatch(startOffset, endOffset, messages.size(), new SourceBatch(report, records));
+    return appendBatch(startOffset, end, messages.size(), new SourceBatch(report, records));
   }
 
   /**
@@ -107,16 +128,15 @@ public final class SourceWriter {
   public static void appendCommand(
       TopicClient client, RelayMessage.Topic topic, int partition, SourcePayload command) {
     var operator = new SourceWriter(client, topic, OPERATOR_SOURCE_NAME, "", partition);
-    long offset = Math.max(0, operator.readOffset());
+    long offset = Math.max(0, operator.readStoredPosition().offset);
     // A random offset tells this command from a concurrent one.
     long commandId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
-    if (operator.appendBatch(offset, commandId, 0, command) != commandId) {
+    if (operator.appendBatch(offset, new Position(commandId, null), 0, command) != commandId) {
       throw new RelayException(Kind.UNAVAILABLE, "another command came first: repeat the request");
     }
   }
 
-  private long appendBatch(
-      long startOffset, long endOffset, int recordCount, SourcePayload content) {
+  private long appendBatch(long startOffset, Position end, int recordCount, SourcePayload content) {
     ProduceResult.Position position = readPosition();
     if (position.lastFingerprint() != startOffset) {
       return position.lastFingerprint();
@@ -128,11 +148,15 @@ public final class SourceWriter {
             0,
             position.nextSequence(),
             Math.max(1, recordCount),
-            endOffset,
-            content.encode());
+            end.offset,
+            content.encode(),
+            /* sessionId= */ 0,
+            end.lastRecord == null
+                ? RecordFingerprint.NONE
+                : new RecordFingerprint(end.lastRecord.location, end.lastRecord.checksum));
     return sendBatch(batch) instanceof ProduceResult.Acknowledged(long baseOffset)
             && baseOffset >= 0
-        ? endOffset
+        ? end.offset
         : readPosition().lastFingerprint();
   }
 

@@ -192,10 +192,14 @@ public final class ProducerTable {
 
   ProduceResult.Position describePosition(ProducerBatch query) {
     ProducerPosition position = findPosition(query.producerId());
-    return position == null
-        ? new ProduceResult.Position(0, 0)
-        : new ProduceResult.Position(
-            position.nextSequence(), position.unconfirmed().getLast().fingerprint());
+    if (position == null) {
+      return new ProduceResult.Position(0, 0);
+    }
+    ProducerPosition.AdmittedBatch last = position.unconfirmed().getLast();
+    return new ProduceResult.Position(
+        position.nextSequence(),
+        last.fingerprint(),
+        isSource(query.producerId()) ? last.lastRecord() : RecordFingerprint.NONE);
   }
 
   /** Starts a {@link Discontinuity}. */

@@ -10,7 +10,12 @@ public sealed interface ProduceResult {
   /**
    * Answers a batch without records, once the producer's earlier ones are durable. Both start at 0.
    */
-  record Position(int nextSequence, long lastFingerprint) implements ProduceResult {}
+  record Position(int nextSequence, long lastFingerprint, RecordFingerprint lastRecord)
+      implements ProduceResult {
+    public Position(int nextSequence, long lastFingerprint) {
+      this(nextSequence, lastFingerprint, RecordFingerprint.NONE);
+    }
+  }
 
   /** This worker does not serve the partition now. A retry at the leader is safe. */
   record NotLeader() implements ProduceResult {}

@@ -188,7 +188,8 @@ class ProducerTableTest {
 
     producerId = Long.MIN_VALUE;
     assertThat(table.describePosition(createBatch(0, 0, "a")))
-        .isEqualTo(new ProduceResult.Position(2, "ab".hashCode()));
+        .isEqualTo(
+            new ProduceResult.Position(2, "ab".hashCode(), createBatch(0, 0, "ab").lastRecord()));
     producerId++;
     admit(0, 0, "a");
   }

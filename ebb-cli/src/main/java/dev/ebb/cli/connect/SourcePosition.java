@@ -1,0 +1,81 @@
+package dev.ebb.cli.connect;
+
+import dev.ebb.gateway.relay.SourceWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far a Kafka partition is copied. An offset alone does not tell, since Kafka reuses offsets
+ * after it has truncated its log.
+ *
+ * @param offset the next offset to copy, or {@link SourceWriter#NO_OFFSET}
+ * @param truncationCount how often {@code offset} has moved back
+ * @param lastRecord the last record before {@code offset}, if it is known
+ */
+record SourcePosition(long offset, int truncationCount, @Nullable CopiedRecord lastRecord) {
+  static final SourcePosition NONE = new SourcePosition(SourceWriter.NO_OFFSET, 0, null);
+  static final int NO_LEADER_EPOCH = -1;
+
+  private static final long OFFSET_RANGE = 1L << 52;
+
+  /** Identifies a record. Its {@code checksum} is not negative. */
+  record CopiedRecord(long offset, int leaderEpoch, int checksum) {}
+
+  static SourcePosition decode(SourceWriter.Position stored) {
+    long offset = stored.offset() % OFFSET_RANGE;
+    SourceWriter.RecordTag tag = stored.lastRecord();
+    return new SourcePosition(
+        offset,
+        (int) (stored.offset() / OFFSET_RANGE),
+        tag == null
+            ? null
+            : new CopiedRecord(
+                offset - (tag.location() >>> Integer.SIZE), (int) tag.location(), tag.checksum()));
+  }
+
+  /** Returns the offset for Ebb's compare-and-set, which rises even at a truncation. */
+  long encodeOffset() {
+    return Math.multiplyExact(OFFSET_RANGE, truncationCount) + Math.max(0, offset);
+  }
+
+  /**
+   * Returns a tag whose location holds the record's distance from {@code offset}, and its leader
+   * epoch.
+   */
+  SourceWriter.@Nullable RecordTag encodeLastRecord() {
+    if (lastRecord == null || offset - lastRecord.offset > Integer.MAX_VALUE) {
+      return null;
+    }
+    return new SourceWriter.RecordTag(
+        ((offset - lastRecord.offset) << Integer.SIZE)
+            + Integer.toUnsignedLong(lastRecord.leaderEpoch),
+        lastRecord.checksum);
+  }
+
+  SourcePosition advanceTo(long nextOffset) {
+    return new SourcePosition(Math.max(offset, nextOffset), truncationCount, lastRecord);
+  }
+
+  SourcePosition advancePast(CopiedRecord record) {
+    return new SourcePosition(record.offset + 1, truncationCount, record);
+  }
+
+  SourcePosition truncateTo(long nextOffset) {
+    return new SourcePosition(Math.min(offset, nextOffset), truncationCount + 1, null);
+  }
+
+  /** Returns the offset from which a consumer reads the last record again. */
+  long getVerificationOffset() {
+    return lastRecord == null ? offset - 1 : lastRecord.offset;
+  }
+
+  /** Returns whether the log that was copied up to here cannot have {@code record}. */
+  boolean conflictsWith(CopiedRecord record) {
+    if (lastRecord == null) {
+      return false;
+    }
+    if (record.offset < offset) {
+      return record.offset != lastRecord.offset || record.checksum != lastRecord.checksum;
+    }
+    return record.leaderEpoch != NO_LEADER_EPOCH && record.leaderEpoch < lastRecord.leaderEpoch;
+  }
+}
