@@ -63,7 +63,23 @@ public final class SourceRoute {
       long caughtUp,
       long lag,
       SourceWriter.@Nullable RecordTag lastRecord) {
-    public Heartbeat {
+    public Heartbeat(
+        String source,
+        String name,
+        int partition,
+        long start,
+        long end,
+        long caughtUp,
+        long lag,
+        SourceWriter.@Nullable RecordTag lastRecord) {
+      this.source = source;
+      this.name = name;
+      this.partition = partition;
+      this.start = start;
+      this.end = end;
+      this.caughtUp = caughtUp;
+      this.lag = lag;
+      this.lastRecord = lastRecord;
       Objects.requireNonNull(source, "source is missing");
       if (name.length() > MAX_NAME_LENGTH
           || LongStream.of(partition, start, end, caughtUp, lag).anyMatch(number -> number < 0)) {
