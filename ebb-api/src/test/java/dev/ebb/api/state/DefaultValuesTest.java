@@ -1,5 +1,7 @@
 package dev.ebb.api.state;
 
+import dev.ebb.api.codec.Revision;
+import dev.ebb.api.codec.Codec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.Format;
@@ -45,5 +47,20 @@ class DefaultValuesTest {
     factory.get().set(3);
 
     assertThat(factory.get().cardinality()).isZero();
+  }
+
+@Test
+  void sharesPlainClassWithOnlyImmutableFinalFields() {
+    final class Label {
+      final String text;
+
+      Label(String text) { this.text = text; }
+    }
+    var none = new Label("none");
+    Codec<Label> codec = Format.of(label -> Codecs.STRING.toByteArray(label.text), bytes -> new Label(Codecs.STRING.fromByteArray(bytes)));
+    Supplier<Label> defaults = DefaultValues.createFactory(none, codec);
+
+    assertThat(defaults.get()).isSameAs(none);
+    assertThat(Revision.V2.call(defaults)).isNotSameAs(none);
   }
 }

@@ -1,5 +1,8 @@
 package dev.ebb.cli.admin;
 
+import java.util.ArrayDeque;
+import dev.ebb.cli.client.HttpStatusException;
+import java.net.HttpURLConnection;
 import dev.ebb.cli.client.AdminClient;
 import dev.ebb.cli.client.UrlOption;
 import dev.ebb.cli.options.CodeOptions;
@@ -80,21 +83,50 @@ public final class DeployCommand implements Callable<Integer> {
         System.out.println("nothing is deployed, because of --dry-run");
         return 0;
       }
-      for (byte[] content : draft.contents()) {
-        client.uploadContent(content);
-      }
-      long earlierDeadLetters = client.getStatus().deadLetters();
-      client.proposeDeployment(next, mayChangeKeys);
-      long newDeadLetters = waitUntilDeployed(client, next).deadLetters() - earlierDeadLetters;
-      System.out.println("all tasks run version " + next.getVersion());
-      if (newDeadLetters > 0) {
-        System.out.printf(
-            "%,d records failed during the deploy; 'ebb consume dead-letters --from-beginning"
-                + " --json' shows the errors%n",
-            newDeadLetters);
-      }
+      deployDraft(client, draft);
     }
     return 0;
+  }
+
+  private void deployDraft(AdminClient client, PipelineSource.Draft draft) throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    ClusterStatus before = proposeDraft(client, draft, deadlineNanos);
+    long deadLetters = waitUntilDeployed(client, draft.deployment(), deadlineNanos).deadLetters();
+    System.out.println("all tasks run version " + draft.deployment().getVersion());
+    if (deadLetters > before.deadLetters()) {
+      // A task that was not running may not have reported its count.
+      boolean hadAllCounts = before.tasks().running() == before.tasks().total();
+      System.out.printf(
+          "%,d records %s; 'ebb consume dead-letters --from-beginning --json' shows the errors%n",
+          hadAllCounts ? deadLetters - before.deadLetters() : deadLetters,
+          hadAllCounts ? "failed during the deploy" : "have failed in all versions");
+    }
+  }
+
+  /** Retries through elections and restarts, and returns the status before the first proposal. */
+  private ClusterStatus proposeDraft(AdminClient client, PipelineSource.Draft draft, long deadlineNanos) throws IOException, InterruptedException {
+    var contents = new ArrayDeque<>(draft.contents());
+    ClusterStatus before = null;
+    for (boolean isRetry = false; ; isRetry = true) {
+      try {
+        for (; !contents.isEmpty(); contents.removeFirst()) {
+          client.uploadContent(contents.getFirst());
+        }
+        before = before == null ? client.getStatus() : before;
+        try {
+          client.proposeDeployment(draft.deployment(), mayChangeKeys);
+        } catch (HttpStatusException refusal) {
+          // An attempt whose answer was lost may have made the version current.
+          if (!isRetry || !client.getDeployment().equals(draft.deployment())) { throw refusal; }
+        }
+        return before;
+      } catch (IOException failure) {
+        if ((failure instanceof HttpStatusException refusal && refusal.getStatusCode() != HttpURLConnection.HTTP_UNAVAILABLE) || System.nanoTime() - deadlineNanos >= 0) {
+          throw failure;
+        }
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
   }
 
   private static void refuseChanges(List<Change> changes, Severity severity, String summary) {
@@ -129,9 +161,7 @@ public final class DeployCommand implements Callable<Integer> {
     changes.forEach(change -> System.out.println("  " + change.description()));
   }
 
-  private ClusterStatus waitUntilDeployed(AdminClient client, Deployment next)
-      throws IOException, InterruptedException {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+  private ClusterStatus waitUntilDeployed(AdminClient client, Deployment next, long deadlineNanos) throws IOException, InterruptedException {
     String printedProgress = "";
     while (true) {
       String waits;
