@@ -11,8 +11,11 @@ and `HandoffReader` rejected the record as undecodable.
 receiver's version, over channels within the chain, which never block processing. If the new selector throws, the dead letter can be replayed.
 Blocks of earlier releases replay with their dead letters.
 
-**Rejected.** The sender's key would keep a record's order with the watermarks, but the receiver would need the earlier version's code, which may not load.
+With event time, forwarding made a stopped task's backlog late. There, a record whose new key is another task's keeps its sender's key, which that version's code selects.
+`SenderVersions` has the block wait until that version is loaded. If its code no longer loads, the record is forwarded.
+
+**Rejected.** Holding the watermark until all tasks have forwarded: the other task may have closed the window before the deploy began.
 
 **Tests.** `KeyChangeTest`, within a chain and between two, with and without a kill, and `VersionChangeTest`.
 
-**Cost.** A forwarded record takes one more handoff, so later records and watermarks can overtake it. No format changes. Speed was not measured.
+**Cost.** A forwarded record takes one more handoff, so later records can overtake it. With event time, an earlier version stays loaded until 5 s after its last handoff. No format changes. Speed was not measured.

@@ -11,3 +11,6 @@
   so they cannot skip one that is unreadable.
 - **Test.** `EnumKeyRollbackTest`, which also shows the open case.
 - **Cost.** No format changes. Speed is not measured.
+
+**Keys of stages.** They follow the same rule. A wakeup whose key cannot be decoded yields an `UnreadableKey`, whose length the task's earlier key schemas give, and which deletes
+its due timers and expired entries. A map's `put`, `remove` and `clear` decode no stored entry, so one with a removed constant can be replaced. `TypeChangesIT` covers both.

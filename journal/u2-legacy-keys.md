@@ -7,7 +7,12 @@
   a key uses it as long as it has state there and none under the exact one. The same holds for map keys and blob names. New keys are exact. Keys that 0.1.0 could not tell apart, such as 7 and 7L, go on sharing
   the state that is under their common encoding. In a task with blobs, which cannot be listed by key, a key without state takes the old encoding. A restore with another shard count is refused if a key's old encoding has lost what determines its shard.
 - **Rejected.** Converting the store: the old bytes do not say whether 7 was a `Long`. Keeping the old encoding for all keys: new keys would merge.
-- **Remains.** A task that the second release has checkpointed has no mark, so state that this release hid stays hidden: 7L cannot be told from 7 there, its timers have fired, and the key may have newer state.
-  A key that holds a parsed time with an offset is another key than the UTC time that 0.1.0 parsed.
-- **Test.** `LegacyKeysTest`, `Version4ManifestTest`, `ExactValuesIT`.
+- **After the second release.** Its checkpoints lack the mark. An old encoding that no exact key has, such as a `Timestamp`'s, is found in any task. For an ambiguous one, the task must show its origin:
+  in a source's chain, only 0.1.0 opened the table of rows before that of the sources. A key with state from both releases has the newer one, and the older one once that is empty.
+- **Times with an offset.** 0.1.0 parsed them as UTC, so the key's form in UTC is looked up too. If that belongs to another task, or the key is derived from the time, `LegacyTimeCheck` stops the task before the record,
+  and names the stage and the deploy that continues. Refusing the start was rejected: the stored keys do not show whether any input has an offset, so it would refuse pipelines that are right.
+  The check needs the time in the JSON of the record or the key, and ends with the first deploy.
+- **Remains.** In a later chain, a checkpoint of the second release does not show whether 7 was 0.1.0's 7L or its own 7. Guessing would merge the keys of clusters that never ran 0.1.0.
+  State that it has hidden under a time in another task also stays hidden.
+- **Test.** `LegacyKeysTest`, `StoredKeysTest`, `Version4ManifestTest`, `ExactValuesIT`.
 - **Cost.** In marked tasks, a scan of each string key, a second encoding of each JSON key, and a few reads per batch for a key whose encodings differ; not measured. Snapshots of marked tasks have one more schema entry.

@@ -1,13 +1,13 @@
 package dev.ebb.api.state;
 
-import java.lang.reflect.Modifier;
-import dev.ebb.api.codec.Revision;
-import java.lang.reflect.Field;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Revision;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
 import java.lang.reflect.RecordComponent;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -57,24 +57,33 @@ final class DefaultValues {
   static <V> Supplier<V> createFactory(V value, Codec<V> codec) {
     return findFactory(value)
         .map(factory -> (Supplier<V>) factory)
-        .orElseGet(() -> {
-  boolean isConstant = hasOnlyConstantFields(value);
-  // The second release copied such a value too, which broke a comparison with ==.
-  return () -> isConstant && Revision.getCurrent() != Revision.V2 ? value : codec.fromByteArray(codec.toByteArray(value));
-});
-}
+        .orElseGet(
+            () -> {
+              boolean isConstant = hasOnlyConstantFields(value);
+              // The second release copied such a value too, which broke a comparison with ==.
+              return () ->
+                  isConstant && Revision.getCurrent() != Revision.V2
+                      ? value
+                      : codec.fromByteArray(codec.toByteArray(value));
+            });
+  }
 
-private static boolean hasOnlyConstantFields(Object value) {
-  for (Class<?> type = value.getClass(); type != null; type = type.getSuperclass()) {
-    for (Field field : type.getDeclaredFields()) {
-      try {
-        if (!Modifier.isStatic(field.getModifiers()) && !(Modifier.isFinal(field.getModifiers()) && field.trySetAccessible() && isImmutable(field.get(value)))) { return false; }
-      } catch (IllegalAccessException e) {
-        throw new IllegalArgumentException("cannot read the default value " + value, e);
+  private static boolean hasOnlyConstantFields(Object value) {
+    for (Class<?> type = value.getClass(); type != null; type = type.getSuperclass()) {
+      for (Field field : type.getDeclaredFields()) {
+        try {
+          if (!Modifier.isStatic(field.getModifiers())
+              && !(Modifier.isFinal(field.getModifiers())
+                  && field.trySetAccessible()
+                  && isImmutable(field.get(value)))) {
+            return false;
+          }
+        } catch (IllegalAccessException e) {
+          throw new IllegalArgumentException("cannot read the default value " + value, e);
+        }
       }
     }
-  }
-  return true;
+    return true;
   }
 
   @SuppressWarnings("JdkObsolete") // The caller has chosen the LinkedList.

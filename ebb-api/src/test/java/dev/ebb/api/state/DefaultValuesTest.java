@@ -1,11 +1,11 @@
 package dev.ebb.api.state;
 
-import dev.ebb.api.codec.Revision;
-import dev.ebb.api.codec.Codec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.Format;
+import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.codec.Revision;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -49,15 +49,20 @@ class DefaultValuesTest {
     assertThat(factory.get().cardinality()).isZero();
   }
 
-@Test
+  @Test
   void sharesPlainClassWithOnlyImmutableFinalFields() {
     final class Label {
       final String text;
 
-      Label(String text) { this.text = text; }
+      Label(String text) {
+        this.text = text;
+      }
     }
     var none = new Label("none");
-    Codec<Label> codec = Format.of(label -> Codecs.STRING.toByteArray(label.text), bytes -> new Label(Codecs.STRING.fromByteArray(bytes)));
+    Codec<Label> codec =
+        Format.of(
+            label -> Codecs.STRING.toByteArray(label.text),
+            bytes -> new Label(Codecs.STRING.fromByteArray(bytes)));
     Supplier<Label> defaults = DefaultValues.createFactory(none, codec);
 
     assertThat(defaults.get()).isSameAs(none);

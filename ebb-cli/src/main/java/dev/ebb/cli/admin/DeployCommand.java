@@ -1,9 +1,7 @@
 package dev.ebb.cli.admin;
 
-import java.util.ArrayDeque;
-import dev.ebb.cli.client.HttpStatusException;
-import java.net.HttpURLConnection;
 import dev.ebb.cli.client.AdminClient;
+import dev.ebb.cli.client.HttpStatusException;
 import dev.ebb.cli.client.UrlOption;
 import dev.ebb.cli.options.CodeOptions;
 import dev.ebb.cluster.metadata.Deployment;
@@ -13,7 +11,9 @@ import dev.ebb.worker.deploy.PipelineSource;
 import dev.ebb.worker.schema.Change;
 import dev.ebb.worker.schema.Change.Severity;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeSet;
@@ -88,7 +88,8 @@ public final class DeployCommand implements Callable<Integer> {
     return 0;
   }
 
-  private void deployDraft(AdminClient client, PipelineSource.Draft draft) throws IOException, InterruptedException {
+  private void deployDraft(AdminClient client, PipelineSource.Draft draft)
+      throws IOException, InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     ClusterStatus before = proposeDraft(client, draft, deadlineNanos);
     long deadLetters = waitUntilDeployed(client, draft.deployment(), deadlineNanos).deadLetters();
@@ -104,7 +105,9 @@ public final class DeployCommand implements Callable<Integer> {
   }
 
   /** Retries through elections and restarts, and returns the status before the first proposal. */
-  private ClusterStatus proposeDraft(AdminClient client, PipelineSource.Draft draft, long deadlineNanos) throws IOException, InterruptedException {
+  private ClusterStatus proposeDraft(
+      AdminClient client, PipelineSource.Draft draft, long deadlineNanos)
+      throws IOException, InterruptedException {
     var contents = new ArrayDeque<>(draft.contents());
     ClusterStatus before = null;
     for (boolean isRetry = false; ; isRetry = true) {
@@ -117,11 +120,15 @@ public final class DeployCommand implements Callable<Integer> {
           client.proposeDeployment(draft.deployment(), mayChangeKeys);
         } catch (HttpStatusException refusal) {
           // An attempt whose answer was lost may have made the version current.
-          if (!isRetry || !client.getDeployment().equals(draft.deployment())) { throw refusal; }
+          if (!isRetry || !client.getDeployment().equals(draft.deployment())) {
+            throw refusal;
+          }
         }
         return before;
       } catch (IOException failure) {
-        if ((failure instanceof HttpStatusException refusal && refusal.getStatusCode() != HttpURLConnection.HTTP_UNAVAILABLE) || System.nanoTime() - deadlineNanos >= 0) {
+        if ((failure instanceof HttpStatusException refusal
+                && refusal.getStatusCode() != HttpURLConnection.HTTP_UNAVAILABLE)
+            || System.nanoTime() - deadlineNanos >= 0) {
           throw failure;
         }
       }
@@ -161,7 +168,8 @@ public final class DeployCommand implements Callable<Integer> {
     changes.forEach(change -> System.out.println("  " + change.description()));
   }
 
-  private ClusterStatus waitUntilDeployed(AdminClient client, Deployment next, long deadlineNanos) throws IOException, InterruptedException {
+  private ClusterStatus waitUntilDeployed(AdminClient client, Deployment next, long deadlineNanos)
+      throws IOException, InterruptedException {
     String printedProgress = "";
     while (true) {
       String waits;

@@ -1,0 +1,9 @@
+# JSON state lost what annotations leave out of messages
+
+- **Found by** an independent test of the API.
+- **Symptom.** In state, `@JsonInclude(NON_EMPTY)` turned an empty list into null, and `@JsonFormat` dropped milliseconds and offsets. A number with the string shape could not be read back.
+- **Cause.** The stored form followed the annotations, and rejected numbers in strings.
+- **Fix.** `PresentationRules` omits only nulls, writes a formatted time in a marked exact form, and reads both forms.
+- **Remains.** Keys keep the annotated form, since their bytes must not change. A time with a deserializer of its own does too. A message's number in a string is still rejected.
+- **Test.** `AnnotationsTest`.
+- **Cost.** A second mapper for a format that encodes keys.
