@@ -7,9 +7,7 @@
 - **Fix.** Removing the last variants leaves the other keys' bytes as they are (`KeySchemas`), so it needs only
   `--allow-loss`. The layout keeps the longer list, since a later constant at the same position would inherit the removed
   one's entries. That is refused. A map within a value is converted unless it has a removed constant.
-- **Open.** The key of a stage still cannot lose a constant: the queues of timers and expiry hold keys without a length,
-  so they cannot skip one that is unreadable.
-- **Test.** `EnumKeyRollbackTest`, which also shows the open case.
+- **Test.** `EnumKeyRollbackTest`.
 - **Cost.** No format changes. Speed is not measured.
 
 **Keys of stages.** They follow the same rule. A wakeup whose key cannot be decoded yields an `UnreadableKey`, whose length the task's earlier key schemas give, and which deletes

@@ -11,8 +11,8 @@ reported the load, so the candidate stayed in Raft, and each restarted worker lo
 the worker reports the failed load before the JVM's options end it, which drops the candidate.
 
 The guard first refused the replacement of such a file on one core, which the second release could do. `JarLoader` now keeps the original on disk, so the heap holds one copy less.
-Two deploys of different 200 MiB files then passed on `ebb local` with the default heap. No automated test covers that.
+Two deploys of different 200 MiB files then passed on `ebb local` with the default heap.
 
-**Tests.** `HeapGuardTest` and `OversizedVersionTest`.
+**Tests.** `HeapGuardTest`, `ParameterFileIT` and `OversizedVersionTest`.
 
 **Cost.** A full collection before a copy that seems not to fit. Its pause was not measured.

@@ -12,17 +12,20 @@ import java.time.OffsetTime;
 import java.time.YearMonth;
 import java.time.ZonedDateTime;
 import java.util.Date;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonToken;
 import tools.jackson.databind.AnnotationIntrospector;
 import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.BeanProperty;
-import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.SerializationConfig;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.annotation.JsonDeserialize;
+import tools.jackson.databind.cfg.CoercionAction;
+import tools.jackson.databind.cfg.CoercionInputShape;
 import tools.jackson.databind.cfg.MapperBuilder;
 import tools.jackson.databind.cfg.MapperConfig;
 import tools.jackson.databind.introspect.Annotated;
@@ -30,6 +33,7 @@ import tools.jackson.databind.introspect.AnnotationIntrospectorPair;
 import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.ser.ValueSerializerModifier;
 import tools.jackson.databind.ser.std.ToStringSerializerBase;
+import tools.jackson.databind.type.LogicalType;
 
 /**
  * Keeps {@link JsonInclude} and {@link JsonFormat} from dropping a part of a stored value. They
@@ -54,7 +58,18 @@ final class PresentationRules {
 
   /** Lets {@code builder} read both what the annotations write, and the exact forms. */
   static void registerReaders(MapperBuilder<?, ?> builder) {
-    builder.enable(MapperFeature.ALLOW_COERCION_OF_SCALARS);
+    for (LogicalType type : List.of(LogicalType.Integer, LogicalType.Float, LogicalType.Boolean)) {
+      builder.withCoercionConfig(
+          type, config -> config.setCoercion(CoercionInputShape.String, CoercionAction.TryConvert));
+    }
+    builder.addModule(
+        ExtraForm.createModule(
+            "numeric boolean",
+            Boolean.class,
+            parser ->
+                parser.hasToken(JsonToken.VALUE_NUMBER_INT)
+                    ? Map.of("0", false, "1", true).get(parser.getString())
+                    : null));
     TIME_PARSERS.forEach(
         (type, textParser) ->
             builder.addModule(

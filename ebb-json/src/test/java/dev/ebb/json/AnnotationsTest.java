@@ -154,7 +154,8 @@ class AnnotationsTest {
 
   record Price(
       @JsonFormat(shape = JsonFormat.Shape.STRING) BigDecimal amount,
-      @JsonFormat(shape = JsonFormat.Shape.STRING) long id) {}
+      @JsonFormat(shape = JsonFormat.Shape.STRING) long id,
+      @JsonFormat(shape = JsonFormat.Shape.NUMBER) boolean isNet) {}
 
   private static final Item ITEM = new Item("a", 250);
 
@@ -164,7 +165,7 @@ class AnnotationsTest {
     var time = OffsetDateTime.parse("2026-03-01T03:04:05.678+05:00");
     var cart =
         new Cart(List.of(), 0, Map.of("a", ""), time.toInstant(), List.of(time), new Date(5));
-    var price = new Price(new BigDecimal("1.50"), 7);
+    var price = new Price(new BigDecimal("1.50"), 7, true);
 
     assertThat(storeAndRead(format, cart, Revision.LATEST)).isEqualTo(cart);
     assertThat(storeAndRead(format, cart, Revision.V2).instant())

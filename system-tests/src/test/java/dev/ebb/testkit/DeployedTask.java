@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** A {@link SingleTask} whose versions come from jars, and pass the checks of a deploy. */
 final class DeployedTask implements AutoCloseable {
@@ -47,6 +48,19 @@ final class DeployedTask implements AutoCloseable {
       return "key-change";
     }
     return severities.contains(Change.Severity.LOSSY) ? "loss" : "ok";
+  }
+
+  /** Deploys {@code source} as release 0.1.0 did, which recorded nothing about its classes. */
+  void deployWithoutCatalog(PipelineSource source) throws IOException {
+    PipelineSource.Draft draft =
+        source.draftNextVersion(current, new ContentStore(store)::getContent);
+    Deployment next = draft.deployment();
+    task.setTopology(
+        loadDraft(
+            new PipelineSource.Draft(
+                next.withLayout(next.layout().withClassHistories(Map.of())),
+                draft.contents(),
+                List.of())));
   }
 
   /** Returns the outputs of {@code text}, and of the timers within {@code delayMs} before it. */

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Keys that earlier releases have encoded differently. Each input is one key in JSON. */
 class StoredKeysTest {
@@ -69,6 +70,18 @@ class StoredKeysTest {
     task.advanceTime(2000);
 
     assertThat(task.getTexts("counts")).endsWith("2 2 2", "timer 1", "timer 2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No rule says how to merge two states",
+      withExceptions = AssertionError.class)
+  void mergesKeyThatEarlierReleaseHasSplit() {
+    SingleTask task = createTask(1, List.of(), Tags.class, key -> key);
+    task.runBlock(Revision.V2, FIRST_ORDER, SECOND_ORDER);
+    task.runBlock(Revision.V3, FIRST_ORDER);
+
+    assertThat(task.getTexts("counts")).endsWith("3 3 3");
   }
 
   @Test

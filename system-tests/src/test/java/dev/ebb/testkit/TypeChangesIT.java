@@ -11,10 +11,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The changes of types in docs/upgrades.md, for each codec, use and depth, with their rollbacks.
@@ -231,6 +233,24 @@ class TypeChangesIT {
           assertThat(task.sendText(0, "clear")).as(use).isEqualTo("null");
         }
       }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Its stale and its new values have one tag and one form",
+      withExceptions = AssertionError.class)
+  void resetsNestedFieldThatFirstReleaseRemovedAndRestored() throws IOException {
+    buildJars(
+        new Version("record Item(int a, int b) {}", "1, 2"),
+        new Version("record Item(int a) {}", "1"));
+    String variant = "json value nested";
+    try (var task = new DeployedTask(directory, createSource("before", variant))) {
+      task.sendText(0, "put");
+      task.deployWithoutCatalog(createSource("after", variant));
+      task.deployWithoutCatalog(createSource("before", variant));
+
+      assertThat(task.sendText(0, "get")).isEqualTo("a=1, b=0");
     }
   }
 
