@@ -1,9 +1,19 @@
-# Local users, connection floods and group rights
+# K19: local users, connection floods and rights
 
-The documents list these limits. None is fixed.
+**Found by** a review of the documents, and an independent test of the operator's tools.
 
-| Limit | What a fix needs |
-|---|---|
-| Without credentials, any local user reaches the Kafka and internal ports. | The HTTP port's check reads `/proc/net/tcp` for each request. On these ports it would run on the event loop for each connection, also during a failover. It was not tried. |
-| 128 unauthenticated connections fill the HTTP port. | The JDK's server cannot close the oldest connection, so the port needs another server. |
-| The `consume` right can delete any group. | It can also overwrite any group's offsets, so only rights per group would protect a group. |
+| Bug | Cause | Fix | Test |
+|---|---|---|---|
+| 128 unauthenticated connections filled the HTTP port. | One limit counted all connections, and the JDK's server refuses the newest. | `RequestExecutor` limits requests before and after their authorization separately, and closes the oldest unauthorized one by an interrupt. | `AdminServerTest` |
+| `consume` could delete any group. | The deletions counted as group APIs. | They need `administer`. | `ApiRightsTest` |
+| CreateTopics was denied to every user. | It was in no list. | It changes nothing, so every user may send it. | `ApiRightsTest` |
+| `ebb drain` with only `administer` acted, and then failed. `ebb deploy` and the retiring of a source failed at once. | They read the status. | `administer` may read the status. | `AdminServerTest` |
+
+**Cost.** Each HTTP request starts a thread, so that the order of eviction is that of arrival. Not measured.
+
+## What remains
+
+- 4,096 connections that send nothing still fill the HTTP port until they time out. The JDK's server gives no handle to close one, so this needs another server.
+- `consume` can overwrite any group's offsets. Only rights per group would prevent that.
+- Without credentials, any local user reaches the Kafka and internal ports. The HTTP port's check reads `/proc/net/tcp` for each request. On these ports it would run
+  for each connection, also during a failover. It was not tried.

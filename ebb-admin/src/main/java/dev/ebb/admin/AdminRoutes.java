@@ -32,7 +32,12 @@ final class AdminRoutes {
 
   List<Route> createRoutes() {
     return List.of(
-        new Route("GET", "/status", Right.MONITOR, _ -> relay(new AdminMessage.GetStatus())),
+        // A drain or a deploy follows its progress in the status.
+        new Route(
+            "GET",
+            "/status",
+            List.of(Right.MONITOR, Right.ADMINISTER),
+            _ -> relay(new AdminMessage.GetStatus())),
         new Route(
             "GET",
             "/capacity/*",

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -63,16 +64,16 @@ public final class AccessPolicy {
     }
   }
 
-  void checkRight(HttpExchange exchange, Right right) throws IOException {
-    if (right == Right.ADMINISTER && !credentials.isAuthenticationRequired()) {
+  void checkRights(HttpExchange exchange, List<Right> rights) throws IOException {
+    if (rights.equals(List.of(Right.ADMINISTER)) && !credentials.isAuthenticationRequired()) {
       checkLocalUser(exchange);
     }
-    if (right == Right.NONE || !credentials.isAuthenticationRequired()) {
+    if (rights.contains(Right.NONE) || !credentials.isAuthenticationRequired()) {
       return;
     }
     User user = authenticateUser(exchange);
-    if (!user.rights().contains(right)) {
-      throw createForbidden("user '" + user.name() + "' lacks the " + right + " right");
+    if (Collections.disjoint(user.rights(), rights)) {
+      throw createForbidden("user '" + user.name() + "' lacks the " + rights.getFirst() + " right");
     }
   }
 

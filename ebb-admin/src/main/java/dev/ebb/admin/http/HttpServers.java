@@ -11,13 +11,16 @@ import dev.ebb.cluster.system.ConfigurationException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.concurrent.Executors;
 import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 
 /** Starts the JDK's HTTP server. */
 public final class HttpServers {
-  public static final int MAX_CONNECTIONS = 128;
+  public static final int MAX_REQUESTS = 128;
+
+  /** A connection that has sent nothing has no thread and no buffer. */
+  private static final int MAX_CONNECTIONS = 4096;
+
   public static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_HEADER_BYTES = 16 << 10;
 
@@ -35,11 +38,11 @@ public final class HttpServers {
     try {
       var socketAddress = new InetSocketAddress(address.host(), address.port());
       HttpServer server =
-          tls == null ? HttpServer.create(socketAddress, 0) : createTlsServer(socketAddress, tls);
+          tls == null
+              ? HttpServer.create(socketAddress, MAX_CONNECTIONS)
+              : createTlsServer(socketAddress, tls);
       server.createContext("/", handler);
-      // A thread per connection, since an incomplete request blocks its thread until the timeout.
-      server.setExecutor(
-          Executors.newCachedThreadPool(Thread.ofPlatform().name("http-", 1).daemon().factory()));
+      server.setExecutor(new RequestExecutor());
       server.start();
       return server;
     } catch (IOException failure) {
@@ -50,7 +53,7 @@ public final class HttpServers {
 
   private static HttpsServer createTlsServer(InetSocketAddress address, Tls tls)
       throws IOException {
-    HttpsServer server = HttpsServer.create(address, 0);
+    HttpsServer server = HttpsServer.create(address, MAX_CONNECTIONS);
     server.setHttpsConfigurator(
         new HttpsConfigurator(tls.getServerContext()) {
           @Override

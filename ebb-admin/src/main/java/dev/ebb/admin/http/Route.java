@@ -2,13 +2,19 @@ package dev.ebb.admin.http;
 
 import dev.ebb.cluster.security.Right;
 import java.io.IOException;
+import java.util.List;
 
 /**
  * One endpoint of the HTTP server.
  *
  * @param path an exact path, or a prefix followed by {@code *}, such as {@code /topics/*}
+ * @param rights any of which allows the request
  */
-public record Route(String method, String path, Right right, Handler handler) {
+public record Route(String method, String path, List<Right> rights, Handler handler) {
+  public Route(String method, String path, Right right, Handler handler) {
+    this(method, path, List.of(right), handler);
+  }
+
   /** Answers a request. It runs on the connection's own thread, so it may block. */
   @FunctionalInterface
   public interface Handler {

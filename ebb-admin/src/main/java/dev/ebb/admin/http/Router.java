@@ -2,6 +2,7 @@ package dev.ebb.admin.http;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
+import dev.ebb.cluster.security.Right;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.util.List;
@@ -34,7 +35,10 @@ public final class Router implements HttpHandler {
       policy.checkOrigin(exchange);
       String path = exchange.getRequestURI().getPath();
       Route route = findRoute(exchange, path);
-      policy.checkRight(exchange, route.right());
+      policy.checkRights(exchange, route.rights());
+      if (!route.rights().contains(Right.NONE)) {
+        RequestExecutor.admitRequest(exchange);
+      }
       return route
           .handler()
           .handle(new Request(exchange, path.substring(route.getPrefix().length())));

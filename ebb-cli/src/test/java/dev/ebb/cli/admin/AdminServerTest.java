@@ -11,6 +11,7 @@ import dev.ebb.admin.http.HttpServers;
 import dev.ebb.cli.client.AdminClient;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.security.NodeCredentials;
+import dev.ebb.cluster.security.Secrets;
 import dev.ebb.cluster.system.NettyEventLoop;
 import dev.ebb.cluster.system.NettyNetwork;
 import dev.ebb.state.objects.DirectoryObjectStore;
@@ -25,6 +26,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AdminServerTest {
   private static final Address ANY_PORT = new Address("127.0.0.1", 0);
@@ -121,7 +124,7 @@ class AdminServerTest {
   @Test
   void refusesMalformedAndOversizedRequestsWhileOthersAreIncomplete() throws IOException {
     var incomplete = new ArrayList<Socket>();
-    for (int count = 0; count < HttpServers.MAX_CONNECTIONS / 2; count++) {
+    for (int count = 0; count < HttpServers.MAX_REQUESTS / 2; count++) {
       incomplete.add(sendRaw("GET /sta"));
     }
     String post = "POST /scale HTTP/1.1\r\nContent-Type: application/json\r\nContent-Length: ";
@@ -137,6 +140,38 @@ class AdminServerTest {
     for (Socket socket : incomplete) {
       assertThat(readStatusLine(socket)).isNull();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "GET /sta", "POST /absent HTTP/1.1\r\nContent-Length: 9\r\n\r\n"})
+  void servesARequestWhileManyUnauthorizedConnectionsAreOpen(String prefix) throws IOException {
+    var sockets = new ArrayList<Socket>();
+    try {
+      for (int count = 0; count < 3 * HttpServers.MAX_REQUESTS; count++) {
+        sockets.add(sendRaw(prefix));
+      }
+
+      assertThat(readStatusLine(sendRaw("GET /status HTTP/1.1\r\n\r\n"))).contains("200");
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"administer, 200", "monitor, 200", "consume, 403"})
+  void showsTheStatusToAdministratorsAndMonitors(
+      String right, String expectedCode, @TempDir Path directory) throws IOException {
+    String token = Secrets.createSecret();
+    Files.writeString(directory.resolve("secret"), Secrets.createSecret());
+    Files.writeString(directory.resolve("users"), "ada " + right + " " + token);
+    var policy = new AccessPolicy(NodeCredentials.load(directory), List.of());
+    server.close();
+    server = new AdminServer(ANY_PORT, loop, leader, List.of(leader.getAddress()), policy);
+
+    String request = "GET /status HTTP/1.1\r\nAuthorization: Bearer " + token + "\r\n\r\n";
+    assertThat(readStatusLine(sendRaw(request))).contains(expectedCode);
   }
 
   @Test

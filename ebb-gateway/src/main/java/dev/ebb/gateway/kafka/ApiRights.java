@@ -31,10 +31,12 @@ final class ApiRights {
           SASL_AUTHENTICATE,
           METADATA,
           DESCRIBE_CONFIGS,
+          CREATE_TOPICS, // It only tells whether a topic exists.
           FIND_COORDINATOR ->
           true;
       case INIT_PRODUCER_ID, PRODUCE -> user.rights().contains(Right.PRODUCE);
       case FETCH, LIST_OFFSETS, OFFSET_FOR_LEADER_EPOCH -> user.rights().contains(Right.CONSUME);
+      case DELETE_GROUPS, OFFSET_DELETE -> user.rights().contains(Right.ADMINISTER);
       default -> isGroupApi(api) && user.rights().contains(Right.CONSUME);
     };
   }
