@@ -1,5 +1,6 @@
 package dev.ebb.log;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.cluster.io.Cancellable;
@@ -178,6 +179,30 @@ class SealTest {
 
     assertThat(cluster.getLog(writer).isSealed()).isFalse();
     assertThat(cluster.describeWaits().getFirst()).contains("has acknowledged entry");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the disks and the metadata are the same as after a crash 100 ms earlier",
+      withExceptions = AssertionError.class)
+  void waitsWhenAllDisksLackOnlyEntriesAfterTheRecordedEnd() throws IOException {
+    long recordedEndIndex = cluster.getLog(writer).durableEndIndex();
+    cluster.simulation.runUntil(
+        () -> cluster.getLog(writer).durableEndIndex() > recordedEndIndex, TestCluster.TIMEOUT);
+    List<Map<String, byte[]>> oldFiles = new ArrayList<>();
+    for (TestCluster.Node node : cluster.nodes) {
+      oldFiles.add(node.copyFiles());
+    }
+    cluster.runForMs(100);
+    for (TestCluster.Node node : cluster.nodes) {
+      node.crash();
+      node.replaceFiles(oldFiles.removeFirst());
+    }
+    cluster.nodes.forEach(TestCluster.Node::start);
+    cluster.runForMs(30_000);
+
+    assertThat(cluster.getLog(writer).endIndex())
+        .isGreaterThanOrEqualTo(writer.acknowledgedEndIndex);
   }
 
   @Test

@@ -20,6 +20,7 @@ public final class LogMaintenance implements AutoCloseable {
   private final Network network;
   private final MetadataClient metadata;
   private final Supplier<List<LogMetadata>> logs;
+  private final SegmentScrubber scrubber;
   private final SegmentRepairer repairer;
   private Map<Incarnation, LogSealer> sealers = new LinkedHashMap<>();
   private boolean isClosed;
@@ -35,7 +36,8 @@ public final class LogMaintenance implements AutoCloseable {
     this.network = network;
     this.metadata = metadata;
     this.logs = logs;
-    repairer = new SegmentRepairer(loop, network, metadata, this::reconcile);
+    scrubber = new SegmentScrubber(loop, network, metadata);
+    repairer = new SegmentRepairer(loop, network, metadata, scrubber, this::reconcile);
   }
 
   /** Starts the work that is due. Call it when a member is fenced, and about once a second. */
@@ -61,6 +63,7 @@ public final class LogMaintenance implements AutoCloseable {
     sealers.values().forEach(LogSealer::close);
     sealers = remainingSealers;
     repairer.reconcile(latestLogs);
+    scrubber.reconcile(latestLogs);
     newSealers.forEach(LogSealer::start);
   }
 
@@ -77,6 +80,7 @@ public final class LogMaintenance implements AutoCloseable {
     var waits = new ArrayList<String>();
     sealers.values().forEach(sealer -> waits.addAll(sealer.describeWaits()));
     waits.addAll(repairer.describeWaits());
+    waits.addAll(scrubber.describeWaits());
     return waits;
   }
 
@@ -86,5 +90,6 @@ public final class LogMaintenance implements AutoCloseable {
     sealers.values().forEach(LogSealer::close);
     sealers.clear();
     repairer.close();
+    scrubber.close();
   }
 }

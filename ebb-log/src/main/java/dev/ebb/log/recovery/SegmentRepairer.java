@@ -55,15 +55,17 @@ final class SegmentRepairer implements AutoCloseable {
   private final EventLoop loop;
   private final MetadataClient metadata;
   private final RecoveryClient client;
+  private final SegmentScrubber scrubber;
   private final Runnable onRepairEnded;
   private Map<SegmentId, Repair> repairs = Map.of();
   private int runningCount;
 
   SegmentRepairer(
-      EventLoop loop, Network network, MetadataClient metadata, Runnable onRepairEnded) {
+      EventLoop loop, Network network, MetadataClient metadata, SegmentScrubber scrubber, Runnable onRepairEnded) {
     this.loop = loop;
     this.metadata = metadata;
     this.client = new RecoveryClient(loop, network);
+    this.scrubber = scrubber;
     this.onRepairEnded = onRepairEnded;
   }
 
@@ -134,7 +136,7 @@ final class SegmentRepairer implements AutoCloseable {
     repair.isRunning = true;
     runningCount++;
     if (holders.size() >= targetCount) {
-      replaceReplicas(repair, id, holders.stream().map(Member::getIncarnation).toList());
+      replaceReplicas(repair, id, segment, extent, holders.stream().map(Member::getIncarnation).toList());
       return;
     }
     Member target = chooseTarget(repair, id, segment, holders);
@@ -157,7 +159,7 @@ final class SegmentRepairer implements AutoCloseable {
         new RecoveryMessage.Copy(id, extent, sources, true),
         RecoveryMessage.Copied.class,
         response ->
-            replaceReplicas(repair, id, addHolder(segment, response.replica(), targetCount)),
+            replaceReplicas(repair, id, segment, extent, addHolder(segment, response.replica(), targetCount)),
         reason -> {
           repair.failedTargets.add(target.getNodeId());
           endRepair(repair, target.getNodeId() + ": " + reason);
@@ -187,7 +189,21 @@ final class SegmentRepairer implements AutoCloseable {
     return active.size() >= targetCount ? active : replicas;
   }
 
-  private void replaceReplicas(Repair repair, SegmentId id, List<Incarnation> replicas) {
+  /** A node that {@code replicas} omits may have the only intact copy of an entry. */
+  private void replaceReplicas(
+      Repair repair, SegmentId id, Segment segment, Segment.Extent extent, List<Incarnation> replicas) {
+    List<NodeId> nodes = replicas.stream().map(Incarnation::node).toList();
+    if (segment.replicas().stream().map(Incarnation::node).allMatch(nodes::contains)) {
+      commitReplicas(repair, id, replicas);
+    } else {
+      loop.whenComplete(
+          scrubber.verifyCopies(id, segment, extent),
+          _ -> commitReplicas(repair, id, replicas),
+          failure -> endRepair(repair, String.valueOf(failure.getMessage())));
+    }
+  }
+
+  private void commitReplicas(Repair repair, SegmentId id, List<Incarnation> replicas) {
     var command = new LogCommand.ReplaceReplicas(id.writer(), id.number(), replicas);
     loop.whenSucceeded(metadata.submit(new Command.ChangeLog(command)), _ -> endRepair(repair, ""));
   }

@@ -40,7 +40,7 @@ final class SegmentCopy {
   /** Returns a future that completes once the requested extent is durable here. */
   CompletableFuture<Segment.Extent> start() {
     segment.seal();
-    loop.whenComplete(segment.findExtent(), this::fetchEntries, result::completeExceptionally);
+    loop.whenComplete(segment.verifyExtent(), this::fetchEntries, result::completeExceptionally);
     return result;
   }
 

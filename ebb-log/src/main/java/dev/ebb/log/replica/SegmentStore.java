@@ -1,5 +1,6 @@
 package dev.ebb.log.replica;
 
+import java.nio.file.NoSuchFileException;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.io.Disk;
 import dev.ebb.cluster.io.DiskFile;
@@ -74,8 +75,9 @@ public final class SegmentStore {
             : SEGMENT_PREFIX + HexFormat.of().toHexDigits(header.salt());
     DiskFile content = disk.openDirect(name);
     try {
+      boolean isNewFile = content.getSize() == 0; // Also if a free file was deleted externally.
       writeHeader(content, header);
-      if (recycled == null) {
+      if (isNewFile) {
         disk.syncDirectory();
       }
     } catch (IOException e) {
@@ -129,6 +131,9 @@ public final class SegmentStore {
   void repairHeader(SegmentFile file) throws IOException {
     if (!file.header().equals(readHeader(file.name()))) {
       writeHeader(file.content(), file.header());
+      if (!file.header().equals(readHeader(file.name()))) {
+        throw new NoSuchFileException(file.name());
+      }
     }
   }
 

@@ -41,6 +41,10 @@ final class SegmentTable implements AutoCloseable {
   }
 
   @Nullable StoredSegment findSegment(SegmentId id) {
+    StoredSegment segment = segments.get(id);
+    if (segment != null && segment.isFileDeleted()) {
+      deleteIfIdle(id); // The next copy then creates a new file.
+    }
     return segments.get(id);
   }
 

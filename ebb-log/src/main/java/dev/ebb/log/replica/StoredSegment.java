@@ -1,5 +1,6 @@
 package dev.ebb.log.replica;
 
+import java.nio.file.NoSuchFileException;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.metadata.Segment;
 import dev.ebb.log.AppendMessage;
@@ -102,6 +103,25 @@ final class StoredSegment {
       recovery = submitRead(this::scanFile).thenApply(this::adoptScan);
     }
     return recovery.thenApply(_ -> durableExtent);
+  }
+
+  /** Like {@link #findExtent}, but scans the file again. The segment must be sealed. */
+  CompletableFuture<Segment.Extent> verifyExtent() {
+    Batch lastBatch = nextBatch != null ? nextBatch : runningBatch;
+    if (lastBatch != null) {
+      return lastBatch.completion().thenCompose(_ -> verifyExtent());
+    }
+    if (!durableExtent.isEmpty() && recovery != null && recovery.isDone()) {
+      recovery = null;
+    }
+    return findExtent();
+  }
+
+  /** Returns whether the last scan has found that the open file has no name any more. */
+  boolean isFileDeleted() {
+    return recovery != null
+        && recovery.state() == Future.State.FAILED
+        && recovery.exceptionNow() instanceof NoSuchFileException;
   }
 
   /**
@@ -227,6 +247,7 @@ final class StoredSegment {
   }
 
   private boolean adoptScan(SegmentIndex.Scan scan) {
+    isDamaged |= !durableExtent.isEmpty() && !scan.intactExtent().covers(durableExtent);
     durableExtent = scan.intactExtent();
     durablePosition = scan.intactEndPosition();
     scannedPosition = scan.endPosition();

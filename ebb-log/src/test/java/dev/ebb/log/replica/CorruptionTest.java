@@ -98,6 +98,62 @@ class CorruptionTest {
   }
 
   @Test
+  void repairVerifiesCopiesThatBecameCorruptAfterTheirScan() throws IOException {
+    cluster.getNode(0).crashAndFence();
+    cluster.waitUntilSealed(writer);
+    cluster.getNode(0).start();
+    cluster.runForMs(20_000);
+    cluster.nodes.forEach(TestCluster.Node::crashAndFence);
+    cluster.getNode(1).start();
+    cluster.assertAcknowledgedEntriesAreReadable(writer); // Node 1 scans its file.
+    corruptEntries(1, 50);
+
+    cluster.getNode(0).start();
+    cluster.getNode(2).start();
+    cluster.runForMs(25_000);
+
+    assertOnlyNodeHasAllEntries(1);
+  }
+
+  @Test
+  void scrubRepairsARunningReplicaThatNobodyReads() throws IOException {
+    cluster.getNode(0).crashAndFence();
+    cluster.waitUntilSealed(writer);
+    corruptEntries(1, 0, 50);
+
+    cluster.runForMs(70_000);
+
+    assertThat(cluster.describeWaits()).isEmpty();
+    assertOnlyNodeHasAllEntries(1);
+  }
+
+  @Test
+  void scrubReplacesADeletedFile() throws IOException {
+    cluster.getNode(0).crashAndFence();
+    cluster.waitUntilSealed(writer);
+    for (String name : cluster.getNode(1).getDisk().listFiles()) {
+      cluster.getNode(1).getDisk().delete(name);
+    }
+
+    cluster.runForMs(80_000);
+
+    assertThat(cluster.describeWaits()).isEmpty();
+    assertOnlyNodeHasAllEntries(1);
+  }
+
+  @Test
+  void scrubReportsAnEntryThatIsCorruptInEveryCopy() throws IOException {
+    cluster.getNode(0).crashAndFence();
+    cluster.waitUntilSealed(writer);
+    corruptEntries(1, 50);
+    corruptEntries(2, 50);
+
+    cluster.runForMs(70_000);
+
+    assertThat(cluster.describeWaits()).anyMatch(reason -> reason.contains("entry 50"));
+  }
+
+  @Test
   void tornEntryBeforeAnIntactOneEndsTheLog() throws IOException {
     long tornIndex = writer.log.getNextIndex();
     writer.appendEntry(100);
@@ -148,6 +204,12 @@ class CorruptionTest {
       }
     }
     assertThat(readCount).isBetween(inputCount, inputCount * entries.size() - 1);
+  }
+
+  private void assertOnlyNodeHasAllEntries(int node) {
+    cluster.nodes.forEach(TestCluster.Node::crashAndFence);
+    cluster.getNode(node).start();
+    cluster.assertAcknowledgedEntriesAreReadable(writer);
   }
 
   private static int countReadableEntries(SegmentIndex index, List<Entry> expected)
