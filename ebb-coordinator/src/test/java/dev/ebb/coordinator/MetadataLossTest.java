@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The coordinators return with a Raft log that lacks committed entries. */
 class MetadataLossTest {
@@ -94,9 +93,6 @@ class MetadataLossTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A cluster adopts any store without positions, also a backup or a restore",
-      withExceptions = AssertionError.class)
   void writesNothingToABackupThatReplacesItsStore() throws IOException {
     cluster.listRunningNodes().forEach(cluster::stopNode);
     for (String name : store.listObjects("")) {
@@ -106,6 +102,7 @@ class MetadataLossTest {
     restartCoordinators(cluster.consensus.getEntryCount());
     cluster.runForMillis(5000);
     assertThat(store.listObjects("")).containsExactly("backup.index");
+    assertNotServing("it is not the store of cluster");
   }
 
   private void restartCoordinators(int entryCount) {

@@ -152,6 +152,12 @@ public final class HistoryVerifier implements AutoCloseable {
   }
 
   private void verifyStore(List<HistoryPosition> positions) {
+    // No node joins before the first position is stored, and the last one is never deleted.
+    if (positions.isEmpty() && !metadata.getMembers().isEmpty()) {
+      storeFailure = "it is not the store of cluster " + state.getClusterId();
+      isStoreDue = false;
+      return;
+    }
     positions.forEach(position -> verifyPosition("the object store", position));
     storedPositions.addAll(positions);
     isStoreVerified = true;
