@@ -24,7 +24,6 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A task that waits for an operator prevents neither the truncation of a log nor a drain. */
 class WaitingTaskTest {
@@ -74,9 +73,6 @@ class WaitingTaskTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the task needs a range of the source's log until its next checkpoint",
-      withExceptions = AssertionError.class)
   void releasesTheSourceOfAMigrationThatPrecedesTheStop() {
     simulation.runFor(Duration.ofSeconds(5));
     var task = new TaskId(0, 0);

@@ -16,7 +16,8 @@ import java.util.function.LongConsumer;
 
 /**
  * A directory of the local file system. Never interrupt a thread that uses it: an interrupt closes
- * the file for every thread.
+ * the file for every thread. A directory that is deleted while in use is created again, so that
+ * only its files are lost.
  */
 public final class LocalDisk implements Disk {
   private static final OpenOption DIRECT = loadDirectOption();
@@ -75,7 +76,8 @@ public final class LocalDisk implements Disk {
   }
 
   @Override
-  public long getUsableBytes() {
+  public long getUsableBytes() throws IOException {
+    createDurably(directory);
     return directory.toFile().getUsableSpace();
   }
 
@@ -84,6 +86,7 @@ public final class LocalDisk implements Disk {
     Collections.addAll(
         options, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
     Path file = resolve(name);
+    createDurably(directory);
     return new LocalFile(file, FileChannel.open(file, options), pendingWrites, writeObserver);
   }
 

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LocalDiskTest {
   @TempDir private Path directory;
@@ -55,13 +54,13 @@ class LocalDiskTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A deleted state directory counts as a full disk, which stalls the worker",
-      withExceptions = AssertionError.class)
   void reportsUsableBytesAfterItsDirectoryIsDeleted() throws IOException {
     Path stateDirectory = directory.resolve("state");
     var disk = new LocalDisk(stateDirectory);
     Files.delete(stateDirectory);
     assertThat(disk.getUsableBytes()).isPositive();
+    Files.delete(stateDirectory);
+    disk.open("file").close();
+    assertThat(disk.listFiles()).containsExactly("file");
   }
 }
