@@ -46,7 +46,10 @@ public sealed interface RecoveryMessage {
   /** At least one consecutive entry from the requested start, including those without a part. */
   record Entries(List<Entry> entries) implements RecoveryMessage {}
 
-  /** Asks the receiver to verify its file, and to fetch the rest of {@code extent} from {@code sources}. */
+  /**
+   * Asks the receiver to verify its file, and to fetch the rest of {@code extent} from {@code
+   * sources}.
+   */
   record Copy(SegmentId segment, Segment.Extent extent, List<Address> sources, boolean isPaced)
       implements RecoveryMessage {}
 

@@ -61,7 +61,11 @@ final class SegmentRepairer implements AutoCloseable {
   private int runningCount;
 
   SegmentRepairer(
-      EventLoop loop, Network network, MetadataClient metadata, SegmentScrubber scrubber, Runnable onRepairEnded) {
+      EventLoop loop,
+      Network network,
+      MetadataClient metadata,
+      SegmentScrubber scrubber,
+      Runnable onRepairEnded) {
     this.loop = loop;
     this.metadata = metadata;
     this.client = new RecoveryClient(loop, network);
@@ -136,7 +140,8 @@ final class SegmentRepairer implements AutoCloseable {
     repair.isRunning = true;
     runningCount++;
     if (holders.size() >= targetCount) {
-      replaceReplicas(repair, id, segment, extent, holders.stream().map(Member::getIncarnation).toList());
+      replaceReplicas(
+          repair, id, segment, extent, holders.stream().map(Member::getIncarnation).toList());
       return;
     }
     Member target = chooseTarget(repair, id, segment, holders);
@@ -159,7 +164,8 @@ final class SegmentRepairer implements AutoCloseable {
         new RecoveryMessage.Copy(id, extent, sources, true),
         RecoveryMessage.Copied.class,
         response ->
-            replaceReplicas(repair, id, segment, extent, addHolder(segment, response.replica(), targetCount)),
+            replaceReplicas(
+                repair, id, segment, extent, addHolder(segment, response.replica(), targetCount)),
         reason -> {
           repair.failedTargets.add(target.getNodeId());
           endRepair(repair, target.getNodeId() + ": " + reason);
@@ -191,7 +197,11 @@ final class SegmentRepairer implements AutoCloseable {
 
   /** A node that {@code replicas} omits may have the only intact copy of an entry. */
   private void replaceReplicas(
-      Repair repair, SegmentId id, Segment segment, Segment.Extent extent, List<Incarnation> replicas) {
+      Repair repair,
+      SegmentId id,
+      Segment segment,
+      Segment.Extent extent,
+      List<Incarnation> replicas) {
     List<NodeId> nodes = replicas.stream().map(Incarnation::node).toList();
     if (segment.replicas().stream().map(Incarnation::node).allMatch(nodes::contains)) {
       commitReplicas(repair, id, replicas);

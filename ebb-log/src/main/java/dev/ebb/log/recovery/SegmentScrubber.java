@@ -91,7 +91,8 @@ final class SegmentScrubber implements AutoCloseable {
             RecoveryMessage.Copied.class,
             verification::complete,
             reason ->
-                verification.completeExceptionally(new IOException(replica.node() + ": " + reason)));
+                verification.completeExceptionally(
+                    new IOException(replica.node() + ": " + reason)));
       }
     }
     return CompletableFuture.allOf(verifications.toArray(CompletableFuture<?>[]::new))

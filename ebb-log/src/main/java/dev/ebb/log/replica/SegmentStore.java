@@ -1,6 +1,5 @@
 package dev.ebb.log.replica;
 
-import java.nio.file.NoSuchFileException;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.io.Disk;
 import dev.ebb.cluster.io.DiskFile;
@@ -9,6 +8,7 @@ import dev.ebb.log.Entry;
 import dev.ebb.log.replica.SegmentFormat.FileHeader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HexFormat;

@@ -1,12 +1,12 @@
 package dev.ebb.log.replica;
 
-import java.nio.file.NoSuchFileException;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.metadata.Segment;
 import dev.ebb.log.AppendMessage;
 import dev.ebb.log.Entry;
 import dev.ebb.log.replica.SegmentStore.SegmentFile;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;

@@ -134,6 +134,7 @@ class CorruptionTest {
     for (String name : cluster.getNode(1).getDisk().listFiles()) {
       cluster.getNode(1).getDisk().delete(name);
     }
+    cluster.getNode(1).getDisk().syncDirectory();
 
     cluster.runForMs(80_000);
 
