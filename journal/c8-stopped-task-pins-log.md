@@ -6,8 +6,8 @@
 
 **Fix.** Every 5 s, a worker commits `AdvanceOpenRanges` for the tasks that are stopped or have been recovering for 10 s, and have logged nothing. Their earlier ranges and faults stay.
 
-**Remaining.** A log is truncated only at its start. A task that stops between a migration and its next checkpoint still needs a range of its source's log, which then grows, and keeps the source from being drained. Restarting the source ends the growth.
+**After a migration.** A task that stops before its next checkpoint needs a range of its source's log, and a log is truncated only at its start. The same command therefore discards that log's closed segments that no range overlaps. Their merged extent stays in the metadata without replicas, so a seal sees no gap. A source without tasks is released once the repair has moved its needed segments to other nodes.
 
-**Test.** `WaitingTaskTest.releasesTheLogOfItsOwner`.
+**Test.** `WaitingTaskTest`.
 
 **Cost.** One new command in the Raft log. Not measured.

@@ -7,10 +7,12 @@ import dev.ebb.cluster.metadata.LogMetadata;
 import dev.ebb.cluster.metadata.LogRange;
 import dev.ebb.cluster.metadata.Segment;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 
@@ -95,6 +97,43 @@ public final class LogDirectory {
     }
   }
 
+  /**
+   * Discards the closed segments that have no entry of {@code neededRanges}. Their extents remain,
+   * merged, so that a seal can still tell them from lost entries.
+   */
+  public void discardSegments(Incarnation writer, List<LogRange> neededRanges) {
+    LogMetadata log = logs.get(writer);
+    if (log == null) {
+      return;
+    }
+    var segments = new ArrayList<Segment>();
+    var unneeded = new ArrayList<Segment>();
+    for (Segment segment : log.segments()) {
+      boolean isNeeded =
+          segment.isOpen() || neededRanges.stream().anyMatch(getExtent(segment)::overlaps);
+      (isNeeded ? segments : unneeded).add(segment);
+    }
+    unneeded.sort(Comparator.comparingLong(segment -> getExtent(segment).startIndex()));
+    var discarded = new ArrayList<Segment>();
+    for (Segment segment : unneeded) {
+      Segment.Extent extent = getExtent(segment);
+      if (!discarded.isEmpty()
+          && getExtent(discarded.getLast()).endIndex() >= extent.startIndex()) {
+        Segment.Extent previous = getExtent(discarded.removeLast());
+        extent =
+            new Segment.Extent(
+                previous.startIndex(), Math.max(previous.endIndex(), extent.endIndex()));
+      }
+      discarded.add(new Segment(segment.number(), List.of(), extent));
+    }
+    segments.addAll(discarded);
+    store(log, log.startIndex(), log.endIndex(), log.nextSegmentNumber(), segments);
+  }
+
+  private static Segment.Extent getExtent(Segment closedSegment) {
+    return Objects.requireNonNull(closedSegment.extent());
+  }
+
   private Outcome registerSegment(LogMetadata log, LogCommand.RegisterSegment command) {
     long number = command.number();
     if (log.findSegment(number).isPresent()) {
@@ -160,7 +199,11 @@ public final class LogDirectory {
   }
 
   private Outcome replaceReplicas(LogMetadata log, LogCommand.ReplaceReplicas command) {
-    Segment.Extent extent = log.findSegment(command.number()).map(Segment::extent).orElse(null);
+    Segment.Extent extent =
+        log.findSegment(command.number())
+            .filter(segment -> !segment.isDiscarded())
+            .map(Segment::extent)
+            .orElse(null);
     if (extent == null) {
       return reject(log, "segment " + command.number() + " is open or truncated");
     }

@@ -20,6 +20,7 @@ import dev.ebb.simulation.Machine;
 import dev.ebb.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,11 +91,46 @@ class WaitingTaskTest {
     simulation.runFor(Duration.ofSeconds(40));
 
     assertThat(cluster.readMetadata().findReleaseBlocker(source)).isEmpty();
+    cluster.getNode(source).stop(Machine::crash);
+    cluster.getNode(source).getMachine().wipeDisks();
+    cluster.getNode(source).start();
+    resumeAndVerifyOutputs(getRecord(task), Fault.DIVERGENCE);
+  }
+
+  @Test
+  void boundsTheLogOfASourceThatKeepsRunning() {
+    cluster.scale(3);
+    simulation.runFor(Duration.ofSeconds(30));
+    cluster.scale(4);
+    cluster.waitUntil("a task has moved", () -> findMovedTask().isPresent());
+    Ownership moved = findMovedTask().orElseThrow();
+    Incarnation source = moved.ranges().getFirst().writer();
+    impureFilter = number -> number % CONFIG.partitionCount() != moved.task().shard();
+    SimulatedNode target = cluster.getNode(getOwnerNode(moved.task()));
+    target.stop(Machine::crash);
+    target.start();
+    cluster.waitForStatus("the task stops", status -> status.tasks().stopped() == 1);
+
+    simulation.runFor(Duration.ofSeconds(100));
+
+    assertThat(requireNonNull(cluster.readMetadata().getLog(source)).segments())
+        .filteredOn(segment -> !segment.isOpen() && !segment.replicas().isEmpty())
+        .hasSizeLessThan(12);
+    resumeAndVerifyOutputs(moved, Fault.DIVERGENCE);
+  }
+
+  private Optional<Ownership> findMovedTask() {
+    return cluster.readMetadata().getOwnerships().getRecords().stream()
+        .filter(record -> record.task().chain() == 0 && record.ranges().size() > 1)
+        .findFirst();
+  }
+
+  private Ownership getRecord(TaskId task) {
+    return requireNonNull(cluster.readMetadata().getOwnerships().getRecord(task));
   }
 
   private NodeId getOwnerNode(TaskId task) {
-    Ownership record = requireNonNull(cluster.readMetadata().getOwnerships().getRecord(task));
-    return requireNonNull(record.owner()).node();
+    return requireNonNull(getRecord(task).owner()).node();
   }
 
   private Pipeline definePipeline() {

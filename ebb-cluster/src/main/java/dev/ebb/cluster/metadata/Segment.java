@@ -1,6 +1,7 @@
 package dev.ebb.cluster.metadata;
 
 import dev.ebb.cluster.Incarnation;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,9 +16,26 @@ public record Segment(long number, List<Incarnation> replicas, @Nullable Extent 
     return extent == null;
   }
 
+  /** Returns whether this only marks entries within the log that no task needs any more. */
+  public boolean isDiscarded() {
+    return extent != null && replicas.isEmpty();
+  }
+
   /** The entries from {@code startIndex} up to, but excluding, {@code endIndex}. */
   public record Extent(long startIndex, long endIndex) {
     public static final Extent EMPTY = new Extent(0, 0);
+
+    /** Returns the first index from {@code startIndex} on that none of {@code extents} contains. */
+    public static long findFirstGap(long startIndex, List<Extent> extents) {
+      long index = startIndex;
+      for (Extent extent :
+          extents.stream().sorted(Comparator.comparingLong(Extent::startIndex)).toList()) {
+        if (extent.contains(index)) {
+          index = extent.endIndex();
+        }
+      }
+      return index;
+    }
 
     public boolean isEmpty() {
       return endIndex <= startIndex;
@@ -25,6 +43,10 @@ public record Segment(long number, List<Incarnation> replicas, @Nullable Extent 
 
     public boolean contains(long index) {
       return startIndex <= index && index < endIndex;
+    }
+
+    public boolean overlaps(LogRange range) {
+      return startIndex < range.endIndex() && range.startIndex() < endIndex;
     }
 
     public boolean covers(Extent other) {

@@ -19,7 +19,9 @@ import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.HistoryPosition;
 import dev.ebb.cluster.metadata.LogCommand;
 import dev.ebb.cluster.metadata.LogMetadata;
+import dev.ebb.cluster.metadata.LogRange;
 import dev.ebb.cluster.metadata.Member;
+import dev.ebb.cluster.metadata.Segment;
 import dev.ebb.log.LogDirectory;
 import dev.ebb.planner.RateHistory;
 import java.util.List;
@@ -247,16 +249,33 @@ public final class ClusterState {
     if (member.status() == Member.Status.ACTIVE) {
       return Optional.of(node + " is active");
     }
-    // A running node stays until its own log is obsolete. That log's copies then do not matter.
+    // A running node stays until its own log is obsolete, or the needed part is on other nodes.
     Incarnation runningWriter =
         member.status() == Member.Status.FENCED ? null : member.getIncarnation();
-    if (runningWriter != null && ownerships.isLogNeeded(runningWriter)) {
+    if (runningWriter != null
+        && ownerships.isLogNeeded(runningWriter)
+        && !isLogEvacuated(runningWriter)) {
       return Optional.of(node + " has tasks, or tasks that left it have not checkpointed yet");
     }
     return logs.getLogs().stream()
         .filter(log -> !log.writer().equals(runningWriter) && hasReplicaOn(log, node))
         .findFirst()
         .map(log -> node + " has replicas of the log of " + log.writer());
+  }
+
+  /** Returns whether {@code writer} has no task, and only other nodes store its needed entries. */
+  private boolean isLogEvacuated(Incarnation writer) {
+    LogMetadata log = logs.getLog(writer).orElseThrow();
+    List<LogRange> ranges = ownerships.listNeededRanges(writer);
+    return ranges.stream().allMatch(range -> log.isClosedBefore(range.endIndex()))
+        && log.segments().stream()
+            .filter(
+                segment -> {
+                  Segment.Extent extent = segment.extent();
+                  return extent != null && ranges.stream().anyMatch(extent::overlaps);
+                })
+            .flatMap(segment -> segment.replicas().stream())
+            .noneMatch(replica -> replica.node().equals(writer.node()));
   }
 
   private static boolean hasReplicaOn(LogMetadata log, NodeId node) {

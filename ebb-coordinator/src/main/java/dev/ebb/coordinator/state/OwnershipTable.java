@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -89,6 +90,14 @@ public final class OwnershipTable {
   /** Returns whether a record refers to {@code writer}'s log, as that of each of its tasks does. */
   public boolean isLogNeeded(Incarnation writer) {
     return neededIndexes.containsKey(writer);
+  }
+
+  /** Returns the ranges of all records in {@code writer}'s log. */
+  List<LogRange> listNeededRanges(Incarnation writer) {
+    return neededIndexes.getOrDefault(writer, Map.of()).keySet().stream()
+        .flatMap(task -> Objects.requireNonNull(records.get(task)).ranges().stream())
+        .filter(range -> range.writer().equals(writer))
+        .toList();
   }
 
   /** Returns the tasks that need {@code writer}'s log, except those that it is still running. */
@@ -196,11 +205,13 @@ public final class OwnershipTable {
     if (membership.isFenced(owner)) {
       return reject(owner + " is fenced");
     }
+    var earlierWriters = new LinkedHashSet<Incarnation>();
     for (Command.AdvanceOpenRanges.TaskEpoch each : command.tasks()) {
       Ownership record = records.get(each.task());
       if (record != null && record.epoch() == each.epoch() && owner.equals(record.owner())) {
         var ranges = new ArrayList<>(record.ranges());
         long startIndex = Math.max(command.startIndex(), ranges.removeLast().startIndex());
+        ranges.forEach(range -> earlierWriters.add(range.writer()));
         ranges.add(new LogRange(owner, startIndex, LogRange.OPEN));
         replace(
             record,
@@ -213,6 +224,8 @@ public final class OwnershipTable {
                 record.faults()));
       }
     }
+    // The closed ranges of a waiting task prevent the truncation of logs that may still grow.
+    earlierWriters.forEach(writer -> logs.discardSegments(writer, listNeededRanges(writer)));
     return ACCEPTED;
   }
 
@@ -321,7 +334,8 @@ public final class OwnershipTable {
       }
     }
     // The log may have been truncated past openingIndex: the task has no entry in it before now.
-    ranges.add(new LogRange(owner, Math.max(openingIndex, log.startIndex()), LogRange.OPEN));
+    ranges.add(
+        new LogRange(owner, Math.max(openingIndex, log.findContiguousStartIndex()), LogRange.OPEN));
     return beginEpoch(record, owner, List.copyOf(ranges));
   }
 

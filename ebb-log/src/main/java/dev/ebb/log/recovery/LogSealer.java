@@ -278,7 +278,7 @@ final class LogSealer implements AutoCloseable {
             ? extents.stream()
                 .mapToLong(Segment.Extent::endIndex)
                 .reduce(log.startIndex(), Math::max)
-            : SealRules.findFirstGap(log.startIndex(), extents);
+            : Segment.Extent.findFirstGap(log.startIndex(), extents);
     // A segment starts at the durable end, so every entry before its start was acknowledged.
     if (extents.stream().anyMatch(extent -> extent.startIndex() > endIndex)
         || (endIndex < log.durableEndIndex() && !isLossAccepted)) {

@@ -7,7 +7,6 @@ import dev.ebb.log.RecoveryMessage;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -82,17 +81,5 @@ final class SealRules {
         .map(response -> response.extents().getOrDefault(segment.number(), Segment.Extent.EMPTY))
         .max(BY_LENGTH)
         .orElse(Segment.Extent.EMPTY);
-  }
-
-  /** Returns the first index from {@code startIndex} on that none of {@code extents} contains. */
-  static long findFirstGap(long startIndex, List<Segment.Extent> extents) {
-    long index = startIndex;
-    for (Segment.Extent extent :
-        extents.stream().sorted(Comparator.comparingLong(Segment.Extent::startIndex)).toList()) {
-      if (extent.contains(index)) {
-        index = extent.endIndex();
-      }
-    }
-    return index;
   }
 }

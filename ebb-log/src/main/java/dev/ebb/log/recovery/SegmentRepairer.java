@@ -93,7 +93,7 @@ final class SegmentRepairer implements AutoCloseable {
             segment.replicas().size() >= targetCount
                 && activeMembers.containsAll(segment.replicas());
         Duration delay = extent == null || isIntact ? null : chooseDelay(segment, targetCount);
-        if (extent == null || delay == null) {
+        if (extent == null || delay == null || segment.isDiscarded()) {
           continue;
         }
         var id = new SegmentId(log.writer(), segment.number());

@@ -57,7 +57,7 @@ final class SegmentScrubber implements AutoCloseable {
     for (LogMetadata log : logs) {
       for (Segment segment : log.segments()) {
         Segment.Extent extent = segment.extent();
-        if (extent != null) {
+        if (extent != null && !segment.isDiscarded()) {
           var id = new SegmentId(log.writer(), segment.number());
           Scrub scrub = scrubs.getOrDefault(id, new Scrub(nowNanos + INITIAL_DELAY.toNanos()));
           remainingScrubs.put(id, scrub);

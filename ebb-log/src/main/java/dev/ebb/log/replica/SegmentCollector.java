@@ -8,6 +8,7 @@ import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.LogCommand;
 import dev.ebb.cluster.metadata.LogMetadata;
+import dev.ebb.cluster.metadata.Segment;
 import dev.ebb.log.SegmentId;
 import java.time.Duration;
 import java.util.HashSet;
@@ -72,7 +73,7 @@ final class SegmentCollector implements AutoCloseable {
   /** Keeps a segment that names other replicas: a repair may be about to name this one. */
   private static boolean isGarbage(LogMetadata log, long number) {
     boolean canBeRegistered = !log.isSealed() && number >= log.nextSegmentNumber();
-    return !canBeRegistered && log.findSegment(number).isEmpty();
+    return !canBeRegistered && log.findSegment(number).map(Segment::isDiscarded).orElse(true);
   }
 
   private void collect(Incarnation writer, Predicate<Long> isGarbage) {

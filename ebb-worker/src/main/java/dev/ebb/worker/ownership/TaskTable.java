@@ -37,7 +37,6 @@ public final class TaskTable implements AutoCloseable {
   private final Set<TaskId> tasksAwaitingOutcome = new HashSet<>();
   private final CheckpointScheduler checkpoints;
   private long rangeAdvanceNanos;
-  private long advancedLogIndex;
   private boolean isAdvancingRanges;
   private boolean isClosed;
 
@@ -240,10 +239,9 @@ public final class TaskTable implements AutoCloseable {
             .map(TaskRecovery::getRoute)
             .map(route -> new TaskEpoch(route.task(), route.epoch()))
             .toList();
-    if (waitingTasks.isEmpty() || logIndex == advancedLogIndex) {
+    if (waitingTasks.isEmpty()) {
       return;
     }
-    advancedLogIndex = logIndex;
     isAdvancingRanges = true;
     var command = new Command.AdvanceOpenRanges(worker.getIncarnation(), waitingTasks, logIndex);
     worker.loop().whenSucceeded(worker.control().submit(command), _ -> isAdvancingRanges = false);
