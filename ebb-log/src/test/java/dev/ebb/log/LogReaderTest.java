@@ -1,5 +1,8 @@
 package dev.ebb.log;
 
+import java.util.ArrayList;
+import dev.ebb.log.recovery.PrefetchingReader;
+import dev.ebb.log.recovery.PrefetchBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.codec.Bytes;
@@ -33,6 +36,39 @@ class LogReaderTest {
     cluster.getNode(0).crashAndFence();
 
     cluster.assertAcknowledgedEntriesAreReadable(writer);
+  }
+
+  @Test
+  void prefetchingReadersShareABudgetAndEachProgressesWithoutIt() {
+    int maxPartBytes = 1 << 20;
+    writer.stopAppending();
+    for (int count = 0; count < 60; count++) {
+      writer.appendEntry(maxPartBytes);
+      cluster.waitUntilDurable(writer, TestCluster.TIMEOUT);
+    }
+    var range = new LogRange(writer.incarnation, 0, writer.acknowledgedEndIndex);
+    var budget = new PrefetchBudget(maxPartBytes);
+    var readers = new ArrayList<PrefetchingReader>();
+    for (int tag = 0; tag < TestCluster.TAG_COUNT; tag++) {
+      readers.add(
+          new PrefetchingReader(
+              cluster.leader.getLoop(), budget, List.of(cluster.createReader(range, tag))));
+    }
+
+    for (int tag = 0; tag < TestCluster.TAG_COUNT; tag++) {
+      cluster.runForMs(3000);
+      var payloads = new ArrayList<Bytes>();
+      CompletableFuture<List<Bytes>> next = readers.get(tag).readNext();
+      for (; next.isDone() && !next.join().isEmpty(); next = readers.get(tag).readNext()) {
+        payloads.addAll(next.join());
+      }
+      // The budget and one read, whose last entry has up to four parts.
+      assertThat(payloads.stream().mapToLong(Bytes::length).sum()).isLessThan(6L * maxPartBytes);
+      for (; !cluster.simulation.await(next).isEmpty(); next = readers.get(tag).readNext()) {
+        payloads.addAll(next.join());
+      }
+      assertThat(payloads).isEqualTo(writer.listPayloads(0, range.endIndex(), tag));
+    }
   }
 
   @Test

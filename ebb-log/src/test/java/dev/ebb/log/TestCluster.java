@@ -33,7 +33,7 @@ public final class TestCluster {
   public final Simulation simulation;
   final InMemoryMetadata metadata = new InMemoryMetadata();
   public final List<Node> nodes = new ArrayList<>();
-  private final Machine leader;
+  final Machine leader;
   private LogMaintenance maintenance;
 
   public TestCluster(long seed, int workerCount) {

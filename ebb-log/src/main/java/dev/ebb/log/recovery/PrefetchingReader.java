@@ -13,13 +13,15 @@ public final class PrefetchingReader implements AutoCloseable {
   private static final int MAX_PREFETCHED_READS = 12;
 
   private final EventLoop loop;
+  private final PrefetchBudget budget;
   private final ArrayDeque<LogReader> readers;
   private final ArrayDeque<List<Bytes>> prefetched = new ArrayDeque<>();
   private @Nullable CompletableFuture<List<Bytes>> request;
   private boolean isReading;
 
-  /** Starts to read. */
-  public PrefetchingReader(EventLoop loop, List<LogReader> readers) {
+  /** Starts to read. While {@code budget} is exhausted, it reads only what its caller waits for. */
+  public PrefetchingReader(EventLoop loop, PrefetchBudget budget, List<LogReader> readers) {
+    this.budget = budget;
     this.loop = loop;
     this.readers = new ArrayDeque<>(readers);
     advance();
@@ -52,15 +54,19 @@ public final class PrefetchingReader implements AutoCloseable {
   public void close() {
     readers.forEach(LogReader::close);
     readers.clear();
+    while (!prefetched.isEmpty()) {
+      takePayloads();
+    }
   }
 
   private void advance() {
     if (request != null && (!prefetched.isEmpty() || readers.isEmpty())) {
       CompletableFuture<List<Bytes>> answered = request;
       request = null;
-      answered.complete(Objects.requireNonNullElse(prefetched.poll(), List.of()));
+      answered.complete(takePayloads());
     }
-    if (!isReading && !readers.isEmpty() && prefetched.size() < MAX_PREFETCHED_READS) {
+    boolean mayPrefetch = prefetched.size() < MAX_PREFETCHED_READS && !budget.isExhausted();
+    if (!isReading && !readers.isEmpty() && (request != null || mayPrefetch)) {
       isReading = true;
       LogReader reader = readers.getFirst();
       loop.whenSucceeded(reader.readNext(), payloads -> onRead(reader, payloads));
@@ -72,9 +78,20 @@ public final class PrefetchingReader implements AutoCloseable {
     if (payloads.isEmpty()) {
       reader.close();
       readers.remove(reader);
-    } else {
+    } else if (!readers.isEmpty()) {
+      budget.reserveBytes(countBytes(payloads));
       prefetched.add(payloads);
     }
     advance();
+  }
+
+  private List<Bytes> takePayloads() {
+    List<Bytes> payloads = Objects.requireNonNullElse(prefetched.poll(), List.of());
+    budget.releaseBytes(countBytes(payloads));
+    return payloads;
+  }
+
+  private static long countBytes(List<Bytes> payloads) {
+    return payloads.stream().mapToLong(Bytes::length).sum();
   }
 }

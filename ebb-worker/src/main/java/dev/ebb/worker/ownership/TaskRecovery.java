@@ -1,5 +1,6 @@
 package dev.ebb.worker.ownership;
 
+import dev.ebb.log.recovery.PrefetchBudget;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.io.Cancellable;
@@ -52,6 +53,7 @@ final class TaskRecovery implements AutoCloseable {
 
   private final Route route;
   private final WorkerServices worker;
+  private final PrefetchBudget prefetchBudget;
   private final Listener listener;
   private @Nullable PrefetchingReader reader;
   private CompletableFuture<TaskStore> opening = new CompletableFuture<>();
@@ -72,9 +74,10 @@ final class TaskRecovery implements AutoCloseable {
   private long logReadMs;
   private long pollCount;
 
-  TaskRecovery(Route route, WorkerServices worker, Listener listener) {
+  TaskRecovery(Route route, WorkerServices worker, PrefetchBudget prefetchBudget, Listener listener) {
     this.route = route;
     this.worker = worker;
+    this.prefetchBudget = prefetchBudget;
     this.listener = listener;
     startNanos = worker.loop().getNanoTime();
   }
@@ -250,7 +253,7 @@ final class TaskRecovery implements AutoCloseable {
                 range -> range.endIndex() != LogRange.OPEN || !range.writer().equals(route.owner()))
             .map(this::createReader)
             .toList();
-    reader = new PrefetchingReader(worker.loop(), readers);
+    reader = new PrefetchingReader(worker.loop(), prefetchBudget, readers);
     opening = worker.stateEngine().open(route.task(), route.epoch(), manifest.runs(), null);
     worker
         .loop()

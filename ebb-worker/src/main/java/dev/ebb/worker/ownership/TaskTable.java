@@ -1,5 +1,6 @@
 package dev.ebb.worker.ownership;
 
+import dev.ebb.log.recovery.PrefetchBudget;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.Outcome;
 import dev.ebb.cluster.TaskId;
@@ -30,7 +31,10 @@ public final class TaskTable implements AutoCloseable {
 
   private static final long RANGE_ADVANCE_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
 
+  private static final long MAX_PREFETCHED_BYTES = 64 << 20;
+
   private final WorkerServices worker;
+  private final PrefetchBudget prefetchBudget = new PrefetchBudget(MAX_PREFETCHED_BYTES);
   private final Map<TaskId, OwnedTask> tasks = new LinkedHashMap<>();
   private final Map<TaskId, TaskRecovery> recoveries = new LinkedHashMap<>();
   private final Map<TaskId, TaskRecovery> speculativeRecoveries = new LinkedHashMap<>();
@@ -278,6 +282,7 @@ public final class TaskTable implements AutoCloseable {
     return new TaskRecovery(
         route,
         worker,
+        prefetchBudget,
         new TaskRecovery.Listener() {
           @Override
           public void onLoaded(OwnedTask task) {
