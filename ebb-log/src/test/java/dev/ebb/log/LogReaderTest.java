@@ -1,13 +1,13 @@
 package dev.ebb.log;
 
-import java.util.ArrayList;
-import dev.ebb.log.recovery.PrefetchingReader;
-import dev.ebb.log.recovery.PrefetchBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.metadata.LogRange;
 import dev.ebb.log.recovery.LogReader;
+import dev.ebb.log.recovery.PrefetchBudget;
+import dev.ebb.log.recovery.PrefetchingReader;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;

@@ -2,6 +2,7 @@ package dev.ebb.worker;
 
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.catalog.CatalogClient;
+import dev.ebb.cluster.catalog.GroupRecord;
 import dev.ebb.cluster.catalog.TopicSettings;
 import dev.ebb.cluster.io.AlignedTimer;
 import dev.ebb.cluster.io.EventLoop;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,7 @@ final class RetentionEnforcer implements AutoCloseable {
   private final CatalogClient catalog;
   private final Map<String, List<TaskId>> partitionsByTopic;
   private final Function<TaskId, @Nullable Task> tasks;
+  private final RetentionClock clock = new RetentionClock();
   private @Nullable List<TopicSettings> changedSettings;
   private boolean isClosed;
 
@@ -63,6 +66,8 @@ final class RetentionEnforcer implements AutoCloseable {
           catalog.listTopicSettings(),
           settings -> {
             changedSettings = settings;
+            clock.addSample(
+                loop.getWallTimeMs(), TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime()));
             enforceTopics(
                 new ArrayDeque<>(
                     partitionsByTopic.keySet().stream()
@@ -78,10 +83,9 @@ final class RetentionEnforcer implements AutoCloseable {
       AlignedTimer.scheduleOnce(loop, INTERVAL, this::startRound);
       return;
     }
-    long nowMs = loop.getWallTimeMs();
     List<Integer> partitions =
         IntStream.range(0, getPartitions(settings).size())
-            .filter(partition -> mayHaveExpiredRecords(settings, partition, nowMs))
+            .filter(partition -> mayHaveExpiredRecords(settings, partition))
             .boxed()
             .toList();
     if (partitions.isEmpty() || settings.deletesUnread()) {
@@ -92,15 +96,17 @@ final class RetentionEnforcer implements AutoCloseable {
           () -> enforceTopics(remaining));
     } else {
       loop.whenSucceeded(
-          catalog.findUnreadOffsets(settings.topic(), partitions, nowMs),
+          catalog.findUnreadOffsets(
+              settings.topic(),
+              partitions,
+              clock.getTimeMs(GroupRecord.INACTIVITY_TIMEOUT.toMillis())),
           offsets -> deleteRecords(settings, partitions, offsets, () -> enforceTopics(remaining)));
     }
   }
 
-  private boolean mayHaveExpiredRecords(TopicSettings settings, int partition, long nowMs) {
+  private boolean mayHaveExpiredRecords(TopicSettings settings, int partition) {
     OutputPartition output = findOutput(settings, partition);
-    return output != null
-        && output.mayHaveExpiredRecords(createLimits(settings, nowMs, Long.MAX_VALUE));
+    return output != null && output.mayHaveExpiredRecords(createLimits(settings, Long.MAX_VALUE));
   }
 
   private void deleteRecords(
@@ -111,8 +117,7 @@ final class RetentionEnforcer implements AutoCloseable {
       try {
         isComplete &=
             output == null
-                || output.deleteExpired(
-                    createLimits(settings, loop.getWallTimeMs(), unreadOffsets.get(index)));
+                || output.deleteExpired(createLimits(settings, unreadOffsets.get(index)));
       } catch (StateUnavailableException _) {
         isComplete = false;
       }
@@ -136,9 +141,10 @@ final class RetentionEnforcer implements AutoCloseable {
     return Objects.requireNonNull(partitionsByTopic.get(settings.topic()));
   }
 
-  private static OutputPartition.RetentionLimits createLimits(
-      TopicSettings settings, long nowMs, long unreadOffset) {
+  private OutputPartition.RetentionLimits createLimits(TopicSettings settings, long unreadOffset) {
     return new OutputPartition.RetentionLimits(
-        nowMs - settings.retentionMs(), settings.retentionBytes(), unreadOffset);
+        clock.getTimeMs(settings.retentionMs()) - settings.retentionMs(),
+        settings.retentionBytes(),
+        unreadOffset);
   }
 }

@@ -12,13 +12,19 @@ import dev.ebb.simulated.cluster.SimulatedCluster;
 import dev.ebb.simulated.cluster.SimulatedNode;
 import dev.ebb.simulation.Machine;
 import dev.ebb.simulation.Simulation;
+import dev.ebb.worker.topic.FetchResult;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Retention deletes outside the log, which must not disturb a replay or a migration. */
 class RetentionTest {
   private static final int RECORD_BYTES = 4 << 10;
+
+  private final Simulation simulation = new Simulation(1);
 
   @Test
   void boundsTheStateThroughCrashesAndMigrations() {
@@ -31,22 +37,12 @@ class RetentionTest {
             number ->
                 new Message(
                     Bytes.wrap(new byte[RECORD_BYTES]), NumberClient.toMessage(number).value()));
-    var simulation = new Simulation(1);
     var cluster =
         new SimulatedCluster(
             simulation, new ClusterConfig(1, false, 3, 4, true, 1 << 20), pipeline);
     var client = new NumberClient(cluster);
     List<SimulatedNode> workers = cluster.listNodes(SimulatedNode::isWorker);
-    workers
-        .getFirst()
-        .call(
-            service -> {
-              var _ =
-                  service
-                      .getCatalog()
-                      .changeCatalog(
-                          new CatalogChange.ConfigureTopic("output", null, 15_000L, null, null));
-            });
+    setRetention(cluster, 15_000);
 
     for (int round = 0; round < 12; round++) {
       cluster.scale(2 + round % 2);
@@ -64,5 +60,72 @@ class RetentionTest {
         .containsAll(client.acknowledged);
     assertThat(cluster.findStatus().orElseThrow().stateBytes())
         .isLessThan((long) RECORD_BYTES * client.acknowledged.size() / 2);
+  }
+
+  @Test
+  void forwardClockJumpDeletesNoRecordEarly() {
+    SimulatedCluster cluster = startClusterWithRecords();
+
+    cluster.listNodes(_ -> true).forEach(node -> node.getMachine().shiftClock(Duration.ofDays(30)));
+
+    assertRecordsExpireOnTime(cluster);
+  }
+
+  private SimulatedCluster startClusterWithRecords() {
+    var pipeline = new Pipeline();
+    pipeline
+        .readFrom("numbers")
+        .map("parse", NumberClient::toNumber, Codecs.LONG)
+        .sinkTo("output", NumberClient::toMessage);
+    var cluster =
+        new SimulatedCluster(
+            simulation, new ClusterConfig(1, false, 3, 4, true, 1 << 20), pipeline);
+    var client = new NumberClient(cluster);
+    setRetention(cluster, 60_000);
+    simulation.runFor(Duration.ofSeconds(10));
+    client.stopProducing();
+    simulation.runFor(Duration.ofSeconds(2));
+    return cluster;
+  }
+
+  private void assertRecordsExpireOnTime(SimulatedCluster cluster) {
+    simulation.runFor(Duration.ofSeconds(40));
+    assertThat(fetchStartOffsets(cluster)).isNotEmpty().containsOnly(0L);
+    simulation.runFor(Duration.ofSeconds(30));
+    assertThat(fetchStartOffsets(cluster)).isNotEmpty().doesNotContain(0L);
+  }
+
+  private List<Long> fetchStartOffsets(SimulatedCluster cluster) {
+    var startOffsets = new ArrayList<Long>();
+    Consumer<FetchResult> addOffset =
+        result -> {
+          if (result instanceof FetchResult.Records records) {
+            startOffsets.add(records.startOffset());
+          }
+        };
+    for (SimulatedNode node : cluster.listNodes(SimulatedNode::isWorker)) {
+      node.call(
+          service -> {
+            for (var topic : service.getTopics()) {
+              if (topic.name().equals("output")) {
+                IntStream.range(0, topic.partitionCount())
+                    .forEach(partition -> service.fetch(topic, partition, 0, 1, addOffset));
+              }
+            }
+          });
+    }
+    simulation.runFor(Duration.ofSeconds(1));
+    return startOffsets;
+  }
+
+  private static void setRetention(SimulatedCluster cluster, long retentionMs) {
+    var change = new CatalogChange.ConfigureTopic("output", null, retentionMs, null, null);
+    cluster
+        .listNodes(SimulatedNode::isWorker)
+        .getFirst()
+        .call(
+            service -> {
+              var _ = service.getCatalog().changeCatalog(change);
+            });
   }
 }

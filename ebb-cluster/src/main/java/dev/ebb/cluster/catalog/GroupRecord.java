@@ -18,7 +18,7 @@ public record GroupRecord(
   public static final long ABSENT_REVISION = 0;
 
   /** Kafka's default for {@code offsets.retention.minutes}. */
-  private static final Duration INACTIVITY_TIMEOUT = Duration.ofDays(7);
+  public static final Duration INACTIVITY_TIMEOUT = Duration.ofDays(7);
 
   static GroupRecord createAbsent(String id) {
     return new GroupRecord(id, ABSENT_REVISION, 0, Generation.NONE, List.of());

@@ -1,6 +1,5 @@
 package dev.ebb.worker.ownership;
 
-import dev.ebb.log.recovery.PrefetchBudget;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.io.Cancellable;
@@ -9,6 +8,7 @@ import dev.ebb.cluster.metadata.Ownership;
 import dev.ebb.cluster.metadata.TaskFaults;
 import dev.ebb.cluster.metadata.Waiver;
 import dev.ebb.log.recovery.LogReader;
+import dev.ebb.log.recovery.PrefetchBudget;
 import dev.ebb.log.recovery.PrefetchingReader;
 import dev.ebb.state.TaskStore;
 import dev.ebb.worker.format.LogParts;
@@ -74,7 +74,8 @@ final class TaskRecovery implements AutoCloseable {
   private long logReadMs;
   private long pollCount;
 
-  TaskRecovery(Route route, WorkerServices worker, PrefetchBudget prefetchBudget, Listener listener) {
+  TaskRecovery(
+      Route route, WorkerServices worker, PrefetchBudget prefetchBudget, Listener listener) {
     this.route = route;
     this.worker = worker;
     this.prefetchBudget = prefetchBudget;

@@ -1,6 +1,5 @@
 package dev.ebb.worker.ownership;
 
-import dev.ebb.log.recovery.PrefetchBudget;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.Outcome;
 import dev.ebb.cluster.TaskId;
@@ -8,6 +7,7 @@ import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Command.AdvanceOpenRanges.TaskEpoch;
+import dev.ebb.log.recovery.PrefetchBudget;
 import dev.ebb.worker.task.Task;
 import java.time.Duration;
 import java.util.Collections;
