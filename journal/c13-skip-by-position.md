@@ -20,3 +20,9 @@ So does a request that an earlier release stored. Equal records of a producer wi
 **Test.** `SkipPositionTest`.
 
 **Cost.** One `long` per record and stage, a hash of the key per timer, and a checksum per record of a producer without an id. [C3](c3-combine-codec-failure.md) has the measurement of both fixes.
+
+## Timers for the current time
+
+An independent test of the pipeline API found that a skip never took a timer that was set for `getTimeMs()`. Since [S4](s4-past-timer-order.md) it fires in the block that sets it, so a
+producer's retry sets it for another time. `TimerPositions` now names such a timer after the call that has set it. The test is `SkipPositionTest.skipsATimerThatIsSetForTheCurrentTime`.
+Setting such a timer costs a hash of its key.

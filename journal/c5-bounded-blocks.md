@@ -7,7 +7,7 @@
 **Fix.** At most 8 MiB leave a block. `OutputQueue` keeps the rest in the store, so checkpoints, migrations and replays treat it as state. Blocks without inputs send it on, and until it is empty the task admits no input
 and acknowledges no producer. Dead letters have a queue of their own, because their text may differ in a replay. Handoffs keep the version that encoded them.
 
-Event-time timers seldom reach the queue. After 4 MiB or 100,000 calls they continue in the next block, and the watermark that the stage passes on stays before the first of them.
+At first, event-time timers continued in the next block after 4 MiB or 100,000 calls. [Records then overtook them](overtaken-event-time-timers.md).
 
 | Rejected | Reason |
 | --- | --- |

@@ -9,6 +9,18 @@ bounded as in [C5](c5-bounded-blocks.md).
 
 **Test.** `ReplayBudgetTest`. It was not reproduced on real processes.
 
-**Limit.** Each core may exceed the budget by one batch, whose size is known only once it is decoded. The outputs are bounded for each task, and not for the worker.
+**Limit.** Each core may exceed the budget by one batch, whose size is known only once it is decoded.
 
 **Cost.** A recovery replays large batches a few at a time, and a waiting task continues at its next tick. Not measured.
+
+## The outputs of many tasks
+
+**How it showed.** With 360 tasks on three workers, 24,000 timers that were due together emitted 2.6 GB. Each task stayed within its 8 MiB, but they take turns in mid-block.
+All three nodes ran out of heap again and again, and the cluster lost its quorum.
+
+**Fix.** A worker divides 96 MiB among its tasks. The share decides which block an output leaves with, so each block logs it (`Input.OutputShare`). The same run then finished without an exit.
+A share that follows from the shard count would need no logging, but would queue ordinary batches in large clusters, whose workers have few tasks.
+
+**Test.** `OutputBudgetTest`.
+
+**Cost.** About six logged bytes per block on a worker with over 12 tasks. Large outputs pass through the store sooner.

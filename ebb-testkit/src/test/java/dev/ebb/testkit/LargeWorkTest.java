@@ -17,6 +17,7 @@ import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.TaskId;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -52,6 +53,65 @@ class LargeWorkTest {
       }
       context.emit(context.getKey() + PADDING);
     }
+  }
+
+  /** A record before time 5,000 sets a timer for that time, and a later one deletes it. */
+  private record Timeout(boolean usesEventTime)
+      implements KeyedProcessFunction<Long, Long, String> {
+    @Override
+    public void process(Long timeMs, KeyedContext<Long, String> context) {
+      if (timeMs < 5000) {
+        context.setTimer(5000);
+      } else {
+        context.deleteTimer(5000);
+      }
+    }
+
+    @Override
+    public void onTimer(long timeMs, KeyedContext<Long, String> context) {
+      context.emit(context.getKey() + PADDING);
+    }
+  }
+
+  /** Fires at every millisecond since 1970. */
+  private record Periodic(boolean usesEventTime)
+      implements KeyedProcessFunction<Long, Long, String> {
+    @Override
+    public void process(Long timeMs, KeyedContext<Long, String> context) {
+      context.setTimer(1);
+    }
+
+    @Override
+    public void onTimer(long timeMs, KeyedContext<Long, String> context) {
+      context.setTimer(timeMs + 1);
+      if (timeMs % 700_000 == 0) {
+        context.emit(Long.toString(timeMs));
+      }
+    }
+  }
+
+  @Test
+  void firesAllDueEventTimeTimersBeforeLaterRecords() {
+    ManualCluster cluster = createEventTimeCluster(new Timeout(/* usesEventTime= */ true));
+    var times = new ArrayList<>(NUMBERS);
+    times.addAll(Collections.nCopies(512, "11999"));
+    times.add("11998"); // It has the key 3998, and follows the watermark.
+    cluster.sendTexts(SOURCE, times);
+    cluster.runUntilIdle();
+
+    assertThat(cluster.getTexts("out")).isEqualTo(NUMBERS.subList(0, 3999));
+    assertThat(cluster.maxBlockBytes).isLessThan(MAX_BLOCK_BYTES);
+  }
+
+  @Test
+  void continuesMillionsOfEventTimeTimersInNextBlock() {
+    ManualCluster cluster = createEventTimeCluster(new Periodic(/* usesEventTime= */ true));
+    cluster.sendTexts(SOURCE, List.of("2100000"));
+    assertThat(cluster.getTexts("out")).containsExactly("700000", "1400000");
+
+    cluster.restartTasks();
+    cluster.runUntilIdle();
+    assertThat(cluster.getTexts("out")).containsExactly("700000", "1400000", "2100000");
   }
 
   @Test
@@ -106,8 +166,9 @@ class LargeWorkTest {
     assertThat(cluster.getStateEntryCount()).isZero();
   }
 
-  @Test
-  void passesOnPairsOfWideJoinInMidBatch() {
+  @ParameterizedTest
+  @ValueSource(longs = {-1, 19})
+  void passesOnPairsOfWideJoinInMidBatch(long shortIndex) {
     var unreadCount = new AtomicInteger();
     var maxUnreadCount = new AtomicInteger();
     var cluster =
@@ -122,7 +183,7 @@ class LargeWorkTest {
                       Duration.ofHours(1),
                       (first, second) -> {
                         maxUnreadCount.accumulateAndGet(unreadCount.incrementAndGet(), Math::max);
-                        return (20 * second + first) + PADDING;
+                        return (20 * second + first) + (first == shortIndex ? "" : PADDING);
                       },
                       Codecs.STRING)
                   .sinkTo(
@@ -171,6 +232,18 @@ class LargeWorkTest {
     cluster.pausedTasks.clear();
     cluster.runUntilIdle();
     assertThat(cluster.getTexts("out")).isEqualTo(NUMBERS);
+  }
+
+  private static ManualCluster createEventTimeCluster(
+      KeyedProcessFunction<Long, Long, String> function) {
+    return new ManualCluster(
+        1,
+        pipeline ->
+            readNumbers(pipeline, "in")
+                .trackEventTime("time", timeMs -> timeMs, Duration.ZERO, Duration.ofHours(1))
+                .keyBy(timeMs -> timeMs % RECORD_COUNT, KeyType.LONG)
+                .process("timers", function, Codecs.STRING)
+                .sinkTo("out", Format.TEXT::toMessage));
   }
 
   private static void defineWindows(Pipeline pipeline) {

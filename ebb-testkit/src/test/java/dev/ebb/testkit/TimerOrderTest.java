@@ -69,11 +69,11 @@ class TimerOrderTest {
   }
 
   @Test
-  void continuesLongEventTimeChainInLaterBlocks() {
+  void sendsOutputsOfLongEventTimeChainInSeveralBlocks() {
     var cluster = new ManualCluster(1, defineStages(2, createMeter(1_500_000)));
 
     cluster.sendTexts(TASK, List.of("0", "5", "2000000"));
-    assertThat(cluster.getTexts("out")).hasSizeLessThan(100_000);
+    assertThat(cluster.getTexts("out")).hasSizeLessThan(250_000); // 8 MiB.
     cluster.restartTasks();
     cluster.runUntilIdle();
 

@@ -20,6 +20,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No watermark goes back, or overtakes a record that is on time. */
 class WatermarkOrderTest {
@@ -99,6 +100,28 @@ class WatermarkOrderTest {
 
     assertThat(cluster.getTexts("late")).isEmpty();
     assertThat(cluster.getTexts("out")).containsExactly("40");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitsForPausedBranchWhoseLastReportWasIdle(boolean hasBypassHandoff) {
+    var cluster =
+        new ManualCluster(
+            1,
+            pipeline -> {
+              Stream<Long> times = trackTimes(pipeline, "in");
+              KeyedStream<Long, Long> paused = passTimes(times).keyBy(_ -> 0L, KeyType.LONG);
+              Stream<Long> bypass =
+                  hasBypassHandoff ? times.startNewChain().filter("bypass", _ -> true) : times;
+              countWindows(paused.union(bypass.keyBy(_ -> 0L, KeyType.LONG)));
+            });
+    cluster.advanceTime(3 * IDLE_TIMEOUT_MS);
+
+    cluster.pausedTasks.add(new TaskId(1, 0));
+    sendBurstDuringPause(cluster, () -> {});
+
+    assertThat(cluster.getTexts("late")).isEmpty();
+    assertThat(cluster.getTexts("out")).containsExactly("80");
   }
 
   @Test

@@ -83,4 +83,7 @@ public sealed interface Input {
 
   /** Precedes the admitted inputs of a block that repeats the task's watermarks. */
   record WatermarkRequest() implements Derived {}
+
+  /** Precedes the admitted inputs of a block that may send less than usual. */
+  record OutputShare(int maxBytes) implements Derived {}
 }

@@ -59,7 +59,9 @@ public final class BlockCompactor {
       if (input instanceof Input.Produced(ProducerBatch batch, long originTimeMs)) {
         rawBytes += batch.payload().length();
         inputs.add(new Input.Produced(batch.removePayload(), originTimeMs));
-      } else if (input instanceof Input.Stalled || input instanceof Input.WatermarkRequest) {
+      } else if (input instanceof Input.Stalled
+          || input instanceof Input.WatermarkRequest
+          || input instanceof Input.OutputShare) {
         inputs.add(input);
       }
     }

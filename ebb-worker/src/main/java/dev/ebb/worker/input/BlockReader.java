@@ -65,6 +65,8 @@ public final class BlockReader {
         executor.offerStall(stall);
       } else if (input instanceof Input.WatermarkRequest) {
         executor.repeatWatermarks();
+      } else if (input instanceof Input.OutputShare(int maxBytes)) {
+        executor.limitOutputs(maxBytes);
       } else if (!(input instanceof Input.Derived)) {
         return;
       }

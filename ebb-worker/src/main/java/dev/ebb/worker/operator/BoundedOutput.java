@@ -10,6 +10,9 @@ import java.util.List;
  * and must not decide which block a handoff leaves with.
  */
 public final class BoundedOutput implements ChainOutput {
+  /** What a block may send, unless it has logged a smaller share of its worker's budget. */
+  public static final int MAX_BLOCK_BYTES = 8 << 20;
+
   private final OutputQueue records;
   private final OutputQueue deadLetters;
   private final List<OutputQueue> queues;
@@ -40,13 +43,18 @@ public final class BoundedOutput implements ChainOutput {
     return queues;
   }
 
+  /** See {@link OutputQueue#storeFullChunks}. */
+  void storeFullChunks() {
+    records.storeFullChunks();
+    deadLetters.storeFullChunks();
+  }
+
   boolean hasQueuedRecords() {
     return !records.isEmpty() || !deadLetters.isEmpty();
   }
 
-  /** Returns whether work that can wait for a later block should, so that nothing is queued. */
-  boolean isBlockHalfFull() {
-    return records.isQueueing() || records.getBlockBytes() >= OutputQueue.MAX_BLOCK_BYTES / 2;
+  int getMaxBlockBytes() {
+    return records.getMaxBlockBytes();
   }
 
   int getBlockVersion() {

@@ -167,6 +167,7 @@ public final class ChainExecutor {
     for (OutputQueue queue : chain.output.getQueues()) {
       queue.beginBlock(isBounded);
     }
+    limitOutputs(BoundedOutput.MAX_BLOCK_BYTES);
     for (Operator operator : operators) {
       operator.beginBlock();
     }
@@ -178,6 +179,11 @@ public final class ChainExecutor {
         reader.beginBlock();
       }
     }
+  }
+
+  /** Has the block that has just begun queue what it sends beyond {@code maxBytes}. */
+  public void limitOutputs(int maxBytes) {
+    chain.output.getQueues().forEach(queue -> queue.setMaxBlockBytes(maxBytes));
   }
 
   /** Lets the block that has just begun send queued outputs. It must get no inputs. */
@@ -355,7 +361,7 @@ public final class ChainExecutor {
           return false;
         }
       }
-      chain.output.getQueues().forEach(OutputQueue::storeFullChunks);
+      chain.output.storeFullChunks();
       if (pausedIndexes.isEmpty()) {
         return true;
       }
@@ -374,7 +380,7 @@ public final class ChainExecutor {
     Operator operator = operators[index];
     boolean isDrained = operator.drainInputs(shouldYield);
     stageObserver.accept(operator.stage.name());
-    chain.output.getQueues().forEach(OutputQueue::storeFullChunks);
+    chain.output.storeFullChunks();
     if (isDrained && operator.hasWork()) {
       pausedIndexes.push(index);
       if (prefix != null) {

@@ -5,11 +5,14 @@ import dev.ebb.api.codec.Revision;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 
-/**
- * A keyed stage whose timers follow its watermark instead of the task's time. One advance can make
- * any number of them due, so it leaves those that exceed a block's share to the next blocks.
- */
+/** A keyed stage whose timers follow its watermark instead of the task's time. */
 final class EventTimeKeyedOperator extends KeyedOperator {
+  /**
+   * Further due timers wait for the next block, so that a periodic one that starts in 1970 cannot
+   * prevent checkpoints and deploys. The limit is high, as admitted records then overtake them.
+   */
+  private static final int MAX_BLOCK_CALLS = 4_000_000;
+
   private long postponedTimeMs = Long.MAX_VALUE;
 
   EventTimeKeyedOperator(ChainContext chain, Stage stage, Stage.KeyedProcess process) {
@@ -29,8 +32,7 @@ final class EventTimeKeyedOperator extends KeyedOperator {
   @Override
   boolean fireTimers(BooleanSupplier shouldYield) {
     postponedTimeMs = Long.MAX_VALUE;
-    if (chain.revision.isBefore(Revision.V3)
-        || !(hasReachedCallLimit() || chain.output.isBlockHalfFull())) {
+    if (chain.revision.isBefore(Revision.V3) || getCallNumber() < MAX_BLOCK_CALLS) {
       return releaseDeferredTimers() || super.fireTimers(shouldYield);
     }
     long dueTimeMs = findEarliestDueTimeMs();

@@ -35,6 +35,7 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
   private final BatchKeys keys;
   private final StageState state;
   private final StageTimers timers;
+  private final TimerPositions timerPositions;
   private List<StageTimers.Wakeup> wakeups = List.of();
   private int nextWakeupIndex;
   private long firingTimeMs;
@@ -49,11 +50,13 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
     keys = chain.getKeys();
     state = new StageState(chain.state, stage.name(), keys, Objects.requireNonNull(chain.expiry));
     timers = new StageTimers(chain.state, stage.name(), keys, keyCodec);
+    timerPositions = new TimerPositions(chain, stage);
   }
 
   @Override
   void process(Object record, int keyIndex) {
     keys.select(keyIndex);
+    timerPositions.beginCall();
     chain.state.clearMiss();
     try {
       function.process(record, this);
@@ -166,6 +169,9 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
       timers.addDeferred(timeMs, getReachedTimeMs());
     } else {
       timers.add(timeMs);
+      if (timeMs <= chain.timeMs && !stage.usesEventTime() && !chain.isSpeculative) {
+        timerPositions.addImmediateTimer(getKey(), timeMs, getCallPosition());
+      }
     }
   }
 
@@ -195,7 +201,7 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
         : chain.timeMs;
   }
 
-  final boolean hasReachedCallLimit() {
+  private boolean hasReachedCallLimit() {
     return getCallNumber() >= MAX_CATCH_UP_CALLS;
   }
 
@@ -258,9 +264,10 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
 
   private void runTimer(long timeMs) {
     firingTimeMs = timeMs;
-    beginCall(nextWakeupIndex, chain.getTimerPosition(stage, getKey(), timeMs));
+    beginCall(nextWakeupIndex, timerPositions.getPosition(getKey(), timeMs));
     try {
       chain.checkCall(this);
+      timerPositions.beginCall();
       chain.state.clearMiss();
       try {
         function.onTimer(timeMs, this);

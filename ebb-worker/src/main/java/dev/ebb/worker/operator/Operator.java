@@ -30,10 +30,10 @@ import org.jspecify.annotations.Nullable;
 abstract class Operator implements Context<Object>, CallSite {
   private static final int RECORDS_PER_CLOCK_READ = 32;
 
-  /** The estimate is made whenever the record count has doubled, from the second number on. */
-  private static final long MAX_UNROUTED_BYTES = 2 << 20;
+  /** A stage holds at most this fraction of what its block may send. */
+  private static final double MAX_UNROUTED_SHARE = 0.25;
 
-  private static final int MIN_ESTIMATED_RECORD_COUNT = 8;
+  private static final int RECORDS_PER_ESTIMATE = 8;
 
   final ChainContext chain;
   final Stage stage;
@@ -54,7 +54,7 @@ abstract class Operator implements Context<Object>, CallSite {
   private long callPosition;
   private int callOutputCount;
   private int unroutedCount;
-  private int nextEstimateCount = MIN_ESTIMATED_RECORD_COUNT;
+  private int nextEstimateCount = RECORDS_PER_ESTIMATE;
   private long callNumber;
   private long failureCount;
   private boolean mustRoute;
@@ -152,6 +152,7 @@ abstract class Operator implements Context<Object>, CallSite {
     while (nextInputIndex < batch.size()) {
       call(batch, nextInputIndex);
       finishCall();
+      chain.output.storeFullChunks(); // A sink's messages can be far larger than its inputs.
       if (++nextInputIndex < batch.size() && routeIfLarge()) {
         return true;
       }
@@ -270,12 +271,12 @@ abstract class Operator implements Context<Object>, CallSite {
     if (unroutedCount < nextEstimateCount || chain.revision.isBefore(Revision.V3)) {
       return false;
     }
-    nextEstimateCount = 2 * unroutedCount;
+    nextEstimateCount = unroutedCount + RECORDS_PER_ESTIMATE;
     long byteCount = mainOutput.estimateBatchBytes(chain.beginRecord());
     for (OutputPort port : sideOutputs.values()) {
       byteCount += port.estimateBatchBytes(chain.beginRecord());
     }
-    if (byteCount < MAX_UNROUTED_BYTES) {
+    if (byteCount < MAX_UNROUTED_SHARE * chain.output.getMaxBlockBytes()) {
       return false;
     }
     routeOutputs();
@@ -285,7 +286,7 @@ abstract class Operator implements Context<Object>, CallSite {
   final void routeOutputs() {
     mustRoute = false;
     unroutedCount = 0;
-    nextEstimateCount = MIN_ESTIMATED_RECORD_COUNT;
+    nextEstimateCount = RECORDS_PER_ESTIMATE;
     if (outputObserver != null) {
       outputObserver.run();
     }

@@ -19,6 +19,11 @@ final class OutputPort {
   private static final Object[] NO_RECORDS = {};
   private static final int MIN_CAPACITY = 16;
 
+  /** One record in 16 is encoded to estimate a batch's size, starting with the sixth. */
+  private static final int SAMPLE_BITS = 4;
+
+  private static final int SAMPLE_OFFSET = 8;
+
   /** An object's header, and its slot in a batch. */
   private static final int RECORD_OVERHEAD_BYTES = 32;
 
@@ -31,6 +36,8 @@ final class OutputPort {
   private long[] positions = {};
   private int size;
   private int previousSize;
+  private int estimatedCount;
+  private long estimatedBytes;
   private long lastCallNumber = -1;
   private int sizeBeforeLastCall;
 
@@ -64,9 +71,16 @@ final class OutputPort {
     return size;
   }
 
-  /** Returns about how much of the heap the batch so far takes, judging by its last record. */
+  /** Returns about how much of the heap the batch so far takes. Call it between calls. */
   long estimateBatchBytes(Encoder scratch) {
-    return size == 0 ? 0 : size * measureRecord(records[size - 1], scratch);
+    for (; estimatedCount < size; estimatedCount++) {
+      // Multiples of the golden ratio fall evenly on each phase of any period in the sizes.
+      if (((estimatedCount + SAMPLE_OFFSET) * 0x9E3779B9) >>> (Integer.SIZE - SAMPLE_BITS) == 0) {
+        scratch.clear();
+        estimatedBytes += measureRecord(records[estimatedCount], scratch) << SAMPLE_BITS;
+      }
+    }
+    return estimatedBytes;
   }
 
   /** Returns about how much of the heap {@code record} takes. {@code scratch} must be empty. */
@@ -85,6 +99,8 @@ final class OutputPort {
   void discardBatch() {
     records = NO_RECORDS;
     size = 0;
+    estimatedCount = 0;
+    estimatedBytes = 0;
     lastCallNumber = -1;
   }
 

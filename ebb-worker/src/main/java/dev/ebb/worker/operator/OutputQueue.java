@@ -15,7 +15,6 @@ import java.util.List;
  */
 final class OutputQueue implements ChainOutput {
   static final String TABLE_PREFIX = "output-queue/";
-  static final int MAX_BLOCK_BYTES = 8 << 20;
 
   private static final int CHUNK_BYTES = 256 << 10;
   private static final int RECORD_OVERHEAD_BYTES = 16;
@@ -50,6 +49,7 @@ final class OutputQueue implements ChainOutput {
   private boolean isBounded;
   private boolean isQueueing;
   private boolean mustRelease;
+  private int maxBlockBytes;
   private long blockBytes;
   private int blockVersion;
 
@@ -79,6 +79,15 @@ final class OutputQueue implements ChainOutput {
     blockVersion = version;
   }
 
+  /** Call it before each block's first record. */
+  void setMaxBlockBytes(int maxBytes) {
+    maxBlockBytes = maxBytes;
+  }
+
+  int getMaxBlockBytes() {
+    return maxBlockBytes;
+  }
+
   /** Lets the current block start with {@link #releaseRecords}. */
   void requestRelease() {
     mustRelease = true;
@@ -86,15 +95,6 @@ final class OutputQueue implements ChainOutput {
 
   boolean isEmpty() {
     return bounds.isEmpty();
-  }
-
-  /** Returns whether the block's further records are queued. */
-  boolean isQueueing() {
-    return isQueueing;
-  }
-
-  long getBlockBytes() {
-    return blockBytes;
   }
 
   /** Returns the version of the pipeline that has encoded the records of the current block. */
@@ -126,7 +126,7 @@ final class OutputQueue implements ChainOutput {
       return;
     }
     preloadChunks();
-    while (!bounds.isEmpty() && blockBytes < MAX_BLOCK_BYTES) {
+    while (!bounds.isEmpty() && blockBytes < maxBlockBytes) {
       Chunk chunk = selectChunk(bounds.firstChunk).getExisting(CHUNK_CODEC);
       if (blockBytes > 0 && chunk.version != blockVersion) {
         break; // All slices of a block have one version.
@@ -163,7 +163,7 @@ final class OutputQueue implements ChainOutput {
   }
 
   private boolean tryCountRecord(Encoder record) {
-    isQueueing |= isBounded && blockBytes >= MAX_BLOCK_BYTES;
+    isQueueing |= isBounded && blockBytes >= maxBlockBytes;
     if (!isQueueing) {
       blockBytes += RECORD_OVERHEAD_BYTES + record.getSize();
     }
@@ -196,7 +196,8 @@ final class OutputQueue implements ChainOutput {
 
   /** Overlaps the remote reads of a task that has moved. */
   private void preloadChunks() {
-    long endChunk = Math.min(bounds.endChunk, bounds.firstChunk + MAX_BLOCK_BYTES / CHUNK_BYTES);
+    long endChunk =
+        Math.min(bounds.endChunk, bounds.firstChunk + Math.ceilDiv(maxBlockBytes, CHUNK_BYTES));
     for (long index = bounds.firstChunk; index < endChunk; index++) {
       selectChunk(index).preload();
     }

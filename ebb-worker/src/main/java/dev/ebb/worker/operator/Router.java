@@ -91,6 +91,9 @@ final class Router implements CallSite {
     for (int index = 0; index < batch.size(); index++) {
       currentIndex = index;
       tryRouteRecord(batch.getRecord(index), batch.getKeyIndex(index), batch.getPosition(index));
+      if (edge.isBroadcast()) {
+        chain.output.storeFullChunks();
+      }
     }
     currentBatch = null;
     firstCallNumber += batch.size();

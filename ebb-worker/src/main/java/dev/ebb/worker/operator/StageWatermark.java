@@ -9,9 +9,11 @@ import dev.ebb.worker.deploy.StageGraph;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -133,6 +135,7 @@ final class StageWatermark {
   private WatermarkMerger createMerger(Stage stage) {
     StageGraph graph = chain.topology.graph();
     BitSet siblingStages = findStagesAfterHandoff(graph);
+    List<Set<Integer>> originsByStage = listOrigins(graph);
     var senders = new ArrayList<WatermarkMerger.Senders>();
     int inputCount = 0;
     for (Edge edge : graph.getEdges()) {
@@ -145,10 +148,30 @@ final class StageWatermark {
                 : 1;
         senders.add(
             new WatermarkMerger.Senders(
-                firstIndex, inputCount, siblingStages.get(edge.upstream().index())));
+                firstIndex,
+                inputCount,
+                siblingStages.get(edge.upstream().index()),
+                originsByStage.get(edge.upstream().index())));
       }
     }
     return new WatermarkMerger(chain, stage, senders);
+  }
+
+  /** Returns, for each stage, the indexes of the stages that its watermark derives from. */
+  private static List<Set<Integer>> listOrigins(StageGraph graph) {
+    var originsByStage = new ArrayList<Set<Integer>>();
+    for (Stage stage : graph.getStages()) {
+      var origins = new HashSet<Integer>();
+      if (stage.operation() instanceof Stage.EventTime) {
+        origins.add(stage.index());
+      } else {
+        graph.getEdges().stream()
+            .filter(edge -> edge.target().index() == stage.index() && !edge.isBroadcast())
+            .forEach(edge -> origins.addAll(originsByStage.get(edge.upstream().index())));
+      }
+      originsByStage.add(origins);
+    }
+    return originsByStage;
   }
 
   /** Returns the indexes of the stages whose every task gets the watermarks of all partitions. */

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * A stage's watermark over all tasks that send to it. A sender that is down is not idle, and is
@@ -36,8 +37,9 @@ final class WatermarkMerger implements WatermarkSource {
    * The tasks that send along one edge.
    *
    * @param areSiblings whether they all read the watermarks of the same partitions
+   * @param origins the indexes of the {@code trackEventTime} stages that precede the edge
    */
-  record Senders(int firstIndex, int endIndex, boolean areSiblings) {}
+  record Senders(int firstIndex, int endIndex, boolean areSiblings, Set<Integer> origins) {}
 
   static final String TABLE_PREFIX = "watermark-inputs/";
 
@@ -134,8 +136,23 @@ final class WatermarkMerger implements WatermarkSource {
     var merged = new ArrayList<Watermark>();
     for (Senders edge : senders) {
       List<Watermark> watermarks = inputs.subList(edge.firstIndex, edge.endIndex);
-      merged.addAll(edge.areSiblings ? List.of(Watermark.mergeSiblings(watermarks)) : watermarks);
+      if (edge.areSiblings) {
+        Watermark branch = Watermark.mergeSiblings(watermarks);
+        boolean isIdle = branch.isIdle() && !isBehindOtherBranch(edge, branch.timeMs(), inputs);
+        merged.add(
+            new Watermark(branch.timeMs(), isIdle, branch.isSkewed(), branch.caughtUpTimeMs()));
+      } else {
+        merged.addAll(watermarks);
+      }
     }
     return merged;
+  }
+
+  /** Returns whether another edge shows records of partitions that {@code edge} reports as idle. */
+  private boolean isBehindOtherBranch(Senders edge, long timeMs, List<Watermark> inputs) {
+    return senders.stream()
+        .filter(other -> edge.origins.containsAll(other.origins))
+        .flatMap(other -> inputs.subList(other.firstIndex, other.endIndex).stream())
+        .anyMatch(watermark -> !watermark.isIdle() || watermark.timeMs() > timeMs);
   }
 }

@@ -1,9 +1,12 @@
 package dev.ebb.worker.task;
 
+import dev.ebb.worker.operator.BoundedOutput;
+
 /** Divides a worker's heap budget for queued records among its tasks. */
 public final class BufferLimits {
   private static final long WORKER_INBOX_BYTES = 32 << 20;
   private static final long WORKER_OUTBOX_BYTES = 48 << 20;
+  private static final long WORKER_BLOCK_OUTPUT_BYTES = 96 << 20;
   private static final long MIN_TASK_BYTES = 256 << 10;
 
   /** A migration sends both queues during its pause, so they must stay small. */
@@ -14,11 +17,17 @@ public final class BufferLimits {
   private final ReplayBudget replayBudget = new ReplayBudget();
   private long inboxBytes = MAX_INBOX_BYTES;
   private long outboxBytes = MAX_OUTBOX_BYTES;
+  private int blockOutputBytes = BoundedOutput.MAX_BLOCK_BYTES;
 
   public void setTaskCount(int taskCount) {
     int shareCount = Math.max(1, taskCount);
     inboxBytes = Math.clamp(WORKER_INBOX_BYTES / shareCount, MIN_TASK_BYTES, MAX_INBOX_BYTES);
     outboxBytes = Math.clamp(WORKER_OUTBOX_BYTES / shareCount, MIN_TASK_BYTES, MAX_OUTBOX_BYTES);
+    blockOutputBytes =
+        Math.clamp(
+            WORKER_BLOCK_OUTPUT_BYTES / shareCount,
+            (int) MIN_TASK_BYTES,
+            BoundedOutput.MAX_BLOCK_BYTES);
   }
 
   ReplayBudget getReplayBudget() {
@@ -27,6 +36,11 @@ public final class BufferLimits {
 
   long getInboxBytes() {
     return inboxBytes;
+  }
+
+  /** Returns what one block may send. All tasks can be in the middle of such a block at once. */
+  int getBlockOutputBytes() {
+    return blockOutputBytes;
   }
 
   long getOutboxBytes() {

@@ -91,7 +91,7 @@ public final class Task {
         new Replay(id, lifecycle, inbox, positions, outputs, callGuard, this::scheduleExecution);
     execution = new TaskExecution(this, services, state, inbox, outbox, binding);
     stalls = new StallTracker(outbox);
-    inbox.setFirstInputs(timeMs -> hasWatermarks ? stalls.takeInputs(timeMs) : List.of());
+    inbox.setFirstInputs(this::takeFirstInputs);
     hasQueuedOutputs = BoundedOutput.hasQueueTable(snapshot.tableNames());
     hasUnfinishedWork = hasQueuedOutputs;
   }
@@ -523,6 +523,16 @@ public final class Task {
     }
     ingress.advance();
     execution.finishBlock(block);
+  }
+
+  /** Returns what a block that opens at {@code timeMs} depends on, beside its admitted inputs. */
+  private List<Input> takeFirstInputs(long timeMs) {
+    var inputs = new ArrayList<Input>(hasWatermarks ? stalls.takeInputs(timeMs) : List.of());
+    int outputBytes = services.limits().getBlockOutputBytes();
+    if (outputBytes < BoundedOutput.MAX_BLOCK_BYTES) {
+      inputs.add(new Input.OutputShare(outputBytes));
+    }
+    return inputs;
   }
 
   private void scheduleExecution() {

@@ -133,6 +133,36 @@ class SkipPositionTest {
   }
 
   @Test
+  void skipsATimerThatIsSetForTheCurrentTime() {
+    words
+        .keyBy(word -> word, KeyType.STRING)
+        .process(
+            "remind",
+            new KeyedProcessFunction<String, String, String>() {
+              @Override
+              public void process(String word, KeyedContext<String, String> context) {
+                context.setTimer(context.getTimeMs() - 1);
+                context.setTimer(context.getTimeMs());
+              }
+
+              @Override
+              public void onTimer(long timeMs, KeyedContext<String, String> context) {
+                String reminder = context.getKey() + (context.getTimeMs() - timeMs);
+                failIf(reminder.equals("b0"));
+                context.emit(reminder);
+              }
+            },
+            Codecs.STRING)
+        .sinkTo("results", Format.TEXT::toMessage);
+    requestSkip(createTask(), task -> task.runWords(10, "a", "b"));
+
+    SingleTask retry = createTask();
+    retry.runWords(20, "a", "b");
+
+    assertThat(retry.outputs).containsExactly("a1", "b1", "a0");
+  }
+
+  @Test
   void skipsACombinedRecordAfterARestore() {
     sinkUnlessPoison(words.combine("join", word -> word, String::concat, Duration.ofMillis(10)));
     SingleTask first = createTask();
