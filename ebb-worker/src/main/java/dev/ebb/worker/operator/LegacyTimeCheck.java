@@ -1,11 +1,13 @@
 package dev.ebb.worker.operator;
 
 import dev.ebb.api.KeyType;
+import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.DocumentOutline;
 import dev.ebb.api.codec.Revision;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.worker.deploy.Edge;
+import dev.ebb.worker.deploy.StageGraph;
 import dev.ebb.worker.keyed.KeyCodecs;
 import dev.ebb.worker.schema.RestoredFields;
 import dev.ebb.worker.schema.Schemas;
@@ -43,6 +45,7 @@ final class LegacyTimeCheck {
     KeyType<Object> keyType = edge.getKeyType();
     return keyType != null
             && edge.input().keySelector() != null
+            && hasKeyedState(chain.topology.graph(), edge.target())
             && RestoredFields.findCatalogHash(chain.topology.layout()).isEmpty()
             && (hasOffsetTime(edge.input().codec()) || hasOffsetTime(keyType.codec()))
         ? new LegacyTimeCheck(chain, edge, keyType)
@@ -88,6 +91,11 @@ final class LegacyTimeCheck {
 
   private static Object copyValue(Codec<Object> codec, Object value) {
     return codec.fromByteArray(codec.toByteArray(value));
+  }
+
+  private static boolean hasKeyedState(StageGraph graph, Stage target) {
+    return graph.getChains().get(graph.getChainIndex(target)).stages().stream()
+        .anyMatch(stage -> stage.operation() instanceof Stage.KeyedProcess);
   }
 
   private static boolean hasOffsetTime(Codec<?> codec) {
