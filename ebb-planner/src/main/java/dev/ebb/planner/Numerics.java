@@ -22,6 +22,11 @@ public final class Numerics {
     return denominator > 1e-9 ? numerator / denominator : 0;
   }
 
+  /** Returns {@code start} for a {@code fraction} of 0, and {@code end} for 1. */
+  public static double interpolate(double start, double end, double fraction) {
+    return start + fraction * (end - start);
+  }
+
   /** Returns the upper median of {@code values}, or 0 if there are none. */
   public static double computeMedian(DoubleStream values) {
     double[] sorted = values.sorted().toArray();

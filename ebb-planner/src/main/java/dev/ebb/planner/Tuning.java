@@ -15,6 +15,12 @@ public final class Tuning {
   /** The error of a worker's predicted load. Smaller differences are not acted on. */
   public static final double LOAD_TOLERANCE = 0.05;
 
+  /** The mean relative change of a load from one second to the next, on shared one-core VMs. */
+  public static final double VM_LOAD_VARIATION = 0.09;
+
+  /** The same on dedicated cores, where only the batches and the records differ. */
+  public static final double QUIET_LOAD_VARIATION = 0.06;
+
   /** Below this, a worker's fixed cost leaves so little room that further workers hardly help. */
   public static final double MIN_TARGET_LOAD = 0.65;
 
@@ -25,6 +31,9 @@ public final class Tuning {
    * At the target load, waits for the CPU could be this many times as long and still be in time.
    */
   public static final double WAIT_MARGIN = 2;
+
+  /** The same without noise. */
+  public static final double QUIET_WAIT_MARGIN = 1.4;
 
   /** A window that lowers the target load weighs as much as this many that raise it. */
   public static final double LATE_WINDOW_WEIGHT = 5;
@@ -77,6 +86,14 @@ public final class Tuning {
   /** Fewer workers must suffice for this multiple of the rate, so that noise does not undo it. */
   public static final double SCALE_IN_MARGIN = 1.15;
 
+  /** The same at a steady rate without noise. */
+  public static final double QUIET_SCALE_IN_MARGIN = 1.03;
+
+  /**
+   * The time without overload after which an undone scale-in may be repeated at the same demand.
+   */
+  public static final double SCALE_IN_RETRY_SECONDS = 300;
+
   /** A move must repay its price within this time, since differences between machines pass. */
   public static final double PAYBACK_SECONDS = 30;
 
@@ -99,6 +116,9 @@ public final class Tuning {
 
   /** The mean duration of that extra load. */
   public static final double MOVE_SECONDS = 5;
+
+  /** The cores that a new worker's compiler takes during its first tasks. */
+  public static final double COLD_COMPILER_LOAD = 0.4;
 
   private Tuning() {}
 }

@@ -105,12 +105,12 @@ class MeasuredWorkTest {
     shard.rate = isTimer ? 0 : 1_500;
     shard.timerSeconds = isTimer ? 3 : 0;
 
-    // The second worker takes the other tasks.
-    assertThat(listCounts(cluster.runSeconds(120))).allMatch(count -> count <= 2);
+    assertThat(listCounts(cluster.runSeconds(120))).containsOnly(1);
   }
 
+  /** Only other keys, which take 0.4 cores, get a second worker. */
   @ParameterizedTest
-  @CsvSource({"1500, 0, 2", "1500, 200, 2", "6000, 0, 2", "6000, 200, 3"})
+  @CsvSource({"1500, 0, 1", "1500, 200, 2", "6000, 0, 1", "6000, 200, 2"})
   void isolatesAKeyThatBecomesHotInLargeBatches(int hotRate, int otherRate, int maxCount) {
     cluster.setLoad(0, 200, 2e-3);
     cluster.runSeconds(60);
@@ -131,6 +131,29 @@ class MeasuredWorkTest {
     }
 
     assertThat(listCounts(cluster.runSeconds(120))).containsOnly(1);
+  }
+
+  @Test
+  void addsWorkersWhileOneTaskHasNoOwner() {
+    cluster.setLoad(0, 800, 500e-6);
+    cluster.runSeconds(30);
+    cluster.listShards(1).getFirst().isAssignable = false;
+    cluster.setLoad(0, 4_000, 500e-6);
+
+    assertThat(cluster.runSeconds(10).getLast().workerCount()).isGreaterThanOrEqualTo(3);
+  }
+
+  /** The mean is 1.5 cores. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 5, 10, 20})
+  void keepsOneCountForRegularBursts(int intervalSeconds) {
+    cluster.setLoad(0, 3_000, 500e-6);
+    cluster.listShards(0).forEach(shard -> shard.sendIntervalSeconds = intervalSeconds);
+    cluster.runSeconds(100);
+
+    List<Integer> counts = listCounts(cluster.runSeconds(500));
+
+    assertThat(counts).containsOnly(counts.getFirst()).allMatch(count -> count >= 2 && count <= 6);
   }
 
   private static List<Integer> listCounts(List<Plan> plans) {

@@ -13,8 +13,10 @@ import dev.ebb.planner.synthetic.SyntheticWorker;
 import dev.ebb.planner.synthetic.Workload;
 import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
@@ -61,8 +63,30 @@ class PlacementTest {
   }
 
   @Test
+  void sendsOneTaskToAWorkerWhoseReportsAreEmptyDuringItsWarmUp() {
+    var cluster = createSteadyCluster(HEAVY, 3, 20_000);
+    cluster.policy = createPolicy(4, 4);
+
+    cluster.runAtRate(SyntheticCluster.PROVISIONING_SECONDS + 6, 20_000);
+
+    assertThat(cluster.getPlan().placement().values()).containsOnlyOnce(new NodeId(3));
+  }
+
+  @Test
   void learnsTheCostOfLinks() {
     assertThat(fitMessageNanos(450_000)).isGreaterThan(1.5 * fitMessageNanos(110_000));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void missesTheLimitWithCostlyLinksOnlyIfTheModelOmitsThem(boolean countsOnlyExecution) {
+    var cluster = createEvenCluster(900_000);
+    cluster.replaceLeader(
+        countsOnlyExecution ? EnumSet.complementOf(EnumSet.of(CostTerm.EXECUTION)) : Set.of());
+
+    Run run = cluster.runAtRate(180, 207_000);
+
+    assertThat(run.skipSeconds(120).countLateWindows() > 0).isEqualTo(countsOnlyExecution);
   }
 
   /** Each of 36 workers that have every chain spends half its core on links. */

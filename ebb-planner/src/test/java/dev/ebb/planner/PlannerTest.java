@@ -15,7 +15,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The planner's contract in unusual contexts. */
 class PlannerTest {
@@ -81,9 +80,6 @@ class PlannerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The estimate lets one task use all cores of its worker",
-      withExceptions = AssertionError.class)
   void limitsTheCapacityOfOneTaskToOneCore() {
     var workload = new Workload(List.of(new Workload.Chain(1, 500_000, 1 << 20, Map.of())), 0);
     var cluster = new SyntheticCluster(workload, Platform.LOW_OVERHEAD.withNoise(0), 1, 1, 1);

@@ -85,32 +85,38 @@ public final class CostBasedPlanner implements Planner {
       forecaster.addSample(Numerics.toSeconds(nowNanos), demand, snapshot.rateHistory());
     }
     double maxRate = estimate.placement().computeMaxRate();
-    Forecast forecast = forecaster.createForecast(leadSeconds).limitRate(maxRate);
+    Forecast forecast = forecaster.createForecast(leadSeconds, estimate.noise()).limitRate(maxRate);
     double presentRate = Math.min(forecast.currentRate(), maxRate);
     estimate = estimator.includeMeasuredWork(estimate, presentRate);
+    boolean hasHotTask = estimate.placement().copyAtRate(presentRate).hasHotTask();
     boolean mayScaleIn =
-        demand != null
-            && (!(demand.isThrottled() || demand.isSaturated())
-                || estimate.placement().copyAtRate(presentRate).hasHotTask());
+        demand != null && (hasHotTask || !(demand.isThrottled() || demand.isSaturated()));
     boolean isInformed = demand != null && forecaster.hasEnoughSamples();
 
+    Placement present = estimate.placement();
+    if (forecaster.isRising(Numerics.toSeconds(nowNanos))) {
+      // Workers on a ramp also copy state and compile, and are always just short of a scale-out.
+      present = present.copyWithModel(present.getModel().withTargetLoad(Tuning.MIN_TARGET_LOAD));
+    }
     int minCount = Math.max(policy.minWorkers(), countPermanentWorkers(snapshot));
     Optimizer.Solution solution =
         optimizer.solveProblem(
             new Optimizer.Problem(
-                estimate.placement(),
+                present,
                 forecast,
                 snapshot,
                 minCount,
                 Math.max(minCount, policy.maxWorkers()),
                 mayScaleIn,
+                forecaster.isTrendUncertain(Numerics.toSeconds(nowNanos)),
+                demand != null && demand.isSaturated() && !hasHotTask,
                 leadSeconds,
                 isInformed ? elapsedSeconds : 0));
     intendedPlacement = isInformed ? solution.placement() : null;
 
     return new Plan(
         solution.workerCount(),
-        scheduler.scheduleMoves(estimate, solution.placement(), elapsedSeconds),
+        scheduler.scheduleMoves(estimate, snapshot, solution.placement(), elapsedSeconds),
         snapshot.listActiveWorkers().stream()
             .map(WorkerSlot::node)
             .filter(node -> solution.placement().findBin(node) == null)

@@ -116,6 +116,9 @@ final class Explainer {
         switch (scaling.action()) {
           case SWAP -> "replacing the slowest worker";
           case SCALE_IN -> "scaling in to " + formatWorkers(scaling.after().countBins());
+          case UNDO_SCALE_IN ->
+              "a scale-in has overloaded the rest, and returning to "
+                  + formatWorkers(scaling.after().countBins());
           default -> "scaling out to " + formatWorkers(scaling.after().countBins());
         };
     return String.format(

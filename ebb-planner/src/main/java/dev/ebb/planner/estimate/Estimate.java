@@ -2,6 +2,7 @@ package dev.ebb.planner.estimate;
 
 import dev.ebb.cluster.NodeId;
 import dev.ebb.planner.Numerics;
+import dev.ebb.planner.Tuning;
 import dev.ebb.planner.Usage;
 import dev.ebb.planner.model.Bin;
 import dev.ebb.planner.model.Machine;
@@ -15,17 +16,36 @@ import org.jspecify.annotations.Nullable;
  *
  * @param placement the running workers, with each task at its location, at the present rate
  * @param measurements the latest of each worker that has reported
- * @param demand null while a task has no owner, or an owner's report is missing
+ * @param demand null just after a task has lost its owner, or while an owner's report is missing
+ * @param noise how much loads vary from second to second: 0 as on dedicated cores, up to 1 as on
+ *     shared VMs
  */
 public record Estimate(
-    Placement placement, Map<NodeId, Measurement> measurements, @Nullable Demand demand) {
+    Placement placement,
+    Map<NodeId, Measurement> measurements,
+    @Nullable Demand demand,
+    double noise) {
   /** One report, in the terms of the cost model. */
-  public record Measurement(double load, Usage usage) {}
+  public record Measurement(double load, double compilerLoad, Usage usage) {}
 
-  /** Returns whether {@code node} reports no tasks, as a new one does until its warm-up ends. */
+  /**
+   * Returns whether {@code node} has reported no tasks. During a warm-up, its reports are empty.
+   */
   public boolean isWarmingUp(NodeId node) {
     Measurement measurement = measurements.get(node);
-    return measurement != null && measurement.usage().taskCount() == 0;
+    return measurement == null ? !measurements.isEmpty() : measurement.usage().taskCount() == 0;
+  }
+
+  /**
+   * Returns the load of the compiler on {@code bin}, which the model omits, if it gets a task now.
+   */
+  public double predictCompilerLoad(Bin bin) {
+    NodeId node = Objects.requireNonNull(bin.getMachine().node());
+    Measurement measurement = measurements.get(node);
+    if (isWarmingUp(node)) {
+      return Tuning.COLD_COMPILER_LOAD / bin.getMachine().speed();
+    }
+    return measurement == null ? 0 : measurement.compilerLoad();
   }
 
   /**

@@ -42,10 +42,12 @@ public final class Estimator {
   private final Map<NodeId, MachineStatistics> machines = new HashMap<>();
   private final Map<NodeId, Estimate.Measurement> measurements = new HashMap<>();
 
+  private final NoiseEstimator noiseEstimator = new NoiseEstimator();
   private final TargetLoadEstimator targetLoad = new TargetLoadEstimator();
 
   private CostModel costs;
   private boolean isBacklogged;
+  private double orphanSeconds;
   private double secondsSinceOverload = Double.POSITIVE_INFINITY;
 
   /** Creates an estimator that continues from an earlier leader's {@code recordedCosts}. */
@@ -69,10 +71,11 @@ public final class Estimator {
       ClusterSnapshot snapshot,
       Duration flushInterval,
       Duration latencyLimit) {
-    observations.forEach(observation -> getMachine(observation.node()).addObservation(observation));
+    updateMachines(observations, elapsedSeconds);
     restartSlowMachines();
     updateTasks(observations, elapsedSeconds);
     secondsSinceOverload = isOverloaded() ? 0 : secondsSinceOverload + elapsedSeconds;
+    orphanSeconds = hasOrphans(snapshot) ? orphanSeconds + elapsedSeconds : 0;
     updateSpeeds(observations);
 
     traffic.decayWeights(Numerics.computeDecay(elapsedSeconds, Tuning.TRANSIENT_SECONDS));
@@ -94,7 +97,7 @@ public final class Estimator {
     observations.forEach(observation -> explainLoad(observation, placement, extraFractions));
 
     addTraces(observations, placement, latencyLimit);
-    targetLoad.advanceTime(elapsedSeconds);
+    targetLoad.advanceTime(elapsedSeconds, noiseEstimator.computeNoise());
     Set<NodeId> nodes =
         snapshot.workers().stream().map(WorkerSlot::node).collect(Collectors.toSet());
     machines.keySet().retainAll(nodes);
@@ -103,11 +106,13 @@ public final class Estimator {
 
   public Estimate createEstimate(long nowNanos, ClusterSnapshot snapshot, Duration flushInterval) {
     Placement placement = createPlacement(snapshot, flushInterval);
-    boolean hasOrphans = snapshot.placement().size() < placement.getTasks().size();
+    // A failover distorts the rates briefly, but a task can wait for its log without end.
+    boolean isFailingOver = hasOrphans(snapshot) && orphanSeconds <= Tuning.TRANSIENT_SECONDS;
     return new Estimate(
         placement,
         Map.copyOf(measurements),
-        hasOrphans ? null : estimateDemand(nowNanos, snapshot, placement));
+        isFailingOver ? null : estimateDemand(nowNanos, snapshot, placement),
+        noiseEstimator.computeNoise());
   }
 
   /**
@@ -136,7 +141,20 @@ public final class Estimator {
             placement.getBins().stream().map(Bin::getMachine).toList(),
             TaskProfile::location),
         estimate.measurements(),
-        estimate.demand());
+        estimate.demand(),
+        estimate.noise());
+  }
+
+  private void updateMachines(List<Observation> observations, double elapsedSeconds) {
+    noiseEstimator.advanceTime(elapsedSeconds);
+    for (Observation observation : observations) {
+      MachineStatistics machine = getMachine(observation.node());
+      Observation previous = machine.findCurrent(observation.arrivalNanos());
+      machine.addObservation(observation);
+      if (previous != null && machine.getSecondsSinceMove() > Tuning.TRANSIENT_SECONDS) {
+        noiseEstimator.addChange(previous, observation);
+      }
+    }
   }
 
   private void restartSlowMachines() {
@@ -213,7 +231,9 @@ public final class Estimator {
     }
     Usage usage =
         addExtraExecution(placement.predictUsage(bin, shares), observation, extraFractions);
-    measurements.put(observation.node(), new Estimate.Measurement(observation.getLoad(), usage));
+    measurements.put(
+        observation.node(),
+        new Estimate.Measurement(observation.getLoad(), observation.getCompilerLoad(), usage));
     // The model cannot explain the backlog that a worker clears while nothing arrives.
     if (observation.isSaturated() && model.getRate() == 0) {
       return;
@@ -264,14 +284,15 @@ public final class Estimator {
             steadyLoads.put(node, placement.predictPlanningLoad(bin));
           }
         });
+    double noise = noiseEstimator.computeNoise();
     observations.stream()
         .flatMap(observation -> observation.report().traces().traces().stream())
-        .forEach(trace -> targetLoad.addTrace(trace, steadyLoads, latencyLimit));
+        .forEach(trace -> targetLoad.addTrace(trace, steadyLoads, noise, latencyLimit));
   }
 
   private @Nullable Demand estimateDemand(
       long nowNanos, ClusterSnapshot snapshot, Placement placement) {
-    boolean isThrottled = false;
+    boolean isThrottled = hasOrphans(snapshot);
     for (NodeId owner : new HashSet<>(snapshot.placement().values())) {
       Observation observation = getMachine(owner).findCurrent(nowNanos);
       if (observation == null) {
@@ -356,7 +377,7 @@ public final class Estimator {
     List<TaskStatistics> shards = tasks.get(chain);
     double[] shares = new double[shards.size()];
     Arrays.setAll(shares, shardShares.get(chain)::getShare);
-    double chainNanos = shards.stream().mapToDouble(TaskStatistics::computeExecutionNanos).sum();
+    double chainNanos = shards.stream().mapToDouble(TaskStatistics::getLatestExecutionNanos).sum();
     int[] laggingShards =
         IntStream.range(0, shares.length).filter(shard -> shards.get(shard).isLagging()).toArray();
     if (secondsSinceOverload > Tuning.TRANSIENT_SECONDS
@@ -366,7 +387,7 @@ public final class Estimator {
     }
     double surplusShare = 0;
     for (int shard = 0; shard < shares.length; shard++) {
-      double measuredShare = shards.get(shard).computeExecutionNanos() / chainNanos;
+      double measuredShare = shards.get(shard).getLatestExecutionNanos() / chainNanos;
       if (!shards.get(shard).isLagging() && shares[shard] > measuredShare) {
         surplusShare += shares[shard] - measuredShare;
         shares[shard] = measuredShare;
@@ -386,6 +407,10 @@ public final class Estimator {
     return tasks.stream()
         .mapToDouble(shards -> shards.stream().mapToDouble(metric).sum())
         .toArray();
+  }
+
+  private boolean hasOrphans(ClusterSnapshot snapshot) {
+    return snapshot.placement().size() < tasks.stream().mapToInt(List::size).sum();
   }
 
   private TaskStatistics getTask(TaskId id) {

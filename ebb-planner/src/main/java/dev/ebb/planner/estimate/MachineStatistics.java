@@ -81,6 +81,10 @@ final class MachineStatistics {
     return saturatedSeconds > Tuning.TRANSIENT_SECONDS;
   }
 
+  double getSecondsSinceMove() {
+    return secondsSinceMove;
+  }
+
   double getSaturatedSeconds() {
     return saturatedSeconds;
   }
@@ -105,7 +109,8 @@ final class MachineStatistics {
             .mapToDouble(entry -> entry.getValue().computeMean(0) * costs.getNanos(entry.getKey()))
             .sum();
     double residualLoad = load.computeMean(0) - explainedNanos / Numerics.NANOS_PER_SECOND / speed;
-    return new Machine(slot.node(), speed, residualLoad, slot.diskBytes(), slot.isReleasable());
+    return new Machine(
+        slot.node(), speed, getCoreSpeed(), residualLoad, slot.diskBytes(), slot.isReleasable());
   }
 
   private Stream<DecayingMean> streamMeans() {

@@ -27,6 +27,10 @@ public record Observation(NodeId node, long arrivalNanos, WorkerReport report) {
     return Math.min(1, toLoad(Math.max(cpuTime.servingNanos(), loopNanos)));
   }
 
+  double getCompilerLoad() {
+    return toLoad(report.cpuTime().compilerNanos());
+  }
+
   /** Returns whether runnable work waited for the CPU most of the time. */
   boolean isSaturated() {
     return 2 * toLoad(report.saturatedNanos()) > 1;
@@ -61,8 +65,7 @@ public record Observation(NodeId node, long arrivalNanos, WorkerReport report) {
   /** Returns how much the report says about lasting costs, in seconds. */
   double getWeight() {
     return isRepresentative() && !report.tasks().isEmpty()
-        ? getSeconds()
-            * Numerics.computeDecay(toLoad(report.cpuTime().compilerNanos()), Tuning.LOAD_TOLERANCE)
+        ? getSeconds() * Numerics.computeDecay(getCompilerLoad(), Tuning.LOAD_TOLERANCE)
         : 0;
   }
 

@@ -21,10 +21,16 @@ final class TargetLoadEstimator {
   private static final double WINDOW_SECONDS = 10;
   private static final double LATE_FRACTION = 0.01;
 
+  private static final double MEMORY_SECONDS = Tuning.LATE_WINDOW_WEIGHT * Tuning.HALF_LIFE_SECONDS;
+
   private record Sample(double maxLoad, long weight) {}
 
   private final List<Sample> samples = new ArrayList<>();
   private double windowSeconds;
+
+  /** The recent windows with samples. Without noise, the first few suffice to move the target. */
+  private double windowCount;
+
   private double targetLoad = Tuning.MIN_TARGET_LOAD + Tuning.LOAD_TOLERANCE;
 
   double getTargetLoad() {
@@ -32,7 +38,7 @@ final class TargetLoadEstimator {
   }
 
   /** Adds {@code trace}, given the mean {@code loads} of the workers that are in a steady state. */
-  void addTrace(Trace trace, Map<NodeId, Double> loads, Duration latencyLimit) {
+  void addTrace(Trace trace, Map<NodeId, Double> loads, double noise, Duration latencyLimit) {
     double slackMs = (double) latencyLimit.toMillis();
     double waitAtHalfLoadMs = 0;
     double highestLoad = 0;
@@ -47,26 +53,31 @@ final class TargetLoadEstimator {
       }
       highestLoad = Math.max(highestLoad, load);
     }
-    // A worker far from the target does not show how often one at the target would saturate.
+    // A worker far from the target does not show how often noise would saturate one at the target.
     double excess = highestLoad - targetLoad;
-    if (slackMs > 0 && excess > -2 * Tuning.LOAD_TOLERANCE && excess < Tuning.LOAD_TOLERANCE) {
-      samples.add(
-          new Sample(slackMs / (slackMs + Tuning.WAIT_MARGIN * waitAtHalfLoadMs), trace.weight()));
+    if (slackMs > 0
+        && 2 * highestLoad > targetLoad
+        && noise * excess > -2 * Tuning.LOAD_TOLERANCE
+        && excess < Tuning.LOAD_TOLERANCE) {
+      double margin = Numerics.interpolate(Tuning.QUIET_WAIT_MARGIN, Tuning.WAIT_MARGIN, noise);
+      samples.add(new Sample(slackMs / (slackMs + margin * waitAtHalfLoadMs), trace.weight()));
     }
   }
 
-  void advanceTime(double elapsedSeconds) {
+  void advanceTime(double elapsedSeconds, double noise) {
     windowSeconds += elapsedSeconds;
     if (windowSeconds < WINDOW_SECONDS) {
       return;
     }
+    windowCount *= Numerics.computeDecay(windowSeconds, MEMORY_SECONDS);
     if (!samples.isEmpty()) {
       double maxLoad =
           Math.clamp(computeWindowMaxLoad(), Tuning.MIN_TARGET_LOAD, Tuning.MAX_TARGET_LOAD);
-      double halfLifeSeconds =
-          Tuning.HALF_LIFE_SECONDS * (maxLoad < targetLoad ? 1 : Tuning.LATE_WINDOW_WEIGHT);
-      targetLoad =
-          maxLoad + (targetLoad - maxLoad) * Numerics.computeDecay(windowSeconds, halfLifeSeconds);
+      double weight = maxLoad < targetLoad ? Tuning.LATE_WINDOW_WEIGHT : 1;
+      windowCount++;
+      double maxWindowCount = 1 / (1 - Numerics.computeDecay(windowSeconds, MEMORY_SECONDS));
+      double pastWeight = Numerics.interpolate(windowCount, maxWindowCount, noise);
+      targetLoad += (maxLoad - targetLoad) * weight / (pastWeight + weight);
     }
     samples.clear();
     windowSeconds = 0;

@@ -34,6 +34,7 @@ final class TaskStatistics {
   private double holdSeconds;
 
   private double secondsSinceLongQueue = Double.POSITIVE_INFINITY;
+  private double latestExecutionNanos;
   private double weightedExecutionNanos;
   private double weightedSeconds;
 
@@ -105,6 +106,7 @@ final class TaskStatistics {
   /** Adds that the task executed for {@code nanos} on a core of speed 1 in {@code observation}. */
   void addExecution(Observation observation, double nanos) {
     double decay = Numerics.computeDecay(observation.getSeconds(), Tuning.TRANSIENT_SECONDS);
+    latestExecutionNanos = nanos / observation.getSeconds();
     weightedExecutionNanos = decay * weightedExecutionNanos + observation.getWeight() * nanos;
     weightedSeconds = decay * weightedSeconds + observation.getWeight() * observation.getSeconds();
   }
@@ -112,6 +114,11 @@ final class TaskStatistics {
   /** Returns the recent execution per second, of records and timers, on a warm core of speed 1. */
   double computeExecutionNanos() {
     return Numerics.divideOrZero(weightedExecutionNanos, weightedSeconds);
+  }
+
+  /** Returns the execution per second in the latest report. */
+  double getLatestExecutionNanos() {
+    return latestExecutionNanos;
   }
 
   /** Records whether the queue, at {@code recordNanos} a record, takes the task over a second. */

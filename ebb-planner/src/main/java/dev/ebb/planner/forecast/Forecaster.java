@@ -1,5 +1,6 @@
 package dev.ebb.planner.forecast;
 
+import dev.ebb.planner.Numerics;
 import dev.ebb.planner.RateHistory;
 import dev.ebb.planner.Tuning;
 import dev.ebb.planner.estimate.Demand;
@@ -18,12 +19,19 @@ public final class Forecaster {
   private double rampStartRate;
   private double lastRiseSeconds = Double.NEGATIVE_INFINITY;
 
+  /** The time of the latest rise that was steeper than a steady rate's drift. */
+  private double lastRampSeconds = Double.NEGATIVE_INFINITY;
+
   public void addSample(double nowSeconds, Demand demand, RateHistory history) {
     trend.addSample(nowSeconds, demand.rate(), demand.isThrottled());
     if (trend.computeSlope() > 0) {
       lastRiseSeconds = nowSeconds;
     } else if (nowSeconds - lastRiseSeconds > Tuning.WARM_UP_SECONDS) {
       rampStartRate = trend.computeRate();
+    }
+    if (trend.computeSlope() * Tuning.HALF_LIFE_SECONDS
+        > Tuning.LOAD_TOLERANCE * trend.computeRate()) {
+      lastRampSeconds = nowSeconds;
     }
     backlogRecords = demand.backlogRecords();
     backlogGrowth = demand.backlogGrowth();
@@ -38,12 +46,26 @@ public final class Forecaster {
     return trend.hasEnoughSamples();
   }
 
+  /** Returns whether a ramp may be beginning or ending, which the next samples will show. */
+  public boolean isTrendUncertain(double nowSeconds) {
+    return trend.getLatestRate() > (1 + 2 * Tuning.LOAD_TOLERANCE) * trend.computeRate()
+        || (isRising(nowSeconds) && trend.computeSlope() == 0);
+  }
+
+  /** Returns whether the rate is on a ramp. Noise hides a shallow one for seconds at a time. */
+  public boolean isRising(double nowSeconds) {
+    return nowSeconds - lastRampSeconds <= Tuning.TREND_BLOCK_SIZES.getLast();
+  }
+
   public @Nullable Double getPatternPeriodSeconds() {
     return pattern == null ? null : pattern.getPeriodSeconds();
   }
 
-  /** Returns the forecast for workers that help {@code leadSeconds} after their request. */
-  public Forecast createForecast(double leadSeconds) {
+  /**
+   * Returns the forecast for workers that help {@code leadSeconds} after their request, and whose
+   * loads have {@code noise}.
+   */
+  public Forecast createForecast(double leadSeconds, double noise) {
     double rate = trend.computeRate();
     double slope = trend.computeSlope();
     double maxRate = Tuning.MAX_GROWTH * rate;
@@ -70,8 +92,11 @@ public final class Forecaster {
                 Map.entry("a ramp", rampRate),
                 Map.entry("a backlog", catchUpRate)),
             Map.Entry.comparingByValue());
-    // A falling rate creates the margin by itself.
-    double scaleInMargin = Math.max(1, Tuning.SCALE_IN_MARGIN * trend.computeDeclineFactor());
+    // A steady rate needs a margin only for the machines, and a falling one creates it by itself.
+    double margin =
+        Numerics.interpolate(
+            Tuning.QUIET_SCALE_IN_MARGIN, Tuning.SCALE_IN_MARGIN, trend.isSteady() ? noise : 1);
+    double scaleInMargin = Math.max(1, margin * trend.computeDeclineFactor());
     return new Forecast(rate, placementRate, highest.getValue(), scaleInMargin, highest.getKey());
   }
 }

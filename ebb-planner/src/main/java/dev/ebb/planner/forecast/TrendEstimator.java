@@ -3,6 +3,7 @@ package dev.ebb.planner.forecast;
 import dev.ebb.planner.Numerics;
 import dev.ebb.planner.Tuning;
 import java.util.ArrayList;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -29,6 +30,10 @@ final class TrendEstimator {
     }
   }
 
+  double getLatestRate() {
+    return samples.isEmpty() ? 0 : samples.getFirst().rate();
+  }
+
   boolean hasEnoughSamples() {
     return samples.size() >= Tuning.TREND_BLOCK_SIZES.getFirst();
   }
@@ -37,6 +42,21 @@ final class TrendEstimator {
   boolean isDistorted() {
     return !samples.isEmpty()
         && samples.getFirst().seconds() - lastThrottledSeconds < Tuning.TREND_BLOCK_SIZES.getLast();
+  }
+
+  /** Returns whether the rate has stayed level for as long as a new worker needs to warm up. */
+  boolean isSteady() {
+    int blockSize = Tuning.TREND_BLOCK_SIZES.get(1);
+    int blockCount = (int) Tuning.WARM_UP_SECONDS / blockSize;
+    if (samples.size() < blockCount * blockSize || computeSlope() > 0) {
+      return false;
+    }
+    DoubleSummaryStatistics rates =
+        IntStream.range(0, blockCount)
+            .mapToDouble(index -> summarizeBlock(index, blockSize).rate())
+            .summaryStatistics();
+    double tolerance = Tuning.LOAD_TOLERANCE + Tuning.TREND_SIGNIFICANCE * estimateNoise();
+    return rates.getMax() <= (1 + tolerance) * rates.getMin();
   }
 
   /** Returns the factor, at most 1, by which the rate has fallen since the oldest samples. */

@@ -10,11 +10,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param node null for a worker that does not exist yet
  * @param speed in cores of the cluster's average speed
+ * @param coreSpeed the speed of one of its cores, which is the most that one task can use
  * @param residualLoad the load that the cost model does not explain, such as a coordinator's
  */
 public record Machine(
     @Nullable NodeId node,
     double speed,
+    double coreSpeed,
     double residualLoad,
     long diskBytes,
     boolean isReleasable) {
@@ -23,6 +25,7 @@ public record Machine(
     return new Machine(
         null,
         Numerics.computeMedian(machines.stream().mapToDouble(Machine::speed)),
+        Numerics.computeMedian(machines.stream().mapToDouble(Machine::coreSpeed)),
         Numerics.computeMedian(machines.stream().mapToDouble(Machine::residualLoad)),
         (long) Numerics.computeMedian(machines.stream().mapToDouble(Machine::diskBytes)),
         true);

@@ -163,12 +163,15 @@ public final class Placement {
   /** Returns the load of {@code bin}, where 1 is saturation. */
   public double predictLoad(Bin bin) {
     if (Double.isNaN(bin.cachedLoad)) {
-      Machine machine = bin.getMachine();
-      bin.cachedLoad =
-          model.getCosts().computeLoad(predictUsage(bin)) / machine.speed()
-              + machine.residualLoad();
+      bin.cachedLoad = predictLoadOn(bin, bin.getMachine());
     }
     return bin.cachedLoad;
+  }
+
+  /** Returns the load that the tasks of {@code bin} would cause on {@code machine}. */
+  public double predictLoadOn(Bin bin, Machine machine) {
+    return model.getCosts().computeLoad(predictUsage(bin)) / machine.speed()
+        + machine.residualLoad();
   }
 
   /** Returns the load of {@code bin} plus its headroom, which is what the target load limits. */
@@ -204,19 +207,29 @@ public final class Placement {
     return tasks.stream().mapToDouble(model::computeWork).sum() / sumSpeeds();
   }
 
-  /** Returns the ingress rate at which the records of one task saturate the fastest worker. */
+  /** Returns the ingress rate at which the records of one task saturate the fastest core. */
   public double computeMaxRate() {
-    double topSpeed = bins.stream().mapToDouble(bin -> bin.getMachine().speed()).max().orElse(1);
+    double topSpeed =
+        bins.stream().mapToDouble(bin -> bin.getMachine().coreSpeed()).max().orElse(1);
     return topSpeed / findLargestWork(tasks, model.toUnitRate());
   }
 
-  /** Returns whether the records of one task load its worker beyond the target. */
+  /** Returns whether the records of one task load its core beyond the target. */
   public boolean hasHotTask() {
     return bins.stream()
         .anyMatch(
             bin ->
                 findLargestWork(bin.listTasks(), model)
-                    > model.getTargetLoad() * bin.getMachine().speed());
+                    > model.getTargetLoad() * bin.getMachine().coreSpeed());
+  }
+
+  /**
+   * Returns whether one task causes nearly all work of {@code bin}, so that no move relieves it.
+   */
+  public boolean isIndivisible(Bin bin) {
+    double largestWork = findLargestWork(bin.listTasks(), model);
+    double totalWork = bin.listTasks().stream().mapToDouble(model::computeRecordWork).sum();
+    return largestWork > (1 - Tuning.LOAD_TOLERANCE) * totalWork && 2 * largestWork > bin.getWork();
   }
 
   /** Until records cause most of the tasks' work, it does not show how to divide the workers. */

@@ -6,6 +6,7 @@ public enum Action {
   REPACK,
   SCALE_OUT,
   SCALE_IN,
+  UNDO_SCALE_IN,
   /** Adds a worker, so that a later scale-in releases a slow one. */
   SWAP
 }

@@ -7,9 +7,11 @@ import dev.ebb.planner.model.Placement;
 public record Candidate(Action action, Placement before, Placement after) {
   /** Returns the worker-seconds that the action saves per second. */
   double computeSaving() {
-    double saving = Objective.computeCost(before) - Objective.computeCost(after);
+    double saving = Objective.sumRisks(before) - Objective.sumRisks(after);
     return switch (action) {
-      case REBALANCE, SCALE_OUT, SCALE_IN -> saving;
+      case REBALANCE -> saving;
+      case SCALE_OUT, SCALE_IN, UNDO_SCALE_IN ->
+          Objective.computeCost(before) - Objective.computeCost(after);
       case SWAP -> (sumLoads(before) - sumLoads(after)) / after.getModel().getTargetLoad();
       case REPACK ->
           saving

@@ -4,7 +4,6 @@ import dev.ebb.planner.Tuning;
 import dev.ebb.planner.model.Bin;
 import dev.ebb.planner.model.Machine;
 import dev.ebb.planner.model.Placement;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -46,15 +45,18 @@ public final class Candidates {
   /** Replaces the slowest worker, if a typical one would have clearly less load. */
   static Optional<Placement> swapSlowWorker(Placement placement) {
     Placement result = placement.copy();
-    Bin slowest = Collections.min(result.getBins(), SLOWEST_FIRST);
-    double load = result.predictLoad(slowest);
-    Bin replacement = result.addBin(createTypicalMachine(placement));
-    slowest.listTasks().forEach(task -> result.assignTask(task, replacement));
-    result.removeBin(slowest);
-    return slowest.getMachine().isReleasable()
-            && load > Tuning.SWAP_FACTOR * result.predictLoad(replacement)
-        ? Optional.of(result)
-        : Optional.empty();
+    Machine typical = createTypicalMachine(placement);
+    Optional<Bin> slowest =
+        result.getBins().stream()
+            .filter(bin -> shouldReplace(result, bin, typical))
+            .min(SLOWEST_FIRST);
+    if (slowest.isEmpty()) {
+      return Optional.empty();
+    }
+    Bin replacement = result.addBin(typical);
+    slowest.get().listTasks().forEach(task -> result.assignTask(task, replacement));
+    result.removeBin(slowest.get());
+    return Optional.of(result);
   }
 
   /**
@@ -97,16 +99,16 @@ public final class Candidates {
     while (placement.countBins() < binCount) {
       placement.addBin(typical);
     }
-    listReleaseOrder(placement).stream()
+    listReleaseOrder(placement, typical).stream()
         .limit(placement.countBins() - binCount)
         .forEach(placement::removeBin);
   }
 
   /**
-   * Returns the empty bins, and then the slowest of each chain in proportion to its bins, so that
-   * no other bin has to change its chain.
+   * Returns the bins that a swap would replace, the empty ones, and then the slowest of each chain
+   * in proportion to its bins, so that no other bin has to change its chain.
    */
-  private static List<Bin> listReleaseOrder(Placement placement) {
+  private static List<Bin> listReleaseOrder(Placement placement, Machine typical) {
     var quantiles = new HashMap<Bin, Double>();
     for (List<Bin> bins :
         placement.getBins().stream()
@@ -115,7 +117,9 @@ public final class Candidates {
             .collect(Collectors.groupingBy(Bin::findMainChain))
             .values()) {
       for (int index = 0; index < bins.size(); index++) {
-        quantiles.put(bins.get(index), (index + 1.0) / bins.size());
+        Bin bin = bins.get(index);
+        quantiles.put(
+            bin, shouldReplace(placement, bin, typical) ? -1 : (index + 1.0) / bins.size());
       }
     }
     return placement.getBins().stream()
@@ -124,6 +128,12 @@ public final class Candidates {
             Comparator.<Bin>comparingDouble(bin -> quantiles.getOrDefault(bin, 0.0))
                 .thenComparing(SLOWEST_FIRST))
         .toList();
+  }
+
+  private static boolean shouldReplace(Placement placement, Bin bin, Machine typical) {
+    return bin.getMachine().isReleasable()
+        && !bin.isEmpty()
+        && placement.predictLoad(bin) > Tuning.SWAP_FACTOR * placement.predictLoadOn(bin, typical);
   }
 
   private static Machine createTypicalMachine(Placement placement) {

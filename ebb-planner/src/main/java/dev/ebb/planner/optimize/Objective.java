@@ -13,7 +13,15 @@ public final class Objective {
 
   /** Returns what {@code placement} costs per second, in workers. */
   static double computeCost(Placement placement) {
-    return placement.countBins() + sumRisks(placement);
+    return placement.countBins() + sumAvoidableRisks(placement);
+  }
+
+  /** Returns the part of {@link #sumRisks} that further workers could remove. */
+  static double sumAvoidableRisks(Placement placement) {
+    return placement.getBins().stream()
+        .mapToDouble(bin -> Math.max(predictDivisibleLoad(placement, bin), getPricedDiskUse(bin)))
+        .map(use -> priceLoad(placement, use))
+        .sum();
   }
 
   static boolean hasOverloadedBin(Placement placement) {
@@ -22,8 +30,11 @@ public final class Objective {
   }
 
   static boolean isOverloaded(Placement placement) {
-    return placement.getBins().stream().mapToDouble(placement::predictPlanningLoad).sum()
-        > placement.countBins() * placement.getModel().getTargetLoad();
+    return placement.getBins().stream()
+            .mapToDouble(bin -> predictDivisibleLoad(placement, bin))
+            .sum()
+        > placement.countBins()
+            * (placement.getModel().getTargetLoad() + Tuning.LOAD_TOLERANCE / 2);
   }
 
   static double sumRisks(Placement placement) {
@@ -39,10 +50,20 @@ public final class Objective {
     return risk;
   }
 
-  /** A disk that is fuller than its target is priced like a CPU that is as busy. */
   static double computeUse(Placement placement, Bin bin) {
-    double diskUse = bin.getDiskUse() > Tuning.TARGET_DISK_USE ? bin.getDiskUse() : 0;
-    return Math.max(placement.predictPlanningLoad(bin), diskUse);
+    return Math.max(placement.predictPlanningLoad(bin), getPricedDiskUse(bin));
+  }
+
+  /** A disk that is fuller than its target is priced like a CPU that is as busy. */
+  private static double getPricedDiskUse(Bin bin) {
+    return bin.getDiskUse() > Tuning.TARGET_DISK_USE ? bin.getDiskUse() : 0;
+  }
+
+  /** One task fills at most one worker, however far it exceeds the target load. */
+  private static double predictDivisibleLoad(Placement placement, Bin bin) {
+    double load = placement.predictPlanningLoad(bin);
+    double targetLoad = placement.getModel().getTargetLoad();
+    return load > targetLoad && placement.isIndivisible(bin) ? targetLoad : load;
   }
 
   /** Returns the price of all moves that {@code placement} needs, in worker-seconds. */

@@ -21,6 +21,8 @@ public final class Optimizer {
    * The input of one round.
    *
    * @param present the running workers, with each task at its location
+   * @param isScaleInDeferred whether a scale-in that is due must wait for a later round
+   * @param isOverloaded whether work that can be divided saturates a worker
    * @param leadSeconds the time from requesting a worker until it helps
    * @param elapsedSeconds the time that the round's new measurements cover. With 0, only what must
    *     change does.
@@ -32,6 +34,8 @@ public final class Optimizer {
       int minCount,
       int maxCount,
       boolean mayScaleIn,
+      boolean isScaleInDeferred,
+      boolean isOverloaded,
       double leadSeconds,
       double elapsedSeconds) {}
 
@@ -53,6 +57,7 @@ public final class Optimizer {
   private final Map<TaskId, Move> pendingMoves = new HashMap<>();
 
   private final CostChangeDetector costChange = new CostChangeDetector();
+  private final ScaleInGuard scaleInGuard = new ScaleInGuard();
   private boolean hasMeasurements;
   private int workerCount;
 
@@ -82,6 +87,7 @@ public final class Optimizer {
       scaling = selectScaling(located, placement, problem).orElse(null);
     }
     if (scaling != null) {
+      scaleInGuard.recordScaling(scaling);
       workerCount = scaling.after().countBins() + (scaling.action() == Action.SWAP ? 1 : 0);
       if (workerCount < placement.countBins()) {
         placement = scaling.after().copyWithModel(placement.getModel());
@@ -143,7 +149,7 @@ public final class Optimizer {
       candidates.add(new Candidate(Action.REPACK, rebalanced, packed));
     }
     return placementLedger
-        .selectCandidate(candidates, problem.elapsedSeconds(), problem.leadSeconds())
+        .selectCandidate(candidates, _ -> false, problem.elapsedSeconds(), problem.leadSeconds())
         .map(candidate -> candidate.after().copyWithModel(intended.getModel()))
         .orElse(intended);
   }
@@ -151,23 +157,38 @@ public final class Optimizer {
   private Optional<Candidate> selectScaling(
       Placement located, Placement intended, Problem problem) {
     double rate = problem.forecast().sizingRate();
+    int minCount =
+        Math.clamp(scaleInGuard.updateMinCount(problem), problem.minCount(), problem.maxCount());
+    if (workerCount < minCount) {
+      Placement sized = located.copyAtRate(rate);
+      return Optional.of(
+          new Candidate(
+              Action.UNDO_SCALE_IN,
+              Candidates.packWorkers(sized, workerCount),
+              Candidates.packWorkers(sized, minCount)));
+    }
     boolean isSettled = workerCount == located.countBins();
     var candidates = new ArrayList<Candidate>();
     // A further worker costs 1, and saves at most the present risk.
-    if (workerCount < problem.maxCount() && Objective.sumRisks(intended.copyAtRate(rate)) > 1) {
+    if (workerCount < problem.maxCount()
+        && Objective.sumAvoidableRisks(intended.copyAtRate(rate)) > 1) {
       candidates.add(createScaling(Action.SCALE_OUT, located.copyAtRate(rate), problem.maxCount()));
     }
-    if (workerCount > problem.minCount() && problem.mayScaleIn()) {
+    if (workerCount > minCount && problem.mayScaleIn()) {
       Placement busier =
           located.copyWithModel(
               located.getModel().withRate(rate).scaleDemand(problem.forecast().scaleInMargin()));
-      candidates.add(createScaling(Action.SCALE_IN, busier, problem.minCount()));
+      candidates.add(createScaling(Action.SCALE_IN, busier, minCount));
     }
     if (workerCount < problem.maxCount() && problem.mayScaleIn() && isSettled) {
       Candidates.swapSlowWorker(intended)
           .ifPresent(swapped -> candidates.add(new Candidate(Action.SWAP, intended, swapped)));
     }
-    return countLedger.selectCandidate(candidates, problem.elapsedSeconds(), problem.leadSeconds());
+    return countLedger.selectCandidate(
+        candidates,
+        action -> action == Action.SCALE_IN && problem.isScaleInDeferred(),
+        problem.elapsedSeconds(),
+        problem.leadSeconds());
   }
 
   private Candidate createScaling(Action action, Placement located, int limitCount) {

@@ -45,7 +45,7 @@ class TargetLoadEstimatorTest {
         List.of(
             new Trace.Span(WaitKind.FLUSH, NODE, NODE, 120),
             new Trace.Span(kind, NODE, NODE, waitMs));
-    estimator.addTrace(new Trace(1, 0, spans), Map.of(NODE, load), Duration.ofMillis(300));
-    estimator.advanceTime(10);
+    estimator.addTrace(new Trace(1, 0, spans), Map.of(NODE, load), 1, Duration.ofMillis(300));
+    estimator.advanceTime(10, 1);
   }
 }

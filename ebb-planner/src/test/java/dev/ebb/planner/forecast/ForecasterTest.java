@@ -55,7 +55,7 @@ class ForecasterTest {
     for (int second = 0; second < seconds; second++) {
       double sample = rate.applyAsDouble(second) * (1 + noise * random.nextGaussian());
       forecaster.addSample(second, new Demand(sample, 0, 0, false, false), RateHistory.EMPTY);
-      forecasts.add(forecaster.createForecast(LEAD_SECONDS));
+      forecasts.add(forecaster.createForecast(LEAD_SECONDS, 1));
     }
     return forecasts;
   }

@@ -97,7 +97,7 @@ class CandidatesTest {
             .toList();
     List<Machine> machines =
         IntStream.range(0, workerCount)
-            .mapToObj(id -> new Machine(new NodeId(id), 1, 0, 1 << 30, true))
+            .mapToObj(id -> new Machine(new NodeId(id), 1, 1, 0, 1 << 30, true))
             .toList();
     return new Placement(model, tasks, machines, TaskProfile::location);
   }

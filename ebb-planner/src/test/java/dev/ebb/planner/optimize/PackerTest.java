@@ -63,7 +63,7 @@ class PackerTest {
   private static OptionalInt findFewestWorkers(Placement problem, Predicate<Placement> isSolved) {
     Placement placement = problem.copy();
     while (placement.countBins() < TASK_COUNT) {
-      placement.addBin(new Machine(null, 1, 0, DISK_BYTES, true));
+      placement.addBin(new Machine(null, 1, 1, 0, DISK_BYTES, true));
       if (isSolved.test(placement.copy())) {
         return OptionalInt.of(placement.countBins());
       }

@@ -59,6 +59,9 @@ public final class QueueingCluster {
     public boolean isStopped;
     public boolean isWaitingForStore;
 
+    /** False for a task that waits for a lost log. */
+    public boolean isAssignable = true;
+
     private final TaskId id;
     private long admittedRecords;
     private long queuedRecords;
@@ -221,6 +224,9 @@ public final class QueueingCluster {
 
   private void executePlan(Plan plan) {
     placement.putAll(plan.placement());
+    shards.stream()
+        .filter(shard -> !shard.isAssignable)
+        .forEach(shard -> placement.remove(shard.id));
     plan.workersToRelease().stream()
         .filter(node -> !placement.containsValue(node))
         .forEach(node -> workerIds.remove(node.value()));

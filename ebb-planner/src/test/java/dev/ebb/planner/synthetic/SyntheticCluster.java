@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.Relays;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.control.WorkerReport;
 import dev.ebb.planner.CapacityEstimate;
 import dev.ebb.planner.ClusterSnapshot;
+import dev.ebb.planner.CostTerm;
 import dev.ebb.planner.Numerics;
 import dev.ebb.planner.Plan;
 import dev.ebb.planner.Planner;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -108,7 +111,11 @@ public final class SyntheticCluster {
   }
 
   public void replaceLeader() {
-    planner = new CostBasedPlanner(workload.createDeployment());
+    replaceLeader(Set.of());
+  }
+
+  public void replaceLeader(Set<CostTerm> omittedTerms) {
+    planner = new CostBasedPlanner(workload.createDeployment(), omittedTerms);
   }
 
   public SyntheticWorker getWorker(int nodeId) {
@@ -219,10 +226,12 @@ public final class SyntheticCluster {
     long timestampMs = producer.sendRecords(offeredRate, rate);
     double lateFraction = isThrottled ? 1 : 0;
     for (SyntheticWorker worker : workers.values()) {
+      boolean isWarmingUp = worker.isWarmingUp() && worker.tasks.isEmpty();
+      WorkerReport report = worker.runSecond(conditions, rate, timestampMs, isThrottled);
       planner.observe(
           worker.node,
           seconds * 1_000_000_000L,
-          worker.runSecond(conditions, rate, timestampMs, isThrottled));
+          isWarmingUp ? WorkerReport.createEmpty(worker.coreCount) : report);
       lateFraction +=
           worker.computeLateFraction(conditions, Numerics.toSeconds(policy.latencyLimit()));
     }

@@ -59,4 +59,7 @@ sealed interface MigrationMessage {
 
   /** Says that the task runs on the target. */
   record Resumed() implements MigrationMessage {}
+
+  /** Says that the source nears saturation while its offer waits for the target's warm-up. */
+  record EndWarmUp() implements MigrationMessage {}
 }

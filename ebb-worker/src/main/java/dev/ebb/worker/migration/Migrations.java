@@ -30,6 +30,9 @@ public final class Migrations implements AutoCloseable {
   /** One report may show only a burst. */
   private static final int MIN_SATURATED_REPORTS = 2;
 
+  /** On a ramp, a source whose work waits for this part of a second is late a few seconds later. */
+  private static final double NEAR_SATURATION_FRACTION = 0.05;
+
   /** A worker's first task of a chain needs its core for new connections and cold code. */
   private static final Duration FIRST_TASK_DURATION = Duration.ofSeconds(1);
 
@@ -98,6 +101,14 @@ public final class Migrations implements AutoCloseable {
   public void observeLoad(WorkerReport report) {
     boolean isSaturated = 2 * report.saturatedNanos() > report.intervalNanos() * report.coreCount();
     saturatedReportCount = isSaturated ? saturatedReportCount + 1 : 0;
+    boolean isNearSaturation =
+        report.saturatedNanos()
+            > NEAR_SATURATION_FRACTION * report.intervalNanos() * report.coreCount();
+    for (Attempt attempt : attempts.values()) {
+      if (isNearSaturation && attempt.migration != null) {
+        attempt.migration.endTargetWarmUp();
+      }
+    }
   }
 
   /** Cancels the copies that can no longer commit, such as one whose source has gone silent. */
@@ -174,6 +185,7 @@ public final class Migrations implements AutoCloseable {
       InboundMigration migration = inbound.get(connection);
       switch (message) {
         case MigrationMessage.Offer offer when migration == null -> accept(connection, offer);
+        case MigrationMessage.EndWarmUp _ when migration != null -> warmUp.endWarmUp();
         case MigrationMessage.Chunk chunk when migration != null ->
             importChunk(connection, migration, chunk);
 

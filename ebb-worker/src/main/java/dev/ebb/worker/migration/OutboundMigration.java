@@ -127,6 +127,12 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
     abort("the connection closed");
   }
 
+  void endTargetWarmUp() {
+    if (isIn(State.OFFERING)) {
+      send(new MigrationMessage.EndWarmUp());
+    }
+  }
+
   /** Leaves the task running here, unless the target has taken it over already. */
   void abort(String reason) {
     State abortedState = state;

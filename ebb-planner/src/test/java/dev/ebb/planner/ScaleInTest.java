@@ -1,0 +1,98 @@
+package dev.ebb.planner;
+
+import static dev.ebb.planner.synthetic.SyntheticCluster.createPolicy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ebb.cluster.NodeId;
+import dev.ebb.planner.synthetic.Platform;
+import dev.ebb.planner.synthetic.Run;
+import dev.ebb.planner.synthetic.SyntheticCluster;
+import dev.ebb.planner.synthetic.Workload;
+import java.util.ArrayList;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** When the planner releases workers, and which. */
+class ScaleInTest {
+  private static final Workload WORKLOAD = Workload.createHeavy(72);
+
+  @ParameterizedTest
+  @ValueSource(ints = {45_000, 70_000, 120_000})
+  void keepsAtMostFifteenPercentMoreWorkersThanTheBestFixedCount(int rate) {
+    int bestCount =
+        IntStream.range(3, 20)
+            .filter(
+                count ->
+                    createFixedCluster(count, rate).runAtRate(120, rate).countLateWindows() == 0)
+            .findFirst()
+            .orElseThrow();
+    var cluster = createFixedCluster(2 * bestCount, rate);
+    cluster.policy = createPolicy(3, 36);
+
+    Run run = cluster.runAtRate(600, rate).skipSeconds(300);
+
+    assertThat(run.countLateWindows()).isZero();
+    assertThat(run.summarizeWorkerCounts().getMax()).isLessThanOrEqualTo((int) (1.15 * bestCount));
+  }
+
+  /** The model cannot predict that the hosts steal time from five or fewer workers. */
+  @Test
+  void undoesAScaleInThatOverloadsTheRestAndDoesNotRepeatIt() {
+    var cluster = createFixedCluster(11, 25_000);
+    cluster.policy = createPolicy(3, 36);
+    var steps = new ArrayList<Run.Step>();
+
+    while (steps.size() < 280) {
+      long busyCount = cluster.getPlacement().values().stream().distinct().count();
+      cluster.workers.values().forEach(worker -> worker.foreignLoad = busyCount <= 5 ? 0.5 : 0);
+      steps.addAll(cluster.runAtRate(1, 25_000).steps());
+    }
+
+    assertThat(steps).filteredOn(step -> step.lateFraction() > 0.01).hasSizeBetween(1, 8);
+    assertThat(steps).allMatch(step -> step.workerCount() <= 11);
+    assertThat(steps.getLast().workerCount()).isLessThan(11);
+  }
+
+  @Test
+  void releasesNoWorkerInTheFirstSecondsOfARamp() {
+    for (int steadySeconds = 0; steadySeconds < 20; steadySeconds++) {
+      var cluster = createFixedCluster(4, 5_000);
+      cluster.policy = createPolicy(3, 36);
+      cluster.runAtRate(steadySeconds, 5_000);
+      int workerCount = cluster.getPlan().workerCount();
+
+      for (int second = 1; second < 10; second++) {
+        cluster.runAtRate(1, 5_000 + 1_000 * second);
+        assertThat(cluster.getPlan().workerCount()).isGreaterThanOrEqualTo(workerCount);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 5})
+  void swapReleasesOnlyTheSlowWorker(int slowId) {
+    var cluster = createFixedCluster(6, 20_000);
+    cluster.policy = createPolicy(6, 36);
+    Set<NodeId> expectedNodes = new TreeSet<>(cluster.workers.keySet());
+    expectedNodes.remove(new NodeId(slowId));
+    expectedNodes.add(new NodeId(6));
+    cluster.getWorker(slowId).speed = 0.4;
+
+    cluster.runAtRate(900, 20_000);
+
+    assertThat(cluster.workers.keySet()).isEqualTo(expectedNodes);
+  }
+
+  private static SyntheticCluster createFixedCluster(int workerCount, double rate) {
+    var cluster =
+        new SyntheticCluster(
+            WORKLOAD, Platform.LOW_OVERHEAD.withNoise(0.5), workerCount, workerCount, 1);
+    cluster.runAtRate(40, rate / 3);
+    cluster.runAtRate(120, rate);
+    return cluster;
+  }
+}
