@@ -12,3 +12,11 @@ export function formatBytes(byteCount) {
   const exponent = Math.min(units.length - 1, Math.floor(Math.log2(Math.max(1, byteCount)) / 10));
   return `${(byteCount / 1024 ** exponent).toFixed(exponent < 3 ? 0 : 1)} ${units[exponent]}`;
 }
+
+/** Formats a sum over the tasks, some of which may not have reported. */
+export function formatTotal(status, total, formatValue = formatCount) {
+  if (status.is_ready) {
+    return formatValue(total);
+  }
+  return total > 0 ? `≥ ${formatValue(total)}` : "–";
+}

@@ -2,7 +2,7 @@
 
 import { createChart } from "./charts.js";
 import { createDefinitions, createElement, createHeadline } from "./dom.js";
-import { formatBytes, formatCount, formatPercent, formatTime } from "./format.js";
+import { formatBytes, formatCount, formatPercent, formatTime, formatTotal } from "./format.js";
 
 const HOUR_MS = 3_600_000;
 
@@ -27,12 +27,16 @@ export async function fetchPeriod(day, fetchJson) {
   // The cluster's clock may be ahead of the browser's.
   const period = await fetchRange(Date.now() - 24 * HOUR_MS, Date.now() + HOUR_MS);
   const [first, last] = [period.samples[0], period.samples.at(-1)];
-  return first ? { ...period, start_ms: first.time_ms - 1000 * first.seconds, end_ms: last.time_ms } : period;
+  if (!first) {
+    return period;
+  }
+  const endMs = Math.max(last.time_ms, period.events.at(-1)?.time_ms ?? 0);
+  return { ...period, start_ms: first.time_ms - 1000 * first.seconds, end_ms: endMs };
 }
 
 export function createInputPanel({ status, period }) {
   return [
-    createHeadline(formatCount(status.input_rate), "records/s now"),
+    createHeadline(formatTotal(status, status.input_rate), "records/s now"),
     createCaption(`${formatCount(status.throttled_batches)} batches throttled`),
     createChart({
       title: "Input rate",
@@ -44,11 +48,11 @@ export function createInputPanel({ status, period }) {
   ];
 }
 
-export function createLatencyPanel({ status, period, latency_limit_ms: limitMs }) {
+export function createLatencyPanel({ status, period, client_latency_p99_ms: p99Ms, latency_limit_ms: limitMs }) {
   return [
-    status.latency_p99_ms == null
-      ? createHeadline("–", "no outputs now")
-      : createHeadline(formatCount(status.latency_p99_ms), "ms now", status.latency_p99_ms > limitMs ? "bad" : ""),
+    p99Ms == null
+      ? createHeadline("–", status.is_ready ? "no outputs now" : "no data")
+      : createHeadline(formatCount(p99Ms), "ms now, with the waits of clients", p99Ms > limitMs ? "bad" : ""),
     createCaption(period.cost ? `late windows: ${formatCount(period.events.filter(isLateWindow).length)}` : "no data"),
     createChart({
       title: "p99 latency",

@@ -1,5 +1,5 @@
 import { createElement } from "./dom.js";
-import { formatBytes } from "./format.js";
+import { formatBytes, formatTotal } from "./format.js";
 import {
   createCoresPanel,
   createCostPanel,
@@ -22,7 +22,7 @@ const HEALTH_CLASSES = { healthy: "good", stopped: "bad", failure: "bad" };
 const PANELS = {
   "pipeline-name": (overview) => [overview.pipeline_name],
   leader: ({ status }) => [
-    `${status.tasks.total} tasks · ${formatBytes(status.state_bytes)} of state · node-${status.leader_id} leads`,
+    `${status.tasks.total} tasks · state ${formatTotal(status, status.state_bytes, formatBytes)} · node-${status.leader_id} leads`,
   ],
   waits: ({ status, period }) => [...status.waits, period.error].filter(Boolean).map((wait) => createElement("li", {}, wait)),
   input: createInputPanel,
@@ -44,6 +44,8 @@ const PANELS = {
 const main = document.querySelector("main");
 const errorNotice = document.getElementById("error");
 const dayInput = document.getElementById("day");
+
+const getSelectedDay = () => new URLSearchParams(location.hash.slice(1)).get("day") ?? "";
 
 function showHealth(text, className, reason = "") {
   document.getElementById("health-reason").textContent = reason;
@@ -75,7 +77,11 @@ async function fetchJson(path) {
 async function updatePage() {
   try {
     if (!document.hidden) {
-      const [overview, period] = await Promise.all([fetchJson("overview"), fetchPeriod(dayInput.value, fetchJson)]);
+      const day = getSelectedDay();
+      const [overview, period] = await Promise.all([fetchJson("overview"), fetchPeriod(day, fetchJson)]);
+      if (day !== getSelectedDay()) {
+        return;
+      }
       showOverview({ ...overview, period });
       errorNotice.hidden = true;
     }
@@ -92,9 +98,15 @@ async function updatePagePeriodically() {
   setTimeout(updatePagePeriodically, REFRESH_INTERVAL_MS);
 }
 
-dayInput.value = new URLSearchParams(location.hash.slice(1)).get("day") ?? "";
+dayInput.value = getSelectedDay();
 dayInput.addEventListener("change", () => {
   location.hash = dayInput.value && `day=${dayInput.value}`;
+});
+addEventListener("hashchange", () => {
+  // An assignment would interrupt the typing of a date.
+  if (dayInput.value !== getSelectedDay()) {
+    dayInput.value = getSelectedDay();
+  }
   updatePage();
 });
 updatePagePeriodically();

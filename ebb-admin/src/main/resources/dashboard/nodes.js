@@ -12,7 +12,7 @@ const COST_TERMS = [
   { key: "BASE", label: "base", color: "#8c97a6" },
   { key: "OTHER", label: "unexplained", color: "#c9d0da" },
 ];
-const STATE_CLASSES = { active: "good", draining: "warning", fenced: "bad" };
+const STATE_CLASSES = { active: "good", draining: "warning", unreachable: "warning", fenced: "bad" };
 
 export function createNodeTable({ status, tasks, chains }) {
   const headings = ["Node", "State", "Load by cost term", "", "Tasks"];
@@ -36,7 +36,7 @@ export function createNodeTable({ status, tasks, chains }) {
 
 function createNodeRow(node, explanation, tasks) {
   const worker = explanation?.workers.find((candidate) => candidate.node === node.id);
-  const load = worker?.observed_load ?? node.load;
+  const load = worker?.observed_load || node.load;
   const isWorker = node.roles.includes("worker");
   const role = node.is_leader ? "leader" : node.roles[0];
   const stateClass = STATE_CLASSES[node.state] ?? "muted";
@@ -51,7 +51,7 @@ function createNodeRow(node, explanation, tasks) {
       { class: "load" },
       isWorker && createLoadBar(load, worker?.observed_terms ?? {}, explanation?.target_load),
     ),
-    createElement("td", { class: "number" }, isWorker && formatPercent(load)),
+    createElement("td", { class: "number" }, isWorker && (load > 0 ? formatPercent(load) : "–")),
     createElement("td", { class: "placement" }, createElement("div", { class: "tasks" }, taskMarks)),
   );
 }

@@ -1,17 +1,17 @@
 import { createElement, createSvg } from "./dom.js";
-import { formatBytes, formatCompact, formatCount, getChainColor } from "./format.js";
+import { formatBytes, formatCompact, formatTotal, getChainColor } from "./format.js";
 
 const BOX = { width: 268, height: 112 };
 const GAP = { x: 94, y: 10 };
 
-export function createPipelineGraph({ chains }) {
+export function createPipelineGraph({ status, chains }) {
   const positions = computePositions(chains);
   const width = Math.max(...positions.map(({ x }) => x)) + BOX.width + 2;
   const height = Math.max(...positions.map(({ y }) => y)) + BOX.height + 2;
   const maxRate = Math.max(1, ...chains.flatMap((chain) => chain.edges.map((edge) => edge.rate)));
   const edges = chains.flatMap((chain, index) =>
     chain.edges.flatMap((edge) =>
-      createEdge(positions[index], positions[edge.target_chain], edge.rate, maxRate),
+      createEdge(status, positions[index], positions[edge.target_chain], edge.rate, maxRate),
     ),
   );
   return [
@@ -19,7 +19,7 @@ export function createPipelineGraph({ chains }) {
       "div",
       { class: "graph", style: { width: `${width}px`, height: `${height}px` } },
       createSvg("svg", { width, height }, edges),
-      chains.map((chain, index) => createChainBox(chain, index, positions[index])),
+      chains.map((chain, index) => createChainBox(status, chain, index, positions[index])),
     ),
   ];
 }
@@ -51,7 +51,7 @@ function computePositions(chains) {
 }
 
 /** Runs straight until the gap before `target`, and curves there. */
-function createEdge(source, target, rate, maxRate) {
+function createEdge(status, source, target, rate, maxRate) {
   const [sourceY, targetY] = [source.y + BOX.height / 2, target.y + BOX.height / 2];
   const middleX = target.x - GAP.x / 2;
   const path = `M${source.x + BOX.width},${sourceY} H${target.x - GAP.x}
@@ -62,11 +62,11 @@ function createEdge(source, target, rate, maxRate) {
       : { x: middleX - 10, y: (sourceY + targetY) / 2 + 4, "text-anchor": "end" };
   return [
     createSvg("path", { class: "edge", d: path, "stroke-width": 1.5 + (6 * rate) / maxRate }),
-    createSvg("text", label, `${formatCompact(rate)}/s`),
+    createSvg("text", label, `${formatTotal(status, rate, formatCompact)}/s`),
   ];
 }
 
-function createChainBox(chain, index, { x, y }) {
+function createChainBox(status, chain, index, { x, y }) {
   const stages = chain.stage_names.join(" › ");
   const isBackpressured = chain.backpressured_tasks > 0;
   const style = {
@@ -80,14 +80,14 @@ function createChainBox(chain, index, { x, y }) {
     "div",
     { class: isBackpressured ? "chain backpressured" : "chain", style, title: stages },
     createElement("p", { class: "stages" }, stages),
-    createElement("p", {}, `${formatCount(chain.processed_rate)} records/s, ${chain.execution_load.toFixed(2)} cores`),
+    createElement("p", {}, `${formatTotal(status, chain.processed_rate)} records/s, ${formatTotal(status, chain.execution_load, (load) => load.toFixed(2))} cores`),
     createElement(
       "p",
       { class: "muted" },
-      `${chain.task_count} tasks, ${formatBytes(chain.state_bytes)}, backlog ${formatCount(chain.backlog_records)}`,
+      `${chain.task_count} tasks, ${formatTotal(status, chain.state_bytes, formatBytes)}, backlog ${formatTotal(status, chain.backlog_records)}`,
     ),
     isBackpressured
       ? createElement("p", { class: "warning" }, `backpressure on ${chain.backpressured_tasks} tasks`)
-      : createElement("p", { class: "muted" }, "no backpressure"),
+      : createElement("p", { class: "muted" }, status.is_ready ? "no backpressure" : "incomplete data"),
   );
 }

@@ -1,19 +1,22 @@
 import { createDefinitions, createElement } from "./dom.js";
-import { formatCount } from "./format.js";
+import { formatCount, formatTotal } from "./format.js";
 
-const createRows = (rows) => [rows.length > 0 ? createDefinitions(rows) : createElement("p", { class: "muted" }, "none")];
+const createRows = (status, rows) => [
+  rows.length > 0 ? createDefinitions(rows) : createElement("p", { class: "muted" }, status.is_ready ? "none" : "no data"),
+];
 
 export function createOutputList({ status }) {
   return createRows(
+    status,
     Object.entries(status.outputs).map(([topic, { rate, records }]) => [
       topic,
-      `${formatCount(rate)} records/s, ${formatCount(records)} in all`,
+      `${formatTotal(status, rate)} records/s, ${formatTotal(status, records)} in all`,
     ]),
   );
 }
 
 export function createSourceList({ status }) {
-  return createRows([
+  return createRows(status, [
     ...status.sources.map((source) => [
       `${source.name} → ${source.topic}`,
       `${source.state}, ${formatCount(source.lag_records)} records behind`,
@@ -22,6 +25,6 @@ export function createSourceList({ status }) {
   ]);
 }
 
-export function createCounterList({ counters }) {
-  return createRows(counters.map(({ stage, name, value }) => [`${stage}: ${name}`, formatCount(value)]));
+export function createCounterList({ status, counters }) {
+  return createRows(status, counters.map(({ stage, name, value }) => [`${stage}: ${name}`, formatCount(value)]));
 }

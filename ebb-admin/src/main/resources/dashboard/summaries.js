@@ -1,5 +1,5 @@
 import { createDefinitions, createElement, createHeadline } from "./dom.js";
-import { formatCount, formatPercent } from "./format.js";
+import { formatCount, formatPercent, formatTotal } from "./format.js";
 
 const MAX_LISTED_MIGRATIONS = 6;
 
@@ -29,11 +29,11 @@ export function createMigrationSummary({ status: { migrations }, tasks }) {
   ];
 }
 
-export function createDeadLetterSummary({ chains }) {
+export function createDeadLetterSummary({ status, chains }) {
   const failing = chains.filter((chain) => chain.dead_letter_count > 0);
   const total = failing.reduce((sum, chain) => sum + chain.dead_letter_count, 0);
   return [
-    createHeadline(formatCount(total), "written to the topic dead-letters", total > 0 ? "bad" : ""),
+    createHeadline(formatTotal(status, total), "written to the topic dead-letters", total > 0 ? "bad" : ""),
     createDefinitions(failing.map((chain) => [chain.stage_names.join(" › "), formatCount(chain.dead_letter_count)])),
   ];
 }

@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the leader measures, for the dashboard and the metrics. Rates are records per second.
  *
+ * @param clientLatencyP99Ms of the latest second's outputs, with the waits in producers and for
+ *     consumers; null without outputs
  * @param inputRecords the records admitted since this leader's election
  * @param chains by chain number
  * @param counters the pipeline's own, since this leader's election
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public record ClusterOverview(
     String pipelineName,
     long latencyLimitMs,
+    @Nullable Integer clientLatencyP99Ms,
     Health health,
     ClusterStatus status,
     long inputRecords,

@@ -72,7 +72,7 @@ public record ClusterStatus(
    * One member. Nodes that were released and have stopped are left out.
    *
    * @param roles "coordinator", "worker" or both
-   * @param state "standby", "active", "draining", "drained" or "fenced"
+   * @param state "standby", "active", "unreachable", "draining", "drained" or "fenced"
    * @param load the fraction of the time that the worker's loop was busy
    */
   public record Node(
@@ -111,7 +111,12 @@ public record ClusterStatus(
 
   /** The number of tasks in each phase. */
   public record Tasks(
-      int total, int unassigned, int recovering, int running, int migrating, int stopped) {}
+      int total, int unassigned, int recovering, int running, int migrating, int stopped) {
+    /** Returns whether the sums over tasks, such as {@code stateBytes}, leave out no task. */
+    public boolean hasCompleteTotals() {
+      return running + migrating == total;
+    }
+  }
 
   /** The planner's latest decision. */
   public record PlanSummary(

@@ -47,6 +47,7 @@ final class FailureDetector implements AutoCloseable {
   private final Membership membership;
   private final Fencer fencer;
   private final PartitionResolver partitions;
+  private final NodeProblems problems;
   private final Cancellable timer;
   private final Map<Incarnation, Liveness> nodes = new LinkedHashMap<>();
   private Consumer<Set<Incarnation>> onLikelyFailure = _ -> {};
@@ -86,6 +87,7 @@ final class FailureDetector implements AutoCloseable {
     this.network = network;
     this.membership = membership;
     this.fencer = fencer;
+    this.problems = new NodeProblems(loop, membership);
     this.partitions = new PartitionResolver(loop, membership, fencer);
     for (Member member : membership.getMembers()) {
       boolean wasLeader = member.getNodeId().equals(previousLeader);
@@ -102,6 +104,10 @@ final class FailureDetector implements AutoCloseable {
   /** {@code listener} gets the suspected nodes that have not answered their probes in time. */
   void setFailureListener(Consumer<Set<Incarnation>> listener) {
     onLikelyFailure = listener;
+  }
+
+  NodeProblems getProblems() {
+    return problems;
   }
 
   boolean isAwaitingProbe(Incarnation incarnation) {
@@ -172,7 +178,8 @@ final class FailureDetector implements AutoCloseable {
   }
 
   List<String> describeWaits() {
-    var waits = new ArrayList<>(partitions.describeWaits());
+    var waits = new ArrayList<>(problems.describeWaits());
+    waits.addAll(partitions.describeWaits());
     nodes.forEach(
         (incarnation, node) -> {
           if (clockMs < node.blockedUntilMs) {
@@ -236,6 +243,7 @@ final class FailureDetector implements AutoCloseable {
 
   private void fenceExpiredNodes() {
     clockMs += TICK_MS;
+    problems.removeExpiredReports();
     partitions.resolvePartition(this::isResponsive);
     var likelyFailures = new HashSet<Incarnation>();
     for (var entry : List.copyOf(nodes.entrySet())) {

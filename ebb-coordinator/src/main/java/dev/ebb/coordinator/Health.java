@@ -1,34 +1,67 @@
 package dev.ebb.coordinator;
 
+import dev.ebb.cluster.NodeId;
+import java.util.List;
 import java.util.Optional;
 
 /**
  * The cluster's most serious problem.
  *
- * @param state "stopped", "failure", "recovering", "late", "source stopped" or "healthy"
+ * @param state "stopped", "failure", "recovering", "overloaded", "late", "source stopped",
+ *     "waiting", "degraded" or "healthy"
  */
 public record Health(String state, String reason) {
   private static final long LATE_WINDOW_LIFETIME_MS = 30_000;
 
-  static Health assessStatus(ClusterStatus status, Optional<String> recentFailure, long nowMs) {
+  /**
+   * What the leader knows besides the status.
+   *
+   * @param latencyP99Ms of the outputs that are too recent for a late window
+   */
+  record Symptoms(
+      Optional<String> recentFailure,
+      List<NodeId> overloadedWorkers,
+      long latencyP99Ms,
+      long latencyLimitMs) {}
+
+  static Health assessStatus(ClusterStatus status, Symptoms symptoms, long nowMs) {
     if (status.tasks().stopped() > 0) {
       return new Health("stopped", "tasks that wait for an operator: " + status.tasks().stopped());
     }
-    if (recentFailure.isPresent()) {
+    if (symptoms.recentFailure.isPresent()) {
       return new Health(
-          "failure", recentFailure.get() + (status.isReady() ? "; all tasks run again" : ""));
+          "failure",
+          symptoms.recentFailure.get() + (status.isReady() ? "; all tasks run again" : ""));
     }
     if (!status.isReady()) {
-      return new Health("recovering", "not all tasks are running");
+      return new Health("recovering", "not all tasks are known to run");
     }
+    if (!symptoms.overloadedWorkers.isEmpty()) {
+      int otherCount = symptoms.overloadedWorkers.size() - 1;
+      return new Health(
+          "overloaded",
+          "inputs wait for the CPU of "
+              + symptoms.overloadedWorkers.getFirst()
+              + (otherCount == 0 ? "" : " and " + otherCount + " more"));
+    }
+    return findLateOutputs(status, symptoms, nowMs)
+        .or(() -> findStoppedSource(status))
+        .or(() -> status.waits().stream().findFirst().map(wait -> new Health("waiting", wait)))
+        .or(() -> findAbsentNode(status))
+        .orElse(new Health("healthy", ""));
+  }
+
+  private static Optional<Health> findLateOutputs(
+      ClusterStatus status, Symptoms symptoms, long nowMs) {
     return status.lateWindows().reversed().stream()
         .filter(window -> nowMs - window.endTimeMs() < LATE_WINDOW_LIFETIME_MS)
-        .map(
-            window ->
-                new Health("late", "p99 " + window.latencyP99Ms() + " ms, cause " + window.cause()))
+        .map(window -> "p99 " + window.latencyP99Ms() + " ms, cause " + window.cause())
         .findFirst()
-        .or(() -> findStoppedSource(status))
-        .orElse(new Health("healthy", ""));
+        .or(
+            () ->
+                Optional.of("p99 " + symptoms.latencyP99Ms + " ms in the last seconds")
+                    .filter(_ -> symptoms.latencyP99Ms > symptoms.latencyLimitMs))
+        .map(reason -> new Health("late", reason));
   }
 
   private static Optional<Health> findStoppedSource(ClusterStatus status) {
@@ -38,6 +71,17 @@ public record Health(String state, String reason) {
             source ->
                 new Health(
                     "source stopped", "the connector of '" + source.name() + "' does not report"))
+        .findFirst();
+  }
+
+  /** A fenced worker is replaced, but a coordinator is missing from the quorum until it returns. */
+  private static Optional<Health> findAbsentNode(ClusterStatus status) {
+    return status.nodes().stream()
+        .filter(
+            node ->
+                node.state().equals("unreachable")
+                    || (node.state().equals("fenced") && node.roles().contains("coordinator")))
+        .map(node -> new Health("degraded", "node-" + node.id() + " is " + node.state()))
         .findFirst();
   }
 }

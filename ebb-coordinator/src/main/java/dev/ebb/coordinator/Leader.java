@@ -105,12 +105,12 @@ final class Leader implements AutoCloseable {
             loop, membership, proposer, environment.provisioner(), sessions::isConnected);
     scaler = new Scaler(loop, state, proposer, provisioning);
     operatorService = new OperatorService(state, proposer, reports, logMaintenance, config);
-    monitor = new Monitor(environment, state, reports, migrations, fencer, config);
+    monitor = new Monitor(environment, state, reports, migrations, fenced -> fencer.findReason(fenced).or(() -> detector.getProblems().findDiskProblem(fenced)), config);
     plan = createPlanner().plan(loop.getNanoTime(), createSnapshot(), createPolicy());
     timers =
         List.of(
             loop.schedulePeriodically(Monitor.SAMPLE_INTERVAL, this::evictSlowWorker),
-            loop.schedulePeriodically(Monitor.SAMPLE_INTERVAL, () -> monitor.takeSample(plan)),
+            loop.schedulePeriodically(Monitor.SAMPLE_INTERVAL, () -> monitor.takeSample(plan, sessions::isConnected, detector.getProblems())),
             loop.schedulePeriodically(PLAN_INTERVAL, this::executeNextPlan),
             loop.schedulePeriodically(MAINTENANCE_INTERVAL, this::runMaintenance),
             loop.schedulePeriodically(RateHistory.SAMPLE_INTERVAL, () -> recordEstimates(proposer)),
@@ -157,12 +157,13 @@ final class Leader implements AutoCloseable {
   StatusBuilder.LeaderView createView() {
     var waits = new ArrayList<String>();
     recovery.findStartupWait(createPolicy().minWorkers()).ifPresent(waits::add);
-    waits.addAll(logMaintenance.describeWaits());
     waits.addAll(detector.describeWaits());
+    monitor.describeWait().ifPresent(waits::add);
+    waits.addAll(logMaintenance.describeWaits());
     waits.addAll(scaler.describeWaits());
     waits.addAll(migrations.describeWaits());
     return new StatusBuilder.LeaderView(
-        reports, migrations.getMigrationCount(), waits, monitor.listLateWindows(), plan);
+        reports, sessions::isConnected, migrations.getMigrationCount(), waits, monitor.listLateWindows(), plan);
   }
 
   @Override

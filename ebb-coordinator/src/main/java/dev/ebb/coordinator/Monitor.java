@@ -1,5 +1,10 @@
 package dev.ebb.coordinator;
 
+import dev.ebb.cluster.io.MonitoredObjectStore;
+import dev.ebb.cluster.Incarnation;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.Function;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.BilledUsage;
@@ -43,6 +48,7 @@ final class Monitor {
   private final MigrationScheduler migrations;
   private final Duration latencyLimit;
   private final LateWindows lateWindows;
+  private final MonitoredObjectStore objectStore;
   private final Timeline timeline;
   private final EventRecorder events;
   private final Sampler sampler;
@@ -52,6 +58,7 @@ final class Monitor {
   private final Map<TaskId, Long> deadLetterCounts = new HashMap<>();
 
   private long inputRecords;
+  private @Nullable String storeProblem;
 
   private record Measurement(TaskReport report, long intervalNanos) {}
 
@@ -60,15 +67,16 @@ final class Monitor {
       ClusterState state,
       Reports reports,
       MigrationScheduler migrations,
-      Fencer fencer,
+      Function<Incarnation, Optional<String>> fencingReasons,
       CoordinatorConfig config) {
     loop = environment.loop();
     this.state = state;
     this.reports = reports;
     this.migrations = migrations;
     latencyLimit = config.latencyLimit();
-    timeline = new Timeline(loop, environment.objectStore());
-    events = new EventRecorder(loop, state, timeline, fencer::findReason);
+    objectStore = new MonitoredObjectStore(environment.objectStore());
+    timeline = new Timeline(loop, objectStore);
+    events = new EventRecorder(loop, state, timeline, fencingReasons);
     sampler = new Sampler(loop, state.getMembership(), reports, config.minWorkers());
     lateWindows = new LateWindows(latencyLimit, loop.getWallTimeMs());
   }
@@ -77,10 +85,14 @@ final class Monitor {
     return lateWindows.listWindows();
   }
 
-  /** Follows an applied entry. Call it before the report of a fenced member is removed. */
+  /** The history is written even while the workers are idle, so it notices every outage. */
+  Optional<String> describeWait() {
+    return Optional.ofNullable(storeProblem).map("the history waits for the object store: "::concat);
+  }
+
+  /** Follows an applied entry. */
   void recordChanges(List<Command> commands, ClusterState.Changes changes) {
-    events.recordChanges(commands, changes.members());
-    changes.members().forEach(this::recordMemberChange);
+    events.recordChanges(commands, changes.members()).forEach(this::recordFailure);
     for (Command command : commands) {
       if (command instanceof Command.TransferTask transfer) {
         reports.recordMigration(transfer.task(), transfer.target());
@@ -88,11 +100,23 @@ final class Monitor {
     }
   }
 
-  private void recordMemberChange(Member member) {
-    WorkerReport report = reports.getWorkerReport(member.getIncarnation());
-    if (member.status() == Member.Status.FENCED && report != null && !report.tasks().isEmpty()) {
-      lateWindows.addFailure(member.getNodeId());
+  private void recordFailure(Incarnation failed) {
+    if (state.getOwnerships().getRecords().stream().anyMatch(task -> failed.equals(task.owner()))) {
+      lateWindows.addFailure(failed.node());
+    } else {
+      lateWindows.addReplicaFailure(failed.node());
     }
+  }
+
+  private boolean areAllTasksRunning() {
+    List<Route> routes = state.getOwnerships().listLiveRoutes();
+    return routes.size() == state.getOwnerships().getRecords().size()
+        && routes.stream()
+            .map(reports::getLatestTaskReport)
+            .allMatch(
+                task ->
+                    task != null
+                        && (task.phase() == Phase.RUNNING || task.phase() == Phase.MIGRATING));
   }
 
   void recordReport(NodeId node, WorkerReport report, BilledUsage usage) {
@@ -108,7 +132,10 @@ final class Monitor {
     }
   }
 
-  void takeSample(Plan plan) {
+  void takeSample(Plan plan, Predicate<Incarnation> isConnected, NodeProblems problems) {
+    storeProblem = objectStore.pollProblem().orElse(null);
+    problems.listNodesWithHungDisks().forEach(lateWindows::addHungWrite);
+    events.recordProgress(isConnected, this::areAllTasksRunning);
     lateWindows
         .advanceTime(loop.getWallTimeMs())
         .ifPresent(window -> timeline.addEvent(Event.LATE, window.describeDiagnosis()));
@@ -128,10 +155,18 @@ final class Monitor {
     Deployment deployment = Objects.requireNonNull(state.getDeployment());
     List<Route> routes = state.getOwnerships().listLiveRoutes();
     List<ChainDescriptor> chains = deployment.chains();
+    Integer clientP99Ms = LateWindows.computeClientP99Ms(reports.getWorkerReports());
+    var symptoms =
+        new Health.Symptoms(
+            events.findRecentFailure(),
+            reports.listOverloadedWorkers(),
+            Math.max(Objects.requireNonNullElse(clientP99Ms, 0), lateWindows.computeOpenP99Ms()),
+            latencyLimit.toMillis());
     return new ClusterOverview(
         deployment.pipelineName(),
         latencyLimit.toMillis(),
-        Health.assessStatus(status, events.findRecentFailure(), loop.getWallTimeMs()),
+        clientP99Ms,
+        Health.assessStatus(status, symptoms, loop.getWallTimeMs()),
         status,
         inputRecords,
         IntStream.range(0, chains.size())

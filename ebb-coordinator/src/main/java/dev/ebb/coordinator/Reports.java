@@ -1,5 +1,7 @@
 package dev.ebb.coordinator;
 
+import java.util.List;
+import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.Route;
@@ -51,6 +53,15 @@ final class Reports {
     return Collections.unmodifiableMap(workers);
   }
 
+  /** Returns the workers on which inputs waited for the CPU during most of the latest interval. */
+  List<NodeId> listOverloadedWorkers() {
+    return workers.entrySet().stream()
+        .filter(entry -> isOverloaded(entry.getValue()))
+        .map(entry -> entry.getKey().node())
+        .sorted()
+        .toList();
+  }
+
   @Nullable WorkerReport getWorkerReport(Incarnation worker) {
     return workers.get(worker);
   }
@@ -92,5 +103,9 @@ final class Reports {
     if (report != null) {
       report.tasks().forEach(task -> tasks.remove(new Placement(task.task(), worker)));
     }
+  }
+
+  private static boolean isOverloaded(WorkerReport report) {
+    return 2 * report.saturatedNanos() > report.intervalNanos() * report.coreCount();
   }
 }

@@ -1,5 +1,8 @@
 package dev.ebb.coordinator;
 
+import java.util.DoubleSummaryStatistics;
+import dev.ebb.cluster.metadata.Member;
+import java.util.function.Predicate;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.control.BilledUsage;
 import dev.ebb.cluster.control.TaskReport;
@@ -51,14 +54,10 @@ final class Sampler {
             .mapToInt(Integer::intValue)
             .average()
             .orElse(1);
-    long coordinatorCount =
-        membership.getMembers().stream()
-            .filter(
-                member ->
-                    member.descriptor().isCoordinator() && !workers.contains(member.getNodeId()))
-            .count();
+    long coordinatorCount = countCoordinators(member -> !workers.contains(member.getNodeId()));
     int requiredCount = plan.explanation() == null ? 0 : plan.explanation().requiredWorkerCount();
-    int neededCount = Math.min(workers.size(), Math.max(minWorkers, requiredCount));
+    long unreleasableCount = countCoordinators(member -> workers.contains(member.getNodeId()));
+    long neededCount = Math.clamp(Math.max(minWorkers, requiredCount), unreleasableCount, workers.size());
     long nowNanos = loop.getNanoTime();
     var sample =
         new Sample(
@@ -66,12 +65,32 @@ final class Sampler {
             Math.max(1, nowNanos - startNanos) / 1e9,
             inputRecords,
             coresPerWorker * workers.size() + coordinatorCount,
-            coresPerWorker * neededCount + coordinatorCount,
+            computeNeededCores(neededCount, coresPerWorker),
             WorkerReport.computeLatencyP99Ms(reports.getWorkerReports()),
             usage);
     startNanos = nowNanos;
     inputRecords = null;
     usage = BilledUsage.ZERO;
     return sample;
+  }
+
+  /** A static cluster would use the coordinators that are workers first, even if one is down now. */
+  private double computeNeededCores(long workerCount, double coresPerWorker) {
+    DoubleSummaryStatistics coordinatorCores =
+        membership.getMembers().stream()
+            .filter(member -> member.descriptor().isCoordinator() && member.descriptor().isWorker())
+            .limit(workerCount)
+            .mapToDouble(member -> coreCounts.getOrDefault(member.getNodeId(), 1))
+            .summaryStatistics();
+    return coordinatorCores.getSum()
+        + coresPerWorker * (workerCount - coordinatorCores.getCount())
+        + (countCoordinators(_ -> true) - coordinatorCores.getCount());
+  }
+
+  private long countCoordinators(Predicate<Member> isCounted) {
+    return membership.getMembers().stream()
+        .filter(member -> member.descriptor().isCoordinator())
+        .filter(isCounted)
+        .count();
   }
 }

@@ -202,6 +202,8 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
       case ControlMessage.MigrationAborted abort -> onAbort.accept(abort);
       case ControlMessage.Blocked(String call) when session.incarnation != null ->
           detector.recordBlockingCall(session.incarnation, call);
+      case ControlMessage.Problem problem when session.incarnation != null ->
+          detector.getProblems().recordProblem(session.incarnation, problem);
       // Only the leader begins a term. After any other, it would never serve again.
       case Submit(_, Command.BeginTerm _) -> refuseRequest(session, message);
       case Submit submit when proposer.getQueueLength() < MAX_QUEUED_COMMANDS ->

@@ -1,5 +1,6 @@
 package dev.ebb.coordinator;
 
+import java.util.function.Predicate;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.control.Route;
@@ -43,6 +44,7 @@ final class StatusBuilder {
   /** What only the leader knows. */
   record LeaderView(
       Reports reports,
+      Predicate<Incarnation> isConnected,
       int migrationCount,
       List<String> waits,
       List<LateWindow> lateWindows,
@@ -191,6 +193,11 @@ final class StatusBuilder {
         return "drained";
       }
       waits.add("a drain waits: " + blocker.get());
+    }
+    if (view != null
+        && member.status() == Member.Status.ACTIVE
+        && !view.isConnected().test(member.getIncarnation())) {
+      return "unreachable";
     }
     return member.status().name().toLowerCase(Locale.ROOT);
   }

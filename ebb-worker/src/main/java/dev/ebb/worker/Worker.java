@@ -1,5 +1,7 @@
 package dev.ebb.worker;
 
+import dev.ebb.cluster.control.ControlMessage.Problem;
+import dev.ebb.cluster.io.MonitoredObjectStore;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.background.BackgroundScheduler;
@@ -55,6 +57,7 @@ public final class Worker implements AutoCloseable {
 
   private final EventLoop loop;
   private final ControlPlane control;
+  private final MonitoredObjectStore monitoredStore;
   private final CountingObjectStore objectStore;
   private final CrossZoneMeter crossZoneMeter;
   private final WorkerServices services;
@@ -86,7 +89,8 @@ public final class Worker implements AutoCloseable {
     this.control = control;
     loop = environment.loop();
     Network network = environment.network();
-    objectStore = new CountingObjectStore(environment.objectStore());
+    monitoredStore = new MonitoredObjectStore(environment.objectStore());
+    objectStore = new CountingObjectStore(monitoredStore);
     crossZoneMeter = new CrossZoneMeter(network, control);
     services = createServices(environment, versions);
     TaskServices taskServices = services.taskServices();
@@ -253,6 +257,10 @@ public final class Worker implements AutoCloseable {
     control.sendReport(
         warmUp.isRunning() ? WorkerReport.createEmpty(report.coreCount()) : report,
         objectStore.takeUsage(crossZoneMeter.takeByteCount()));
+    monitoredStore
+        .pollProblem()
+        .map(description -> new Problem(Problem.Resource.OBJECT_STORE, description))
+        .ifPresent(control::reportProblem);
     services.background().setWorkerLoad(report.getTotalLoad());
     migrations.observeLoad(report);
   }

@@ -41,6 +41,10 @@ final class Metrics {
     addWorkers(text, overview.status());
     addTasks(text, overview.status());
     addChains(text, overview.chains());
+    // Prometheus would take a partial sum for a counter's reset, and its end for an increase.
+    if (overview.status().tasks().hasCompleteTotals()) {
+      addTotals(text, overview);
+    }
     addSources(text, overview.status().sources());
     addOutputs(text, overview.status().outputs());
     addStages(text, overview);
@@ -72,12 +76,6 @@ final class Metrics {
   private static void addOutputs(PrometheusText text, Map<String, ClusterStatus.Output> outputs) {
     Function<Map.Entry<String, ClusterStatus.Output>, Map<String, String>> labels =
         output -> Map.of("topic", output.getKey());
-    text.add(
-        "output_records_total",
-        "The records written to a topic.",
-        outputs.entrySet(),
-        labels,
-        output -> output.getValue().records());
     text.add(
         "output_records_per_second",
         "The rate of a topic.",
@@ -191,6 +189,16 @@ final class Metrics {
         "chain_backpressured_tasks",
         "The tasks whose outbox is full.",
         Chain::backpressuredTasks);
+  }
+
+  private static void addTotals(PrometheusText text, ClusterOverview overview) {
+    List<Chain> chains = overview.chains();
+    text.add(
+        "output_records_total",
+        "The records written to a topic.",
+        overview.status().outputs().entrySet(),
+        output -> Map.of("topic", output.getKey()),
+        output -> output.getValue().records());
     addChainMetric(
         text, chains, "chain_state_bytes", "The size of the state files.", Chain::stateBytes);
     addChainMetric(

@@ -62,8 +62,8 @@ public final class StatusCommand implements Callable<Integer> {
         status.fixedWorkerCount() == null ? "" : " (fixed at " + status.fixedWorkerCount() + ")",
         status.workerSeconds());
     System.out.printf(
-        "input       %,.0f records/s, %,d throttled batches%n",
-        status.inputRate(), status.throttledBatches());
+        "input       %s, %,d throttled batches%n",
+        formatTotal(status, Math.round(status.inputRate()), "records/s"), status.throttledBatches());
     System.out.printf(
         "latency     %s%n",
         status.latencyP99Ms() == null
@@ -76,7 +76,7 @@ public final class StatusCommand implements Callable<Integer> {
         tasks.recovering(),
         tasks.unassigned(),
         tasks.stopped());
-    System.out.printf("state       %,d MiB%n", status.stateBytes() >> 20);
+    System.out.printf("state       %s%n", formatTotal(status, status.stateBytes() >> 20, "MiB"));
     status
         .sources()
         .forEach(
@@ -89,9 +89,9 @@ public final class StatusCommand implements Callable<Integer> {
         .forEach(
             (topic, output) ->
                 System.out.printf(
-                    "output      %s: %,.0f records/s, %,d in all%n",
-                    topic, output.rate(), output.records()));
-    System.out.printf("errors      %,d records written to dead-letters%n", status.deadLetters());
+                    "output      %s: %,.0f records/s, %s%n",
+                    topic, output.rate(), formatTotal(status, output.records(), "in all")));
+    System.out.printf("errors      %s%n", formatTotal(status, status.deadLetters(), "records written to dead-letters"));
     System.out.printf(
         "migrations  %d completed, longest pause %d ms%n",
         migrations.completed(), migrations.maxPauseMs());
@@ -99,6 +99,15 @@ public final class StatusCommand implements Callable<Integer> {
       System.out.printf(
           "plan        %d workers: %s%n", status.plan().workerCount(), status.plan().reason());
     }
+  }
+
+  /** Formats a sum over the tasks, some of which may not have reported. */
+  private static String formatTotal(ClusterStatus status, long total, String unit) {
+    String text = "%,d %s".formatted(total, unit);
+    if (status.tasks().hasCompleteTotals()) {
+      return text;
+    }
+    return total == 0 ? "no data" : "at least " + text;
   }
 
   private static void printLateWindow(LateWindow window) {
@@ -117,7 +126,7 @@ public final class StatusCommand implements Callable<Integer> {
           node.state(),
           String.join(",", node.roles()),
           node.tasks(),
-          Math.round(100 * node.load()) + "%",
+          node.load() == 0 ? "-" : Math.round(100 * node.load()) + "%",
           node.pid(),
           node.address());
     }

@@ -1,5 +1,7 @@
 package dev.ebb.cli.node;
 
+import java.util.function.Consumer;
+import java.util.OptionalLong;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.system.PendingWrites;
 import dev.ebb.cluster.system.StallDetector;
@@ -18,16 +20,20 @@ final class DiskWatchdog {
 
   private static final Logger LOG = LoggerFactory.getLogger(DiskWatchdog.class);
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration REPORT_DELAY = Duration.ofSeconds(3);
   private static final String PROBLEM =
       "a write to --data has not returned for " + TIMEOUT.toSeconds() + " s";
 
   private final PendingWrites writes;
   private final Runnable onStalled;
+  private final Consumer<String> onSlow;
+  private final StallDetector slowWrites = new StallDetector(REPORT_DELAY, POLL_INTERVAL);
   private final StallDetector detector = new StallDetector(TIMEOUT, POLL_INTERVAL);
   private volatile CompletableFuture<Void> recovery = CompletableFuture.completedFuture(null);
 
-  /** Starts to poll {@code writes} on {@code loop}, and runs {@code onStalled} once per stall. */
-  DiskWatchdog(EventLoop loop, PendingWrites writes, Runnable onStalled) {
+  /** Starts to poll {@code writes} on {@code loop}, and runs {@code onStalled} once per stall. {@code onSlow} gets a description at every poll that finds a slow write. */
+  DiskWatchdog(EventLoop loop, PendingWrites writes, Runnable onStalled, Consumer<String> onSlow) {
+    this.onSlow = onSlow;
     this.writes = writes;
     this.onStalled = onStalled;
     loop.execute(() -> loop.schedulePeriodically(POLL_INTERVAL, this::pollWrites));
@@ -43,7 +49,12 @@ final class DiskWatchdog {
   }
 
   private void pollWrites() {
-    detector.recordPoll(writes.findOldestWrite());
+    OptionalLong oldestWrite = writes.findOldestWrite();
+    slowWrites.recordPoll(oldestWrite);
+    if (slowWrites.isStalled()) {
+      onSlow.accept("a write to --data has not returned for over " + REPORT_DELAY.toSeconds() + " s");
+    }
+    detector.recordPoll(oldestWrite);
     if (detector.isStalled() && recovery.isDone()) {
       LOG.error("Leaving the cluster until the disk responds: {}", PROBLEM);
       recovery = new CompletableFuture<>();

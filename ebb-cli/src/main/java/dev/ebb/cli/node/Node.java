@@ -1,5 +1,6 @@
 package dev.ebb.cli.node;
 
+import dev.ebb.cluster.control.ControlMessage.Problem;
 import dev.ebb.cli.node.NodeOptions.Role;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.Outcome;
@@ -77,7 +78,7 @@ final class Node {
     controlLoop = workerRole != null ? workerRole.getEnvironment().loop() : replicaLoop;
     PendingWrites pendingWrites =
         workerRole != null ? workerRole.getPendingWrites() : new PendingWrites();
-    diskWatchdog = new DiskWatchdog(controlLoop, pendingWrites, this::requestFencing);
+    diskWatchdog = new DiskWatchdog(controlLoop, pendingWrites, this::requestFencing, this::reportDiskProblem);
     logDisk =
         new LocalDisk(
             options.dataDirectory.resolve("log"),
@@ -151,6 +152,12 @@ final class Node {
       case DRAINING -> Optional.of("the node is draining");
       case FENCED -> Optional.of("the node has not joined the cluster");
     };
+  }
+
+  private void reportDiskProblem(String description) {
+    if (controlPlane != null && controlPlane.getSelf().status() != Member.Status.FENCED) {
+      controlPlane.reportProblem(new Problem(Problem.Resource.DISK, description));
+    }
   }
 
   private void requestFencing() {

@@ -117,6 +117,9 @@ record PrivateControlPlane(
   public void sendReport(WorkerReport report, BilledUsage usage) {}
 
   @Override
+  public void reportProblem(ControlMessage.Problem problem) {}
+
+  @Override
   public void reportAbort(ControlMessage.MigrationAborted abort) {}
 
   @Override

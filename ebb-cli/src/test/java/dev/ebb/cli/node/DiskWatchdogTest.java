@@ -1,5 +1,7 @@
 package dev.ebb.cli.node;
 
+import java.util.ArrayList;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.cluster.system.PendingWrites;
@@ -13,9 +15,10 @@ class DiskWatchdogTest {
   private final Simulation simulation = new Simulation(0);
   private final PendingWrites writes = new PendingWrites();
   private final AtomicInteger stallCount = new AtomicInteger();
+  private final List<String> reports = new ArrayList<>();
   private final DiskWatchdog watchdog =
       new DiskWatchdog(
-          simulation.addMachine("node").getLoop(), writes, stallCount::incrementAndGet);
+          simulation.addMachine("node").getLoop(), writes, stallCount::incrementAndGet, reports::add);
 
   @Test
   void reportsAHungWriteUntilItReturns() throws IOException {
@@ -36,6 +39,17 @@ class DiskWatchdogTest {
       writes.runWrite(() -> simulation.runFor(DiskWatchdog.TIMEOUT.dividedBy(2)));
     }
 
+    assertThat(stallCount).hasValue(0);
+  }
+
+  @Test
+  void describesASlowWriteBeforeTheNodeLeaves() throws IOException {
+    writes.runWrite(() -> simulation.runFor(Duration.ofSeconds(2)));
+    assertThat(reports).isEmpty();
+
+    writes.runWrite(() -> simulation.runFor(Duration.ofSeconds(6)));
+
+    assertThat(reports).isNotEmpty().allMatch(report -> report.contains("--data"));
     assertThat(stallCount).hasValue(0);
   }
 }

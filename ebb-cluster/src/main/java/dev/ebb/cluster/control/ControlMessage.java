@@ -102,6 +102,15 @@ public sealed interface ControlMessage {
   /** Replaces the heartbeat while a worker's loop is blocked in the user code of {@code call}. */
   record Blocked(String call) implements ControlMessage {}
 
+  /** Reports that {@code resource} fails or hangs. It is repeated every second while that lasts. */
+  record Problem(Resource resource, String description) implements ControlMessage {
+    /** What a node can wait for. */
+    public enum Resource {
+      DISK,
+      OBJECT_STORE
+    }
+  }
+
   /** Tells a standby that it is being provisioned. */
   record Allocated() implements ControlMessage {}
 

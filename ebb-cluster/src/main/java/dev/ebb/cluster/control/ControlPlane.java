@@ -56,6 +56,9 @@ public interface ControlPlane extends MetadataClient, CatalogClient {
   /** Sends {@code report} to the leader, or discards it if there is none. */
   void sendReport(WorkerReport report, BilledUsage usage);
 
+  /** Sends {@code problem} to the leader, or discards it if there is none. */
+  void reportProblem(ControlMessage.Problem problem);
+
   /** Sends {@code abort} to the leader, or discards it if there is none. */
   void reportAbort(ControlMessage.MigrationAborted abort);
 

@@ -223,6 +223,13 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
   }
 
   @Override
+  public void reportProblem(ControlMessage.Problem problem) {
+    if (leader.isLeaderResponsive()) {
+      leader.send(problem);
+    }
+  }
+
+  @Override
   public void reportAbort(ControlMessage.MigrationAborted abort) {
     leader.send(abort);
   }

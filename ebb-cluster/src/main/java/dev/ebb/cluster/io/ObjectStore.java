@@ -1,5 +1,6 @@
 package dev.ebb.cluster.io;
 
+import java.util.Optional;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -20,6 +21,11 @@ public interface ObjectStore {
 
   default boolean isInitialized() {
     return true;
+  }
+
+  /** Returns what calls are waiting for before they can send their requests, if anything. */
+  default Optional<String> describeWait() {
+    return Optional.empty();
   }
 
   /** Stores {@code content} durably under {@code name}, whose parts are separated by slashes. */

@@ -1,5 +1,6 @@
 package dev.ebb.coordinator.latency;
 
+import java.util.Collection;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.control.WorkerReport;
 import dev.ebb.cluster.control.WorkerReport.LatencyCount;
@@ -46,6 +47,7 @@ public final class LateWindows {
 
   private long windowIndex;
   private @Nullable NodeId failedNode;
+  private @Nullable NodeId failedReplica;
   private long failureWindowIndex;
 
   public LateWindows(Duration latencyLimit, long nowMs) {
@@ -70,6 +72,33 @@ public final class LateWindows {
     failureWindowIndex = windowIndex;
   }
 
+  /** Reports that {@code node} was fenced while it had no tasks, so that only commits waited. */
+  public void addReplicaFailure(NodeId node) {
+    failedReplica = node;
+    failureWindowIndex = windowIndex;
+  }
+
+  /** Reports that a write of {@code node} has been in progress for the whole last second. */
+  public void addHungWrite(NodeId node) {
+    getStalls(node).addHungWrite();
+  }
+
+  /** Returns the p99 of the window that has not ended yet, or 0 without outputs. */
+  public long computeOpenP99Ms() {
+    return Math.max(computeInternalP99Ms(), computeTracedP99Ms(traces.stream()));
+  }
+
+  /** Returns the p99 of {@code reports} as a window measures it, or null without outputs. */
+  public static @Nullable Integer computeClientP99Ms(Collection<WorkerReport> reports) {
+    Integer internalP99Ms = WorkerReport.computeLatencyP99Ms(reports);
+    long tracedP99Ms =
+        computeTracedP99Ms(reports.stream().flatMap(report -> report.traces().traces().stream()));
+    if (tracedP99Ms > Objects.requireNonNullElse(internalP99Ms, 0)) {
+      return (int) tracedP99Ms;
+    }
+    return internalP99Ms;
+  }
+
   /** Ends the window if {@code nowMs} is outside it, and returns it if it was late. */
   public Optional<LateWindow> advanceTime(long nowMs) {
     if (nowMs / WINDOW_MS == windowIndex) {
@@ -80,6 +109,7 @@ public final class LateWindows {
     windowIndex = nowMs / WINDOW_MS;
     if (windowIndex > failureWindowIndex + 1) {
       failedNode = null;
+      failedReplica = null;
     }
     outputCountsByLatency.clear();
     traces.clear();
@@ -102,22 +132,21 @@ public final class LateWindows {
     }
   }
 
+  private long computeInternalP99Ms() {
+    return computeP99Ms(
+        outputCountsByLatency.entrySet().stream()
+            .map(entry -> new LatencyCount(entry.getKey(), entry.getValue())));
+  }
+
   private Optional<LateWindow> diagnoseWindow() {
-    long internalP99Ms =
-        computeP99Ms(
-            outputCountsByLatency.entrySet().stream()
-                .map(entry -> new LatencyCount(entry.getKey(), entry.getValue())));
-    long tracedP99Ms =
-        computeP99Ms(
-            traces.stream()
-                .map(
-                    trace ->
-                        new LatencyCount(
-                            Math.clamp(trace.getDurationMs(), 0, Integer.MAX_VALUE),
-                            trace.weight())));
+    long internalP99Ms = computeInternalP99Ms();
+    long tracedP99Ms = computeTracedP99Ms(traces.stream());
     long p99Ms = Math.max(internalP99Ms, tracedP99Ms);
-    if (p99Ms <= limitMs || tracedP99Ms == 0) {
+    if (p99Ms <= limitMs) {
       return Optional.empty();
+    }
+    if (tracedP99Ms <= limitMs && 2 * tracedP99Ms < p99Ms) {
+      return Optional.of(diagnoseWithoutTraces(p99Ms));
     }
     var waits =
         new WaitBreakdown(
@@ -139,6 +168,32 @@ public final class LateWindows {
             getStalls(cause.node).getMaximaByLabel()));
   }
 
+  /** Traces are samples, so none may have followed a late output. */
+  private LateWindow diagnoseWithoutTraces(long p99Ms) {
+    NodeId node =
+        Collections.max(
+            stallsByNode.keySet(),
+            Comparator.comparing((NodeId each) -> findQueueStall(each, p99Ms).isPresent())
+                .thenComparingLong(each -> getStalls(each).getSaturatedMs())
+                .thenComparingLong(each -> getStalls(each).getMaxLatencyMs()));
+    Cause cause =
+        failedNode != null
+            ? new Cause(failedNode, "failover")
+            : new Cause(node, findQueueStall(node, p99Ms).orElse("unknown"));
+    return new LateWindow(
+        (windowIndex + 1) * WINDOW_MS,
+        p99Ms,
+        "untraced",
+        cause.node.value(),
+        cause.label,
+        Map.of(),
+        getStalls(cause.node).getMaximaByLabel());
+  }
+
+  private Optional<String> findQueueStall(NodeId node, long waitMs) {
+    return getStalls(node).findStall(WaitKind.QUEUE, waitMs);
+  }
+
   private Cause findCause(WaitKind kind, WaitBreakdown waits) {
     long waitMs = waits.getWaitMs(kind);
     if (WAITS_FOR_OWNER.contains(kind)) {
@@ -154,6 +209,22 @@ public final class LateWindows {
       }
     }
     NodeId node = waits.findNode(kind);
+    NodeId failed = failedNode != null ? failedNode : failedReplica;
+    // A commit's trace names the replica that replaced the failed one.
+    if (failed != null
+        && (kind == WaitKind.COMMIT || kind == WaitKind.HANDOFF)
+        && getStalls(node).findStall(kind, waitMs).isEmpty()) {
+      return new Cause(failed, "failover");
+    }
+    // A handoff also waits if its receiver has backpressure from an overloaded worker.
+    if (kind == WaitKind.HANDOFF && getStalls(node).findStall(kind, waitMs).isEmpty()) {
+      NodeId busiest =
+          Collections.max(
+              stallsByNode.keySet(), Comparator.comparingLong(each -> getStalls(each).getSaturatedMs()));
+      if (NodeStalls.explainsWait(getStalls(busiest).getSaturatedMs(), waitMs)) {
+        node = busiest;
+      }
+    }
     return new Cause(node, getStalls(node).findCause(kind, waitMs));
   }
 
@@ -163,5 +234,13 @@ public final class LateWindows {
 
   private static long computeP99Ms(Stream<LatencyCount> counts) {
     return Objects.requireNonNullElse(LatencyCount.computeQuantileMs(counts.toList(), 0.99), 0);
+  }
+
+  private static long computeTracedP99Ms(Stream<Trace> traces) {
+    return computeP99Ms(
+        traces.map(
+            trace ->
+                new LatencyCount(
+                    Math.clamp(trace.getDurationMs(), 0, Integer.MAX_VALUE), trace.weight())));
   }
 }

@@ -23,6 +23,7 @@ final class NodeStalls {
   private String busiestStage = "";
   private long migrationPauseMs;
   private long saturatedMs;
+  private long maxLatencyMs;
 
   static boolean explainsWait(long stallMs, long waitMs) {
     return stallMs > MIN_SHARE * (double) Math.min(waitMs, REPORT_INTERVAL_MS);
@@ -44,7 +45,23 @@ final class NodeStalls {
     for (int pauseMs : report.migrationPausesMs()) {
       migrationPauseMs = Math.max(migrationPauseMs, pauseMs);
     }
+    for (WorkerReport.LatencyCount count : report.outputLatencies()) {
+      maxLatencyMs = Math.max(maxLatencyMs, count.latencyMs());
+    }
     saturatedMs = Math.max(saturatedMs, report.saturatedNanos() / 1_000_000);
+  }
+
+  /** A report has only the writes that have returned. */
+  void addHungWrite() {
+    stallsMs.computeIfAbsent(Stall.DISK, _ -> new LongSummaryStatistics()).accept(REPORT_INTERVAL_MS);
+  }
+
+  long getSaturatedMs() {
+    return saturatedMs;
+  }
+
+  long getMaxLatencyMs() {
+    return maxLatencyMs;
   }
 
   long getMigrationPauseMs() {
@@ -70,7 +87,7 @@ final class NodeStalls {
     };
   }
 
-  private Optional<String> findStall(WaitKind kind, long waitMs) {
+  Optional<String> findStall(WaitKind kind, long waitMs) {
     var effectsMs = new LinkedHashMap<String, Long>();
     stallsMs.forEach(
         (stall, durationsMs) ->

@@ -1,5 +1,8 @@
 package dev.ebb.coordinator.timeline;
 
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.ArrayList;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
@@ -31,6 +34,16 @@ public final class EventRecorder {
   private final Function<Incarnation, Optional<String>> fencingReasons;
   private final Map<NodeId, Member> members = new HashMap<>();
   private final Set<TaskId> stoppedTasks = new HashSet<>();
+  private final Set<NodeId> failedNodes = new HashSet<>();
+
+  /**
+   * The members from before this leader's start, until one of them connects. If none does, the
+   * whole cluster was stopped, and their absence is no failure.
+   */
+  private final Set<Incarnation> unconfirmedMembers = new HashSet<>();
+
+  private final List<Event> unconfirmedEvents = new ArrayList<>();
+  private boolean isRecovering;
   private int version;
   private @Nullable String deployFailure;
   private int plannedWorkerCount;
@@ -58,6 +71,9 @@ public final class EventRecorder {
   }
 
   public void recordElection(NodeId leader, @Nullable NodeId previousLeader) {
+    if (previousLeader == null) {
+      members.values().forEach(member -> unconfirmedMembers.add(member.getIncarnation()));
+    }
     timeline.addEvent(
         Event.ELECTION,
         leader
@@ -65,17 +81,53 @@ public final class EventRecorder {
             + (previousLeader == null ? " after its start" : ", following " + previousLeader));
   }
 
-  /** Records the effects of {@code commands}, which have just been applied. */
-  public void recordChanges(List<Command> commands, List<Member> changedMembers) {
+  /** Records the end of a failure or of a restart of the whole cluster. Call it periodically. */
+  public void recordProgress(Predicate<Incarnation> isConnected, BooleanSupplier areAllTasksRunning) {
+    if (unconfirmedMembers.stream().anyMatch(isConnected)) {
+      unconfirmedMembers.clear();
+      unconfirmedEvents.forEach(this::recordEvent);
+      unconfirmedEvents.clear();
+    }
+    if (!unconfirmedEvents.isEmpty() && areAllTasksRunning.getAsBoolean()) {
+      unconfirmedEvents.clear();
+      unconfirmedMembers.forEach(member -> failedNodes.remove(member.node()));
+      timeline.addEvent(Event.RESTART, "the whole cluster was down; all tasks run again");
+    }
+    if (isRecovering && areAllTasksRunning.getAsBoolean()) {
+      isRecovering = false;
+      timeline.addEvent(Event.RECOVERY, "all tasks run");
+    }
+  }
+
+  /**
+   * Records the effects of {@code commands}, which have just been applied, and returns the members
+   * that they have fenced without a request.
+   */
+  public List<Incarnation> recordChanges(List<Command> commands, List<Member> changedMembers) {
+    var failedMembers = new ArrayList<Incarnation>();
     for (Member member : changedMembers) {
       Member previous = members.put(member.getNodeId(), member);
-      if (previous != null
-          && previous.isRunning()
-          && state.getMembership().isFenced(previous.getIncarnation())) {
-        findFailureCause(previous.getIncarnation(), member, commands)
-            .ifPresent(cause -> recordFailure(member.getNodeId() + " " + cause));
+      if (previous == null) {
+        continue;
+      }
+      Incarnation subject = previous.getIncarnation();
+      if (previous.isRunning() && state.getMembership().isFenced(subject)) {
+        Optional<String> cause = findFailureCause(subject, member, commands);
+        if (cause.isPresent()) {
+          failedMembers.add(subject);
+          failedNodes.add(subject.node());
+          recordMemberEvent(subject, Event.FAILURE, cause.get());
+        }
+      }
+      if (member.status() != Member.Status.FENCED && failedNodes.remove(subject.node())) {
+        recordMemberEvent(subject, Event.RECOVERY, "joined again");
       }
     }
+    recordDeploy();
+    return failedMembers;
+  }
+
+  private void recordDeploy() {
     if (version != getVersion()) {
       version = getVersion();
       timeline.addEvent(Event.DEPLOY, "version " + version + " was deployed");
@@ -91,7 +143,8 @@ public final class EventRecorder {
     if (report.phase() == TaskReport.Phase.RUNNING) {
       stoppedTasks.remove(report.task());
     } else if (report.phase() == TaskReport.Phase.STOPPED && stoppedTasks.add(report.task())) {
-      recordFailure(report.task() + " stopped: " + report.detail().lines().findFirst().orElse(""));
+      String description = report.task() + " stopped: " + report.detail().lines().findFirst().orElse("");
+      recordEvent(new Event(loop.getWallTimeMs(), Event.FAILURE, description));
     }
   }
 
@@ -105,10 +158,22 @@ public final class EventRecorder {
     }
   }
 
-  private void recordFailure(String description) {
-    latestFailure = description;
-    failureNanos = loop.getNanoTime();
-    timeline.addEvent(Event.FAILURE, description);
+  private void recordMemberEvent(Incarnation subject, String kind, String change) {
+    var event = new Event(loop.getWallTimeMs(), kind, subject.node() + " " + change);
+    if (unconfirmedMembers.contains(subject)) {
+      unconfirmedEvents.add(event);
+    } else {
+      recordEvent(event);
+    }
+  }
+
+  private void recordEvent(Event event) {
+    if (event.kind().equals(Event.FAILURE)) {
+      latestFailure = event.description();
+      failureNanos = loop.getNanoTime();
+      isRecovering = true;
+    }
+    timeline.addEvent(event.kind(), event.description());
   }
 
   /** Returns nothing if {@code fenced} has left on request. */

@@ -75,9 +75,6 @@ class LateWindowsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A window without traces is dropped, however late its outputs are",
-      withExceptions = AssertionError.class)
   void listsALateWindowWithoutTraces() {
     windows.advanceTime(10_000);
     var latencies = List.of(new WorkerReport.LatencyCount(6000, 1000));
@@ -103,6 +100,31 @@ class LateWindowsTest {
     assertThat(windows.advanceTime(20_000)).isPresent();
   }
 
+  @Test
+  void namesTheFailedReplicaAndNotItsReplacement() {
+    windows.addReplicaFailure(FAULTY);
+    reportTrace(50, new Span(WaitKind.COMMIT, OTHER, HEALTHY, 3000));
+
+    assertThat(windows.computeOpenP99Ms()).isEqualTo(3000);
+    assertThat(endWindow()).contains("commit on node-3, cause failover;");
+  }
+
+  @Test
+  void namesADiskWhoseWriteHasNotReturned() {
+    windows.addHungWrite(FAULTY);
+    reportTrace(50, new Span(WaitKind.COMMIT, FAULTY, HEALTHY, 3000));
+
+    assertThat(endWindow()).contains("commit on node-3, cause disk;");
+  }
+
+  @Test
+  void namesTheOverloadedWorkerBehindAHandoffsReceiver() {
+    reportTrace(50, new Span(WaitKind.HANDOFF, OTHER, HEALTHY, 3000));
+    addReport(FAULTY, TraceReport.EMPTY, Duration.ofSeconds(1).toNanos());
+
+    assertThat(endWindow()).contains("handoff on node-3, cause overload;");
+  }
+
   private String endWindow() {
     return windows.advanceTime(10_000).orElseThrow().describeDiagnosis();
   }
@@ -118,13 +140,17 @@ class LateWindowsTest {
   }
 
   private void addReport(NodeId node, TraceReport traces) {
+    addReport(node, traces, 0);
+  }
+
+  private void addReport(NodeId node, TraceReport traces, long saturatedNanos) {
     windows.addReport(
         node,
         new WorkerReport(
             0,
             1,
             0,
-            0,
+            saturatedNanos,
             CpuTime.ofLoop(0),
             0,
             0,

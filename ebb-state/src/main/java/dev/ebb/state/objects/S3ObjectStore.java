@@ -1,5 +1,6 @@
 package dev.ebb.state.objects;
 
+import java.util.Optional;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.cluster.io.ObjectStore;
@@ -50,11 +51,13 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
   private final S3Client client;
   private final S3DirectClient directClient;
+  private final SanitizedCredentials credentials;
   private final String bucket;
   private final String keyPrefix;
 
   private S3ObjectStore(
-      S3Client client, S3DirectClient directClient, String bucket, String keyPrefix) {
+      S3Client client, S3DirectClient directClient, SanitizedCredentials credentials, String bucket, String keyPrefix) {
+    this.credentials = credentials;
     this.directClient = directClient;
     this.client = client;
     this.bucket = bucket;
@@ -83,6 +86,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
             client,
             new S3DirectClient(
                 resolveBucketUrl(client, location.getAuthority()), region, credentials),
+            credentials,
             location.getAuthority(),
             path.isEmpty() ? "" : path + "/");
     try {
@@ -92,6 +96,13 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
       throw e;
     }
     return store;
+  }
+
+  @Override
+  public Optional<String> describeWait() {
+    return credentials.hasPendingCall()
+        ? Optional.of("--s3-credentials-command or --s3-pod-role has not returned the credentials")
+        : Optional.empty();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.ebb.state.objects;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.net.UnknownHostException;
@@ -16,16 +17,30 @@ import software.amazon.awssdk.core.exception.SdkException;
  * Reports every failure of {@code provider} as an {@link SdkClientException} that holds no secret.
  * Parsers and HTTP clients quote the text that they reject, so their exceptions must not escape.
  */
-record SanitizedCredentials(AwsCredentialsProvider provider) implements AwsCredentialsProvider {
+final class SanitizedCredentials implements AwsCredentialsProvider {
   private static final Pattern HEADER_VALUE = Pattern.compile("[ -~]*");
+
+  private final AwsCredentialsProvider provider;
+  private final AtomicInteger pendingCallCount = new AtomicInteger();
+
+  SanitizedCredentials(AwsCredentialsProvider provider) {
+    this.provider = provider;
+  }
+
+  boolean hasPendingCall() {
+    return pendingCallCount.get() > 0;
+  }
 
   @Override
   public AwsCredentials resolveCredentials() {
     AwsCredentials credentials;
+    pendingCallCount.incrementAndGet();
     try {
       credentials = provider.resolveCredentials();
     } catch (RuntimeException failure) {
       throw SdkClientException.create("no credentials: " + describeFailure(failure));
+    } finally {
+      pendingCallCount.decrementAndGet();
     }
     checkHeaderValue("access key id", credentials.accessKeyId());
     if (credentials instanceof AwsSessionCredentials session) {

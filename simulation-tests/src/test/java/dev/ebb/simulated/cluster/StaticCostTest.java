@@ -10,9 +10,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StaticCostTest {
   @Test
-  @ExpectedToFail(
-      value = "The replacement of a paused coordinator counts as needed",
-      withExceptions = AssertionError.class)
   void pauseOfAnIdleNodeDoesNotRaiseStaticProvisioning() {
     var pipeline = new Pipeline();
     pipeline.readFrom("input").sinkTo("output", message -> message);

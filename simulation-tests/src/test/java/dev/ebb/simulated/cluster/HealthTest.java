@@ -1,0 +1,107 @@
+package dev.ebb.simulated.cluster;
+
+import dev.ebb.simulated.workload.HashChainWorkload;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ebb.coordinator.ClusterStatus;
+import dev.ebb.coordinator.Health;
+import dev.ebb.coordinator.latency.LateWindow;
+import dev.ebb.coordinator.timeline.Event;
+import dev.ebb.simulated.client.SimulatedClient;
+import dev.ebb.simulation.Machine;
+import dev.ebb.simulation.Simulation;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What the status and the history say about faults. */
+class HealthTest {
+  private final Simulation simulation = new Simulation(1);
+  private final HashChainWorkload workload = new HashChainWorkload();
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(
+          simulation, new ClusterConfig(3, true, 4, 4, true, 1 << 20), workload.createPipeline());
+
+  @BeforeEach
+  void startCluster() {
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(getHealth().state()).isEqualTo("healthy");
+  }
+
+  @Test
+  void namesAStoreOutageOfAnIdleClusterWhileItLasts() {
+    simulation.getObjectStore().setAvailable(false);
+    simulation.runFor(Duration.ofSeconds(15));
+    assertThat(getHealth().reason()).contains("waits for the object store");
+
+    simulation.getObjectStore().setAvailable(true);
+    simulation.runFor(Duration.ofSeconds(45));
+    assertThat(getHealth().state()).isEqualTo("healthy");
+  }
+
+  @Test
+  void namesAWorkerThatCannotUpload() {
+    var _ = new SimulatedClient(cluster, workload);
+    simulation.getObjectStore().setAvailable(false);
+    simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(cluster.findStatus().orElseThrow().waits())
+        .anyMatch(wait -> wait.matches("node-\\d+ waits for the object store.*upload has failed.*"));
+  }
+
+  @Test
+  void recordsNoFailureForARestartOfAllNodes() {
+    cluster.listNodes(_ -> true).forEach(node -> node.stop(Machine::crash));
+    simulation.runFor(Duration.ofSeconds(5));
+    cluster.listNodes(_ -> true).forEach(SimulatedNode::start);
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(readEvents()).map(Event::kind).contains("restart").doesNotContain("failure");
+  }
+
+  @Test
+  void followsAFailedLeaderUntilItReturns() {
+    SimulatedNode leader = cluster.getLeader();
+    leader.stop(Machine::crash);
+    cluster.waitForStatus("a new leader serves", ClusterStatus::isLeader);
+    assertThat(cluster.findStatus().orElseThrow().nodes())
+        .noneMatch(node -> node.id() == leader.getId().value() && node.state().equals("active"));
+    simulation.runFor(Duration.ofMinutes(2));
+    assertThat(getHealth().state()).isEqualTo("degraded");
+
+    leader.start();
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(readEvents())
+        .filteredOn(event -> event.kind().equals("recovery"))
+        .map(Event::description)
+        .containsExactly("all tasks run", leader.getId() + " joined again");
+  }
+
+  @Test
+  void blamesAFailedLeaderForItsLateWindow() {
+    var _ = new SimulatedClient(cluster, workload);
+    simulation.runFor(Duration.ofSeconds(2));
+    cluster.getLeader().getMachine().pause();
+    simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(cluster.findStatus().orElseThrow().lateWindows())
+        .map(LateWindow::cause)
+        .startsWith("failover");
+  }
+
+  private Health getHealth() {
+    return simulation
+        .await(cluster.getLeader().getCoordinator().getOverview())
+        .orElseThrow()
+        .health();
+  }
+
+  private List<Event> readEvents() {
+    long nowMs = cluster.getLoop().getWallTimeMs();
+    return simulation
+        .await(cluster.getLeader().getCoordinator().readHistory(nowMs - 600_000, nowMs))
+        .events();
+  }
+}
