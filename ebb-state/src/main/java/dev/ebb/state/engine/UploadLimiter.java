@@ -12,7 +12,7 @@ import java.util.function.LongSupplier;
  * This bounds the log that a recovery replays, and the upload that a migration waits for.
  *
  * <p>While no upload completes, the limit grows at the measured upload rate. An outage therefore
- * delays no load that the object store has sustained before.
+ * delays no load that the object store has sustained before. It does not grow if the latest upload left it exceeded, since a slow store would then admit more with each long upload.
  */
 final class UploadLimiter {
   private static final long MAX_BASE_LIMIT_BYTES = 32 << 20;
@@ -47,6 +47,7 @@ final class UploadLimiter {
   private double sampledSeconds;
   private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
   private int secondsWithoutProgress;
+  private boolean isLoadSustained = true;
 
   /** The recent seconds with an upload in progress, minus those without one. */
   private int busySurplusSeconds;
@@ -74,7 +75,7 @@ final class UploadLimiter {
   }
 
   private double getLimitBytes() {
-    return baseLimitBytes + bytesPerSecond * (BACKLOG_SECONDS + secondsWithoutProgress);
+    return baseLimitBytes + bytesPerSecond * (BACKLOG_SECONDS + (isLoadSustained ? secondsWithoutProgress : 0));
   }
 
   private long sumBacklogBytes() {
@@ -143,6 +144,7 @@ final class UploadLimiter {
       if (endBytes > uploadedBytes) {
         recordProgress(endBytes - uploadedBytes);
         uploadedBytes = endBytes;
+        isLoadSustained = sumBacklogBytes() <= getLimitBytes();
       }
     }
 
