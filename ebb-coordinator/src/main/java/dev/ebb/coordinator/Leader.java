@@ -105,12 +105,22 @@ final class Leader implements AutoCloseable {
             loop, membership, proposer, environment.provisioner(), sessions::isConnected);
     scaler = new Scaler(loop, state, proposer, provisioning);
     operatorService = new OperatorService(state, proposer, reports, logMaintenance, config);
-    monitor = new Monitor(environment, state, reports, migrations, fenced -> fencer.findReason(fenced).or(() -> detector.getProblems().findDiskProblem(fenced)), config);
+    monitor =
+        new Monitor(
+            environment,
+            state,
+            reports,
+            migrations,
+            fenced ->
+                fencer.findReason(fenced).or(() -> detector.getProblems().findDiskProblem(fenced)),
+            config);
     plan = createPlanner().plan(loop.getNanoTime(), createSnapshot(), createPolicy());
     timers =
         List.of(
             loop.schedulePeriodically(Monitor.SAMPLE_INTERVAL, this::evictSlowWorker),
-            loop.schedulePeriodically(Monitor.SAMPLE_INTERVAL, () -> monitor.takeSample(plan, sessions::isConnected, detector.getProblems())),
+            loop.schedulePeriodically(
+                Monitor.SAMPLE_INTERVAL,
+                () -> monitor.takeSample(plan, sessions::isConnected, detector.getProblems())),
             loop.schedulePeriodically(PLAN_INTERVAL, this::executeNextPlan),
             loop.schedulePeriodically(MAINTENANCE_INTERVAL, this::runMaintenance),
             loop.schedulePeriodically(RateHistory.SAMPLE_INTERVAL, () -> recordEstimates(proposer)),
@@ -163,7 +173,12 @@ final class Leader implements AutoCloseable {
     waits.addAll(scaler.describeWaits());
     waits.addAll(migrations.describeWaits());
     return new StatusBuilder.LeaderView(
-        reports, sessions::isConnected, migrations.getMigrationCount(), waits, monitor.listLateWindows(), plan);
+        reports,
+        sessions::isConnected,
+        migrations.getMigrationCount(),
+        waits,
+        monitor.listLateWindows(),
+        plan);
   }
 
   @Override

@@ -1,10 +1,6 @@
 package dev.ebb.coordinator;
 
-import dev.ebb.cluster.io.MonitoredObjectStore;
 import dev.ebb.cluster.Incarnation;
-import java.util.Optional;
-import java.util.function.Predicate;
-import java.util.function.Function;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.BilledUsage;
@@ -14,10 +10,10 @@ import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.control.TaskReport.Phase;
 import dev.ebb.cluster.control.WorkerReport;
 import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.io.MonitoredObjectStore;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.Deployment.ChainDescriptor;
-import dev.ebb.cluster.metadata.Member;
 import dev.ebb.coordinator.latency.LateWindow;
 import dev.ebb.coordinator.latency.LateWindows;
 import dev.ebb.coordinator.state.ClusterState;
@@ -33,7 +29,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -87,7 +86,8 @@ final class Monitor {
 
   /** The history is written even while the workers are idle, so it notices every outage. */
   Optional<String> describeWait() {
-    return Optional.ofNullable(storeProblem).map("the history waits for the object store: "::concat);
+    return Optional.ofNullable(storeProblem)
+        .map("the history waits for the object store: "::concat);
   }
 
   /** Follows an applied entry. */

@@ -1,8 +1,7 @@
 package dev.ebb.coordinator;
 
-import java.util.List;
-import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.control.TaskReport;
@@ -11,6 +10,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;

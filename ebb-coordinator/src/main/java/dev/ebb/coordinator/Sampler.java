@@ -1,20 +1,20 @@
 package dev.ebb.coordinator;
 
-import java.util.DoubleSummaryStatistics;
-import dev.ebb.cluster.metadata.Member;
-import java.util.function.Predicate;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.control.BilledUsage;
 import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.control.WorkerReport;
 import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.metadata.Member;
 import dev.ebb.coordinator.state.Membership;
 import dev.ebb.coordinator.timeline.Sample;
 import dev.ebb.planner.Plan;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Adds up the reports and the allocations of one interval, for the history. */
@@ -57,7 +57,8 @@ final class Sampler {
     long coordinatorCount = countCoordinators(member -> !workers.contains(member.getNodeId()));
     int requiredCount = plan.explanation() == null ? 0 : plan.explanation().requiredWorkerCount();
     long unreleasableCount = countCoordinators(member -> workers.contains(member.getNodeId()));
-    long neededCount = Math.clamp(Math.max(minWorkers, requiredCount), unreleasableCount, workers.size());
+    long neededCount =
+        Math.clamp(Math.max(minWorkers, requiredCount), unreleasableCount, workers.size());
     long nowNanos = loop.getNanoTime();
     var sample =
         new Sample(
@@ -74,7 +75,9 @@ final class Sampler {
     return sample;
   }
 
-  /** A static cluster would use the coordinators that are workers first, even if one is down now. */
+  /**
+   * A static cluster would use the coordinators that are workers first, even if one is down now.
+   */
   private double computeNeededCores(long workerCount, double coresPerWorker) {
     DoubleSummaryStatistics coordinatorCores =
         membership.getMembers().stream()

@@ -1,6 +1,5 @@
 package dev.ebb.coordinator;
 
-import java.util.function.Predicate;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.control.Route;
@@ -24,6 +23,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Summarizes the replicated state and the leader's knowledge as one {@link ClusterStatus}. */

@@ -1,18 +1,18 @@
 package dev.ebb.worker;
 
-import dev.ebb.cluster.control.ControlMessage.Problem;
-import dev.ebb.cluster.io.MonitoredObjectStore;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.background.BackgroundScheduler;
 import dev.ebb.cluster.control.BilledUsage;
 import dev.ebb.cluster.control.ControlMessage;
+import dev.ebb.cluster.control.ControlMessage.Problem;
 import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.control.WorkerReport;
 import dev.ebb.cluster.io.AlignedTimer;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.io.MonitoredObjectStore;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.state.engine.StateEngine;

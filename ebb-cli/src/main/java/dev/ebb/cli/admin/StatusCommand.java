@@ -63,7 +63,8 @@ public final class StatusCommand implements Callable<Integer> {
         status.workerSeconds());
     System.out.printf(
         "input       %s, %,d throttled batches%n",
-        formatTotal(status, Math.round(status.inputRate()), "records/s"), status.throttledBatches());
+        formatTotal(status, Math.round(status.inputRate()), "records/s"),
+        status.throttledBatches());
     System.out.printf(
         "latency     %s%n",
         status.latencyP99Ms() == null
@@ -91,7 +92,9 @@ public final class StatusCommand implements Callable<Integer> {
                 System.out.printf(
                     "output      %s: %,.0f records/s, %s%n",
                     topic, output.rate(), formatTotal(status, output.records(), "in all")));
-    System.out.printf("errors      %s%n", formatTotal(status, status.deadLetters(), "records written to dead-letters"));
+    System.out.printf(
+        "errors      %s%n",
+        formatTotal(status, status.deadLetters(), "records written to dead-letters"));
     System.out.printf(
         "migrations  %d completed, longest pause %d ms%n",
         migrations.completed(), migrations.maxPauseMs());

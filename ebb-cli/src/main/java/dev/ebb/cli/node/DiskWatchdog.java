@@ -1,13 +1,13 @@
 package dev.ebb.cli.node;
 
-import java.util.function.Consumer;
-import java.util.OptionalLong;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.system.PendingWrites;
 import dev.ebb.cluster.system.StallDetector;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,7 +31,10 @@ final class DiskWatchdog {
   private final StallDetector detector = new StallDetector(TIMEOUT, POLL_INTERVAL);
   private volatile CompletableFuture<Void> recovery = CompletableFuture.completedFuture(null);
 
-  /** Starts to poll {@code writes} on {@code loop}, and runs {@code onStalled} once per stall. {@code onSlow} gets a description at every poll that finds a slow write. */
+  /**
+   * Starts to poll {@code writes} on {@code loop}, and runs {@code onStalled} once per stall.
+   * {@code onSlow} gets a description at every poll that finds a slow write.
+   */
   DiskWatchdog(EventLoop loop, PendingWrites writes, Runnable onStalled, Consumer<String> onSlow) {
     this.onSlow = onSlow;
     this.writes = writes;
@@ -52,7 +55,8 @@ final class DiskWatchdog {
     OptionalLong oldestWrite = writes.findOldestWrite();
     slowWrites.recordPoll(oldestWrite);
     if (slowWrites.isStalled()) {
-      onSlow.accept("a write to --data has not returned for over " + REPORT_DELAY.toSeconds() + " s");
+      onSlow.accept(
+          "a write to --data has not returned for over " + REPORT_DELAY.toSeconds() + " s");
     }
     detector.recordPoll(oldestWrite);
     if (detector.isStalled() && recovery.isDone()) {

@@ -1,9 +1,9 @@
 package dev.ebb.cli.node;
 
-import dev.ebb.cluster.control.ControlMessage.Problem;
 import dev.ebb.cli.node.NodeOptions.Role;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.Outcome;
+import dev.ebb.cluster.control.ControlMessage.Problem;
 import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.control.CoordinatorClient;
 import dev.ebb.cluster.control.Departure;
@@ -78,7 +78,8 @@ final class Node {
     controlLoop = workerRole != null ? workerRole.getEnvironment().loop() : replicaLoop;
     PendingWrites pendingWrites =
         workerRole != null ? workerRole.getPendingWrites() : new PendingWrites();
-    diskWatchdog = new DiskWatchdog(controlLoop, pendingWrites, this::requestFencing, this::reportDiskProblem);
+    diskWatchdog =
+        new DiskWatchdog(controlLoop, pendingWrites, this::requestFencing, this::reportDiskProblem);
     logDisk =
         new LocalDisk(
             options.dataDirectory.resolve("log"),

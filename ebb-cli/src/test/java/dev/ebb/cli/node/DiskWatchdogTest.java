@@ -1,13 +1,13 @@
 package dev.ebb.cli.node;
 
-import java.util.ArrayList;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.cluster.system.PendingWrites;
 import dev.ebb.simulation.Simulation;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -18,7 +18,10 @@ class DiskWatchdogTest {
   private final List<String> reports = new ArrayList<>();
   private final DiskWatchdog watchdog =
       new DiskWatchdog(
-          simulation.addMachine("node").getLoop(), writes, stallCount::incrementAndGet, reports::add);
+          simulation.addMachine("node").getLoop(),
+          writes,
+          stallCount::incrementAndGet,
+          reports::add);
 
   @Test
   void reportsAHungWriteUntilItReturns() throws IOException {

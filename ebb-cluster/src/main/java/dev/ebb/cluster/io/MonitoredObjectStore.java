@@ -34,7 +34,8 @@ public final class MonitoredObjectStore implements ObjectStore {
   private final Set<PendingCall> pendingCalls = ConcurrentHashMap.newKeySet();
 
   /** Has each operation whose latest call failed, uploads first. */
-  private final Map<String, Failure> failures = new ConcurrentSkipListMap<>(Comparator.reverseOrder());
+  private final Map<String, Failure> failures =
+      new ConcurrentSkipListMap<>(Comparator.reverseOrder());
 
   private record Failure(long timeSeconds, String description) {}
 

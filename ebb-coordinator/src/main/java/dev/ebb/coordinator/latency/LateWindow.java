@@ -8,7 +8,8 @@ import java.util.Map;
  * Ten seconds in which the outputs' p99 latency exceeded the limit.
  *
  * @param latencyP99Ms includes the waits in producers and for consumers
- * @param longestWait the label of the {@link WaitKind} that delayed the late outputs most, or "untraced"
+ * @param longestWait the label of the {@link WaitKind} that delayed the late outputs most, or
+ *     "untraced"
  * @param node the node that caused most of that wait
  * @param cause the label of a {@link Stall}, or another cause that docs/monitoring.md lists
  * @param waitsMs the late outputs' mean time in each wait

@@ -1,6 +1,5 @@
 package dev.ebb.coordinator.latency;
 
-import java.util.Collection;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.control.WorkerReport;
 import dev.ebb.cluster.control.WorkerReport.LatencyCount;
@@ -9,6 +8,7 @@ import dev.ebb.cluster.trace.WaitKind;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumSet;
@@ -220,7 +220,8 @@ public final class LateWindows {
     if (kind == WaitKind.HANDOFF && getStalls(node).findStall(kind, waitMs).isEmpty()) {
       NodeId busiest =
           Collections.max(
-              stallsByNode.keySet(), Comparator.comparingLong(each -> getStalls(each).getSaturatedMs()));
+              stallsByNode.keySet(),
+              Comparator.comparingLong(each -> getStalls(each).getSaturatedMs()));
       if (NodeStalls.explainsWait(getStalls(busiest).getSaturatedMs(), waitMs)) {
         node = busiest;
       }

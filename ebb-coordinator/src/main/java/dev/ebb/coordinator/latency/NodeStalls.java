@@ -53,7 +53,9 @@ final class NodeStalls {
 
   /** A report has only the writes that have returned. */
   void addHungWrite() {
-    stallsMs.computeIfAbsent(Stall.DISK, _ -> new LongSummaryStatistics()).accept(REPORT_INTERVAL_MS);
+    stallsMs
+        .computeIfAbsent(Stall.DISK, _ -> new LongSummaryStatistics())
+        .accept(REPORT_INTERVAL_MS);
   }
 
   long getSaturatedMs() {

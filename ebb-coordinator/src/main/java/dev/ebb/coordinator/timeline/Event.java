@@ -3,7 +3,8 @@ package dev.ebb.coordinator.timeline;
 /**
  * Something that happened to the cluster, with its reason.
  *
- * @param kind "failure", "recovery", "restart", "election", "deploy", "scaling", or "late" for 10 s over the latency limit
+ * @param kind "failure", "recovery", "restart", "election", "deploy", "scaling", or "late" for 10 s
+ *     over the latency limit
  */
 public record Event(long timeMs, String kind, String description) {
   public static final String FAILURE = "failure";

@@ -1,8 +1,5 @@
 package dev.ebb.coordinator.timeline;
 
-import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
-import java.util.ArrayList;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
@@ -13,6 +10,7 @@ import dev.ebb.cluster.metadata.Member;
 import dev.ebb.coordinator.state.ClusterState;
 import dev.ebb.planner.Plan;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -20,7 +18,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the changes that one leader sees into {@link Event events}. */
@@ -82,7 +82,8 @@ public final class EventRecorder {
   }
 
   /** Records the end of a failure or of a restart of the whole cluster. Call it periodically. */
-  public void recordProgress(Predicate<Incarnation> isConnected, BooleanSupplier areAllTasksRunning) {
+  public void recordProgress(
+      Predicate<Incarnation> isConnected, BooleanSupplier areAllTasksRunning) {
     if (unconfirmedMembers.stream().anyMatch(isConnected)) {
       unconfirmedMembers.clear();
       unconfirmedEvents.forEach(this::recordEvent);
@@ -143,7 +144,8 @@ public final class EventRecorder {
     if (report.phase() == TaskReport.Phase.RUNNING) {
       stoppedTasks.remove(report.task());
     } else if (report.phase() == TaskReport.Phase.STOPPED && stoppedTasks.add(report.task())) {
-      String description = report.task() + " stopped: " + report.detail().lines().findFirst().orElse("");
+      String description =
+          report.task() + " stopped: " + report.detail().lines().findFirst().orElse("");
       recordEvent(new Event(loop.getWallTimeMs(), Event.FAILURE, description));
     }
   }

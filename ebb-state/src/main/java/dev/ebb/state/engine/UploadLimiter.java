@@ -12,7 +12,8 @@ import java.util.function.LongSupplier;
  * This bounds the log that a recovery replays, and the upload that a migration waits for.
  *
  * <p>While no upload completes, the limit grows at the measured upload rate. An outage therefore
- * delays no load that the object store has sustained before. It does not grow if the latest upload left it exceeded, since a slow store would then admit more with each long upload.
+ * delays no load that the object store has sustained before. It does not grow if the latest upload
+ * left it exceeded, since a slow store would then admit more with each long upload.
  */
 final class UploadLimiter {
   private static final long MAX_BASE_LIMIT_BYTES = 32 << 20;
@@ -75,7 +76,8 @@ final class UploadLimiter {
   }
 
   private double getLimitBytes() {
-    return baseLimitBytes + bytesPerSecond * (BACKLOG_SECONDS + (isLoadSustained ? secondsWithoutProgress : 0));
+    return baseLimitBytes
+        + bytesPerSecond * (BACKLOG_SECONDS + (isLoadSustained ? secondsWithoutProgress : 0));
   }
 
   private long sumBacklogBytes() {

@@ -1,6 +1,5 @@
 package dev.ebb.state.objects;
 
-import java.util.Optional;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.cluster.io.ObjectStore;
@@ -17,6 +16,7 @@ import java.nio.channels.Channels;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +56,11 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   private final String keyPrefix;
 
   private S3ObjectStore(
-      S3Client client, S3DirectClient directClient, SanitizedCredentials credentials, String bucket, String keyPrefix) {
+      S3Client client,
+      S3DirectClient directClient,
+      SanitizedCredentials credentials,
+      String bucket,
+      String keyPrefix) {
     this.credentials = credentials;
     this.directClient = directClient;
     this.client = client;

@@ -1,6 +1,5 @@
 package dev.ebb.simulated.cluster;
 
-import dev.ebb.simulated.workload.HashChainWorkload;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.coordinator.ClusterStatus;
@@ -8,6 +7,7 @@ import dev.ebb.coordinator.Health;
 import dev.ebb.coordinator.latency.LateWindow;
 import dev.ebb.coordinator.timeline.Event;
 import dev.ebb.simulated.client.SimulatedClient;
+import dev.ebb.simulated.workload.HashChainWorkload;
 import dev.ebb.simulation.Machine;
 import dev.ebb.simulation.Simulation;
 import java.time.Duration;
@@ -47,7 +47,8 @@ class HealthTest {
     simulation.runFor(Duration.ofSeconds(20));
 
     assertThat(cluster.findStatus().orElseThrow().waits())
-        .anyMatch(wait -> wait.matches("node-\\d+ waits for the object store.*upload has failed.*"));
+        .anyMatch(
+            wait -> wait.matches("node-\\d+ waits for the object store.*upload has failed.*"));
   }
 
   @Test

@@ -6,7 +6,6 @@ import dev.ebb.api.Pipeline;
 import dev.ebb.simulation.Simulation;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StaticCostTest {
   @Test
