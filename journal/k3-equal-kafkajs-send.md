@@ -29,3 +29,9 @@ round trips, and a second longer if the client's clock is wrong. Not measured.
 
 KafkaJS sends no software name, so [its versions and leader epoch](forwarded-producers.md) are the only signs. The client id is the
 application's choice.
+
+## kafka-python
+
+Its source (2.3.0) also reuses a failed batch's numbers, but keeps timestamps in a retry. The batch fingerprint omits the base timestamp, so equal
+records were dropped. A duplicate now needs the same last record, timestamp included (`ProducerTableTest`). The conflict is answered with
+`OUT_OF_ORDER_SEQUENCE_NUMBER`, the only error after which that client takes a new producer id.

@@ -6,7 +6,9 @@
 
 **Fix.** A new partition's clock starts at the earliest old one. Until its first record it reports the clock of the old partitions that it stands for, and while idle the latest (`InheritedTime`). Only stages that use event time keep the latest watermark.
 The earliest clock for all would let a new partition without records hold every window until its idle timeout.
-Keyed records of a lagging and a current partition that come to share a partition still share one clock.
+Records of a lagging and a current partition can come to share a partition. That keeps a time for each lagging one (`LaggingInputs`), which only records
+that are out of order for the later ones advance. It drops that time when one more step would reach the next, or after the idle timeout.
+So a gap in the backlog of over half the remaining lag ends the wait early, and a backlog that never resumes delays windows by the idle timeout.
 
 **Test.** `ReshardingTimeTest`.
 

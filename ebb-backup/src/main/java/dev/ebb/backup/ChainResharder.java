@@ -66,7 +66,7 @@ final class ChainResharder {
   }
 
   /** Writes the runs and the manifest of each new shard to {@code destination}. */
-  void writeShards(List<String> topics, OffsetTranslator offsets, ObjectStore destination)
+  void writeShards(List<String> topics, OffsetTranslator offsets, ObjectStore destination, long nowMs)
       throws IOException {
     for (DrainedTask old : tasks) {
       spillEntries(old);
@@ -79,12 +79,12 @@ final class ChainResharder {
       try (var runDirectory = TemporaryDirectory.createIn(directory)) {
         var builder = new ShardBuilder(task, tableNames, runDirectory.path(), destination);
         spill.takeItems(shard, builder::addItem);
-        StoredProducers archive = builder.openProducerArchive();
+        var archive = new StoredProducers(builder.getState());
         if (shard == 0) {
           producers.forEachRemovedPosition(shardCount, archive::storeRemovedPosition);
         }
         TaskSnapshot snapshot =
-            createSnapshot(producers.buildPartition(shard, archive), builder.finishOutputs());
+            new OffsetJump(topics, nowMs).applyTo(createSnapshot(producers.buildPartition(shard, archive), builder.finishOutputs()), builder.getState());
         destination.put(
             ClusterSeed.getCheckpointName(task),
             new Manifest(snapshot, builder.finishRuns()).encode());

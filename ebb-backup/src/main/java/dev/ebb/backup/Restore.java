@@ -1,5 +1,8 @@
 package dev.ebb.backup;
 
+import dev.ebb.worker.keyed.TaskState;
+import dev.ebb.worker.format.TaskSnapshot;
+import dev.ebb.state.offline.OfflineTaskStore;
 import dev.ebb.api.Pipeline;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.catalog.CommittedOffset;
@@ -69,10 +72,10 @@ public final class Restore {
     return index.cluster();
   }
 
-  /** Restores every task as it was. */
-  public void copyTasks() throws IOException {
+  /** Restores every task as it was. {@code nowMs} selects the offsets of new records. */
+public void copyTasks(long nowMs) throws IOException {
     beginRestore();
-    transfers.runAll(checkpoints.manifests().keySet(), this::copyTask);
+    transfers.runAll(checkpoints.manifests().keySet(), task -> copyTask(task, nowMs));
     finishRestore(getSource().deployment(), catalog.getOffsetsByGroup());
   }
 
@@ -104,7 +107,7 @@ public final class Restore {
                   directory.path());
           new ChainResharder(
                   chain, tasks, newTopology.getShardCount(chain.index()), directory.path())
-              .writeShards(listOutputTopics(topology.layout(), chain), offsets, destination);
+              .writeShards(listOutputTopics(topology.layout(), chain.index()), offsets, destination, timing.nowMs());
         }
       }
     } catch (IOError | UncheckedIOException e) {
@@ -121,10 +124,10 @@ public final class Restore {
   }
 
   /** Includes the topics that a deploy has removed, which stay readable. */
-  private static List<String> listOutputTopics(Layout layout, Chain chain) {
+  private static List<String> listOutputTopics(Layout layout, int chain) {
     var topics = new ArrayList<>(List.of(Pipeline.DEAD_LETTER_TOPIC));
     for (Layout.StageDescriptor stage : layout.stages()) {
-      if (stage.chain() == chain.index() && stage.kind() == Layout.Kind.OUTPUT_TOPIC) {
+      if (stage.chain() == chain && stage.kind() == Layout.Kind.OUTPUT_TOPIC) {
         topics.add(stage.name());
       }
     }
@@ -142,7 +145,7 @@ public final class Restore {
     Transfers.awaitAll(transfers.startContentCopy(backup, index.contentHashes(), destination));
   }
 
-  private void copyTask(TaskId task) throws IOException {
+  private void copyTask(TaskId task, long nowMs) throws IOException {
     Manifest manifest = checkpoints.getManifest(task);
     var copies = new ArrayList<RunFile>();
     for (RunFile run : manifest.runs()) {
@@ -150,8 +153,17 @@ public final class Restore {
       transfers.copyRun(backup, run, destination, name);
       copies.add(new RunFile(name, run.sizeBytes(), run.indexBytes(), run.indexChecksum()));
     }
-    destination.put(
-        ClusterSeed.getCheckpointName(task), new Manifest(manifest.snapshot(), copies).encode());
+    var store = new OfflineTaskStore(backup, manifest.runs());
+    TaskSnapshot snapshot = new OffsetJump(listOutputTopics(getSource().deployment().layout(), task.chain()), nowMs)
+        .applyTo(manifest.snapshot(), new TaskState(store, manifest.snapshot().tableNames(), Map.of()));
+    String name = getRunName(task, copies.size());
+    try (var directory = TemporaryDirectory.createIn(transfers.temporaryDirectory());
+        DiskFile file = Transfers.openFile(directory.path().resolve(name))) {
+      store.flushChanges(name, file);
+      destination.upload(name, file);
+    }
+    copies.add(store.getRuns().getLast());
+    destination.put(ClusterSeed.getCheckpointName(task), new Manifest(snapshot, copies).encode());
   }
 
   /** Returns a local store with the chain's runs, which are about to get many small reads. */

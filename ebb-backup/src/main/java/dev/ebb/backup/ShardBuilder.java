@@ -66,9 +66,7 @@ final class ShardBuilder {
     }
   }
 
-  StoredProducers openProducerArchive() {
-    return new StoredProducers(state);
-  }
+  TaskState getState() { return state; }
 
   /** Returns the bounds of the output partitions. Call it before {@link #finishRuns}. */
   List<TaskSnapshot.OutputPosition> finishOutputs() {

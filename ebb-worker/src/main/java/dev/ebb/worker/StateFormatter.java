@@ -1,5 +1,6 @@
 package dev.ebb.worker;
 
+import dev.ebb.worker.keyed.IndexedMap;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
@@ -105,14 +106,15 @@ record StateFormatter(StageState state) {
   }
 
   private <M, V> Object readMap(MapState.Descriptor<M, V> descriptor) {
-    MapState<M, V> map = state.getHandle(descriptor);
+    var map = (IndexedMap<M, V>) state.getHandle(descriptor);
     if (map.size() > MAX_ELEMENT_COUNT) {
       return Map.of("size", map.size());
     }
     var entries = new ArrayList<Map<String, @Nullable Object>>();
     var valuesByText = new LinkedHashMap<String, @Nullable Object>();
     long sizeBytes = 0;
-    for (M key : map.getKeys()) {
+    for (int index = 0; index < map.size(); index++) {
+M key = map.getKey(index);
       V value = map.get(key);
       sizeBytes += descriptor.keyCodec().toByteArray(key).length;
       sizeBytes += value == null ? 0 : descriptor.valueCodec().toByteArray(value).length;

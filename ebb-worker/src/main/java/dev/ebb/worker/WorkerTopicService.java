@@ -133,14 +133,12 @@ final class WorkerTopicService extends RoutingTopicService implements AutoClosea
             callback.accept(result);
           }
         },
-        output ->
-            new FetchResult.Records(
-                timestampMs == Long.MAX_VALUE
-                    ? output.getEndOffset()
-                    : output.findOffset(timestampMs),
-                List.of(),
-                output.getStartOffset(),
-                output.getEndOffset()));
+        output -> {
+          long endOffset = output.findLastRecordEnd();
+          return new FetchResult.Records(
+              timestampMs == Long.MAX_VALUE ? endOffset : Math.min(endOffset, output.findOffset(timestampMs)),
+              List.of(), output.getStartOffset(), endOffset);
+        });
   }
 
   @Override

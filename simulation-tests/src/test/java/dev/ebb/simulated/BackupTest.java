@@ -229,7 +229,7 @@ class BackupTest {
   private void restoreBackup(ObjectStore destination, int shardCount) throws IOException {
     var restore = new Restore(backup, destination, new Transfers(Runnable::run, directory));
     if (shardCount == source.getConfig().shardCount()) {
-      restore.copyTasks();
+      restore.copyTasks(source.getLoop().getWallTimeMs());
     } else {
       restore.reshardTasks(
           source::loadPipeline,
@@ -264,7 +264,9 @@ class BackupTest {
             simulation,
             source,
             new RestoredStore(simulation.getObjectStore()).findSeed().orElseThrow());
-    new SimulatedClient(cluster, workload).setActiveKeyCount(0);
+    var reader = new SimulatedClient(cluster, workload);
+reader.setActiveKeyCount(0);
+reader.allowRestoreJump();
     simulation.runFor(Duration.ofSeconds(2));
 
     int[] counts = workload.eventCounts().clone();

@@ -1,5 +1,8 @@
 package dev.ebb.simulated;
 
+import dev.ebb.worker.topic.TopicService;
+import dev.ebb.worker.topic.FetchResult;
+import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -127,31 +130,45 @@ class ReshardingTimeTest {
         .containsExactly(20L, 15L, 10L, 10L, 10L, 10L, 10L);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Leader epochs restart, so a Kafka consumer with assign() misses the restore",
-      withExceptions = AssertionError.class)
-  void restoredPartitionHasAHigherLeaderEpoch() throws Exception {
-    backUpLaggingPartition();
-    int originalEpoch = readLeaderEpoch();
-    restoreCluster(SHARD_COUNT, Duration.ZERO);
-    assertThat(readLeaderEpoch()).isGreaterThan(originalEpoch);
+  @ParameterizedTest(name = "{0} shards")
+  @ValueSource(ints = {2, 1})
+  void readerBeyondTheCutGetsEveryNewRecordOfEachRestore(int shardCount) throws Exception {
+    var pipeline = new Pipeline();
+    readNumbers(pipeline).sinkTo("numbers", NumberClient::toMessage);
+    startCluster(pipeline);
+    sendNumbers(0, LongStream.of(1, 2));
+    writeBackup();
+    sendNumbers(0, LongStream.of(3, 4));
+
+    long offset = 4;
+    for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
+      restoreCluster(shardCount, Duration.ZERO);
+      assertThat(readRecords((service, topic, callback) -> service.findOffset(topic, 0, Long.MAX_VALUE, callback)).endOffset()).isEqualTo(2);
+      sendNumbers(0, LongStream.of(5, 6, 7));
+      cluster.getSimulation().runFor(Duration.ofSeconds(1));
+      long fetchOffset = offset;
+      FetchResult.Records records = readRecords((service, topic, callback) -> service.fetch(topic, 0, fetchOffset, 1024, callback));
+      assertThat(records.messages()).map(NumberClient::toNumber).containsExactly(5L, 6L, 7L);
+      offset = records.endOffset();
+    }
   }
 
-  private int readLeaderEpoch() {
-    var epochs = new ArrayList<Integer>();
-    cluster
-        .listNodes(SimulatedNode::isWorker)
-        .getFirst()
-        .call(service -> epochs.add(service.getLeader(service.getTopics().getLast(), 0).epoch()));
+  private interface ReadRequest {
+    void sendTo(TopicService service, TopicService.TopicDescriptor topic, Consumer<FetchResult> callback);
+  }
+
+  private FetchResult.Records readRecords(ReadRequest request) {
+    var results = new ArrayList<FetchResult>();
+    for (SimulatedNode node : cluster.listNodes(SimulatedNode::isWorker)) {
+      node.call(service -> request.sendTo(service, service.getTopics().get(1), results::add));
+    }
     cluster.getSimulation().runFor(Duration.ofSeconds(1));
-    return epochs.getFirst();
+    results.removeIf(FetchResult.NotLeader.class::isInstance);
+    return (FetchResult.Records) results.getFirst();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A lagging and a current partition that are merged share one watermark",
-      withExceptions = AssertionError.class)
+  
   void laggingPartitionCatchesUpInAPartitionThatAlsoGetsCurrentRecords() throws Exception {
     long startMs = backUpLaggingPartition();
     restoreCluster(1, Duration.ZERO);
@@ -238,10 +255,8 @@ class ReshardingTimeTest {
       throws IOException {
     var restore =
         new Restore(backup, simulation.getObjectStore(), new Transfers(Runnable::run, directory));
-    if (shardCount == SHARD_COUNT) {
-      restore.copyTasks();
-    } else {
-      long nowMs = simulation.addMachine("restore").getLoop().getWallTimeMs();
+    long nowMs = simulation.addMachine("restore").getLoop().getWallTimeMs();
+if (shardCount == SHARD_COUNT) { restore.copyTasks(nowMs); } else {
       restore.reshardTasks(
           cluster::loadPipeline,
           payload -> SimulatedNode.BATCH_CODEC.decode(new Decoder(payload)),

@@ -186,9 +186,7 @@ class StateReadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "All keys of a map are read before their size is measured",
-      withExceptions = AssertionError.class)
+  
   void readsABoundedPartOfAMapWithLargeKeys() {
     var decodedBytes = new AtomicLong();
     Codec<String> keyCodec =

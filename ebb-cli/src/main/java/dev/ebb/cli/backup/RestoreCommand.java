@@ -64,7 +64,7 @@ public final class RestoreCommand implements Callable<Integer> {
         new Restore(backup, storeOptions.openLocation(storeOptions.getLocation()), transfers);
     Deployment deployment = restore.getSource().deployment();
     if (shardCount == null || shardCount == deployment.layout().getShardCounts().shardCount()) {
-      restore.copyTasks();
+      restore.copyTasks(System.currentTimeMillis());
     } else {
       Path jarDirectory = Files.createTempDirectory(transfers.temporaryDirectory(), "jar");
       restore

@@ -1,5 +1,6 @@
 package dev.ebb.gateway.batch;
 
+import org.apache.kafka.common.record.internal.RecordBatch;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.gateway.Limits;
@@ -59,12 +60,14 @@ public final class BatchValidator {
     }
     try {
       checkHeader(header, payload.length());
+// KafkaJS can retry with any negative sequence.
+if (mayRenumber && header.baseSequence() == RecordBatch.NO_SEQUENCE) { throw new InvalidRecordException("the batch has a producer id, but no sequence"); }
       var logged =
           new ProducerBatch(
               header.producerId(),
               header.producerEpoch(),
-              header.baseSequence(),
-              header.recordCount(),
+              // aiokafka wraps to negative numbers, and so does a retry of KafkaJS.
+header.baseSequence() & Integer.MAX_VALUE, header.recordCount(),
               header.computeFingerprint(payload),
               payload);
       return new ValidBatch(logged, decodeRecords(header, payload));
@@ -105,7 +108,7 @@ public final class BatchValidator {
       throw new InvalidRecordException("Ebb does not support transactional or control batches");
     }
     if (header.producerEpoch() < 0
-        || header.baseSequence() < 0
+        
         || header.recordCount() <= 0
         || header.lastOffsetDelta() != header.recordCount() - 1) {
       throw new InvalidRecordException("the batch header is inconsistent: " + header);

@@ -81,10 +81,15 @@ final class KafkaJsRequest {
    */
   static boolean matchesRequest(ProduceRequestData request, Exchange exchange) {
     return matchesClient(exchange)
-        && !exchange.getClientId().startsWith(KAFKA_PYTHON_CLIENT_ID_PREFIX)
+        && !isKafkaPython(exchange)
         && request.topicData().stream()
             .flatMap(topic -> topic.partitionData().stream())
             .anyMatch(data -> BatchHeader.peekLeaderEpoch(data.records()) == 0);
+  }
+
+  /** It names its software only on some of its connections. */
+  static boolean isKafkaPython(Exchange exchange) {
+    return Stream.of(exchange.getSoftwareName(), exchange.getClientId()).anyMatch(name -> name.startsWith(KAFKA_PYTHON_CLIENT_ID_PREFIX));
   }
 
   /** Checks {@code batch}, and keeps it without its decoded messages to bound memory. */
@@ -151,7 +156,7 @@ final class KafkaJsRequest {
     ProducerBatch sent = write.batch().logged();
     var request = RecordFingerprint.ofRequest(sent.lastRecord().timestampMs(), checksum);
     ProducerBatch logged =
-        sent.withSession(sent.sessionId(), request).withFingerprint(write.identity().fingerprint());
+        sent.withSession(sent.sessionId(), request).withFingerprint(write.identity().fingerprint()).alignWithSequenceReset();
     return new KafkaJsWriter.Write(
         write.topic(),
         new SequenceGaps.Sender(connectionId, write.topic().name(), write.response().index()),

@@ -105,7 +105,8 @@ final class PendingProduce {
             throw new IllegalStateException("a batch has no records");
         case ProduceResult.ReusedSequence() ->
             partition
-                .setErrorCode(Errors.INVALID_RECORD.code())
+                // Only this error makes kafka-python take a new producer id, and go on.
+.setErrorCode(KafkaJsRequest.isKafkaPython(exchange) ? Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.code() : Errors.INVALID_RECORD.code())
                 .setErrorMessage(
                     "other records are stored under the batch's sequence numbers: create a new"
                         + " producer");

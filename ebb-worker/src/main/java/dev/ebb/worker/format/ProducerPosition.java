@@ -61,7 +61,9 @@ public record ProducerPosition(
     public boolean matches(ProducerBatch batch) {
       return baseSequence == batch.baseSequence()
           && recordCount == batch.recordCount()
-          && fingerprint == batch.fingerprint();
+          && fingerprint == batch.fingerprint()
+          // The fingerprint omits the base timestamp, and kafka-python reuses a failed batch's numbers.
+          && (lastRecord.isRequest() || batch.lastRecord().isRequest() || lastRecord.equals(batch.lastRecord()));
     }
   }
 

@@ -57,6 +57,10 @@ public record TaskSnapshot(
         combineBuffers);
   }
 
+  public TaskSnapshot withOutputs(List<OutputPosition> newOutputs, List<String> newTableNames) {
+    return new TaskSnapshot(nextBlockNumber, blockTimeMs, blocks, nextIngressOffset, producers, sources, channels, newOutputs, newTableNames, stateSchemas, combineBuffers);
+  }
+
   /** Returns a task that has had no input, and can read this one's store. */
   public TaskSnapshot retainOnlyTables() {
     return new TaskSnapshot(

@@ -222,7 +222,7 @@ public final class ProducerTable {
   private static Verdict classifySequence(ProducerBatch batch, ProducerPosition position) {
     int distanceBack =
         ProducerPosition.subtractSequences(position.nextSequence(), batch.baseSequence());
-    if (distanceBack == 0) {
+    if (distanceBack == 0 || (batch.getEndSequence() == 0 && batch.resetsSequenceFrom(position.nextSequence()))) {
       return Verdict.NEXT;
     }
     if (distanceBack >= Integer.MAX_VALUE / 2) {
@@ -232,9 +232,7 @@ public final class ProducerTable {
         position.unconfirmed().stream().filter(admitted -> admitted.overlaps(batch)).toList();
     if (overlapping.isEmpty()) {
       // KafkaJS reuses sequence numbers, so they alone do not identify its records.
-      boolean isKafkaJs =
-          batch.lastRecord().isRequest() && !batch.lastRecord().equals(RecordFingerprint.NONE);
-      return isKafkaJs ? Verdict.POSSIBLE_DUPLICATE : Verdict.DUPLICATE;
+      return batch.isFromKafkaJs() ? Verdict.POSSIBLE_DUPLICATE : Verdict.DUPLICATE;
     }
     return overlapping.stream().allMatch(admitted -> admitted.matches(batch))
         ? Verdict.DUPLICATE

@@ -35,7 +35,7 @@ final class ExpiringStates {
   }
 
   record ExpiringMap<M, V>(StoredMap<M, V> stored, Codec<M> keyCodec, StateExpiry.Ttl ttl)
-      implements MapState<M, V> {
+      implements IndexedMap<M, V> {
     @Override
     public @Nullable V get(M mapKey) {
       return stored.get(mapKey);
@@ -60,6 +60,9 @@ final class ExpiringStates {
     }
 
     @Override
+public M getKey(int index) { return stored.getKey(index); }
+
+@Override
     public List<M> getKeys() {
       return stored.getKeys();
     }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * A map as one entry per mapping. The store cannot scan, so the map also keeps its keys in a dense
  * array of slots, which changes only when a key is added or removed.
  */
-final class StoredMap<M, V> implements MapState<M, V> {
+final class StoredMap<M, V> implements IndexedMap<M, V> {
   private static final int MAPPINGS = 0;
   private static final int SLOTS = 1;
 
@@ -110,6 +110,17 @@ final class StoredMap<M, V> implements MapState<M, V> {
   @Override
   public int size() {
     return table.select().getOrDefault(Codecs.INT, 0);
+  }
+
+  @Override
+  public M getKey(int index) {
+    table.countElementRead();
+    try {
+      return selectSlot(index).getExisting(keyCodec);
+    } catch (StateUnavailableException e) {
+      requestWindow(e);
+      throw e;
+    }
   }
 
   @Override

@@ -30,6 +30,9 @@ final class EventTimeOperator extends Operator implements WatermarkSource {
           && (producers.clock().hasRecords() || clocksBySource.isEmpty());
     }
 
+    /** Returns the age that its latest event time had on arrival. */
+    long getDelayMs() { return producers.clock().advanceTimeMs() - producers.clock().maxEventTimeMs(); }
+
     long getAwaitedTimeMs() {
       return Math.max(producers.clock().maxEventTimeMs(), inherited.holdMs());
     }
@@ -58,6 +61,9 @@ final class EventTimeOperator extends Operator implements WatermarkSource {
   }
 
   static final String TABLE_PREFIX = "event-time/";
+
+  /** Partitions whose delays differ by less are equally current. */
+  private static final long MIN_LAG_MS = 2000;
 
   private static final long NO_TIME = -1;
   private static final Codec<Progress> PROGRESS_CODEC =
@@ -127,7 +133,21 @@ final class EventTimeOperator extends Operator implements WatermarkSource {
             IdleTimer.UNSTARTED,
             clocksBySource,
             MergedWatermark.INITIAL,
-            new InheritedTime(holdMs, latestMs)));
+            new InheritedTime(holdMs, latestMs, findLaggingInputs(predecessors, heldValues.stream().map(PROGRESS_CODEC::fromByteArray).toList(), latestMs))));
+  }
+
+  private static LaggingInputs findLaggingInputs(List<Progress> predecessors, List<Progress> held, long latestMs) {
+    List<Progress> active = predecessors.stream().filter(each -> each.producers.clock().hasRecords()).toList();
+    long minDelayMs = active.stream().mapToLong(Progress::getDelayMs).min().orElse(0);
+    var isAwaitedByTime = new TreeMap<Long, Boolean>();
+    for (Progress old : active) {
+      if (old.isAwaited() && !old.merged.current().isSkewed() && old.getDelayMs() - minDelayMs > MIN_LAG_MS
+          && latestMs - old.getAwaitedTimeMs() > MIN_LAG_MS) {
+        isAwaitedByTime.merge(old.getAwaitedTimeMs(), held.contains(old), Boolean::logicalOr);
+      }
+      old.inherited.lagging().inputs().forEach(input -> isAwaitedByTime.merge(input.timeMs(), input.isAwaited() && held.contains(old), Boolean::logicalOr));
+    }
+    return new LaggingInputs(isAwaitedByTime.entrySet().stream().map(each -> new LaggingInputs.Input(each.getKey(), each.getValue(), IdleTimer.UNSTARTED)).toList(), latestMs);
   }
 
   @Override
@@ -161,7 +181,7 @@ final class EventTimeOperator extends Operator implements WatermarkSource {
             previous.idleTimer.applyStall(stall, idleTimeoutMs, chain.timeMs),
             previous.clocksBySource,
             previous.merged.applyStall(stall, limits, chain.timeMs),
-            previous.inherited));
+            previous.inherited.withLagging(previous.inherited.lagging().updateTimers(timer -> timer.applyStall(stall, idleTimeoutMs, chain.timeMs), idleTimeoutMs))));
   }
 
   @Override
@@ -180,12 +200,14 @@ final class EventTimeOperator extends Operator implements WatermarkSource {
       inherited = inherited.releaseHold();
     }
     producers = producers.advanceTime(settings, chain.timeMs);
+    inherited = inherited.withLagging(inherited.lagging().addBatch(batchTimesMs, settings.maxDisorder().toMillis(), chain.timeMs)
+        .updateTimers(timer -> timer.advanceTime(idleTimeoutMs, chain.timeMs), idleTimeoutMs));
     if (idleTimer.idleMs() > previous.idleTimer.idleMs() && !idleTimer.hasExpired(idleTimeoutMs)) {
       // A producer may be waiting for another task. If that is down, the handoff reveals the stall.
       chain.requestWatermarkRepeat();
     }
     Watermark producerWatermark =
-        inherited.raiseWatermark(
+        inherited.adjustWatermark(
             producers
                 .clock()
                 .toWatermark(

@@ -7,17 +7,17 @@ package dev.ebb.worker.operator;
  * @param holdMs its event time until its first record, or 0 after that
  * @param latestMs its event time at least while it is idle, when a stage may take the latest one
  */
-record InheritedTime(long holdMs, long latestMs) {
-  static final InheritedTime NONE = new InheritedTime(0, 0);
+record InheritedTime(long holdMs, long latestMs, LaggingInputs lagging) {
+static final InheritedTime NONE = new InheritedTime(0, 0, LaggingInputs.NONE);
 
   InheritedTime releaseHold() {
-    return holdMs == 0 ? this : new InheritedTime(0, latestMs);
-  }
+    return holdMs == 0 ? this : new InheritedTime(0, latestMs, lagging); }
 
-  Watermark raiseWatermark(Watermark own, long disorderMs) {
+InheritedTime withLagging(LaggingInputs updated) { return new InheritedTime(holdMs, latestMs, updated); }
+
+  Watermark adjustWatermark(Watermark own, long disorderMs) {
     long timeMs = (own.isIdle() ? latestMs : holdMs) - disorderMs;
-    return timeMs <= own.timeMs()
-        ? own
-        : new Watermark(timeMs, own.isIdle(), own.isSkewed(), own.caughtUpTimeMs());
+    Watermark raised = timeMs <= own.timeMs() ? own : new Watermark(timeMs, own.isIdle(), own.isSkewed(), own.caughtUpTimeMs());
+return lagging.limitWatermark(raised, disorderMs);
   }
 }

@@ -93,6 +93,18 @@ public final class OutputPartition {
   }
 
   /**
+   * Returns the end offset without a gap that no record follows yet, which a reader would never pass.
+   *
+   * @throws dev.ebb.state.StateUnavailableException if a chunk must be fetched first
+   */
+  public long findLastRecordEnd() {
+    if (!Discontinuity.hasSkipped(readableEndOffset)) {
+      return readableEndOffset;
+    }
+    return firstChunk == readableChunkCount ? startOffset : readHeader(readableChunkCount - 1).endOffset();
+  }
+
+  /**
    * Returns whole chunks from {@code offset} on, until they exceed {@code maxBytes} or reach a gap.
    *
    * @throws dev.ebb.state.StateUnavailableException if a chunk must be fetched first
@@ -261,6 +273,18 @@ public final class OutputPartition {
     state.getStore().commit();
     endOffset = Discontinuity.skipAhead(endOffset);
     readableEndOffset = endOffset;
+  }
+
+  /** Numbers the next record {@code offset}, and keeps the record count. Reads of the store must block. */
+  public void skipTo(long offset) {
+    long recordCount = countRecords();
+    endOffset = offset;
+    readableEndOffset = offset;
+    long correction = recordCount - countRecords();
+    long stored = selectRecordCount(countedSkipCount - 1).getOrDefault(Codecs.LONG, 0L);
+    selectRecordCount(countedSkipCount - 1).put(Codecs.LONG, stored + correction);
+    state.getStore().commit();
+    earlierRecordCount += correction;
   }
 
   /** Stores the records of the finished block, and returns the action that makes them readable. */

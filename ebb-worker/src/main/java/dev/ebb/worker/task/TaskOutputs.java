@@ -167,7 +167,7 @@ final class TaskOutputs implements ChainOutput {
     try {
       return partition.countRecords();
     } catch (StateUnavailableException _) {
-      return Discontinuity.countSinceSkip(partition.getEndOffset()); // The read has started.
+      return 0; // The read has started.
     }
   }
 

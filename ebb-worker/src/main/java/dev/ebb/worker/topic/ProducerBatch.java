@@ -71,6 +71,23 @@ public record ProducerBatch(
         lastRecord);
   }
 
+  /** Returns whether the batch is part of a KafkaJS request. */
+  public boolean isFromKafkaJs() {
+    return lastRecord.isRequest() && !lastRecord.equals(RecordFingerprint.NONE);
+  }
+
+  /** Returns whether KafkaJS continues at 0 after it has numbered this batch from {@code sequence}. */
+  public boolean resetsSequenceFrom(int sequence) {
+    return isFromKafkaJs() && (long) sequence + recordCount >= Integer.MAX_VALUE;
+  }
+
+  /** Numbers the last batch before KafkaJS continues at 0 as its retry is numbered: so that it ends there. */
+  public ProducerBatch alignWithSequenceReset() {
+    return resetsSequenceFrom(baseSequence)
+        ? new ProducerBatch(producerId, producerEpoch, -recordCount & Integer.MAX_VALUE, recordCount, fingerprint, payload, sessionId, lastRecord)
+        : this;
+  }
+
   /** Returns the number after the last record's. */
   public int getEndSequence() {
     return (baseSequence + recordCount) & Integer.MAX_VALUE;

@@ -1,5 +1,8 @@
 package dev.ebb.simulated.client;
 
+import dev.ebb.worker.format.Discontinuity;
+import java.util.TreeMap;
+import java.util.NavigableMap;
 import static dev.ebb.simulated.cluster.Checks.require;
 
 import dev.ebb.api.Message;
@@ -14,24 +17,28 @@ final class OutputHistory {
   final TopicService.TopicDescriptor topic;
   final int partition;
   private final Consumer<Message> onNewMessage;
-  private final List<Message> messages = new ArrayList<>();
+  private final NavigableMap<Long, Message> messages = new TreeMap<>();
 
-  OutputHistory(TopicService.TopicDescriptor topic, int partition, Consumer<Message> onNewMessage) {
+  private boolean isRestored;
+
+OutputHistory(TopicService.TopicDescriptor topic, int partition, Consumer<Message> onNewMessage) {
     this.topic = topic;
     this.partition = partition;
     this.onNewMessage = onNewMessage;
   }
 
-  int getEndOffset() {
-    return messages.size();
+  void allowRestoreJump() { isRestored = true; }
+
+long getEndOffset() {
+    return messages.isEmpty() ? 0 : messages.lastKey() + 1;
   }
 
-  /** Adds fetched records, which start at or before {@link #getEndOffset}. */
+  /** Adds fetched records, which start at or before {@link #getEndOffset}, or after the one jump of a restore. */
   void addRecords(FetchResult.Records records) {
-    int offset = Math.toIntExact(records.baseOffset());
+    long offset = records.baseOffset();
     for (Message message : records.messages()) {
-      if (offset == messages.size()) {
-        messages.add(message);
+      if (offset == getEndOffset() || (isRestored && Discontinuity.hasSkipped(offset) && !Discontinuity.hasSkipped(getEndOffset()))) {
+        messages.put(offset, message);
         onNewMessage.accept(message);
       }
       require(

@@ -135,10 +135,13 @@ public final class SimulatedClient {
     producers.forEach(PartitionProducer::flushMessages);
   }
 
+  /** Accepts one jump in each partition's offsets. */
+  public void allowRestoreJump() { histories.forEach(OutputHistory::allowRestoreJump); }
+
   /** Asks every worker, since one that has been replaced may still answer. */
   private void rereadRecentRecords() {
     OutputHistory history = histories.get(random.nextInt(histories.size()));
-    int offset = Math.max(0, history.getEndOffset() - random.nextInt(REREAD_DISTANCE));
+    long offset = Math.max(0, history.getEndOffset() - random.nextInt(REREAD_DISTANCE));
     Consumer<FetchResult> callback =
         result -> {
           if (result instanceof FetchResult.Records records) {
