@@ -66,7 +66,8 @@ final class ChainResharder {
   }
 
   /** Writes the runs and the manifest of each new shard to {@code destination}. */
-  void writeShards(List<String> topics, OffsetTranslator offsets, ObjectStore destination, long nowMs)
+  void writeShards(
+      List<String> topics, OffsetTranslator offsets, ObjectStore destination, long nowMs)
       throws IOException {
     for (DrainedTask old : tasks) {
       spillEntries(old);
@@ -84,7 +85,11 @@ final class ChainResharder {
           producers.forEachRemovedPosition(shardCount, archive::storeRemovedPosition);
         }
         TaskSnapshot snapshot =
-            new OffsetJump(topics, nowMs).applyTo(createSnapshot(producers.buildPartition(shard, archive), builder.finishOutputs()), builder.getState());
+            new OffsetJump(topics, nowMs)
+                .applyTo(
+                    createSnapshot(
+                        producers.buildPartition(shard, archive), builder.finishOutputs()),
+                    builder.getState());
         destination.put(
             ClusterSeed.getCheckpointName(task),
             new Manifest(snapshot, builder.finishRuns()).encode());

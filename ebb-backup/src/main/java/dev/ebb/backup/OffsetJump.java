@@ -9,7 +9,8 @@ import java.util.List;
 import java.util.TreeMap;
 
 /**
- * Gives a restored task's new records offsets that the old cluster cannot have used after the cut. A reader from there then continues at the first new record, whatever its client.
+ * Gives a restored task's new records offsets that the old cluster cannot have used after the cut.
+ * A reader from there then continues at the first new record, whatever its client.
  */
 record OffsetJump(List<String> topics, long nowMs) {
   /** Returns {@code snapshot} after the jump, which also changes its {@code state}. */
@@ -17,11 +18,12 @@ record OffsetJump(List<String> topics, long nowMs) {
     var positions = new TreeMap<String, OutputPosition>();
     topics.forEach(topic -> positions.put(topic, OutputPosition.createEmpty(topic)));
     snapshot.outputs().forEach(position -> positions.put(position.topic(), position));
-    positions.replaceAll((_, position) -> {
-      var partition = new OutputPartition(state, position);
-      partition.skipTo(Discontinuity.skipToTime(position.endOffset(), nowMs));
-      return partition.takeSnapshot();
-    });
+    positions.replaceAll(
+        (_, position) -> {
+          var partition = new OutputPartition(state, position);
+          partition.skipTo(Discontinuity.skipToTime(position.endOffset(), nowMs));
+          return partition.takeSnapshot();
+        });
     return snapshot.withOutputs(List.copyOf(positions.values()), state.getTableNames());
   }
 }

@@ -1,8 +1,5 @@
 package dev.ebb.backup;
 
-import dev.ebb.worker.keyed.TaskState;
-import dev.ebb.worker.format.TaskSnapshot;
-import dev.ebb.state.offline.OfflineTaskStore;
 import dev.ebb.api.Pipeline;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.catalog.CommittedOffset;
@@ -15,10 +12,13 @@ import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.state.RunFile;
 import dev.ebb.state.engine.StoredRun;
 import dev.ebb.state.objects.DirectoryObjectStore;
+import dev.ebb.state.offline.OfflineTaskStore;
 import dev.ebb.worker.deploy.Chain;
 import dev.ebb.worker.deploy.ContentStore;
 import dev.ebb.worker.deploy.LoadedPipeline;
 import dev.ebb.worker.deploy.Topology;
+import dev.ebb.worker.format.TaskSnapshot;
+import dev.ebb.worker.keyed.TaskState;
 import dev.ebb.worker.ownership.Manifest;
 import dev.ebb.worker.topic.BatchDecoder;
 import java.io.IOError;
@@ -73,7 +73,7 @@ public final class Restore {
   }
 
   /** Restores every task as it was. {@code nowMs} selects the offsets of new records. */
-public void copyTasks(long nowMs) throws IOException {
+  public void copyTasks(long nowMs) throws IOException {
     beginRestore();
     transfers.runAll(checkpoints.manifests().keySet(), task -> copyTask(task, nowMs));
     finishRestore(getSource().deployment(), catalog.getOffsetsByGroup());
@@ -107,7 +107,11 @@ public void copyTasks(long nowMs) throws IOException {
                   directory.path());
           new ChainResharder(
                   chain, tasks, newTopology.getShardCount(chain.index()), directory.path())
-              .writeShards(listOutputTopics(topology.layout(), chain.index()), offsets, destination, timing.nowMs());
+              .writeShards(
+                  listOutputTopics(topology.layout(), chain.index()),
+                  offsets,
+                  destination,
+                  timing.nowMs());
         }
       }
     } catch (IOError | UncheckedIOException e) {
@@ -154,8 +158,11 @@ public void copyTasks(long nowMs) throws IOException {
       copies.add(new RunFile(name, run.sizeBytes(), run.indexBytes(), run.indexChecksum()));
     }
     var store = new OfflineTaskStore(backup, manifest.runs());
-    TaskSnapshot snapshot = new OffsetJump(listOutputTopics(getSource().deployment().layout(), task.chain()), nowMs)
-        .applyTo(manifest.snapshot(), new TaskState(store, manifest.snapshot().tableNames(), Map.of()));
+    TaskSnapshot snapshot =
+        new OffsetJump(listOutputTopics(getSource().deployment().layout(), task.chain()), nowMs)
+            .applyTo(
+                manifest.snapshot(),
+                new TaskState(store, manifest.snapshot().tableNames(), Map.of()));
     String name = getRunName(task, copies.size());
     try (var directory = TemporaryDirectory.createIn(transfers.temporaryDirectory());
         DiskFile file = Transfers.openFile(directory.path().resolve(name))) {

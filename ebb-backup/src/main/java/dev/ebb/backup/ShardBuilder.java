@@ -13,7 +13,6 @@ import dev.ebb.worker.keyed.EntryResharder;
 import dev.ebb.worker.keyed.TaskState;
 import dev.ebb.worker.output.OutputImporter;
 import dev.ebb.worker.output.OutputPartition;
-import dev.ebb.worker.task.StoredProducers;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -66,7 +65,9 @@ final class ShardBuilder {
     }
   }
 
-  TaskState getState() { return state; }
+  TaskState getState() {
+    return state;
+  }
 
   /** Returns the bounds of the output partitions. Call it before {@link #finishRuns}. */
   List<TaskSnapshot.OutputPosition> finishOutputs() {

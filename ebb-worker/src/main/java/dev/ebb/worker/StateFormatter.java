@@ -1,11 +1,11 @@
 package dev.ebb.worker;
 
-import dev.ebb.worker.keyed.IndexedMap;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
 import dev.ebb.api.state.ValueState;
 import dev.ebb.worker.deploy.StateFinder;
+import dev.ebb.worker.keyed.IndexedMap;
 import dev.ebb.worker.keyed.StageState;
 import java.time.temporal.Temporal;
 import java.util.ArrayList;
@@ -114,7 +114,7 @@ record StateFormatter(StageState state) {
     var valuesByText = new LinkedHashMap<String, @Nullable Object>();
     long sizeBytes = 0;
     for (int index = 0; index < map.size(); index++) {
-M key = map.getKey(index);
+      M key = map.getKey(index);
       V value = map.get(key);
       sizeBytes += descriptor.keyCodec().toByteArray(key).length;
       sizeBytes += value == null ? 0 : descriptor.valueCodec().toByteArray(value).length;

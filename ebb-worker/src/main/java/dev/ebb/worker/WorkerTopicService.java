@@ -136,8 +136,12 @@ final class WorkerTopicService extends RoutingTopicService implements AutoClosea
         output -> {
           long endOffset = output.findLastRecordEnd();
           return new FetchResult.Records(
-              timestampMs == Long.MAX_VALUE ? endOffset : Math.min(endOffset, output.findOffset(timestampMs)),
-              List.of(), output.getStartOffset(), endOffset);
+              timestampMs == Long.MAX_VALUE
+                  ? endOffset
+                  : Math.min(endOffset, output.findOffset(timestampMs)),
+              List.of(),
+              output.getStartOffset(),
+              endOffset);
         });
   }
 

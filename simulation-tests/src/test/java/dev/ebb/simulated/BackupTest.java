@@ -265,8 +265,8 @@ class BackupTest {
             source,
             new RestoredStore(simulation.getObjectStore()).findSeed().orElseThrow());
     var reader = new SimulatedClient(cluster, workload);
-reader.setActiveKeyCount(0);
-reader.allowRestoreJump();
+    reader.setActiveKeyCount(0);
+    reader.allowRestoreJump();
     simulation.runFor(Duration.ofSeconds(2));
 
     int[] counts = workload.eventCounts().clone();

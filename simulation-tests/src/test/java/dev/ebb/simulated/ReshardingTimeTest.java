@@ -1,8 +1,5 @@
 package dev.ebb.simulated;
 
-import dev.ebb.worker.topic.TopicService;
-import dev.ebb.worker.topic.FetchResult;
-import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -26,21 +23,23 @@ import dev.ebb.simulated.cluster.SimulatedCluster;
 import dev.ebb.simulated.cluster.SimulatedNode;
 import dev.ebb.simulation.SimulatedObjectStore;
 import dev.ebb.simulation.Simulation;
+import dev.ebb.worker.topic.FetchResult;
 import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;
+import dev.ebb.worker.topic.TopicService;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore with another shard count gives the results of one with the same count, 2. */
 class ReshardingTimeTest {
@@ -143,18 +142,26 @@ class ReshardingTimeTest {
     long offset = 4;
     for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
       restoreCluster(shardCount, Duration.ZERO);
-      assertThat(readRecords((service, topic, callback) -> service.findOffset(topic, 0, Long.MAX_VALUE, callback)).endOffset()).isEqualTo(2);
+      assertThat(
+              readRecords(
+                      (service, topic, callback) ->
+                          service.findOffset(topic, 0, Long.MAX_VALUE, callback))
+                  .endOffset())
+          .isEqualTo(2);
       sendNumbers(0, LongStream.of(5, 6, 7));
       cluster.getSimulation().runFor(Duration.ofSeconds(1));
       long fetchOffset = offset;
-      FetchResult.Records records = readRecords((service, topic, callback) -> service.fetch(topic, 0, fetchOffset, 1024, callback));
+      FetchResult.Records records =
+          readRecords(
+              (service, topic, callback) -> service.fetch(topic, 0, fetchOffset, 1024, callback));
       assertThat(records.messages()).map(NumberClient::toNumber).containsExactly(5L, 6L, 7L);
       offset = records.endOffset();
     }
   }
 
   private interface ReadRequest {
-    void sendTo(TopicService service, TopicService.TopicDescriptor topic, Consumer<FetchResult> callback);
+    void sendTo(
+        TopicService service, TopicService.TopicDescriptor topic, Consumer<FetchResult> callback);
   }
 
   private FetchResult.Records readRecords(ReadRequest request) {
@@ -168,7 +175,6 @@ class ReshardingTimeTest {
   }
 
   @Test
-  
   void laggingPartitionCatchesUpInAPartitionThatAlsoGetsCurrentRecords() throws Exception {
     long startMs = backUpLaggingPartition();
     restoreCluster(1, Duration.ZERO);
@@ -256,7 +262,9 @@ class ReshardingTimeTest {
     var restore =
         new Restore(backup, simulation.getObjectStore(), new Transfers(Runnable::run, directory));
     long nowMs = simulation.addMachine("restore").getLoop().getWallTimeMs();
-if (shardCount == SHARD_COUNT) { restore.copyTasks(nowMs); } else {
+    if (shardCount == SHARD_COUNT) {
+      restore.copyTasks(nowMs);
+    } else {
       restore.reshardTasks(
           cluster::loadPipeline,
           payload -> SimulatedNode.BATCH_CODEC.decode(new Decoder(payload)),

@@ -28,7 +28,6 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StateReadTest {
   private static final ClusterConfig CONFIG = new ClusterConfig(1, false, 3, 4, true, 1 << 20);
@@ -186,7 +185,6 @@ class StateReadTest {
   }
 
   @Test
-  
   void readsABoundedPartOfAMapWithLargeKeys() {
     var decodedBytes = new AtomicLong();
     Codec<String> keyCodec =

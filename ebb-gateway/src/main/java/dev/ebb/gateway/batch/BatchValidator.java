@@ -1,6 +1,5 @@
 package dev.ebb.gateway.batch;
 
-import org.apache.kafka.common.record.internal.RecordBatch;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.gateway.Limits;
@@ -15,6 +14,7 @@ import org.apache.kafka.common.errors.RecordBatchTooLargeException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.record.internal.BaseRecords;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
 /** Checks and decodes a produced batch, so that the log holds only batches that can be decoded. */
@@ -60,14 +60,17 @@ public final class BatchValidator {
     }
     try {
       checkHeader(header, payload.length());
-// KafkaJS can retry with any negative sequence.
-if (mayRenumber && header.baseSequence() == RecordBatch.NO_SEQUENCE) { throw new InvalidRecordException("the batch has a producer id, but no sequence"); }
+      // KafkaJS can retry with any negative sequence.
+      if (mayRenumber && header.baseSequence() == RecordBatch.NO_SEQUENCE) {
+        throw new InvalidRecordException("the batch has a producer id, but no sequence");
+      }
       var logged =
           new ProducerBatch(
               header.producerId(),
               header.producerEpoch(),
               // aiokafka wraps to negative numbers, and so does a retry of KafkaJS.
-header.baseSequence() & Integer.MAX_VALUE, header.recordCount(),
+              header.baseSequence() & Integer.MAX_VALUE,
+              header.recordCount(),
               header.computeFingerprint(payload),
               payload);
       return new ValidBatch(logged, decodeRecords(header, payload));
@@ -108,7 +111,6 @@ header.baseSequence() & Integer.MAX_VALUE, header.recordCount(),
       throw new InvalidRecordException("Ebb does not support transactional or control batches");
     }
     if (header.producerEpoch() < 0
-        
         || header.recordCount() <= 0
         || header.lastOffsetDelta() != header.recordCount() - 1) {
       throw new InvalidRecordException("the batch header is inconsistent: " + header);

@@ -89,7 +89,8 @@ final class KafkaJsRequest {
 
   /** It names its software only on some of its connections. */
   static boolean isKafkaPython(Exchange exchange) {
-    return Stream.of(exchange.getSoftwareName(), exchange.getClientId()).anyMatch(name -> name.startsWith(KAFKA_PYTHON_CLIENT_ID_PREFIX));
+    return Stream.of(exchange.getSoftwareName(), exchange.getClientId())
+        .anyMatch(name -> name.startsWith(KAFKA_PYTHON_CLIENT_ID_PREFIX));
   }
 
   /** Checks {@code batch}, and keeps it without its decoded messages to bound memory. */
@@ -156,7 +157,9 @@ final class KafkaJsRequest {
     ProducerBatch sent = write.batch().logged();
     var request = RecordFingerprint.ofRequest(sent.lastRecord().timestampMs(), checksum);
     ProducerBatch logged =
-        sent.withSession(sent.sessionId(), request).withFingerprint(write.identity().fingerprint()).alignWithSequenceReset();
+        sent.withSession(sent.sessionId(), request)
+            .withFingerprint(write.identity().fingerprint())
+            .alignWithSequenceReset();
     return new KafkaJsWriter.Write(
         write.topic(),
         new SequenceGaps.Sender(connectionId, write.topic().name(), write.response().index()),

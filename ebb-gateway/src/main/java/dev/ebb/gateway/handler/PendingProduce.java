@@ -106,7 +106,10 @@ final class PendingProduce {
         case ProduceResult.ReusedSequence() ->
             partition
                 // Only this error makes kafka-python take a new producer id, and go on.
-.setErrorCode(KafkaJsRequest.isKafkaPython(exchange) ? Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.code() : Errors.INVALID_RECORD.code())
+                .setErrorCode(
+                    KafkaJsRequest.isKafkaPython(exchange)
+                        ? Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.code()
+                        : Errors.INVALID_RECORD.code())
                 .setErrorMessage(
                     "other records are stored under the batch's sequence numbers: create a new"
                         + " producer");

@@ -134,7 +134,10 @@ public final class TopicReader {
   /** Only an owner that has been replaced without knowing it can be behind a reader. */
   private void requireExistingOffset(int partition, long endOffset) {
     Address owner = topic.partitions().get(partition).owner();
-    if (offsets.get(partition) > endOffset && !isInGap(partition) && owner != null && client.isLiveWorker(owner)) {
+    if (offsets.get(partition) > endOffset
+        && !isInGap(partition)
+        && owner != null
+        && client.isLiveWorker(owner)) {
       throw new RelayException(
           Kind.CONFLICT,
           ("offset %d is beyond the end %d of partition %d, as after a restore: read from the"
@@ -146,7 +149,8 @@ public final class TopicReader {
   private boolean isInGap(int partition) {
     long offset = offsets.get(partition);
     var request = new RelayMessage.Fetch(topic.getName(), partition, offset, 1);
-    return client.send(topic, partition, request).join() instanceof RelayMessage.Fetched(FetchResult.Records fetched)
+    return client.send(topic, partition, request).join()
+            instanceof RelayMessage.Fetched(FetchResult.Records fetched)
         && fetched.endOffset() >= offset;
   }
 

@@ -17,11 +17,14 @@ public final class Discontinuity {
   }
 
   /**
-   * Returns the offset that replaces {@code nextOffset} in a restore. It is the time in microseconds, so that it also exceeds the offsets of earlier restores of the same backup.
+   * Returns the offset that replaces {@code nextOffset} in a restore. It is the time in
+   * microseconds, so that it also exceeds the offsets of earlier restores of the same backup.
    */
   public static long skipToTime(long nextOffset, long nowMs) {
     long nowMicros = 1000 * nowMs;
-    return nowMicros > Math.max(nextOffset, STRIDE) ? nowMicros : skipAhead(nextOffset) + nowMicros % STRIDE;
+    return nowMicros > Math.max(nextOffset, STRIDE)
+        ? nowMicros
+        : skipAhead(nextOffset) + nowMicros % STRIDE;
   }
 
   /** Returns whether a jump at either end of a channel explains a gap before {@code sequence}. */

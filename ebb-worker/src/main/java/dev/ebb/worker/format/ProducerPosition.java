@@ -62,8 +62,11 @@ public record ProducerPosition(
       return baseSequence == batch.baseSequence()
           && recordCount == batch.recordCount()
           && fingerprint == batch.fingerprint()
-          // The fingerprint omits the base timestamp, and kafka-python reuses a failed batch's numbers.
-          && (lastRecord.isRequest() || batch.lastRecord().isRequest() || lastRecord.equals(batch.lastRecord()));
+          // The fingerprint omits the base timestamp, and kafka-python reuses a failed batch's
+          // numbers.
+          && (lastRecord.isRequest()
+              || batch.lastRecord().isRequest()
+              || lastRecord.equals(batch.lastRecord()));
     }
   }
 

@@ -58,7 +58,18 @@ public record TaskSnapshot(
   }
 
   public TaskSnapshot withOutputs(List<OutputPosition> newOutputs, List<String> newTableNames) {
-    return new TaskSnapshot(nextBlockNumber, blockTimeMs, blocks, nextIngressOffset, producers, sources, channels, newOutputs, newTableNames, stateSchemas, combineBuffers);
+    return new TaskSnapshot(
+        nextBlockNumber,
+        blockTimeMs,
+        blocks,
+        nextIngressOffset,
+        producers,
+        sources,
+        channels,
+        newOutputs,
+        newTableNames,
+        stateSchemas,
+        combineBuffers);
   }
 
   /** Returns a task that has had no input, and can read this one's store. */

@@ -222,7 +222,8 @@ public final class ProducerTable {
   private static Verdict classifySequence(ProducerBatch batch, ProducerPosition position) {
     int distanceBack =
         ProducerPosition.subtractSequences(position.nextSequence(), batch.baseSequence());
-    if (distanceBack == 0 || (batch.getEndSequence() == 0 && batch.resetsSequenceFrom(position.nextSequence()))) {
+    if (distanceBack == 0
+        || (batch.getEndSequence() == 0 && batch.resetsSequenceFrom(position.nextSequence()))) {
       return Verdict.NEXT;
     }
     if (distanceBack >= Integer.MAX_VALUE / 2) {
@@ -234,7 +235,7 @@ public final class ProducerTable {
       // KafkaJS reuses sequence numbers, so they alone do not identify its records.
       return batch.isFromKafkaJs() ? Verdict.POSSIBLE_DUPLICATE : Verdict.DUPLICATE;
     }
-    return overlapping.stream().allMatch(admitted -> admitted.matches(batch))
+    return overlapping.stream().anyMatch(admitted -> admitted.matches(batch))
         ? Verdict.DUPLICATE
         : Verdict.REUSED_SEQUENCE;
   }

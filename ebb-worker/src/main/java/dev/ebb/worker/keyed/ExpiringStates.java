@@ -4,7 +4,6 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
-import dev.ebb.api.state.MapState;
 import dev.ebb.api.state.ValueState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -60,9 +59,11 @@ final class ExpiringStates {
     }
 
     @Override
-public M getKey(int index) { return stored.getKey(index); }
+    public M getKey(int index) {
+      return stored.getKey(index);
+    }
 
-@Override
+    @Override
     public List<M> getKeys() {
       return stored.getKeys();
     }

@@ -6,7 +6,6 @@ import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.Revision;
-import dev.ebb.api.state.MapState;
 import dev.ebb.state.StateUnavailableException;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -31,7 +31,9 @@ final class EventTimeOperator extends Operator implements WatermarkSource {
     }
 
     /** Returns the age that its latest event time had on arrival. */
-    long getDelayMs() { return producers.clock().advanceTimeMs() - producers.clock().maxEventTimeMs(); }
+    long getDelayMs() {
+      return producers.clock().advanceTimeMs() - producers.clock().maxEventTimeMs();
+    }
 
     long getAwaitedTimeMs() {
       return Math.max(producers.clock().maxEventTimeMs(), inherited.holdMs());
@@ -133,21 +135,43 @@ final class EventTimeOperator extends Operator implements WatermarkSource {
             IdleTimer.UNSTARTED,
             clocksBySource,
             MergedWatermark.INITIAL,
-            new InheritedTime(holdMs, latestMs, findLaggingInputs(predecessors, heldValues.stream().map(PROGRESS_CODEC::fromByteArray).toList(), latestMs))));
+            new InheritedTime(
+                holdMs,
+                latestMs,
+                findLaggingInputs(
+                    predecessors,
+                    heldValues.stream().map(PROGRESS_CODEC::fromByteArray).toList(),
+                    latestMs))));
   }
 
-  private static LaggingInputs findLaggingInputs(List<Progress> predecessors, List<Progress> held, long latestMs) {
-    List<Progress> active = predecessors.stream().filter(each -> each.producers.clock().hasRecords()).toList();
+  private static LaggingInputs findLaggingInputs(
+      List<Progress> predecessors, List<Progress> held, long latestMs) {
+    List<Progress> active =
+        predecessors.stream().filter(each -> each.producers.clock().hasRecords()).toList();
     long minDelayMs = active.stream().mapToLong(Progress::getDelayMs).min().orElse(0);
     var isAwaitedByTime = new TreeMap<Long, Boolean>();
     for (Progress old : active) {
-      if (old.isAwaited() && !old.merged.current().isSkewed() && old.getDelayMs() - minDelayMs > MIN_LAG_MS
+      if (old.isAwaited()
+          && !old.merged.current().isSkewed()
+          && old.getDelayMs() - minDelayMs > MIN_LAG_MS
           && latestMs - old.getAwaitedTimeMs() > MIN_LAG_MS) {
         isAwaitedByTime.merge(old.getAwaitedTimeMs(), held.contains(old), Boolean::logicalOr);
       }
-      old.inherited.lagging().inputs().forEach(input -> isAwaitedByTime.merge(input.timeMs(), input.isAwaited() && held.contains(old), Boolean::logicalOr));
+      old.inherited
+          .lagging()
+          .inputs()
+          .forEach(
+              input ->
+                  isAwaitedByTime.merge(
+                      input.timeMs(), input.isAwaited() && held.contains(old), Boolean::logicalOr));
     }
-    return new LaggingInputs(isAwaitedByTime.entrySet().stream().map(each -> new LaggingInputs.Input(each.getKey(), each.getValue(), IdleTimer.UNSTARTED)).toList(), latestMs);
+    return new LaggingInputs(
+        isAwaitedByTime.entrySet().stream()
+            .map(
+                each ->
+                    new LaggingInputs.Input(each.getKey(), each.getValue(), IdleTimer.UNSTARTED))
+            .toList(),
+        latestMs);
   }
 
   @Override
@@ -181,7 +205,13 @@ final class EventTimeOperator extends Operator implements WatermarkSource {
             previous.idleTimer.applyStall(stall, idleTimeoutMs, chain.timeMs),
             previous.clocksBySource,
             previous.merged.applyStall(stall, limits, chain.timeMs),
-            previous.inherited.withLagging(previous.inherited.lagging().updateTimers(timer -> timer.applyStall(stall, idleTimeoutMs, chain.timeMs), idleTimeoutMs))));
+            previous.inherited.withLagging(
+                previous
+                    .inherited
+                    .lagging()
+                    .updateTimers(
+                        timer -> timer.applyStall(stall, idleTimeoutMs, chain.timeMs),
+                        idleTimeoutMs))));
   }
 
   @Override
@@ -200,8 +230,13 @@ final class EventTimeOperator extends Operator implements WatermarkSource {
       inherited = inherited.releaseHold();
     }
     producers = producers.advanceTime(settings, chain.timeMs);
-    inherited = inherited.withLagging(inherited.lagging().addBatch(batchTimesMs, settings.maxDisorder().toMillis(), chain.timeMs)
-        .updateTimers(timer -> timer.advanceTime(idleTimeoutMs, chain.timeMs), idleTimeoutMs));
+    inherited =
+        inherited.withLagging(
+            inherited
+                .lagging()
+                .addBatch(batchTimesMs, settings.maxDisorder().toMillis(), chain.timeMs)
+                .updateTimers(
+                    timer -> timer.advanceTime(idleTimeoutMs, chain.timeMs), idleTimeoutMs));
     if (idleTimer.idleMs() > previous.idleTimer.idleMs() && !idleTimer.hasExpired(idleTimeoutMs)) {
       // A producer may be waiting for another task. If that is down, the handoff reveals the stall.
       chain.requestWatermarkRepeat();

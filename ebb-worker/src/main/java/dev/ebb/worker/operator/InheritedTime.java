@@ -8,16 +8,22 @@ package dev.ebb.worker.operator;
  * @param latestMs its event time at least while it is idle, when a stage may take the latest one
  */
 record InheritedTime(long holdMs, long latestMs, LaggingInputs lagging) {
-static final InheritedTime NONE = new InheritedTime(0, 0, LaggingInputs.NONE);
+  static final InheritedTime NONE = new InheritedTime(0, 0, LaggingInputs.NONE);
 
   InheritedTime releaseHold() {
-    return holdMs == 0 ? this : new InheritedTime(0, latestMs, lagging); }
+    return holdMs == 0 ? this : new InheritedTime(0, latestMs, lagging);
+  }
 
-InheritedTime withLagging(LaggingInputs updated) { return new InheritedTime(holdMs, latestMs, updated); }
+  InheritedTime withLagging(LaggingInputs updated) {
+    return new InheritedTime(holdMs, latestMs, updated);
+  }
 
   Watermark adjustWatermark(Watermark own, long disorderMs) {
     long timeMs = (own.isIdle() ? latestMs : holdMs) - disorderMs;
-    Watermark raised = timeMs <= own.timeMs() ? own : new Watermark(timeMs, own.isIdle(), own.isSkewed(), own.caughtUpTimeMs());
-return lagging.limitWatermark(raised, disorderMs);
+    Watermark raised =
+        timeMs <= own.timeMs()
+            ? own
+            : new Watermark(timeMs, own.isIdle(), own.isSkewed(), own.caughtUpTimeMs());
+    return lagging.limitWatermark(raised, disorderMs);
   }
 }

@@ -1,13 +1,14 @@
 package dev.ebb.worker.operator;
 
-import dev.ebb.api.Stage;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
 /**
- * The old partitions that lagged at a change of the shard count, and whose records may now arrive among current ones. A record advances the latest input for which it is in order, so no input is taken to be further than it is.
+ * The old partitions that lagged at a change of the shard count, and whose records may now arrive
+ * among current ones. A record advances the latest input for which it is in order, so no input is
+ * taken to be further than it is.
  *
  * @param inputs the earliest first
  * @param leadingTimeMs the event time of the partitions that do not lag
@@ -28,7 +29,7 @@ record LaggingInputs(List<Input> inputs, long leadingTimeMs) {
     }
     var updated = new ArrayList<>(inputs);
     updated.removeIf(input -> input.timeMs >= leadingTimeMs - disorderMs);
-long leadingMs = leadingTimeMs;
+    long leadingMs = leadingTimeMs;
     for (long timeMs : timesMs.toLongArray()) {
       leadingMs = Math.max(leadingMs, timeMs);
       long nextMs = leadingMs;
@@ -51,15 +52,26 @@ long leadingMs = leadingTimeMs;
   }
 
   LaggingInputs updateTimers(UnaryOperator<IdleTimer> update, long idleTimeoutMs) {
-    return inputs.isEmpty() ? NONE : new LaggingInputs(
-        inputs.stream().map(input -> new Input(input.timeMs, input.isAwaited, update.apply(input.idleTimer)))
-            .filter(input -> !input.idleTimer.hasExpired(idleTimeoutMs)).toList(), leadingTimeMs);
+    return inputs.isEmpty()
+        ? NONE
+        : new LaggingInputs(
+            inputs.stream()
+                .map(
+                    input ->
+                        new Input(input.timeMs, input.isAwaited, update.apply(input.idleTimer)))
+                .filter(input -> !input.idleTimer.hasExpired(idleTimeoutMs))
+                .toList(),
+            leadingTimeMs);
   }
 
   Watermark limitWatermark(Watermark own, long disorderMs) {
     for (Input input : inputs) {
       if (input.isAwaited && !own.isIdle()) {
-        return new Watermark(Math.clamp(input.timeMs - disorderMs, 0, own.timeMs()), /* isIdle= */ false, own.isSkewed(), own.caughtUpTimeMs());
+        return new Watermark(
+            Math.clamp(input.timeMs - disorderMs, 0, own.timeMs()),
+            /* isIdle= */ false,
+            own.isSkewed(),
+            own.caughtUpTimeMs());
       }
     }
     return own;

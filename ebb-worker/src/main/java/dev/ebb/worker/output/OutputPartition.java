@@ -93,7 +93,8 @@ public final class OutputPartition {
   }
 
   /**
-   * Returns the end offset without a gap that no record follows yet, which a reader would never pass.
+   * Returns the end offset without a gap that no record follows yet, which a reader would never
+   * pass.
    *
    * @throws dev.ebb.state.StateUnavailableException if a chunk must be fetched first
    */
@@ -101,7 +102,9 @@ public final class OutputPartition {
     if (!Discontinuity.hasSkipped(readableEndOffset)) {
       return readableEndOffset;
     }
-    return firstChunk == readableChunkCount ? startOffset : readHeader(readableChunkCount - 1).endOffset();
+    return firstChunk == readableChunkCount
+        ? startOffset
+        : readHeader(readableChunkCount - 1).endOffset();
   }
 
   /**
@@ -275,7 +278,10 @@ public final class OutputPartition {
     readableEndOffset = endOffset;
   }
 
-  /** Numbers the next record {@code offset}, and keeps the record count. Reads of the store must block. */
+  /**
+   * Numbers the next record {@code offset}, and keeps the record count. Reads of the store must
+   * block.
+   */
   public void skipTo(long offset) {
     long recordCount = countRecords();
     endOffset = offset;

@@ -76,15 +76,28 @@ public record ProducerBatch(
     return lastRecord.isRequest() && !lastRecord.equals(RecordFingerprint.NONE);
   }
 
-  /** Returns whether KafkaJS continues at 0 after it has numbered this batch from {@code sequence}. */
+  /**
+   * Returns whether KafkaJS continues at 0 after it has numbered this batch from {@code sequence}.
+   */
   public boolean resetsSequenceFrom(int sequence) {
     return isFromKafkaJs() && (long) sequence + recordCount >= Integer.MAX_VALUE;
   }
 
-  /** Numbers the last batch before KafkaJS continues at 0 as its retry is numbered: so that it ends there. */
+  /**
+   * Numbers the last batch before KafkaJS continues at 0 as its retry is numbered: so that it ends
+   * there.
+   */
   public ProducerBatch alignWithSequenceReset() {
     return resetsSequenceFrom(baseSequence)
-        ? new ProducerBatch(producerId, producerEpoch, -recordCount & Integer.MAX_VALUE, recordCount, fingerprint, payload, sessionId, lastRecord)
+        ? new ProducerBatch(
+            producerId,
+            producerEpoch,
+            -recordCount & Integer.MAX_VALUE,
+            recordCount,
+            fingerprint,
+            payload,
+            sessionId,
+            lastRecord)
         : this;
   }
 

@@ -169,9 +169,13 @@ class ProducerTableTest {
     admit(0, 2, "c");
     producerId = 2;
     assertThat(classify(1, 0, "a")).isEqualTo(Verdict.POSSIBLE_DUPLICATE);
-    assertThat(classify(0, 0, "a")).isEqualTo(Verdict.DUPLICATE); assertThat(classify(0, 2, "c")).isEqualTo(Verdict.AFTER_GAP);
+    assertThat(classify(0, 0, "a")).isEqualTo(Verdict.DUPLICATE);
+    assertThat(classify(0, 2, "c")).isEqualTo(Verdict.AFTER_GAP);
     admit(0, 1, "b");
-    assertThat(classify(0, 0, "a")).isEqualTo(Verdict.DUPLICATE); timestampMs++; assertThat(classify(0, 0, "a")).isEqualTo(Verdict.REUSED_SEQUENCE); timestampMs--;
+    assertThat(classify(0, 0, "a")).isEqualTo(Verdict.DUPLICATE);
+    timestampMs++;
+    assertThat(classify(0, 0, "a")).isEqualTo(Verdict.REUSED_SEQUENCE);
+    timestampMs--;
     assertThat(classify(1, 0, "a")).isEqualTo(Verdict.POSSIBLE_DUPLICATE);
   }
 
@@ -212,12 +216,16 @@ class ProducerTableTest {
   @Test
   void continuesAtZeroWhereKafkaJsResetsItsSequence() {
     table.advance(new Input.Produced(createBatch(0, Integer.MAX_VALUE - 3, "a"), 0));
-    ProducerBatch last = createBatch(0, Integer.MAX_VALUE - 2, "bcdef").withSession(1, RecordFingerprint.ofRequest(1, 1)).alignWithSequenceReset();
+    ProducerBatch last =
+        createBatch(0, Integer.MAX_VALUE - 2, "bcdef")
+            .withSession(1, RecordFingerprint.ofRequest(1, 1))
+            .alignWithSequenceReset();
     assertThat(table.classify(last, DECODER)).isEqualTo(Verdict.NEXT);
     table.advance(new Input.Produced(last, 0));
 
-    ProducerBatch retry = createBatch(0, -5 & Integer.MAX_VALUE, "bcdef").withSession(2, last.lastRecord());
-assertThat(table.classify(retry, DECODER)).isEqualTo(Verdict.DUPLICATE);
+    ProducerBatch retry =
+        createBatch(0, -5 & Integer.MAX_VALUE, "bcdef").withSession(2, last.lastRecord());
+    assertThat(table.classify(retry, DECODER)).isEqualTo(Verdict.DUPLICATE);
     assertThat(classify(0, 0, "g")).isEqualTo(Verdict.NEXT);
   }
 

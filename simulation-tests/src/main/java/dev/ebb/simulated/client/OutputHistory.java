@@ -1,15 +1,13 @@
 package dev.ebb.simulated.client;
 
-import dev.ebb.worker.format.Discontinuity;
-import java.util.TreeMap;
-import java.util.NavigableMap;
 import static dev.ebb.simulated.cluster.Checks.require;
 
 import dev.ebb.api.Message;
+import dev.ebb.worker.format.Discontinuity;
 import dev.ebb.worker.topic.FetchResult;
 import dev.ebb.worker.topic.TopicService;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** Every record that any reader has fetched from one partition. An offset must never change. */
@@ -21,23 +19,31 @@ final class OutputHistory {
 
   private boolean isRestored;
 
-OutputHistory(TopicService.TopicDescriptor topic, int partition, Consumer<Message> onNewMessage) {
+  OutputHistory(TopicService.TopicDescriptor topic, int partition, Consumer<Message> onNewMessage) {
     this.topic = topic;
     this.partition = partition;
     this.onNewMessage = onNewMessage;
   }
 
-  void allowRestoreJump() { isRestored = true; }
+  void allowRestoreJump() {
+    isRestored = true;
+  }
 
-long getEndOffset() {
+  long getEndOffset() {
     return messages.isEmpty() ? 0 : messages.lastKey() + 1;
   }
 
-  /** Adds fetched records, which start at or before {@link #getEndOffset}, or after the one jump of a restore. */
+  /**
+   * Adds fetched records, which start at or before {@link #getEndOffset}, or after the one jump of
+   * a restore.
+   */
   void addRecords(FetchResult.Records records) {
     long offset = records.baseOffset();
     for (Message message : records.messages()) {
-      if (offset == getEndOffset() || (isRestored && Discontinuity.hasSkipped(offset) && !Discontinuity.hasSkipped(getEndOffset()))) {
+      if (offset == getEndOffset()
+          || (isRestored
+              && Discontinuity.hasSkipped(offset)
+              && !Discontinuity.hasSkipped(getEndOffset()))) {
         messages.put(offset, message);
         onNewMessage.accept(message);
       }

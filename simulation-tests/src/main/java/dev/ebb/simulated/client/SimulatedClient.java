@@ -136,7 +136,9 @@ public final class SimulatedClient {
   }
 
   /** Accepts one jump in each partition's offsets. */
-  public void allowRestoreJump() { histories.forEach(OutputHistory::allowRestoreJump); }
+  public void allowRestoreJump() {
+    histories.forEach(OutputHistory::allowRestoreJump);
+  }
 
   /** Asks every worker, since one that has been replaced may still answer. */
   private void rereadRecentRecords() {
