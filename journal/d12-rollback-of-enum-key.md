@@ -10,5 +10,5 @@
 - **Test.** `EnumKeyRollbackTest`.
 - **Cost.** No format changes. Speed is not measured.
 
-**Keys of stages.** They follow the same rule. A wakeup whose key cannot be decoded yields an `UnreadableKey`, whose length the task's earlier key schemas give, and which deletes
-its due timers and expired entries. A map's `put`, `remove` and `clear` decode no stored entry, so one with a removed constant can be replaced. `TypeChangesIT` covers both.
+**Keys of stages.** They follow the same rule. A wakeup whose key cannot be decoded yields an `UnreadableKey`, whose length the task's earlier key schemas give. Its entries expire, and
+its timers become dead letters: dropping them would hide a key that cannot be decoded for another reason. A map's `put`, `remove` and `clear` decode no stored entry, so one with a removed constant can be replaced. `TypeChangesIT` covers both.

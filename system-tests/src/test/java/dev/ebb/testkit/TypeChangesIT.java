@@ -229,7 +229,10 @@ class TypeChangesIT {
           assertThat(task.deployVersion(createSource("after", codec + use)))
               .isNotEqualTo("refused");
 
-          assertThat(task.sendText(delayMs, "put")).as(use).isIn("found", "a=Dot");
+          boolean failsTimer = delayMs > 0 && use.equals(" stage key");
+          assertThat(task.sendText(delayMs, "put"))
+              .as(use)
+              .isIn(failsTimer ? List.of("dead letter") : List.of("found", "a=Dot"));
           assertThat(task.sendText(0, "clear")).as(use).isEqualTo("null");
         }
       }

@@ -153,14 +153,7 @@ public final class StageTimers {
    * wakeup's key current, until it returns nothing.
    */
   public OptionalLong takeTimer(Wakeup wakeup) {
-    OptionalLong timeMs;
-    do {
-      timeMs = removeDueTimer(wakeup);
-    } while (timeMs.isPresent() && wakeup.key instanceof UnreadableKey);
-    return timeMs;
-  }
 
-  private OptionalLong removeDueTimer(Wakeup wakeup) {
     KeyTimers timers = keyTimers.get();
     Long timeMs = wakeup.overflowTimeMs;
     if (timeMs != null) {

@@ -12,13 +12,13 @@ import java.util.stream.Stream;
 
 /**
  * The stored form of a key with a constant or a subtype that a deploy has removed. Its wakeups
- * still delete its timers and its expired entries.
+ * still delete its expired entries, and turn its timers into dead letters.
  */
-record UnreadableKey(Bytes encoding) {
+public record UnreadableKey(Bytes encoding, RuntimeException failure) {
   private record TolerantCodec(StateSchemas schemas, Codec<Object> codec) implements Codec<Object> {
     @Override
     public void encode(Object key, Encoder encoder) {
-      if (key instanceof UnreadableKey(Bytes encoding)) {
+      if (key instanceof UnreadableKey(Bytes encoding, _)) {
         StateExpiry.REMAINING_BYTES.encode(encoding, encoder);
       } else {
         codec.encode(key, encoder);
@@ -38,7 +38,7 @@ record UnreadableKey(Bytes encoding) {
                 .findFirst()
                 .orElseThrow(() -> e);
         decoder.reset(rest.array(), rest.offset(), rest.length());
-        return new UnreadableKey(Bytes.wrap(decoder.readRaw(length).toByteArray()));
+        return new UnreadableKey(Bytes.wrap(decoder.readRaw(length).toByteArray()), e);
       }
     }
   }

@@ -16,6 +16,7 @@ import dev.ebb.state.TaskStore;
 import dev.ebb.worker.keyed.BatchKeys;
 import dev.ebb.worker.keyed.StageState;
 import dev.ebb.worker.keyed.StageTimers;
+import dev.ebb.worker.keyed.UnreadableKey;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -267,6 +268,9 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
     beginCall(nextWakeupIndex, timerPositions.getPosition(getKey(), timeMs));
     try {
       chain.checkCall(this);
+      if (getKey() instanceof UnreadableKey key) {
+        throw key.failure();
+      }
       timerPositions.beginCall();
       chain.state.clearMiss();
       try {
