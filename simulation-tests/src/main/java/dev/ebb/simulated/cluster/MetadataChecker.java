@@ -10,6 +10,7 @@ import dev.ebb.simulation.SimulatedObjectStore;
 import dev.ebb.state.storage.Bundle;
 import dev.ebb.worker.ownership.Manifest;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,10 +19,17 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** Checks that all that an ownership record refers to exists, whether or not anyone reads it. */
 final class MetadataChecker {
   static final Duration PERIOD = Duration.ofMillis(500);
+
+  /** Finds the runs and bundles in a manifest without the decoder that is under test. */
+  private static final Pattern REFERENCE =
+      Pattern.compile("tasks/task-[-0-9]+/[-0-9]+\\.run|bundles/");
 
   private final SimulatedObjectStore objectStore;
   private final Map<String, List<String>> objectsByManifest = new HashMap<>();
@@ -72,10 +80,28 @@ final class MetadataChecker {
     return names;
   }
 
+  /** Requires that {@code manifest} has every name in {@code content}, in the same order. */
+  static void verifyDecodedNames(byte[] content, Manifest manifest) {
+    var names = new ArrayList<String>();
+    manifest.runs().forEach(run -> names.addAll(List.of(run.name(), run.objectName())));
+    manifest.workingSet().forEach(part -> names.add(part.name()));
+    var text = new String(content, StandardCharsets.ISO_8859_1);
+    int[] offsets = REFERENCE.matcher(text).results().mapToInt(MatchResult::start).toArray();
+    require(
+        offsets.length == names.size()
+            && IntStream.range(0, offsets.length)
+                .allMatch(index -> text.startsWith(names.get(index), offsets[index])),
+        "a manifest has %s names, which differ from the decoded %s",
+        offsets.length,
+        names);
+  }
+
   private static List<String> listObjects(byte[] object, ObjectRange location) {
     int start = Math.toIntExact(location.position());
     try {
-      var manifest = Manifest.decode(Arrays.copyOfRange(object, start, start + location.length()));
+      byte[] content = Arrays.copyOfRange(object, start, start + location.length());
+      var manifest = Manifest.decode(content);
+      verifyDecodedNames(content, manifest);
       var names = new ArrayList<>(List.of(location.name()));
       manifest.runs().forEach(run -> names.add(run.objectName()));
       manifest.workingSet().forEach(part -> names.add(part.name()));

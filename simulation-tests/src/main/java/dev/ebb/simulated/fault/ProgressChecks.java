@@ -88,12 +88,16 @@ final class ProgressChecks {
         "without the coordinators", () -> damage.hasHaltedWorkerSince(failoverStart));
   }
 
-  private void verifyOutputsArrive(String faultDescription, BooleanSupplier isWaived) {
+  private void verifyOutputsArrive(String faultDescription, BooleanSupplier needsQuorum) {
     cluster.getSimulation().runFor(chooser.drawDuration(500, 7000));
     client.setActiveKeyCount(0);
     cluster.waitUntil(
         "all outputs arrive " + faultDescription,
-        () -> client.isComplete() || isWaived.getAsBoolean());
+        () -> client.isComplete() || needsQuorum.getAsBoolean());
+    if (!client.isComplete()) {
+      faults.repairAll();
+      cluster.waitUntil("all outputs arrive once there is a quorum", client::isComplete);
+    }
     client.setActiveKeyCount(Event.KEY_COUNT);
     faults.repairAll();
   }
