@@ -29,6 +29,9 @@ public final class HttpServers {
     System.setProperty("jdk.httpserver.maxConnections", Integer.toString(MAX_CONNECTIONS));
     System.setProperty("sun.net.httpserver.maxReqTime", Long.toString(REQUEST_TIMEOUT.toSeconds()));
     System.setProperty("sun.net.httpserver.maxReqHeaderSize", Integer.toString(MAX_HEADER_BYTES));
+    // Closing with an unread body resets the connection, and the client loses the response.
+    // REQUEST_TIMEOUT bounds the drain.
+    System.setProperty("sun.net.httpserver.drainAmount", Long.toString(Long.MAX_VALUE));
   }
 
   private HttpServers() {}
