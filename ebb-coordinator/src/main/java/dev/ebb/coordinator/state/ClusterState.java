@@ -249,12 +249,13 @@ public final class ClusterState {
     if (member.status() == Member.Status.ACTIVE) {
       return Optional.of(node + " is active");
     }
-    // A running node stays until its own log is obsolete, or the needed part is on other nodes.
+    // A running node stays until its own log is obsolete. A task that has failed since it left may
+    // never checkpoint, so for that one it suffices that the needed part is on other nodes.
     Incarnation runningWriter =
         member.status() == Member.Status.FENCED ? null : member.getIncarnation();
     if (runningWriter != null
         && ownerships.isLogNeeded(runningWriter)
-        && !isLogEvacuated(runningWriter)) {
+        && !(ownerships.haveAllSuccessorsFailed(runningWriter) && isLogEvacuated(runningWriter))) {
       return Optional.of(node + " has tasks, or tasks that left it have not checkpointed yet");
     }
     return logs.getLogs().stream()

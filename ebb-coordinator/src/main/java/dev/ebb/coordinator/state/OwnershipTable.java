@@ -92,6 +92,13 @@ public final class OwnershipTable {
     return neededIndexes.containsKey(writer);
   }
 
+  /** Returns whether each task that needs {@code writer}'s log has also had a fenced owner. */
+  boolean haveAllSuccessorsFailed(Incarnation writer) {
+    return neededIndexes.getOrDefault(writer, Map.of()).keySet().stream()
+        .map(task -> Objects.requireNonNull(records.get(task)).ranges())
+        .allMatch(ranges -> ranges.stream().map(LogRange::writer).anyMatch(membership::isFenced));
+  }
+
   /** Returns the ranges of all records in {@code writer}'s log. */
   List<LogRange> listNeededRanges(Incarnation writer) {
     return neededIndexes.getOrDefault(writer, Map.of()).keySet().stream()
