@@ -7,3 +7,5 @@
 - **Remains.** Keys keep the annotated form, since their bytes must not change. A time with a deserializer of its own does too. A message's number in a string is still rejected.
 - **Test.** `AnnotationsTest`.
 - **Cost.** A second mapper for a format that encodes keys.
+- **Regression.** An independent test of this fix found that a `@JsonCreator` or a class's own deserializer could not read the exact form, and that `NON_DEFAULT` turned a null into the field's initializer.
+  Only properties that Jackson binds itself now get that form (`BoundProperties`), and a class keeps its rule for nulls. Other times, also those of subtypes, still lose what their pattern omits.

@@ -149,7 +149,7 @@ public final class Json {
       AnnotatedReaders.register(builder);
       PresentationRules.registerReaders(builder);
       if (!isKey) {
-        PresentationRules.registerWriters(builder);
+        PresentationRules.registerWriters(builder, BoundProperties.findProperties(type, base));
       }
       // The first module's serializer is the outermost, and so decides on the order.
       builder.addModules(

@@ -1,5 +1,6 @@
 package dev.ebb.json;
 
+import tools.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Duration;
@@ -83,16 +84,17 @@ final class PresentationRules {
                             : null)));
   }
 
-  static void registerWriters(MapperBuilder<?, ?> builder) {
+  static void registerWriters(MapperBuilder<?, ?> builder, BoundProperties bound) {
     AnnotationIntrospector annotations = builder.annotationIntrospector();
     builder
-        .changeDefaultPropertyInclusion(PresentationRules::widenInclusion)
+        .changeDefaultPropertyInclusion(declared -> widenInclusion(declared, /* isRecord= */ false))
         .annotationIntrospector(
             new AnnotationIntrospectorPair(annotations, AnnotationIntrospector.nopInstance()) {
               @Override
               public JsonInclude.Value findPropertyInclusion(
                   MapperConfig<?> config, Annotated annotated) {
-                return widenInclusion(super.findPropertyInclusion(config, annotated));
+                Class<?> owner = annotated instanceof AnnotatedMember member ? member.getDeclaringClass() : annotated.getRawType();
+return widenInclusion(super.findPropertyInclusion(config, annotated), owner.isRecord());
               }
             })
         .addModule(
@@ -106,17 +108,19 @@ final class PresentationRules {
                           ValueSerializer<?> standard) {
                         Class<?> type = description.getBeanClass();
                         return TIME_PARSERS.containsKey(type)
-                            ? new TimeWriter(standard, type)
+                            ? new TimeWriter(standard, type, bound)
                             : standard;
                       }
                     }));
   }
 
-  /** A null stays omitted, since a setter that has never got one may reject it. */
-  private static JsonInclude.Value widenInclusion(JsonInclude.Value declared) {
+  /** A class keeps its rule for nulls: a setter may reject one, and an initializer replace it. */
+  private static JsonInclude.Value widenInclusion(JsonInclude.Value declared, boolean isRecord) {
     return JsonInclude.Value.construct(
         switch (declared.getValueInclusion()) {
           case USE_DEFAULTS, ALWAYS -> declared.getValueInclusion();
+          case NON_EMPTY -> isRecord ? JsonInclude.Include.NON_NULL : JsonInclude.Include.NON_ABSENT;
+          case NON_DEFAULT, NON_ABSENT -> isRecord ? JsonInclude.Include.NON_NULL : declared.getValueInclusion();
           default -> JsonInclude.Include.NON_NULL;
         },
         JsonInclude.Include.USE_DEFAULTS);
@@ -124,23 +128,25 @@ final class PresentationRules {
 
   private static final class TimeWriter extends SerializerDecorator {
     private final Class<?> type;
+    private final BoundProperties bound;
 
-    TimeWriter(ValueSerializer<?> standard, Class<?> type) {
+    TimeWriter(ValueSerializer<?> standard, Class<?> type, BoundProperties bound) {
       super(standard);
+      this.bound = bound;
       this.type = type;
     }
 
     @Override
     protected ValueSerializer<Object> newDelegatingInstance(ValueSerializer<?> standard) {
-      return new TimeWriter(standard, type);
+      return new TimeWriter(standard, type, bound);
     }
 
     @Override
     public ValueSerializer<?> createContextual(
         SerializationContext context, @Nullable BeanProperty property) {
-      // A property's own deserializer would not know the exact form.
+      // A pipeline's own creator or deserializer would not know the exact form.
       if (findFormatOverrides(context, property, type).equals(JsonFormat.Value.empty())
-          || (property != null && property.getAnnotation(JsonDeserialize.class) != null)) {
+          || property == null || !bound.containsProperty(property) || property.getAnnotation(JsonDeserialize.class) != null) {
         return context.handleSecondaryContextualization(_delegatee, property);
       }
       return new ToStringSerializerBase(type) {

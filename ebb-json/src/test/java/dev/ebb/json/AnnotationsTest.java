@@ -1,5 +1,8 @@
 package dev.ebb.json;
 
+import java.time.LocalDate;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonCreator;
 import static dev.ebb.json.JsonTexts.readMessage;
 import static dev.ebb.json.JsonTexts.storeAndRead;
 import static dev.ebb.json.JsonTexts.writeMessage;
@@ -158,6 +161,31 @@ class AnnotationsTest {
       @JsonFormat(shape = JsonFormat.Shape.NUMBER) boolean isNet) {}
 
   private static final Item ITEM = new Item("a", 250);
+
+  record Booking(@JsonFormat(pattern = "yyyy-MM-dd") LocalDate day) {
+    @JsonCreator
+    static Booking parseDay(@JsonProperty("day") String day) {
+      return new Booking(LocalDate.parse(day));
+    }
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  static final class Ticket {
+    public String state = "new";
+  }
+
+  @Test
+  void storesTimeInFormThatItsCreatorParses() {
+    var booking = new Booking(LocalDate.of(2026, 1, 2));
+    assertThat(storeAndRead(Json.createFormat(Booking.class), booking, Revision.LATEST)).isEqualTo(booking);
+  }
+
+  @Test
+  void storesNullThatDiffersFromInitializer() {
+    var ticket = new Ticket();
+    ticket.state = null;
+    assertThat(storeAndRead(Json.createFormat(Ticket.class), ticket, Revision.LATEST).state).isNull();
+  }
 
   @Test
   void appliesPresentationToMessagesAndKeysButNotToStoredValues() {
