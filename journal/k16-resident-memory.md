@@ -7,6 +7,6 @@ Machines with 4 GiB were lost in large runs, and a lack of memory had not been e
 | State | Migrations | Peak |
 | --- | --- | --- |
 | 5.0 GB on one worker | None | 2.2 GiB |
-| 3.4 GB | At least 16, between one and two workers | 2.2 GiB |
+| 3.4 GB | 28, between one and two workers | 2.3 GiB |
 
 The default fits, and is unchanged. The machine had spare memory, so the page cache was under no pressure. The losses remain unexplained.

@@ -9,4 +9,6 @@ The slowest record took 1.3 s in one run, and 4.2 s in one with the clients' deb
 | 500 ms | `fetch.error.backoff.ms`, after the old owner's redirect |
 | Up to 250 ms, for the producer and for the consumer | The client's delay before it requests metadata |
 
-It is not fixed. Not tried: node ids that are never reused, and an old owner that forwards fetches.
+With the [documented settings](../docs/clients.md#consumer-settings), the slowest record of one run took 974 ms.
+
+With the defaults it is not fixed, and `LaunchingProvisionerTest` shows the reuse of an id. Not tried: node ids that are never reused, and an old owner that forwards fetches.

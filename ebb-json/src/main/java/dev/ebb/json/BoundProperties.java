@@ -40,13 +40,17 @@ final class BoundProperties extends ValueDeserializerModifier {
 
   @Override
   public BeanDeserializerBuilder updateBuilder(
-      DeserializationConfig config, BeanDescription.Supplier bean, BeanDeserializerBuilder builder) {
+      DeserializationConfig config,
+      BeanDescription.Supplier bean,
+      BeanDeserializerBuilder builder) {
     if (!builder.getValueInstantiator().canCreateUsingDelegate()
         && bean.get().findJsonValueAccessor() == null) {
       builder
           .getProperties()
           .forEachRemaining(
-              each -> properties.add(new Property(bean.getBeanClass(), each.getName(), each.getType())));
+              each ->
+                  properties.add(
+                      new Property(bean.getBeanClass(), each.getName(), each.getType())));
     }
     return builder;
   }

@@ -1,6 +1,5 @@
 package dev.ebb.json;
 
-import tools.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Duration;
@@ -30,6 +29,7 @@ import tools.jackson.databind.cfg.CoercionInputShape;
 import tools.jackson.databind.cfg.MapperBuilder;
 import tools.jackson.databind.cfg.MapperConfig;
 import tools.jackson.databind.introspect.Annotated;
+import tools.jackson.databind.introspect.AnnotatedMember;
 import tools.jackson.databind.introspect.AnnotationIntrospectorPair;
 import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.ser.ValueSerializerModifier;
@@ -93,8 +93,12 @@ final class PresentationRules {
               @Override
               public JsonInclude.Value findPropertyInclusion(
                   MapperConfig<?> config, Annotated annotated) {
-                Class<?> owner = annotated instanceof AnnotatedMember member ? member.getDeclaringClass() : annotated.getRawType();
-return widenInclusion(super.findPropertyInclusion(config, annotated), owner.isRecord());
+                Class<?> owner =
+                    annotated instanceof AnnotatedMember member
+                        ? member.getDeclaringClass()
+                        : annotated.getRawType();
+                return widenInclusion(
+                    super.findPropertyInclusion(config, annotated), owner.isRecord());
               }
             })
         .addModule(
@@ -119,8 +123,10 @@ return widenInclusion(super.findPropertyInclusion(config, annotated), owner.isRe
     return JsonInclude.Value.construct(
         switch (declared.getValueInclusion()) {
           case USE_DEFAULTS, ALWAYS -> declared.getValueInclusion();
-          case NON_EMPTY -> isRecord ? JsonInclude.Include.NON_NULL : JsonInclude.Include.NON_ABSENT;
-          case NON_DEFAULT, NON_ABSENT -> isRecord ? JsonInclude.Include.NON_NULL : declared.getValueInclusion();
+          case NON_EMPTY ->
+              isRecord ? JsonInclude.Include.NON_NULL : JsonInclude.Include.NON_ABSENT;
+          case NON_DEFAULT, NON_ABSENT ->
+              isRecord ? JsonInclude.Include.NON_NULL : declared.getValueInclusion();
           default -> JsonInclude.Include.NON_NULL;
         },
         JsonInclude.Include.USE_DEFAULTS);
@@ -146,7 +152,9 @@ return widenInclusion(super.findPropertyInclusion(config, annotated), owner.isRe
         SerializationContext context, @Nullable BeanProperty property) {
       // A pipeline's own creator or deserializer would not know the exact form.
       if (findFormatOverrides(context, property, type).equals(JsonFormat.Value.empty())
-          || property == null || !bound.containsProperty(property) || property.getAnnotation(JsonDeserialize.class) != null) {
+          || property == null
+          || !bound.containsProperty(property)
+          || property.getAnnotation(JsonDeserialize.class) != null) {
         return context.handleSecondaryContextualization(_delegatee, property);
       }
       return new ToStringSerializerBase(type) {

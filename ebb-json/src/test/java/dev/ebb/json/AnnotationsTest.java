@@ -1,8 +1,5 @@
 package dev.ebb.json;
 
-import java.time.LocalDate;
-import com.fasterxml.jackson.annotation.JsonProperty;
-import com.fasterxml.jackson.annotation.JsonCreator;
 import static dev.ebb.json.JsonTexts.readMessage;
 import static dev.ebb.json.JsonTexts.storeAndRead;
 import static dev.ebb.json.JsonTexts.writeMessage;
@@ -10,14 +7,17 @@ import static dev.ebb.json.JsonTexts.writeStored;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.ebb.api.Format;
 import dev.ebb.api.codec.Revision;
 import java.math.BigDecimal;
 import java.sql.Timestamp;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.time.ZonedDateTime;
 import java.util.Date;
@@ -177,14 +177,16 @@ class AnnotationsTest {
   @Test
   void storesTimeInFormThatItsCreatorParses() {
     var booking = new Booking(LocalDate.of(2026, 1, 2));
-    assertThat(storeAndRead(Json.createFormat(Booking.class), booking, Revision.LATEST)).isEqualTo(booking);
+    assertThat(storeAndRead(Json.createFormat(Booking.class), booking, Revision.LATEST))
+        .isEqualTo(booking);
   }
 
   @Test
   void storesNullThatDiffersFromInitializer() {
     var ticket = new Ticket();
     ticket.state = null;
-    assertThat(storeAndRead(Json.createFormat(Ticket.class), ticket, Revision.LATEST).state).isNull();
+    assertThat(storeAndRead(Json.createFormat(Ticket.class), ticket, Revision.LATEST).state)
+        .isNull();
   }
 
   @Test

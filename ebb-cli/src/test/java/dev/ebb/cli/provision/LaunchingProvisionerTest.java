@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LaunchingProvisionerTest {
   private final List<String> calls = new ArrayList<>();
@@ -39,6 +40,27 @@ class LaunchingProvisionerTest {
     confirmation.complete(null);
     simulation.await(release);
     assertThat(calls).containsExactly("prepare", "check", "stop");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a reused node id inherits librdkafka's reconnect backoff",
+      withExceptions = AssertionError.class)
+  void avoidsIdOfWorkerThatWasJustReleased() {
+    var simulation = new Simulation(1);
+    var provisioner =
+        new LaunchingProvisioner(
+            simulation.addMachine("leader").getLoop(),
+            new RecordingLauncher(),
+            Set.of(),
+            Duration.ZERO,
+            Duration.ZERO);
+    NodeId node = provisioner.selectNode(Set.of(), List.of()).orElseThrow();
+    simulation.await(provisioner.startWorker(node));
+    simulation.await(
+        provisioner.releaseWorker(node, () -> CompletableFuture.completedFuture(null)));
+
+    assertThat(provisioner.selectNode(Set.of(), List.of()).orElseThrow()).isNotEqualTo(node);
   }
 
   private final class RecordingLauncher implements WorkerLauncher {
