@@ -9,3 +9,6 @@
 - **Remains.** A key that an earlier release has already split stays split until one half is empty. Where a decoded set does not keep its stored order, as in a `Set<Object>`, one half hides the other and its timers.
 - **Test.** `ContainerOrderTest`, `StoredKeysTest`. A cluster that ran 0.1.0, the second release and this one continued its counts under reversed sets.
 - **Cost.** One scan per table of a task whose keys have a custom codec, or JSON with more than plain fields. A task with a non-empty index encodes each such key several times, and reads the index. Not measured.
+
+**Regression.** An independent test killed 312eaa11 before its first checkpoint, and the keys lost their state: the scan listed the tables before the replay opened them.
+It lists them again when it starts. This has no permanent test.

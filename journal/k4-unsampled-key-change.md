@@ -8,3 +8,5 @@
 - **Remains.** An earlier stage that changes the key of rare records is seen only if a recent input has one. Whether two programs agree on all inputs is undecidable, and running both versions for good would double the work.
 - **Test.** `StageChangesIT`. `DeployTest` shows what remains.
 - **Cost.** The command runs the earlier selectors for up to 2 s per `keyBy`, and the new ones on the same records. A selector that differs only for values that never occur needs the flag.
+
+**Regression.** An independent test found that `ebb deploy` hung if a selector looped on a generated record. That link's comparison is now dropped after 8 s. This has no permanent test.

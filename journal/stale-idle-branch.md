@@ -10,3 +10,6 @@ A window on their union took 4,947 of 10,000 ordered records for late.
 **Test.** `WatermarkOrderTest.waitsForPausedBranchWhoseLastReportWasIdle`.
 
 **Cost.** A pass over the stage's inputs for each idle branch, at each new watermark. Not measured.
+
+**Regression.** An independent test found that an idle topic held sessions open if it also reached them through a window, whose watermark always trails. Such a branch is now
+compared only by its activity. The test is `skipsIdleTopicThatAlsoReachesSessionThroughWindow`.

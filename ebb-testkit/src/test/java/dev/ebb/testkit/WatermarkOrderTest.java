@@ -125,6 +125,36 @@ class WatermarkOrderTest {
   }
 
   @Test
+  void skipsIdleTopicThatAlsoReachesSessionThroughWindow() {
+    var cluster =
+        new ManualCluster(
+            1,
+            pipeline -> {
+              KeyedStream<Long, Long> live =
+                  trackTimes(pipeline, "in").keyBy(_ -> 0L, KeyType.LONG);
+              KeyedStream<Long, Long> rare =
+                  trackTimes(pipeline, "rare").keyBy(_ -> 0L, KeyType.LONG);
+              rare.window(Windows.tumbling(Duration.ofMillis(100)), timeMs -> timeMs)
+                  .aggregate("first", _ -> 1L, Long::sum, Codecs.LONG)
+                  .map("start", result -> result.window().startMs(), Codecs.LONG)
+                  .keyBy(_ -> 0L, KeyType.LONG)
+                  .union(rare.keyBy(_ -> 0L, KeyType.LONG))
+                  .union(live)
+                  .window(Windows.session(Duration.ofMillis(100)), timeMs -> timeMs)
+                  .aggregate("second", _ -> 1L, Long::sum, Codecs.LONG)
+                  .sinkTo("out", result -> Format.TEXT.toMessage("" + result.window().startMs()));
+            });
+    cluster.sendTexts(new TaskId(1, 0), List.of("150"));
+
+    for (int step = 1; step <= 8; step++) {
+      cluster.sendTexts(SOURCE, List.of(Integer.toString(1000 * step)));
+      cluster.advanceTime(IDLE_TIMEOUT_MS / 2);
+    }
+
+    assertThat(cluster.getTexts("out")).contains("7000");
+  }
+
+  @Test
   void skipsIdleTopicBehindOtherTasks() {
     var cluster =
         new ManualCluster(

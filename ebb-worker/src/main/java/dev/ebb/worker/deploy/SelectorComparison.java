@@ -28,7 +28,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
@@ -50,17 +53,8 @@ final class SelectorComparison {
   /** Records the keys of {@code previous}, whose classes need not stay loadable. */
   SelectorComparison(Topology previous, ProbeValues values) {
     for (Edge edge : listKeyedEdges(previous)) {
-      Codec<Object> codec = edge.input().codec();
-      var probes = new Probes(codec.getSchema(), new LinkedHashMap<>());
-      long deadlineNanos = System.nanoTime() + TIMEOUT_PER_LINK.toNanos();
-      for (int index = 0; index < PROBE_COUNT && System.nanoTime() - deadlineNanos < 0; index++) {
-        SampleEncoder.encodeSample(probes.schema, index, values)
-            .ifPresent(
-                record ->
-                    selectKey(edge, codec::decode, record)
-                        .ifPresent(key -> probes.keysByRecord.put(record, key)));
-      }
-      probesByLink.put(previous.getLinkIndex(edge), probes);
+      callWithTimeout(() -> Optional.of(createProbes(edge, values)))
+          .ifPresent(probes -> probesByLink.put(previous.getLinkIndex(edge), probes));
     }
   }
 
@@ -104,10 +98,31 @@ final class SelectorComparison {
     for (Edge edge : listKeyedEdges(next)) {
       Probes probes = probesByLink.get(next.getLinkIndex(edge));
       if (probes != null) {
-        findChange(edge, probes).ifPresent(changes::add);
+        callWithTimeout(() -> findChange(edge, probes)).ifPresent(changes::add);
       }
     }
     return changes;
+  }
+
+  /** A correct selector may never return for a record that an earlier stage would filter out. */
+  private static <T> Optional<T> callWithTimeout(Supplier<Optional<T>> call) {
+    return CompletableFuture.supplyAsync(call, task -> Thread.ofPlatform().daemon().start(task))
+        .completeOnTimeout(Optional.empty(), 4 * TIMEOUT_PER_LINK.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
+  }
+
+  private static Probes createProbes(Edge edge, ProbeValues values) {
+    Codec<Object> codec = edge.input().codec();
+    var probes = new Probes(codec.getSchema(), new LinkedHashMap<>());
+    long deadlineNanos = System.nanoTime() + TIMEOUT_PER_LINK.toNanos();
+    for (int index = 0; index < PROBE_COUNT && System.nanoTime() - deadlineNanos < 0; index++) {
+      SampleEncoder.encodeSample(probes.schema, index, values)
+          .ifPresent(
+              record ->
+                  selectKey(edge, codec::decode, record)
+                      .ifPresent(key -> probes.keysByRecord.put(record, key)));
+    }
+    return probes;
   }
 
   private static Optional<Change> findChange(Edge edge, Probes probes) {

@@ -33,6 +33,7 @@ public final class KeyVariantScan {
   private final ArrayDeque<PrefixScan.Entry> entries = new ArrayDeque<>();
   private @Nullable PrefixScan scan;
   private boolean hasKeys;
+  private boolean hasStarted;
 
   /** {@code keyCodec} is that of the chain's stages, or null if they have no key. */
   public KeyVariantScan(TaskState state, @Nullable Codec<Object> keyCodec) {
@@ -41,10 +42,16 @@ public final class KeyVariantScan {
     variants = new KeyVariants(state);
     marker = state.getTable(KeyVariants.MARKER_TABLE_NAME);
     hasKeys = keyCodec != null;
-    if (keyCodec != null && !marker.exists()) {
+    addKeyedTables();
+  }
+
+  private void addKeyedTables() {
+    Codec<Object> codec = keyCodec;
+    if (codec != null && !marker.exists()) {
       state.getTableNames().stream()
           .filter(name -> KEYED_KINDS.contains(getKind(name)))
-          .filter(name -> mayHaveVariants(keyCodec.getSchema()) || mayHaveNameVariants(name))
+          .filter(name -> !tableNames.contains(name))
+          .filter(name -> mayHaveVariants(codec.getSchema()) || mayHaveNameVariants(name))
           .forEach(tableNames::add);
     }
   }
@@ -65,6 +72,10 @@ public final class KeyVariantScan {
   public boolean continueScan(BooleanSupplier shouldYield) {
     if (!hasKeys || marker.exists() || Revision.getCurrent().isBefore(Revision.V3)) {
       return true;
+    }
+    if (!hasStarted) {
+      hasStarted = true;
+      addKeyedTables(); // The replay of an earlier release's log may have opened more.
     }
     while (hasUnscannedTables()) {
       runStep(tableNames.getFirst());

@@ -136,6 +136,7 @@ final class StageWatermark {
     StageGraph graph = chain.topology.graph();
     BitSet siblingStages = findStagesAfterHandoff(graph);
     List<Set<Integer>> originsByStage = listOrigins(graph);
+    BitSet trailingStages = WindowLag.findTrailingStages(graph);
     var senders = new ArrayList<WatermarkMerger.Senders>();
     int inputCount = 0;
     for (Edge edge : graph.getEdges()) {
@@ -151,6 +152,7 @@ final class StageWatermark {
                 firstIndex,
                 inputCount,
                 siblingStages.get(edge.upstream().index()),
+                trailingStages.get(edge.upstream().index()),
                 originsByStage.get(edge.upstream().index())));
       }
     }

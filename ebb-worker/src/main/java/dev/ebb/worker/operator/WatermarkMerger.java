@@ -37,9 +37,15 @@ final class WatermarkMerger implements WatermarkSource {
    * The tasks that send along one edge.
    *
    * @param areSiblings whether they all read the watermarks of the same partitions
+   * @param isTrailing whether their watermarks have a {@link WindowLag}
    * @param origins the indexes of the {@code trackEventTime} stages that precede the edge
    */
-  record Senders(int firstIndex, int endIndex, boolean areSiblings, Set<Integer> origins) {}
+  record Senders(
+      int firstIndex,
+      int endIndex,
+      boolean areSiblings,
+      boolean isTrailing,
+      Set<Integer> origins) {}
 
   static final String TABLE_PREFIX = "watermark-inputs/";
 
@@ -153,6 +159,7 @@ final class WatermarkMerger implements WatermarkSource {
     return senders.stream()
         .filter(other -> edge.origins.containsAll(other.origins))
         .flatMap(other -> inputs.subList(other.firstIndex, other.endIndex).stream())
-        .anyMatch(watermark -> !watermark.isIdle() || watermark.timeMs() > timeMs);
+        .anyMatch(
+            watermark -> !watermark.isIdle() || (!edge.isTrailing && watermark.timeMs() > timeMs));
   }
 }

@@ -4,6 +4,7 @@ import dev.ebb.api.Stage;
 import dev.ebb.api.Windows;
 import dev.ebb.worker.deploy.Edge;
 import dev.ebb.worker.deploy.StageGraph;
+import java.util.BitSet;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -12,6 +13,19 @@ import java.util.function.LongUnaryOperator;
  */
 final class WindowLag {
   private WindowLag() {}
+
+  /** Returns the indexes of the stages whose watermark may trail, and of all stages after them. */
+  static BitSet findTrailingStages(StageGraph graph) {
+    var indexes = new BitSet();
+    for (Edge edge : graph.getEdges()) {
+      Stage stage = edge.target();
+      if (indexes.get(edge.upstream().index())
+          || (stage.findWindows() != null && findNextSessionGapMs(stage, graph) > 0)) {
+        indexes.set(stage.index());
+      }
+    }
+    return indexes;
+  }
 
   /** Returns the function from the watermark of {@code stage} to the one that it passes on. */
   static LongUnaryOperator createFunction(Stage stage, StageGraph graph) {
