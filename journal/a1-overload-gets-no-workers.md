@@ -16,7 +16,8 @@ records in the tasks' queues counted for nothing.
 
 **Failed attempts.** Without the queues' growth, the test's cluster stayed at two workers for 13 to 16 s, since the first
 batch's timestamps say nothing about the rate. Without the last rule, one hot key with large batches got up to seven
-workers, since its rare arrivals left the shards' shares uniform. It gets two, or three if the other keys take 0.4 cores.
+workers, since its rare arrivals left the shards' shares uniform. With the mean execution in that rule it still got two or three, so the rule uses
+the latest report. A worker that one task fills counts as being at the target. A hot key thus gets one worker, and other keys of 0.4 cores a second.
 
 **Tests.** `MeasuredWorkTest.addsWorkersWhileTasksAdmitLargeBatches`, with correct, constant and random timestamps, and
 `isolatesAKeyThatBecomesHotInLargeBatches`.

@@ -4,8 +4,8 @@
 
 **Cause.** The status divided the busy time of all cores by the interval alone.
 
-**Fix.** It also divides by the core count. `/capacity` still lets one hot key use all cores of a worker.
+**Fix.** It also divides by the core count. The planner limits one task to one core, and no longer to one worker.
 
-**Test.** `StatusBuilderTest`, and `PlannerTest.limitsTheCapacityOfOneTaskToOneCore` for what remains.
+**Test.** `StatusBuilderTest`, and `PlannerTest.limitsTheCapacityOfOneTaskToOneCore`.
 
 **Cost.** Not measured.
