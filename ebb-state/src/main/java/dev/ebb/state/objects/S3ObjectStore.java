@@ -16,7 +16,6 @@ import java.nio.channels.Channels;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
@@ -153,17 +152,10 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
           client.getObject(
               createGetRequest(name).range(range).build(),
               (response, body) -> {
-                // A chunked response has no Content-Length.
-                boolean isRequestedRange =
-                    String.valueOf(response.contentRange())
-                        .startsWith(range.replace('=', ' ') + "/");
-                long bodyLength =
-                    Objects.requireNonNullElse(
-                        response.contentLength(), isRequestedRange ? length : 0L);
-                if (bodyLength == length) {
+                if (response.contentLength() == length) {
                   copyBody(body, target.slice());
                 }
-                return bodyLength;
+                return response.contentLength();
               });
     } catch (SdkException e) {
       throw translateException("read " + range + " of", name, e);
