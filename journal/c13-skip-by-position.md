@@ -12,7 +12,7 @@ It also took an earlier, harmless record with equal content (D10).
 | Name the record by its origin | Chosen. |
 
 **Fix.** Each record carries a 64-bit hash of its origin (`RecordPositions`): a producer's sequence number, an index in a slice, a timer or a group, then its index among each call's outputs.
-The report runs no codec. An automatic skip that fails or misses twice counts as a crash, so it cannot recur without end. A second skip of one position runs no user code for the dead letter.
+The report runs no codec. An automatic skip that fails or misses twice counts as a crash, so it cannot recur without end. If a dead letter fails too, the next skip runs no user code for it.
 
 A position changes if a producer renumbers an unacknowledged record, or if an unlogged block had set the failed timer from its own time. The task then stops again, and needs another skip.
 So does a request that an earlier release stored. Equal records of a producer without an id are told apart only within one batch.

@@ -47,7 +47,12 @@ record CallFailure(
             ? String.valueOf(thrown.getMessage())
             : "threw " + UserCode.truncateText(failure.toString(), MAX_REASON_LENGTH);
     return new CallFailure(
-        task, call, reason, failure.getStackTrace(), action, guard.listRecordsToSkip());
+        task,
+        call,
+        guard.qualifyReason(reason),
+        failure.getStackTrace(),
+        action,
+        guard.listRecordsToSkip());
   }
 
   Command createCommand(Incarnation worker) {

@@ -137,7 +137,10 @@ final class Watchdog implements AutoCloseable {
         new CallFailure(
             turn.task(),
             guard.findCall(),
-            hasFilledHeap ? "was about to cause an OutOfMemoryError" : describeTimeout(timeout),
+            guard.qualifyReason(
+                hasFilledHeap
+                    ? "was about to cause an OutOfMemoryError"
+                    : describeTimeout(timeout)),
             stack,
             Command.RecordFailedCall.Action.STOP,
             guard.listRecordsToSkip());

@@ -18,7 +18,7 @@ public final class CallGuard {
   /** A producer may have given up on the record, and the search for it slows every call. */
   private static final int MAX_SEARCHED_BLOCKS = 5000;
 
-  /** Ends the logged reason of a record that was named twice, since its first skip failed. */
+  /** Ends the reason of a record whose call failed although it was being skipped. */
   private static final String DEAD_LETTER_FAILURE = "; writing its dead letter failed too";
 
   /** Identifies a call among all of the task. An aborted call does not use up its number. */
@@ -118,6 +118,16 @@ public final class CallGuard {
     return current == null ? null : current.describeCall();
   }
 
+  /** Returns {@code reason} for a failure of the call in progress, as a skip request needs it. */
+  public String qualifyReason(String reason) {
+    Call call = findCall();
+    boolean isSkipping =
+        call != null
+            && recordsSkippedInBlock.stream()
+                .anyMatch(request -> request.position() == call.position());
+    return isSkipping ? reason + DEAD_LETTER_FAILURE : reason;
+  }
+
   /** Any thread may ask, to see whether the task makes progress. */
   public Position getPosition() {
     CallSite current = site;
@@ -172,8 +182,12 @@ public final class CallGuard {
     if (decision != null || !isRepeatingBlock()) {
       List<FailedRecord> requests = takeRequests(caller);
       if (decision == null && !requests.isEmpty()) {
-        String reason = requests.getFirst().reason();
-        decision = addDecision(caller, requests.size() > 1 ? reason + DEAD_LETTER_FAILURE : reason);
+        FailedRecord request =
+            requests.stream()
+                .filter(candidate -> candidate.reason().endsWith(DEAD_LETTER_FAILURE))
+                .findFirst()
+                .orElse(requests.getFirst());
+        decision = addDecision(caller, request.reason());
       }
     }
     if (decision != null) {

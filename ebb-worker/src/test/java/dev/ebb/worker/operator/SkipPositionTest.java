@@ -8,8 +8,10 @@ import dev.ebb.api.Format;
 import dev.ebb.api.KeyType;
 import dev.ebb.api.KeyedContext;
 import dev.ebb.api.KeyedProcessFunction;
+import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.Stream;
+import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
@@ -205,6 +207,23 @@ class SkipPositionTest {
     assertThat(retry.deadLetters).hasSize(1);
   }
 
+  /** The owner of a task can fail on a record before it has seen the request to skip that one. */
+  @Test
+  void keepsTheRecordInItsDeadLetterAfterTwoRequestsForOneFailure() {
+    sinkUnlessPoison(words);
+    SingleTask secondOwner = createTask();
+    requestSkip(createTask(), task -> task.runWords(1, "poison", "a"));
+    requestSkip(secondOwner, task -> task.runWords(2, "poison", "a"));
+
+    SingleTask retry = createTask();
+    retry.runWords(3, "poison", "a");
+
+    assertThat(retry.outputs).containsExactly("a");
+    assertThat(retry.deadLetters)
+        .extracting(Message::value)
+        .containsExactly(Bytes.wrap(Codecs.STRING.toByteArray("poison")));
+  }
+
   private static void failIf(boolean isFatal) {
     if (isFatal) {
       throw new InternalError();
@@ -258,6 +277,7 @@ class SkipPositionTest {
   private void requestSkip(SingleTask task, Consumer<SingleTask> blocks) {
     assertThatThrownBy(() -> blocks.accept(task)).isInstanceOf(VirtualMachineError.class);
     Call call = task.guard.findCall();
-    requests.add(new FailedRecord(call.position(), call.toString(), "failed"));
+    requests.add(
+        new FailedRecord(call.position(), call.toString(), task.guard.qualifyReason("failed")));
   }
 }
