@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Hashtable;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -16,6 +17,9 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.WeakHashMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArraySet;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.AbstractTypeResolver;
 import tools.jackson.databind.BeanDescription;
@@ -38,11 +42,19 @@ import tools.jackson.databind.util.ClassUtil;
 
 /**
  * Gives sets and maps the same order in every process, when they are read and when they are
- * written. In a key, the order depends only on the content.
+ * written. In a key, the order depends only on the content. Elsewhere, a hash order that is already
+ * reproducible must stay: a key's text, and so its shard, may show it.
  */
 final class ContainerOrder {
   /** Iterates in the order of the input, but is written like any set without an order. */
   static final class ParsedSet<E> extends LinkedHashSet<E> {}
+
+  /** Replaces a declared {@link HashMap} while it is read. */
+  static final class ParsedMap<K, V> extends LinkedHashMap<K, V> {}
+
+  /** Unlike {@link Set#of()}, they iterate in an order that has no random part. */
+  private static final Set<Class<?>> HASH_TABLES =
+      Set.of(HashMap.class, ConcurrentHashMap.class, Hashtable.class, WeakHashMap.class);
 
   private ContainerOrder() {}
 
@@ -63,7 +75,7 @@ final class ContainerOrder {
             return ClassUtil.isJDKClass(type.getRawClass())
                     || standard instanceof CollectionSerializer
                     || standard instanceof StringCollectionSerializer
-                ? wrapCollectionSerializer(standard, type, isStored)
+                ? wrapCollectionSerializer(standard, type)
                 : standard;
           }
 
@@ -79,16 +91,19 @@ final class ContainerOrder {
     return new SimpleModule(ContainerOrder.class.getName()) {
       @Override
       public void setupModule(SetupContext context) {
-        context.addSerializerModifier(modifier).addAbstractTypeResolver(new TypeSelector());
+        context
+            .addSerializerModifier(modifier)
+            .addDeserializerModifier(new HashOrderRestorer())
+            .addAbstractTypeResolver(new TypeSelector());
       }
     };
   }
 
   private static ValueSerializer<?> wrapCollectionSerializer(
-      ValueSerializer<?> standard, JavaType type, boolean isStored) {
+      ValueSerializer<?> standard, JavaType type) {
     return type.isTypeOrSubTypeOf(List.class) || type.isTypeOrSubTypeOf(EnumSet.class)
         ? standard
-        : new SetWriter(standard, type, isStored);
+        : new SetWriter(standard, type);
   }
 
   private static boolean isImmutableCollection(Object container) {
@@ -107,7 +122,7 @@ final class ContainerOrder {
       TypeFactory types = config.getTypeFactory();
       if (type.hasRawClass(HashMap.class)) {
         return ElementOrder.mayHaveIdentityHash(type.getKeyType(), types)
-            ? types.constructSpecializedType(type, LinkedHashMap.class, true)
+            ? types.constructSpecializedType(type, ParsedMap.class, true)
             : null;
       }
       // Jackson reads a Set of an enum as an EnumSet.
@@ -124,40 +139,41 @@ final class ContainerOrder {
   }
 
   private static final class SetWriter extends OrderingWriter {
-    private final boolean isStored;
-
-    SetWriter(ValueSerializer<?> standard, JavaType type, boolean isStored) {
+    SetWriter(ValueSerializer<?> standard, JavaType type) {
       super(standard, type);
-      this.isStored = isStored;
     }
 
     @Override
     OrderingWriter withStandard(ValueSerializer<?> newStandard) {
-      return new SetWriter(newStandard, type, isStored);
+      return new SetWriter(newStandard, type);
     }
 
     @Override
     Object orderElements(Object container, SerializationContext context) {
-      return container instanceof Set<?> set
-              && (KeyEncoding.isActive() || needsSorting(set, context))
-          ? new LinkedHashSet<>(ElementOrder.sortElements(set))
-          : container;
+      if (!(container instanceof Set<?> set)) {
+        return container;
+      }
+      if (KeyEncoding.isActive() || needsSorting(set)) {
+        return new LinkedHashSet<>(ElementOrder.sortElements(set));
+      }
+      return set instanceof ParsedSet ? HashOrderRestorer.copyToHashSet(set) : set;
     }
 
-    private boolean needsSorting(Set<?> set, SerializationContext context) {
-      if (set instanceof ParsedSet) {
-        return true;
+    private static boolean needsSorting(Set<?> set) {
+      if (set instanceof ParsedSet || isHashTable(set)) {
+        return !ElementOrder.haveContentHashes(set);
       }
-      if (set instanceof EnumSet
+      return !(set instanceof EnumSet
+          || set instanceof CopyOnWriteArraySet
           || ElementOrder.hasEncounterOrder(set)
-          || !ClassUtil.isJDKClass(set.getClass())) {
-        return false;
-      }
-      // Sorting would reorder the colliding elements of the decoded set.
-      return !isStored
-          || ElementOrder.mayHaveIdentityHash(type.getContentType(), context.getTypeFactory())
-          || isImmutableCollection(set)
-          || ElementOrder.hasIdentityHash(set);
+          || !ClassUtil.isJDKClass(set.getClass()));
+    }
+
+    /** An unmodifiable view hides the class of its set, but not that of the spliterator. */
+    private static boolean isHashTable(Set<?> set) {
+      return ClassUtil.isJDKClass(set.getClass())
+          && (HASH_TABLES.contains(set.spliterator().getClass().getNestHost())
+              || HASH_TABLES.contains(set.iterator().getClass().getNestHost()));
     }
   }
 

@@ -44,6 +44,14 @@ final class ElementOrder {
         }
       };
 
+  private static final ClassValue<Method> HASH_CODE_METHODS =
+      new ClassValue<>() {
+        @Override
+        protected Method computeValue(Class<?> type) {
+          return findHashCode(type);
+        }
+      };
+
   private record SortEntry<E extends @Nullable Object>(String sortKey, E element) {}
 
   private ElementOrder() {}
@@ -70,12 +78,36 @@ final class ElementOrder {
   static boolean hasIdentityHash(@Nullable Object value) {
     return switch (value) {
       case null -> false;
-      case Record _ when !Modifier.isFinal(findHashCode(value.getClass()).getModifiers()) ->
+      case Record _
+          when !Modifier.isFinal(HASH_CODE_METHODS.get(value.getClass()).getModifiers()) ->
           false; // Only the implicit method is known to use every component.
       case Record _, Collection<?> _, Map<?, ?> _, Optional<?> _ ->
           listParts(value).anyMatch(ElementOrder::hasIdentityHash);
       default -> !overridesHashCode(value.getClass());
     };
+  }
+
+  /** Returns whether no part of any of {@code values} has an identity hash code. */
+  static boolean haveContentHashes(Collection<?> values) {
+    Set<Object> visited = Collections.newSetFromMap(new IdentityHashMap<>());
+    return values.stream().allMatch(value -> hasContentHash(value, false, visited));
+  }
+
+  /** {@code isExplicit} is true within a {@code hashCode} that was written by hand. */
+  private static boolean hasContentHash(
+      @Nullable Object value, boolean isExplicit, Set<Object> visited) {
+    if (value == null || value instanceof String) {
+      return true;
+    }
+    Class<?> type = value.getClass();
+    if (type.isArray() ? !isExplicit : !overridesHashCode(type)) {
+      return false;
+    }
+    boolean hasExplicitHash =
+        !ClassUtil.isJDKClass(type)
+            && !(type.isRecord() && Modifier.isFinal(HASH_CODE_METHODS.get(type).getModifiers()));
+    return !visited.add(value)
+        || listParts(value).allMatch(part -> hasContentHash(part, hasExplicitHash, visited));
   }
 
   /** Returns whether the hash code of a value that is declared as {@code type} may do so. */
@@ -102,7 +134,7 @@ final class ElementOrder {
   }
 
   private static boolean overridesHashCode(Class<?> type) {
-    Class<?> owner = findHashCode(type).getDeclaringClass();
+    Class<?> owner = HASH_CODE_METHODS.get(type).getDeclaringClass();
     return owner != Object.class && owner != Enum.class;
   }
 

@@ -41,7 +41,7 @@ public final class Json {
 
   /**
    * Returns a format that ignores unknown fields, and rejects a primitive that is absent, null or
-   * of another type. It sorts maps, and sets that have no order, so equal values give equal bytes.
+   * of another type. It sorts maps, and sets whose order could differ between processes.
    */
   public static <T> Format<T> createFormat(Class<T> type) {
     return createDefaultFormat(type, null);

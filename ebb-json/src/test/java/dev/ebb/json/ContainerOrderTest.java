@@ -14,6 +14,7 @@ import dev.ebb.api.codec.KeyEncoding;
 import dev.ebb.api.codec.Revision;
 import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,6 +25,8 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -62,6 +65,20 @@ class ContainerOrderTest {
   record Tags(Set<String> names) {}
 
   record Untyped(Set<Object> values) {}
+
+  record Label(Month month) {
+    @Override
+    public int hashCode() {
+      return month.hashCode();
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Label label && label.month == month;
+    }
+  }
+
+  record Counts(HashMap<Object, Integer> byName) {}
 
   record Prices(Map<String, Integer> byName) {}
 
@@ -154,6 +171,41 @@ class ContainerOrderTest {
     assertThat(Revision.V2.call(() -> writeMessage(TAGS, tags))).isEqualTo(expected);
   }
 
+  /** A key's text may be its message or its {@code toString}, and the text selects the shard. */
+  @Test
+  void keepsReproducibleOrderOfEarlierReleases() {
+    var hashed = new HashSet<>(NAMES);
+    for (Set<String> names :
+        List.of(
+            hashed,
+            Collections.unmodifiableSet(hashed),
+            NAMES.stream().collect(Collectors.toConcurrentMap(name -> name, _ -> 1)).keySet(),
+            new CopyOnWriteArraySet<>(NAMES.reversed()))) {
+      assertSameTextAsEarlierReleases(TAGS, new Tags(names));
+    }
+    assertSameTextAsEarlierReleases(
+        Json.createFormat(Untyped.class), new Untyped(new HashSet<>(NAMES)));
+    assertSameTextAsEarlierReleases(
+        Json.createFormat(Payments.class),
+        new Payments(new HashSet<>(List.of(new Cash(17), new Cash(2))), Map.of()));
+    assertSameTextAsEarlierReleases(
+        Json.createFormat(Counts.class),
+        new Counts(new HashMap<>(Map.of("name10", 1, "name20", 2, "name30", 3, "z", 4))));
+  }
+
+  @Test
+  void sortsSetWhoseRandomOrderIsHidden() {
+    var view = new Tags(Collections.unmodifiableSet(Set.copyOf(NAMES)));
+    String expected = "{\"names\":[" + joinFormatted(NAMES, "\"%s\"") + "]}";
+    assertThat(writeMessage(TAGS, view)).isEqualTo(expected);
+    assertThat(writeStored(TAGS, view)).isEqualTo(expected);
+
+    Format<Untyped> format = Json.createFormat(Untyped.class);
+    List<Object> labels = Arrays.stream(Month.values()).<Object>map(Label::new).toList();
+    assertThat(writeMessage(format, new Untyped(new HashSet<>(labels))))
+        .isEqualTo(writeMessage(format, new Untyped(new LinkedHashSet<>(labels))));
+  }
+
   @Test
   void writesEqualKeysAsEqualBytes() {
     List<Object> values =
@@ -209,6 +261,24 @@ class ContainerOrderTest {
     assertThat(writeKey(format, recent))
         .isEqualTo(Revision.V2.call(() -> writeStored(format, recent)))
         .startsWith("{\"times\":{\"a\":2,\"z\":1}");
+  }
+
+  private static <T> void assertSameTextAsEarlierReleases(Format<T> format, T value) {
+    Supplier<List<String>> texts =
+        () -> {
+          String message = writeMessage(format, value);
+          T parsed = readMessage(format, message);
+          T stored = format.fromByteArray(format.toByteArray(value));
+          return List.of(
+              message,
+              writeMessage(format, parsed),
+              parsed.toString(),
+              writeMessage(format, stored),
+              stored.toString());
+        };
+    assertThat(texts.get())
+        .isEqualTo(Revision.V1.call(texts::get))
+        .isEqualTo(Revision.V2.call(texts::get));
   }
 
   private static String formatOrder(List<Item> items) {
