@@ -25,7 +25,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Carries a pipeline through four clusters, each restored from a backup that was taken of the one
@@ -128,7 +127,8 @@ class BackupIT {
         .contains("must be empty");
     assertThat(ebb.runEbb(2, "backup", "other", "--store=data-0/store", ebb.getUrlOption()))
         .contains("not the object store of cluster");
-    assertThat(startNode("--id=9", "--store=data-2/store", "--coordinators=" + listCoordinators()))
+    assertThat(
+            startNode("--id=9", "--store=data-2/store", "--coordinators=" + ebb.listCoordinators()))
         .contains("not the object store of cluster");
     assertThat(
             startNode(
@@ -147,17 +147,6 @@ class BackupIT {
                 Stream.of("node", "--data=node", "--port=0", "--http-port=0", "--internal-port=0"),
                 Stream.of(options))
             .toArray(String[]::new));
-  }
-
-  private String listCoordinators() throws Exception {
-    String status = ebb.runEbb("status", "--json", ebb.getUrlOption());
-    return JsonMapper.shared()
-        .readTree(status)
-        .path("nodes")
-        .valueStream()
-        .limit(3)
-        .map(node -> node.path("id") + "=" + node.path("address").asString())
-        .collect(Collectors.joining(","));
   }
 
   /**

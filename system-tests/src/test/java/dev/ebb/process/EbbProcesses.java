@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -111,6 +112,18 @@ public final class EbbProcesses {
       jar.write(definition.getName().getBytes(StandardCharsets.UTF_8));
     }
     return file;
+  }
+
+  /** Returns the value of {@code --coordinators} for a further node. */
+  String listCoordinators() throws Exception {
+    String status = runEbb("status", "--json", getUrlOption());
+    return JsonMapper.shared()
+        .readTree(status)
+        .path("nodes")
+        .valueStream()
+        .limit(3)
+        .map(node -> node.path("id") + "=" + node.path("address").asString())
+        .collect(Collectors.joining(","));
   }
 
   public String runEbb(String... arguments) throws Exception {

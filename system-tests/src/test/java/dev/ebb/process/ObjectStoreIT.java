@@ -128,6 +128,33 @@ class ObjectStoreIT {
     }
   }
 
+  @Test
+  void workerWaitsAtItsStartUntilTheStoreIsMounted() throws Exception {
+    startCluster();
+    linkStore(Files.createDirectory(directory.resolve("mount-point")));
+
+    Path outputFile =
+        ebb.startEbb(
+            List.of(
+                "node",
+                "--id=9",
+                "--data=node",
+                "--store=store",
+                "--memory=64m",
+                "--port=0",
+                "--http-port=0",
+                "--internal-port=0",
+                "--coordinators=" + ebb.listCoordinators()));
+    await()
+        .atMost(EbbProcesses.TIMEOUT)
+        .untilAsserted(() -> assertThat(outputFile).content().contains("not mounted"));
+    linkStore(directory.resolve("data-0/store"));
+
+    await()
+        .atMost(EbbProcesses.TIMEOUT)
+        .untilAsserted(() -> assertThat(outputFile).content().contains("joined at"));
+  }
+
   /** Replaces a symbolic link, which needs no privileges and has the effect of a mount. */
   private void linkStore(Path target) throws IOException {
     Path link = Files.createSymbolicLink(directory.resolve("link"), target);

@@ -126,6 +126,7 @@ final class WorkerRole {
             .join();
     identity.checkClusterId(view.clusterId());
     ObjectStore store = environment.objectStore();
+    waitUntilMounted(store);
     // Another cluster's store or a backup has the same jar, and this worker would delete its runs.
     if (!new PositionStore(store).belongsTo(view.clusterId())) {
       throw new ConfigurationException(
@@ -137,6 +138,15 @@ final class WorkerRole {
       versions = new PipelineVersions(loop, store, loader, view.deployment());
     } catch (NoSuchFileException failure) {
       throw new ConfigurationException("--store lacks " + failure.getFile(), failure);
+    }
+  }
+
+  /** The cluster has initialized its store, so an absent one is an outage. */
+  private static void waitUntilMounted(ObjectStore store) {
+    while (!store.isInitialized()) {
+      LOG.error(
+          "Waiting for --store: it is not an object store, or its file system is not mounted");
+      LockSupport.parkNanos(LOAD_RETRY_DELAY.toNanos());
     }
   }
 

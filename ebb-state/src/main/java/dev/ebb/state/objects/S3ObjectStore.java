@@ -16,6 +16,7 @@ import java.nio.channels.Channels;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
@@ -152,10 +153,17 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
           client.getObject(
               createGetRequest(name).range(range).build(),
               (response, body) -> {
-                if (response.contentLength() == length) {
+                // A chunked response has no Content-Length.
+                boolean isRequestedRange =
+                    String.valueOf(response.contentRange())
+                        .startsWith(range.replace('=', ' ') + "/");
+                long bodyLength =
+                    Objects.requireNonNullElse(
+                        response.contentLength(), isRequestedRange ? length : 0L);
+                if (bodyLength == length) {
                   copyBody(body, target.slice());
                 }
-                return response.contentLength();
+                return bodyLength;
               });
     } catch (SdkException e) {
       throw translateException("read " + range + " of", name, e);

@@ -1,6 +1,7 @@
 package dev.ebb.state.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -35,6 +36,7 @@ class S3ResponsesTest {
   private final Queue<Response> nextResponses = new ConcurrentLinkedQueue<>();
   private volatile Response defaultResponse = new Response(200, LISTING);
   private volatile boolean hasCredentials = true;
+  private volatile String chunkedRange = "";
   private HttpServer server;
   private S3ObjectStore store;
 
@@ -57,6 +59,19 @@ class S3ResponsesTest {
   void stopServer() {
     store.close();
     server.stop(0);
+  }
+
+  @Test
+  void readsARangeWithoutContentLength() {
+    chunkedRange = "bytes 2-4/10";
+    defaultResponse = new Response(206, "cde");
+    var target = ByteBuffer.allocate(3);
+
+    assertThatCode(() -> store.read("object", target, 2)).doesNotThrowAnyException();
+
+    assertThat(target.array()).asString(StandardCharsets.UTF_8).isEqualTo("cde");
+    assertThatThrownBy(() -> store.read("object", target.clear(), 3))
+        .isInstanceOf(IOException.class);
   }
 
   @Test
@@ -124,7 +139,12 @@ class S3ResponsesTest {
       exchange.getRequestBody().readAllBytes();
       Response response = Objects.requireNonNullElse(nextResponses.poll(), defaultResponse);
       byte[] body = response.body.getBytes(StandardCharsets.UTF_8);
-      exchange.sendResponseHeaders(response.status, body.length == 0 ? -1 : body.length);
+      if (chunkedRange.isEmpty()) {
+        exchange.sendResponseHeaders(response.status, body.length == 0 ? -1 : body.length);
+      } else {
+        exchange.getResponseHeaders().add("Content-Range", chunkedRange);
+        exchange.sendResponseHeaders(response.status, 0);
+      }
       exchange.getResponseBody().write(body);
     }
   }
