@@ -188,6 +188,7 @@ final class CampaignCommand implements Callable<Integer> {
     cluster.getAdmin().fetchStatus().ifPresent(status -> System.out.println(status.migrations()));
     workload.finishRun(timeout);
     skippingOperator.stopOperations();
+    nemesis.restartCrashedNodes();
     cluster.getNodes().forEach(NodeProcess::killProcess);
     new Restorer(cluster, history, timeout).restoreBackups(backups);
   }

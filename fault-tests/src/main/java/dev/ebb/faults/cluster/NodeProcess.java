@@ -80,7 +80,7 @@ public final class NodeProcess {
 
   public synchronized boolean hasExitedAfterFatalCall() {
     return FATAL_CALL_EXIT_CODES.contains(findExitCode().orElse(0))
-        && readProcessOutput().contains(RecordFailures.FATAL_CALL_MARKER);
+        && RecordFailures.explainsExit(readProcessOutput());
   }
 
   /** Restarts a process that has exited, and returns its code unless a failing record caused it. */

@@ -194,7 +194,8 @@ public final class Nemesis {
     }
   }
 
-  private void restartCrashedNodes() {
+  /** Records an error for each exit that no failing record explains. */
+  public void restartCrashedNodes() {
     for (NodeProcess node : cluster.getNodes()) {
       node.restartIfExited()
           .ifPresent(code -> history.appendError(node + " exited by itself, with code " + code));
