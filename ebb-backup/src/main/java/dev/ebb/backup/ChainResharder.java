@@ -67,7 +67,7 @@ final class ChainResharder {
 
   /** Writes the runs and the manifest of each new shard to {@code destination}. */
   void writeShards(
-      List<String> topics, OffsetTranslator offsets, ObjectStore destination, long nowMs)
+      List<String> topics, OffsetTranslator offsets, ObjectStore destination)
       throws IOException {
     for (DrainedTask old : tasks) {
       spillEntries(old);
@@ -79,17 +79,15 @@ final class ChainResharder {
       var task = new TaskId(chain.index(), shard);
       try (var runDirectory = TemporaryDirectory.createIn(directory)) {
         var builder = new ShardBuilder(task, tableNames, runDirectory.path(), destination);
+        topics.forEach(topic -> builder.addOutput(topic, offsets.getBaseOffset()));
         spill.takeItems(shard, builder::addItem);
         var archive = new StoredProducers(builder.getState());
         if (shard == 0) {
           producers.forEachRemovedPosition(shardCount, archive::storeRemovedPosition);
         }
         TaskSnapshot snapshot =
-            new OffsetJump(topics, nowMs)
-                .applyTo(
-                    createSnapshot(
-                        producers.buildPartition(shard, archive), builder.finishOutputs()),
-                    builder.getState());
+            createSnapshot(
+                producers.buildPartition(shard, archive), builder.finishOutputs(), builder.getState().getTableNames());
         destination.put(
             ClusterSeed.getCheckpointName(task),
             new Manifest(snapshot, builder.finishRuns()).encode());
@@ -171,7 +169,7 @@ final class ChainResharder {
 
   /** Time goes back for no key, and no block number is reused, since it seeds random numbers. */
   private TaskSnapshot createSnapshot(
-      TaskSnapshot.ProducerSnapshot producers, List<TaskSnapshot.OutputPosition> outputs) {
+      TaskSnapshot.ProducerSnapshot producers, List<TaskSnapshot.OutputPosition> outputs, List<String> shardTableNames) {
     var schemas = new HashMap<String, SchemaHistory>();
     for (DrainedTask old : tasks) {
       old.task()
@@ -189,7 +187,7 @@ final class ChainResharder {
         /* sources= */ List.of(),
         /* channels= */ List.of(),
         outputs,
-        tableNames,
+        shardTableNames,
         schemas,
         /* combineBuffers= */ List.of());
   }

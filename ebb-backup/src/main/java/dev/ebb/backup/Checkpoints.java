@@ -39,4 +39,13 @@ record Checkpoints(SortedMap<TaskId, Manifest> manifests) {
       throw new IOException("the checkpoints are inconsistent: " + e.getMessage(), e);
     }
   }
+
+  /** Returns the highest end offset of any output partition. */
+  long findMaxEndOffset() {
+    return manifests.values().stream()
+        .flatMap(manifest -> manifest.snapshot().outputs().stream())
+        .mapToLong(TaskSnapshot.OutputPosition::endOffset)
+        .max()
+        .orElse(0);
+  }
 }

@@ -23,7 +23,8 @@ import java.util.TreeMap;
 
 /**
  * Moves output records to their keys' new partitions, and finds each consumer group's offsets
- * there.
+ * there. The records are numbered from above all old offsets, so that a reader cannot take an old
+ * offset for a new one.
  *
  * <p>The groups' offsets divide an old partition into ranges, and the ranges that most groups have
  * read go first. That keeps each old partition's order. A group resumes at the first record that it
@@ -42,16 +43,23 @@ final class OffsetTranslator {
   private final Map<String, List<CommittedOffset>> oldOffsetsByGroup;
   private final Topology oldTopology;
   private final Topology newTopology;
+  private final long baseOffset;
   private final Map<String, List<CommittedOffset>> newOffsetsByGroup = new TreeMap<>();
   private final Map<String, Long> repeatedRecordCounts = new TreeMap<>();
 
   OffsetTranslator(
       Map<String, List<CommittedOffset>> oldOffsetsByGroup,
       Topology oldTopology,
-      Topology newTopology) {
+      Topology newTopology,
+      long baseOffset) {
+    this.baseOffset = baseOffset;
     this.oldOffsetsByGroup = oldOffsetsByGroup;
     this.oldTopology = oldTopology;
     this.newTopology = newTopology;
+  }
+
+  long getBaseOffset() {
+    return baseOffset;
   }
 
   Map<String, List<CommittedOffset>> getOffsetsByGroup() {
@@ -132,18 +140,18 @@ final class OffsetTranslator {
    * range.
    */
   private long translateOffset(String group, List<Range> ranges, long[] recordCounts) {
-    long offset = 0;
+    long readCount = 0;
     boolean hasUnreadRecords = false;
     for (int index = 0; index < ranges.size(); index++) {
       if (!ranges.get(index).readers.contains(group)) {
         hasUnreadRecords |= recordCounts[index] > 0;
       } else if (!hasUnreadRecords) {
-        offset += recordCounts[index];
+        readCount += recordCounts[index];
       } else if (recordCounts[index] > 0) {
         repeatedRecordCounts.merge(group, recordCounts[index], Long::sum);
       }
     }
-    return offset;
+    return readCount == 0 ? 0 : baseOffset + readCount;
   }
 
   /** Metadata stays valid if it describes the whole topic, and the group repeats no record. */

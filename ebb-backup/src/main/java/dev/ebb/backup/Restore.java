@@ -1,5 +1,6 @@
 package dev.ebb.backup;
 
+import dev.ebb.worker.format.Discontinuity;
 import dev.ebb.api.Pipeline;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.catalog.CommittedOffset;
@@ -92,7 +93,7 @@ public final class Restore {
     Topology topology = loader.loadPipeline(old).topologies().getFirst();
     Topology newTopology =
         new Topology(topology.graph(), topology.layout().withShardCount(shardCount));
-    var offsets = new OffsetTranslator(catalog.getOffsetsByGroup(), topology, newTopology);
+    var offsets = new OffsetTranslator(catalog.getOffsetsByGroup(), topology, newTopology, Discontinuity.skipToTime(checkpoints.findMaxEndOffset(), timing.nowMs()));
     try (var sliceDirectory = TemporaryDirectory.createIn(transfers.temporaryDirectory())) {
       var drain =
           new PipelineDrain(topology, batchDecoder, checkpoints, timing, sliceDirectory.path());
@@ -110,8 +111,7 @@ public final class Restore {
               .writeShards(
                   listOutputTopics(topology.layout(), chain.index()),
                   offsets,
-                  destination,
-                  timing.nowMs());
+                  destination);
         }
       }
     } catch (IOError | UncheckedIOException e) {

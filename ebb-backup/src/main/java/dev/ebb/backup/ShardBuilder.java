@@ -1,5 +1,6 @@
 package dev.ebb.backup;
 
+import java.util.Objects;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.TaskId;
@@ -45,6 +46,11 @@ final class ShardBuilder {
     wakeups = new EntryResharder.WakeupWriter(state);
   }
 
+  /** Creates the partition of {@code topic}, whose first record gets {@code baseOffset}. */
+  void addOutput(String topic, long baseOffset) {
+    outputs.put(topic, new OutputImporter(state, topic, baseOffset));
+  }
+
   void addItem(SpillFiles.Item item) throws IOException {
     switch (item) {
       case SpillFiles.Entry(Bytes key, Bytes value) -> {
@@ -55,9 +61,7 @@ final class ShardBuilder {
       case SpillFiles.Wakeup(String queueName, long dueTimeMs, Bytes content) ->
           wakeups.addWakeup(queueName, dueTimeMs, content);
       case SpillFiles.OutputRecord(String topic, OutputPartition.StoredRecord record) ->
-          outputs
-              .computeIfAbsent(topic, _ -> new OutputImporter(state, topic))
-              .appendRecord(record);
+          Objects.requireNonNull(outputs.get(topic)).appendRecord(record);
     }
     store.commit();
     if (store.getCachedBytes() >= MAX_HEAP_BYTES) {

@@ -159,6 +159,9 @@ final class WorkerTopicService extends RoutingTopicService implements AutoClosea
       // The offset may come from a later owner, of which this worker has not heard yet.
       return new FetchResult.NotLeader();
     }
+    if (output.isForeignOffset(offset)) {
+      return new FetchResult.ForeignOffset();
+    }
     long firstOffset = Math.max(offset, output.getStartOffset());
     long baseOffset = output.skipGap(firstOffset);
     List<Message> messages = output.read(baseOffset, maxBytes);

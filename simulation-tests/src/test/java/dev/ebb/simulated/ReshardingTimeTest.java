@@ -129,9 +129,8 @@ class ReshardingTimeTest {
         .containsExactly(20L, 15L, 10L, 10L, 10L, 10L, 10L);
   }
 
-  @ParameterizedTest(name = "{0} shards")
-  @ValueSource(ints = {2, 1})
-  void readerBeyondTheCutGetsEveryNewRecordOfEachRestore(int shardCount) throws Exception {
+  @Test
+  void readerBeyondTheCutGetsEveryNewRecordOfEachRestore() throws Exception {
     var pipeline = new Pipeline();
     readNumbers(pipeline).sinkTo("numbers", NumberClient::toMessage);
     startCluster(pipeline);
@@ -141,7 +140,7 @@ class ReshardingTimeTest {
 
     long offset = 4;
     for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
-      restoreCluster(shardCount, Duration.ZERO);
+      restoreCluster(SHARD_COUNT, Duration.ZERO);
       assertThat(
               readRecords(
                       (service, topic, callback) ->
@@ -150,13 +149,36 @@ class ReshardingTimeTest {
           .isEqualTo(2);
       sendNumbers(0, LongStream.of(5, 6, 7));
       cluster.getSimulation().runFor(Duration.ofSeconds(1));
-      long fetchOffset = offset;
-      FetchResult.Records records =
-          readRecords(
-              (service, topic, callback) -> service.fetch(topic, 0, fetchOffset, 1024, callback));
+      var records = (FetchResult.Records) fetchFrom(offset);
       assertThat(records.messages()).map(NumberClient::toNumber).containsExactly(5L, 6L, 7L);
       offset = records.endOffset();
     }
+  }
+
+  @Test
+  void offsetsFromBeforeEachChangeOfTheShardCountAreRefused() throws Exception {
+    var pipeline = new Pipeline();
+    readNumbers(pipeline).sinkTo("numbers", NumberClient::toMessage);
+    startCluster(pipeline);
+    sendNumbers(0, LongStream.of(1, 2));
+    writeBackup();
+
+    var oldOffsets = new ArrayList<>(List.of(1L, 2L, 4L));
+    for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
+      restoreCluster(1, Duration.ZERO);
+      sendNumbers(0, LongStream.of(3));
+      cluster.getSimulation().runFor(Duration.ofSeconds(1));
+
+      assertThat(oldOffsets).map(this::fetchFrom).containsOnly(new FetchResult.ForeignOffset());
+      var records = (FetchResult.Records) fetchFrom(0);
+      assertThat(records.messages()).map(NumberClient::toNumber).containsExactly(1L, 2L, 3L);
+      assertThat(fetchFrom(records.baseOffset())).isEqualTo(records);
+      oldOffsets.addAll(List.of(records.baseOffset(), records.endOffset()));
+    }
+  }
+
+  private FetchResult fetchFrom(long offset) {
+    return sendRead((service, topic, callback) -> service.fetch(topic, 0, offset, 1024, callback));
   }
 
   private interface ReadRequest {
@@ -165,13 +187,17 @@ class ReshardingTimeTest {
   }
 
   private FetchResult.Records readRecords(ReadRequest request) {
+    return (FetchResult.Records) sendRead(request);
+  }
+
+  private FetchResult sendRead(ReadRequest request) {
     var results = new ArrayList<FetchResult>();
     for (SimulatedNode node : cluster.listNodes(SimulatedNode::isWorker)) {
       node.call(service -> request.sendTo(service, service.getTopics().get(1), results::add));
     }
     cluster.getSimulation().runFor(Duration.ofSeconds(1));
     results.removeIf(FetchResult.NotLeader.class::isInstance);
-    return (FetchResult.Records) results.getFirst();
+    return results.getFirst();
   }
 
   @Test

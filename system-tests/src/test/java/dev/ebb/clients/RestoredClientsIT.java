@@ -1,5 +1,7 @@
 package dev.ebb.clients;
 
+import org.apache.kafka.common.protocol.Errors;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -66,6 +68,9 @@ class RestoredClientsIT {
     downstream.consumer.assign(List.of(new TopicPartition("out", 0)));
     var javaConsumer = new LineConsumer(ebb.getBootstrapAddress(), Map.of("group.id", "group"));
     javaConsumer.consumer.subscribe(List.of("counted"), javaConsumer);
+    var assignedConsumer = new LineConsumer(ebb.getBootstrapAddress(), Map.of());
+    assignedConsumer.consumer.assign(
+        IntStream.range(0, 4).mapToObj(index -> new TopicPartition("counted", index)).toList());
     startEbb("connect source lines --kafka-topic in --kafka " + broker + " " + ebb.getUrlOption());
     String sinkCommand =
         "connect sink counted --kafka-topic out --kafka %s --bootstrap %s"
@@ -82,6 +87,7 @@ class RestoredClientsIT {
     downstream.pollUntilComplete(expectedLines);
     javaConsumer.pollUntilComplete(expectedLines);
     javaConsumer.consumer.commitSync();
+    assignedConsumer.pollUntilComplete(expectedLines);
     waitUntilSinkHasCommitted();
     ebb.runEbb("backup", "backup", "--store=data-0/store", ebb.getUrlOption());
     List<String> linesAtCut = List.copyOf(expectedLines);
@@ -92,6 +98,8 @@ class RestoredClientsIT {
     downstream.pollUntilComplete(expectedLines);
     javaConsumer.pollUntilComplete(lostLines);
     javaConsumer.pollUntilComplete(expectedLines);
+    assignedConsumer.pollUntilComplete(lostLines);
+    assignedConsumer.pollUntilComplete(expectedLines);
     await().atMost(Program.TIMEOUT).until(() -> !consume.readLines().isEmpty());
     ebb.stopProcesses();
     ebb.runEbb("restore", "backup", "--store=data-1/store", "--shards=" + shardCount);
@@ -117,6 +125,15 @@ class RestoredClientsIT {
     javaConsumer.pollUntil(() -> assertThat(javaConsumer.hasLostPartitions).isTrue());
     javaConsumer.pollUntilComplete(linesAfterCut);
     assertThat(javaConsumer.lines).containsExactlyInAnyOrderElementsOf(linesAfterCut);
+    assignedConsumer.lines.clear();
+    if (shardCount == 4) {
+      assignedConsumer.pollUntilComplete(linesAfterCut);
+      assertThat(assignedConsumer.lines).containsExactlyInAnyOrderElementsOf(linesAfterCut);
+    } else {
+      assertThatThrownBy(() -> assignedConsumer.pollUntilComplete(linesAfterCut))
+          .hasMessageStartingWith("Unexpected error code " + Errors.POLICY_VIOLATION.code());
+      assertThat(assignedConsumer.lines).isEmpty();
+    }
     assertThat(
             ebb.readLines("counted", "new-group", _ -> true).stream()
                 .map(RestoredClientsIT::removeCounts))

@@ -1,5 +1,6 @@
 package dev.ebb.cluster.catalog;
 
+import java.util.HashSet;
 import dev.ebb.cluster.Outcome;
 import java.util.Collections;
 import java.util.Comparator;
@@ -112,7 +113,11 @@ public final class Catalog {
   private long findUnreadOffset(String topic, int partition, long nowMs) {
     var key = new CommittedOffset(topic, partition, 0, "");
     long lowest = Long.MAX_VALUE;
-    for (GroupRecord group : groups.values()) {
+    var sinks = new HashSet<String>();
+    for (GroupRecord group : groups.sequencedValues().reversed()) {
+      if (SinkGroups.isSinkGroup(group.id()) && !sinks.add(SinkGroups.removeClusterId(group.id()))) {
+        continue; // The sink has resumed after a restore, and commits to a later group.
+      }
       int index = Collections.binarySearch(group.offsets(), key, PARTITION_ORDER);
       if (index >= 0 && group.isActive(nowMs)) {
         lowest = Math.min(lowest, group.offsets().get(index).offset());

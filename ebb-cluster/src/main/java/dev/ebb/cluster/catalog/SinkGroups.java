@@ -21,6 +21,11 @@ public final class SinkGroups {
     return groupId.startsWith(PREFIX);
   }
 
+  /** Returns the part of a sink group's id that it shares with its predecessors. */
+  static String removeClusterId(String groupId) {
+    return groupId.substring(groupId.indexOf(':', PREFIX.length()) + 1);
+  }
+
   public static boolean belongsToOtherCluster(String groupId, String clusterId) {
     return isSinkGroup(groupId) && !groupId.startsWith(getIdPrefix(clusterId));
   }

@@ -63,6 +63,18 @@ class CatalogTest {
         .isEqualTo(new CatalogAnswer.UnreadOffsets(List.of(Long.MAX_VALUE)));
   }
 
+  @Test
+  void groupOfASinkHoldsBackRetentionUntilItsSuccessorCommits() {
+    var query = new CatalogQuery.FindUnreadOffsets("topic", List.of(0), 0);
+    update("ebb-sink:old:topic:copies", 0, 1, 0, createOffset(0, 5));
+    update("ebb-sink:new:topic:others", 0, 1, 0, createOffset(0, 8));
+    assertThat(catalog.answer(query)).isEqualTo(new CatalogAnswer.UnreadOffsets(List.of(5L)));
+
+    update("ebb-sink:new:topic:copies", 0, 1, 0, createOffset(0, 9));
+
+    assertThat(catalog.answer(query)).isEqualTo(new CatalogAnswer.UnreadOffsets(List.of(8L)));
+  }
+
   private Outcome update(
       String groupId,
       long expectedRevision,

@@ -32,6 +32,7 @@ public final class FetchHandler {
   private final TopicDirectory directory;
   private final MemoryBudget budget;
   private final LeadershipMonitor leadership;
+  private final ForeignOffsets foreignOffsets;
 
   public FetchHandler(
       EventLoop loop,
@@ -44,6 +45,7 @@ public final class FetchHandler {
     this.directory = directory;
     this.budget = budget;
     this.leadership = new LeadershipMonitor(loop, service);
+    foreignOffsets = new ForeignOffsets(loop);
   }
 
   public void handleRequest(FetchRequestData request, Exchange exchange) {
@@ -81,7 +83,7 @@ public final class FetchHandler {
                 .setRecords(MemoryRecords.EMPTY);
         topicResponse.partitions().add(partition);
         if (topic != null && error == Errors.NONE) {
-          readers.add(new PartitionReader(outputs, directory, topic, requested, partition));
+          readers.add(new PartitionReader(outputs, directory, topic, requested, partition, () -> foreignOffsets.allowsRetry(exchange)));
         } else {
           hasError = true;
         }

@@ -1,5 +1,6 @@
 package dev.ebb.gateway.handler;
 
+import java.util.function.BooleanSupplier;
 import dev.ebb.api.Message;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.gateway.batch.BatchEncoder;
@@ -36,6 +37,7 @@ final class PartitionReader {
   private final TopicDescriptor topic;
   private final FetchPartition request;
   private final PartitionData response;
+  private final BooleanSupplier allowsForeignOffsetRetry;
   private final List<Message> messages = new ArrayList<>();
 
   private State state = State.READABLE;
@@ -50,13 +52,15 @@ final class PartitionReader {
       TopicDirectory directory,
       TopicDescriptor topic,
       FetchPartition request,
-      PartitionData response) {
+      PartitionData response,
+      BooleanSupplier allowsForeignOffsetRetry) {
     this.outputs = outputs;
     this.directory = directory;
     this.topic = topic;
     this.request = request;
     baseOffset = request.fetchOffset();
     this.response = response;
+    this.allowsForeignOffsetRetry = allowsForeignOffsetRetry;
   }
 
   State getState() {
@@ -97,6 +101,7 @@ final class PartitionReader {
             case FetchResult.Records records ->
                 addRecords(records, size + readLimit, isResponseEmpty);
             case FetchResult.NotLeader() -> findNewLeader();
+            case FetchResult.ForeignOffset() -> refuseOffset();
           }
           onRead.accept(size - previousSize);
         });
@@ -156,6 +161,17 @@ final class PartitionReader {
     } else {
       state = State.UNAVAILABLE;
     }
+  }
+
+  /**
+   * With {@code OFFSET_OUT_OF_RANGE}, a consumer would by default skip to the end silently. The
+   * response waits like an empty one, since the Java consumer refetches without backoff.
+   */
+  private void refuseOffset() {
+    error =
+        allowsForeignOffsetRetry.getAsBoolean()
+            ? Errors.NOT_LEADER_OR_FOLLOWER
+            : Errors.POLICY_VIOLATION;
   }
 
   private long getNextOffset() {

@@ -72,6 +72,9 @@ public record RelayMessage(long requestId, Body body) {
 
   public record Fetched(FetchResult.Records records) implements Body {}
 
+  /** Replaces {@link Fetched} for a {@link FetchResult.ForeignOffset}. */
+  public record ForeignOffset() implements Body {}
+
   public record State(String json) implements Body {}
 
   public record Description(ClusterDescription cluster) implements Body {}

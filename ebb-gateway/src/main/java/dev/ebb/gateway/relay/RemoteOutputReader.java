@@ -79,9 +79,11 @@ final class RemoteOutputReader implements OutputReader {
         sender.apply(request),
         answer ->
             callback.accept(
-                answer instanceof RelayMessage.Fetched(FetchResult.Records records)
-                    ? records
-                    : new FetchResult.NotLeader()));
+                switch (answer) {
+                  case RelayMessage.Fetched(FetchResult.Records records) -> records;
+                  case RelayMessage.ForeignOffset() -> new FetchResult.ForeignOffset();
+                  default -> new FetchResult.NotLeader();
+                }));
   }
 
   private final class PartitionTail {

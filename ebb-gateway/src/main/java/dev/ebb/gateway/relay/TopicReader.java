@@ -124,7 +124,7 @@ public final class TopicReader {
             endOffsets.put(partition, bounds.endOffset());
             if (offsets.get(partition) == LATEST_OFFSET) {
               offsets.set(partition, bounds.endOffset());
-            } else {
+            } else if (offsets.get(partition) <= 0) { // A fetch must validate any other offset.
               skipDeletedRecords(partition, bounds);
             }
           }
@@ -148,8 +148,7 @@ public final class TopicReader {
 
   private boolean isInGap(int partition) {
     long offset = offsets.get(partition);
-    var request = new RelayMessage.Fetch(topic.getName(), partition, offset, 1);
-    return client.send(topic, partition, request).join()
+    return fetchRecords(partition, 1)
             instanceof RelayMessage.Fetched(FetchResult.Records fetched)
         && fetched.endOffset() >= offset;
   }
@@ -160,10 +159,7 @@ public final class TopicReader {
     if (offset >= endOffsets.getOrDefault(partition, Long.MIN_VALUE)) {
       return true;
     }
-    var request =
-        new RelayMessage.Fetch(
-            topic.getName(), partition, offset, (int) (MAX_PAGE_BYTES - sizeBytes));
-    if (!(client.send(topic, partition, request).join()
+    if (!(fetchRecords(partition, (int) (MAX_PAGE_BYTES - sizeBytes))
         instanceof RelayMessage.Fetched(FetchResult.Records fetched))) {
       return true;
     }
@@ -182,6 +178,20 @@ public final class TopicReader {
       offsets.set(partition, ++offset);
     }
     return sizeBytes < MAX_PAGE_BYTES;
+  }
+
+  private Body fetchRecords(int partition, int maxBytes) {
+    long offset = offsets.get(partition);
+    var request = new RelayMessage.Fetch(topic.getName(), partition, offset, maxBytes);
+    Body answer = client.send(topic, partition, request).join();
+    if (answer instanceof RelayMessage.ForeignOffset) {
+      throw new RelayException(
+          Kind.CONFLICT,
+          ("offset %d of partition %d is from before a restore with another shard count: read from"
+                  + " the beginning or the end")
+              .formatted(offset, partition));
+    }
+    return answer;
   }
 
   private void skipDeletedRecords(int partition, FetchResult.Records bounds) {

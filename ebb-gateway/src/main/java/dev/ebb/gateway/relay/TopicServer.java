@@ -170,9 +170,11 @@ public final class TopicServer implements Receiver<RelayMessage> {
         topic,
         result ->
             respond.accept(
-                result instanceof FetchResult.Records records
-                    ? new RelayMessage.Fetched(records)
-                    : UNAVAILABLE));
+                switch (result) {
+                  case FetchResult.Records records -> new RelayMessage.Fetched(records);
+                  case FetchResult.ForeignOffset() -> new RelayMessage.ForeignOffset();
+                  case FetchResult.NotLeader() -> UNAVAILABLE;
+                }));
   }
 
   private void configureTopic(CatalogChange.ConfigureTopic change, Consumer<Body> respond) {

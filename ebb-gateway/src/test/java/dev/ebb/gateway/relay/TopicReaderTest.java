@@ -28,6 +28,7 @@ class TopicReaderTest {
   /** The content of every partition. */
   private volatile List<Message> messages = createMessages(3, 10);
 
+  private volatile boolean isRenumbered;
   private FakeRelayCluster cluster;
 
   @BeforeEach
@@ -98,6 +99,15 @@ class TopicReaderTest {
   }
 
   @Test
+  void refusesAnOffsetFromBeforeAChangeOfTheShardCount() {
+    isRenumbered = true;
+
+    assertThatThrownBy(() -> readPage(1))
+        .isInstanceOfSatisfying(
+            RelayException.class, e -> assertThat(e.getKind()).isEqualTo(Kind.CONFLICT));
+  }
+
+  @Test
   void waitsAtAnOffsetBeyondTheEndOfAReplacedOwner() {
     cluster.getClient().getLayout();
     cluster.fenceWorker();
@@ -127,6 +137,9 @@ class TopicReaderTest {
   private Body answerRequest(Body request) {
     if (request instanceof RelayMessage.Fetch fetch) {
       fetchCount.incrementAndGet();
+      if (isRenumbered) {
+        return new RelayMessage.ForeignOffset();
+      }
       return fetch.offset() > messages.size()
           ? new RelayMessage.Unavailable()
           : createAnswer(fetch.partition(), (int) fetch.offset());

@@ -18,8 +18,10 @@ public final class OutputImporter {
   /** A partition's times never fall, so a record may be retained for longer than in its old one. */
   private long maxBlockTimeMs;
 
-  public OutputImporter(TaskState state, String topic) {
+  /** {@code baseOffset}, the first record's, must exceed all offsets of the other partitions. */
+  public OutputImporter(TaskState state, String topic, long baseOffset) {
     partition = new OutputPartition(state, TaskSnapshot.OutputPosition.createEmpty(topic));
+    partition.numberFrom(baseOffset);
   }
 
   public void appendRecord(OutputPartition.StoredRecord record) {

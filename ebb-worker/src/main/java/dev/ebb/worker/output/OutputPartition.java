@@ -31,6 +31,7 @@ public final class OutputPartition {
   public static final long SEARCH_INCOMPLETE = -1;
 
   private static final int CHUNK_BYTES = 32 << 10;
+  private static final long BASE_OFFSET_KEY = Long.MIN_VALUE;
   private static final int MAX_CHUNKS_PER_DELETION = 10_000;
 
   /**
@@ -69,6 +70,9 @@ public final class OutputPartition {
   private long earlierRecordCount;
 
   private long countedSkipCount;
+
+  /** The argument of {@link #numberFrom}, 0 without one, or null until it is read. */
+  private @Nullable Long baseOffset;
 
   public OutputPartition(TaskState state, TaskSnapshot.OutputPosition position) {
     this.state = state;
@@ -150,6 +154,22 @@ public final class OutputPartition {
     var offsets = new LongArrayList();
     readChunk(chunk).forEachRecord((_, recordOffset) -> offsets.add(recordOffset));
     return Math.max(offset, offsets.getLong(0));
+  }
+
+  /**
+   * Returns whether {@code offset} is below that of {@link #numberFrom}. Offset 0 is the beginning
+   * in every numbering.
+   *
+   * @throws dev.ebb.state.StateUnavailableException if the base offset must be fetched first
+   */
+  public boolean isForeignOffset(long offset) {
+    if (offset <= 0 || !Discontinuity.hasSkipped(readableEndOffset)) {
+      return false;
+    }
+    if (baseOffset == null) {
+      baseOffset = selectChunk(BASE_OFFSET_KEY).getOrDefault(Codecs.LONG, 0L);
+    }
+    return offset < baseOffset;
   }
 
   /**
@@ -291,6 +311,12 @@ public final class OutputPartition {
     selectRecordCount(countedSkipCount - 1).put(Codecs.LONG, stored + correction);
     state.getStore().commit();
     earlierRecordCount += correction;
+  }
+
+  /** Numbers the first record of an empty partition {@code offset}, and makes lower ones foreign. */
+  void numberFrom(long offset) {
+    selectChunk(BASE_OFFSET_KEY).put(Codecs.LONG, offset);
+    skipTo(offset);
   }
 
   /** Stores the records of the finished block, and returns the action that makes them readable. */

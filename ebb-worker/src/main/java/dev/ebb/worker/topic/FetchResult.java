@@ -11,4 +11,7 @@ public sealed interface FetchResult {
 
   /** This worker does not serve the partition now, or has not yet reached the offset. */
   record NotLeader() implements FetchResult {}
+
+  /** The offset is from before a restore that has renumbered the records. */
+  record ForeignOffset() implements FetchResult {}
 }
