@@ -9,7 +9,11 @@ A Kafka consumer that assigns its partitions itself sends nothing from the old c
 records jump to the time in microseconds (`OffsetJump`), and a reader in the gap continues at the first new record. The time also separates two restores of one backup.
 Rising leader epochs were rejected: librdkafka 2.0.2 and HTTP have none. So was `OFFSET_OUT_OF_RANGE`: by default a consumer then skips to the end.
 
-**Remains.** After a change of the shard count, an old offset within the restored records is taken for a new one, since those are numbered from 0.
+**Another shard count.** The restored records were numbered from 0, so an old offset among them was taken for a new one. They are numbered from
+the time instead. Each partition stores that base, and refuses lower offsets. Offset 0 stays the beginning, since tools start there, and a reader at 0 has seen nothing of the partition.
+HTTP gets 409, and Kafka clients get `POLICY_VIOLATION`, which they pass to the application. A group's member fetches at its old offsets until its
+next heartbeat, and a fetch does not name the group. So a connection first gets a retriable error for 15 s.
+Translating an old offset is impossible: the unread records of an old partition are spread over the new ones.
 
 **Test.** `TopicReaderTest`, `RestoredClientsIT`, `ReshardingTimeTest`.
 

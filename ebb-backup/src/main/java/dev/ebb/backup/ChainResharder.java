@@ -66,8 +66,7 @@ final class ChainResharder {
   }
 
   /** Writes the runs and the manifest of each new shard to {@code destination}. */
-  void writeShards(
-      List<String> topics, OffsetTranslator offsets, ObjectStore destination)
+  void writeShards(List<String> topics, OffsetTranslator offsets, ObjectStore destination)
       throws IOException {
     for (DrainedTask old : tasks) {
       spillEntries(old);
@@ -87,7 +86,9 @@ final class ChainResharder {
         }
         TaskSnapshot snapshot =
             createSnapshot(
-                producers.buildPartition(shard, archive), builder.finishOutputs(), builder.getState().getTableNames());
+                producers.buildPartition(shard, archive),
+                builder.finishOutputs(),
+                builder.getState().getTableNames());
         destination.put(
             ClusterSeed.getCheckpointName(task),
             new Manifest(snapshot, builder.finishRuns()).encode());
@@ -169,7 +170,9 @@ final class ChainResharder {
 
   /** Time goes back for no key, and no block number is reused, since it seeds random numbers. */
   private TaskSnapshot createSnapshot(
-      TaskSnapshot.ProducerSnapshot producers, List<TaskSnapshot.OutputPosition> outputs, List<String> shardTableNames) {
+      TaskSnapshot.ProducerSnapshot producers,
+      List<TaskSnapshot.OutputPosition> outputs,
+      List<String> shardTableNames) {
     var schemas = new HashMap<String, SchemaHistory>();
     for (DrainedTask old : tasks) {
       old.task()

@@ -1,6 +1,5 @@
 package dev.ebb.backup;
 
-import dev.ebb.worker.format.Discontinuity;
 import dev.ebb.api.Pipeline;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.catalog.CommittedOffset;
@@ -18,6 +17,7 @@ import dev.ebb.worker.deploy.Chain;
 import dev.ebb.worker.deploy.ContentStore;
 import dev.ebb.worker.deploy.LoadedPipeline;
 import dev.ebb.worker.deploy.Topology;
+import dev.ebb.worker.format.Discontinuity;
 import dev.ebb.worker.format.TaskSnapshot;
 import dev.ebb.worker.keyed.TaskState;
 import dev.ebb.worker.ownership.Manifest;
@@ -93,7 +93,12 @@ public final class Restore {
     Topology topology = loader.loadPipeline(old).topologies().getFirst();
     Topology newTopology =
         new Topology(topology.graph(), topology.layout().withShardCount(shardCount));
-    var offsets = new OffsetTranslator(catalog.getOffsetsByGroup(), topology, newTopology, Discontinuity.skipToTime(checkpoints.findMaxEndOffset(), timing.nowMs()));
+    var offsets =
+        new OffsetTranslator(
+            catalog.getOffsetsByGroup(),
+            topology,
+            newTopology,
+            Discontinuity.skipToTime(checkpoints.findMaxEndOffset(), timing.nowMs()));
     try (var sliceDirectory = TemporaryDirectory.createIn(transfers.temporaryDirectory())) {
       var drain =
           new PipelineDrain(topology, batchDecoder, checkpoints, timing, sliceDirectory.path());
@@ -109,9 +114,7 @@ public final class Restore {
           new ChainResharder(
                   chain, tasks, newTopology.getShardCount(chain.index()), directory.path())
               .writeShards(
-                  listOutputTopics(topology.layout(), chain.index()),
-                  offsets,
-                  destination);
+                  listOutputTopics(topology.layout(), chain.index()), offsets, destination);
         }
       }
     } catch (IOError | UncheckedIOException e) {

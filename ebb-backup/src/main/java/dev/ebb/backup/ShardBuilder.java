@@ -1,6 +1,5 @@
 package dev.ebb.backup;
 
-import java.util.Objects;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.TaskId;
@@ -18,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /** Builds the runs of one new shard in bounded memory, and uploads them. */

@@ -1,9 +1,9 @@
 package dev.ebb.cluster.catalog;
 
-import java.util.HashSet;
 import dev.ebb.cluster.Outcome;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -115,7 +115,8 @@ public final class Catalog {
     long lowest = Long.MAX_VALUE;
     var sinks = new HashSet<String>();
     for (GroupRecord group : groups.sequencedValues().reversed()) {
-      if (SinkGroups.isSinkGroup(group.id()) && !sinks.add(SinkGroups.removeClusterId(group.id()))) {
+      if (SinkGroups.isSinkGroup(group.id())
+          && !sinks.add(SinkGroups.removeClusterId(group.id()))) {
         continue; // The sink has resumed after a restore, and commits to a later group.
       }
       int index = Collections.binarySearch(group.offsets(), key, PARTITION_ORDER);

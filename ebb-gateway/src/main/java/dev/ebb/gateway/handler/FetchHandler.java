@@ -83,7 +83,14 @@ public final class FetchHandler {
                 .setRecords(MemoryRecords.EMPTY);
         topicResponse.partitions().add(partition);
         if (topic != null && error == Errors.NONE) {
-          readers.add(new PartitionReader(outputs, directory, topic, requested, partition, () -> foreignOffsets.allowsRetry(exchange)));
+          readers.add(
+              new PartitionReader(
+                  outputs,
+                  directory,
+                  topic,
+                  requested,
+                  partition,
+                  () -> foreignOffsets.allowsRetry(exchange)));
         } else {
           hasError = true;
         }

@@ -1,6 +1,5 @@
 package dev.ebb.gateway.handler;
 
-import java.util.function.BooleanSupplier;
 import dev.ebb.api.Message;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.gateway.batch.BatchEncoder;
@@ -11,6 +10,7 @@ import dev.ebb.worker.topic.TopicService.Leader;
 import dev.ebb.worker.topic.TopicService.TopicDescriptor;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchResponseData;

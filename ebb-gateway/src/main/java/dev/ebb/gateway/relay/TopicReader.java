@@ -148,8 +148,7 @@ public final class TopicReader {
 
   private boolean isInGap(int partition) {
     long offset = offsets.get(partition);
-    return fetchRecords(partition, 1)
-            instanceof RelayMessage.Fetched(FetchResult.Records fetched)
+    return fetchRecords(partition, 1) instanceof RelayMessage.Fetched(FetchResult.Records fetched)
         && fetched.endOffset() >= offset;
   }
 

@@ -313,7 +313,9 @@ public final class OutputPartition {
     earlierRecordCount += correction;
   }
 
-  /** Numbers the first record of an empty partition {@code offset}, and makes lower ones foreign. */
+  /**
+   * Numbers the first record of an empty partition {@code offset}, and makes lower ones foreign.
+   */
   void numberFrom(long offset) {
     selectChunk(BASE_OFFSET_KEY).put(Codecs.LONG, offset);
     skipTo(offset);
