@@ -115,6 +115,7 @@ final class Proposer implements MetadataClient, AutoCloseable {
     return command instanceof Command.CommitCheckpoints
         || command instanceof Command.RecordRate
         || command instanceof Command.RecordCosts
+        || command instanceof Command.RecordClock
         || (command instanceof Command.ChangeLog(LogCommand change) && isPeriodic(change));
   }
 

@@ -63,6 +63,7 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
   private final ClusterState state;
   private final Proposer proposer;
   private final FailureDetector detector;
+  private final ClockRecorder clockRecorder;
   private final BiConsumer<Incarnation, Report> onReport;
   private final Supplier<Duration> flushInterval;
   private final Consumer<ControlMessage.MigrationAborted> onAbort;
@@ -105,6 +106,7 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
     this.onReport = onReport;
     this.onAbort = onAbort;
     this.flushInterval = flushInterval;
+    clockRecorder = new ClockRecorder(loop, state, proposer);
     this.timer = loop.schedulePeriodically(IDLE_TIMEOUT, this::closeIdleSessions);
   }
 
@@ -212,6 +214,13 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
           respond(session, new Response.LogResponse(id, state.getLog(writer)));
       case ControlMessage.QueryCatalog(long id, CatalogQuery query) ->
           respond(session, new Response.CatalogResponse(id, state.getCatalog().answer(query)));
+      case ControlMessage.ReadRetentionTimes(long id, long wallTimeMs, List<Long> retentionsMs) -> {
+        clockRecorder.addSample(wallTimeMs);
+        respond(
+            session,
+            new Response.RetentionTimesResponse(
+                id, retentionsMs.stream().map(state.getRetentionClock()::getTimeMs).toList()));
+      }
       case DescribeTask(long id, TaskId task) -> {
         Ownership ownership = state.getOwnerships().getRecord(task);
         if (ownership == null) {

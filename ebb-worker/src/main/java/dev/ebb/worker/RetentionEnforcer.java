@@ -1,9 +1,9 @@
 package dev.ebb.worker;
 
 import dev.ebb.cluster.TaskId;
-import dev.ebb.cluster.catalog.CatalogClient;
 import dev.ebb.cluster.catalog.GroupRecord;
 import dev.ebb.cluster.catalog.TopicSettings;
+import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.io.AlignedTimer;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.state.StateUnavailableException;
@@ -12,13 +12,14 @@ import dev.ebb.worker.task.Task;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,21 +31,21 @@ final class RetentionEnforcer implements AutoCloseable {
   private static final Duration REMOTE_READ_RETRY_DELAY = Duration.ofMillis(100);
 
   private final EventLoop loop;
-  private final CatalogClient catalog;
+  private final ControlPlane control;
   private final Map<String, List<TaskId>> partitionsByTopic;
   private final Function<TaskId, @Nullable Task> tasks;
-  private final RetentionClock clock = new RetentionClock();
+  private final Map<Long, Long> timesByRetentionMs = new HashMap<>();
   private @Nullable List<TopicSettings> changedSettings;
   private boolean isClosed;
 
   /** Starts to enforce the retention of the output topics in {@code partitionsByTopic}. */
   RetentionEnforcer(
       EventLoop loop,
-      CatalogClient catalog,
+      ControlPlane control,
       Map<String, List<TaskId>> partitionsByTopic,
       Function<TaskId, @Nullable Task> tasks) {
     this.loop = loop;
-    this.catalog = catalog;
+    this.control = control;
     this.partitionsByTopic = partitionsByTopic;
     this.tasks = tasks;
     loop.execute(this::startRound);
@@ -63,18 +64,40 @@ final class RetentionEnforcer implements AutoCloseable {
   private void startRound() {
     if (!isClosed) {
       loop.whenSucceeded(
-          catalog.listTopicSettings(),
+          control.listTopicSettings(),
           settings -> {
             changedSettings = settings;
-            clock.addSample(
-                loop.getWallTimeMs(), TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime()));
-            enforceTopics(
-                new ArrayDeque<>(
-                    partitionsByTopic.keySet().stream()
-                        .map(topic -> TopicSettings.find(topic, settings))
-                        .toList()));
+            readTimes(
+                partitionsByTopic.keySet().stream()
+                    .map(topic -> TopicSettings.find(topic, settings))
+                    .toList());
           });
     }
+  }
+
+  private void readTimes(List<TopicSettings> topics) {
+    List<Long> retentionsMs =
+        Stream.concat(
+                topics.stream().map(TopicSettings::retentionMs),
+                Stream.of(GroupRecord.INACTIVITY_TIMEOUT.toMillis()))
+            .distinct()
+            .toList();
+    loop.whenSucceeded(
+        control.readRetentionTimes(retentionsMs),
+        timesMs -> {
+          // The answer does not reflect this worker's latest sample yet.
+          long wallTimeMs = loop.getWallTimeMs();
+          timesByRetentionMs.clear();
+          for (int index = 0; index < timesMs.size(); index++) {
+            timesByRetentionMs.put(
+                retentionsMs.get(index), Math.min(timesMs.get(index), wallTimeMs));
+          }
+          enforceTopics(new ArrayDeque<>(topics));
+        });
+  }
+
+  private long getTimeMs(long retentionMs) {
+    return Objects.requireNonNull(timesByRetentionMs.get(retentionMs));
   }
 
   private void enforceTopics(Queue<TopicSettings> remaining) {
@@ -96,10 +119,8 @@ final class RetentionEnforcer implements AutoCloseable {
           () -> enforceTopics(remaining));
     } else {
       loop.whenSucceeded(
-          catalog.findUnreadOffsets(
-              settings.topic(),
-              partitions,
-              clock.getTimeMs(GroupRecord.INACTIVITY_TIMEOUT.toMillis())),
+          control.findUnreadOffsets(
+              settings.topic(), partitions, getTimeMs(GroupRecord.INACTIVITY_TIMEOUT.toMillis())),
           offsets -> deleteRecords(settings, partitions, offsets, () -> enforceTopics(remaining)));
     }
   }
@@ -143,7 +164,7 @@ final class RetentionEnforcer implements AutoCloseable {
 
   private OutputPartition.RetentionLimits createLimits(TopicSettings settings, long unreadOffset) {
     return new OutputPartition.RetentionLimits(
-        clock.getTimeMs(settings.retentionMs()) - settings.retentionMs(),
+        getTimeMs(settings.retentionMs()) - settings.retentionMs(),
         settings.retentionBytes(),
         unreadOffset);
   }

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class WorkerTopicService extends RoutingTopicService implements AutoCloseable {
   private static final Duration REMOTE_READ_RETRY_DELAY = Duration.ofMillis(5);
 
+  /** Ends the polling of a read whose client may have left. One that has not left retries. */
+  private static final Duration REMOTE_READ_TIMEOUT = Duration.ofSeconds(20);
+
   private final EventLoop loop;
 
   private final TaskTable table;
@@ -175,6 +178,16 @@ final class WorkerTopicService extends RoutingTopicService implements AutoClosea
       int partition,
       Consumer<FetchResult> callback,
       Function<OutputPartition, FetchResult> read) {
+    pollPartition(
+        topic, partition, callback, read, loop.getNanoTime() + REMOTE_READ_TIMEOUT.toNanos());
+  }
+
+  private void pollPartition(
+      TopicDescriptor topic,
+      int partition,
+      Consumer<FetchResult> callback,
+      Function<OutputPartition, FetchResult> read,
+      long deadlineNanos) {
     Task task = findServingTask(topic, partition);
     if (task == null) {
       callback.accept(new FetchResult.NotLeader());
@@ -184,8 +197,14 @@ final class WorkerTopicService extends RoutingTopicService implements AutoClosea
     try {
       result = read.apply(task.getOutputPartition(topic.name()));
     } catch (StateUnavailableException e) {
+      if (loop.getNanoTime() - deadlineNanos > 0) {
+        callback.accept(new FetchResult.NotLeader());
+        return;
+      }
       // Polling, unlike waiting for the store, also ends if the task leaves meanwhile.
-      loop.schedule(REMOTE_READ_RETRY_DELAY, () -> readPartition(topic, partition, callback, read));
+      loop.schedule(
+          REMOTE_READ_RETRY_DELAY,
+          () -> pollPartition(topic, partition, callback, read, deadlineNanos));
       return;
     }
     callback.accept(result);

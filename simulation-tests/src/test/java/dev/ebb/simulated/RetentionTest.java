@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Retention deletes outside the log, which must not disturb a replay or a migration. */
 class RetentionTest {
@@ -67,6 +69,19 @@ class RetentionTest {
     SimulatedCluster cluster = startClusterWithRecords();
 
     cluster.listNodes(_ -> true).forEach(node -> node.getMachine().shiftClock(Duration.ofDays(30)));
+
+    assertRecordsExpireOnTime(cluster);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartWithAClockThatIsAheadDeletesNoRecordEarly(boolean includesCoordinator) {
+    SimulatedCluster cluster = startClusterWithRecords();
+
+    List<SimulatedNode> nodes = cluster.listNodes(node -> includesCoordinator || node.isWorker());
+    nodes.forEach(node -> node.stop(Machine::crash));
+    nodes.forEach(node -> node.getMachine().shiftClock(Duration.ofDays(30)));
+    nodes.forEach(SimulatedNode::start);
 
     assertRecordsExpireOnTime(cluster);
   }

@@ -109,6 +109,12 @@ record PrivateControlPlane(
   }
 
   @Override
+  public CompletableFuture<List<Long>> readRetentionTimes(List<Long> retentionsMs) {
+    return answerLater(
+        () -> retentionsMs.stream().map(state.getRetentionClock()::getTimeMs).toList());
+  }
+
+  @Override
   public boolean isLeaderResponsive() {
     return true;
   }

@@ -116,4 +116,8 @@ public sealed interface ControlMessage {
 
   /** Tells a worker that it will get {@code task} if the owner in {@code epoch} has failed. */
   record PrepareRecovery(TaskId task, int epoch) implements ControlMessage {}
+
+  /** See {@link ControlPlane#readRetentionTimes}. {@code wallTimeMs} is the worker's. */
+  record ReadRetentionTimes(long requestId, long wallTimeMs, List<Long> retentionsMs)
+      implements ControlMessage {}
 }

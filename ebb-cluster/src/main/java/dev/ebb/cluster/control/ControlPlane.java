@@ -53,6 +53,12 @@ public interface ControlPlane extends MetadataClient, CatalogClient {
             catalog -> new ClusterDescription(getClusterId(), nowMs, getDeployment(), catalog));
   }
 
+  /**
+   * Returns for each of {@code retentionsMs} the present time without the forward clock jumps
+   * within that retention. It also reports this worker's clock. The future never fails.
+   */
+  CompletableFuture<List<Long>> readRetentionTimes(List<Long> retentionsMs);
+
   /** Sends {@code report} to the leader, or discards it if there is none. */
   void sendReport(WorkerReport report, BilledUsage usage);
 

@@ -206,6 +206,15 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<List<Long>> readRetentionTimes(List<Long> retentionsMs) {
+    var timesMs = new CompletableFuture<List<Long>>();
+    sendRequest(
+        id -> new ControlMessage.ReadRetentionTimes(id, loop.getWallTimeMs(), retentionsMs),
+        response -> timesMs.complete(((Response.RetentionTimesResponse) response).timesMs()));
+    return timesMs;
+  }
+
+  @Override
   public boolean isLeaderResponsive() {
     return leader.isLeaderResponsive();
   }

@@ -182,4 +182,7 @@ public sealed interface Command {
     /** A task, and the epoch in which it has logged nothing. */
     public record TaskEpoch(TaskId task, int epoch) {}
   }
+
+  /** Advances the retention's clock. The workers' clocks were {@code offsetMs} ahead, or more. */
+  record RecordClock(long uptimeMs, long offsetMs) implements Command {}
 }

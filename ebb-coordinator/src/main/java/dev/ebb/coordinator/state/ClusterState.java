@@ -34,9 +34,9 @@ public final class ClusterState {
   private static final VersionedCodec<Snapshot> SNAPSHOT_CODEC =
       new VersionedCodec<>(
           "coordinator snapshot",
-          8,
+          9,
           Codecs.ofRecord(Snapshot.class),
-          Map.of(7, Version7Snapshot::decode));
+          Map.of(7, EarlierSnapshots.VERSION_7::decode, 8, EarlierSnapshots.VERSION_8::decode));
 
   private final Membership membership;
   private final LogDirectory logs;
@@ -50,6 +50,7 @@ public final class ClusterState {
   private RecordUsage usage;
   private RateHistory rateHistory;
   private Command.RecordCosts costs;
+  private RetentionClock retentionClock;
 
   /** The latest value of each member and route that has changed. */
   public record Changes(List<Member> members, List<Route> routes) {
@@ -70,7 +71,8 @@ public final class ClusterState {
       @Nullable Integer fixedWorkerCount,
       RecordUsage usage,
       RateHistory rateHistory,
-      Command.RecordCosts costs) {}
+      Command.RecordCosts costs,
+      RetentionClock retentionClock) {}
 
   /** Creates the state of a new cluster. */
   public ClusterState() {
@@ -87,7 +89,8 @@ public final class ClusterState {
             null,
             new RecordUsage(0, 0),
             RateHistory.EMPTY,
-            new Command.RecordCosts(Map.of())));
+            new Command.RecordCosts(Map.of()),
+            RetentionClock.EMPTY));
   }
 
   private ClusterState(Snapshot snapshot) {
@@ -103,6 +106,7 @@ public final class ClusterState {
     usage = snapshot.usage();
     rateHistory = snapshot.rateHistory();
     costs = snapshot.costs();
+    retentionClock = snapshot.retentionClock();
   }
 
   /** Restores the result of {@link #createSnapshot}. */
@@ -124,7 +128,8 @@ public final class ClusterState {
             fixedWorkerCount,
             usage,
             rateHistory,
-            costs));
+            costs,
+            retentionClock));
   }
 
   public Outcome apply(Command command) {
@@ -168,6 +173,10 @@ public final class ClusterState {
       case Command.AcceptLoss accept -> ownerships.acceptLoss(accept.writer());
       case RecordUsage totals -> recordUsage(totals);
       case Command.RecordRate sample -> recordRate(sample);
+      case Command.RecordClock(long uptimeMs, long offsetMs) -> {
+        retentionClock = retentionClock.addSample(uptimeMs, offsetMs);
+        yield ACCEPTED;
+      }
       case Command.RecordCosts fitted -> {
         costs = fitted;
         yield ACCEPTED;
@@ -234,6 +243,10 @@ public final class ClusterState {
   /** Returns the costs that the planner has fitted, by the name of their term. */
   public Map<String, Double> getUnitCosts() {
     return costs.unitCosts();
+  }
+
+  public RetentionClock getRetentionClock() {
+    return retentionClock;
   }
 
   public RecordUsage getUsage() {

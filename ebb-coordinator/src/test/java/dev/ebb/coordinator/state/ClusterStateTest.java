@@ -30,6 +30,7 @@ import dev.ebb.cluster.metadata.Ownership;
 import dev.ebb.cluster.metadata.Segment;
 import dev.ebb.cluster.metadata.TaskFaults;
 import dev.ebb.cluster.metadata.Waiver;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -226,6 +227,7 @@ class ClusterStateTest {
     assertAccepted(new Command.RecordRate(10_000, 700));
     assertAccepted(new Command.RecordRate(20_000, 900));
     assertAccepted(new Command.RecordCosts(Map.of("BYTES", 4.0)));
+    assertAccepted(new Command.RecordClock(2000, 1_000_000));
     ClusterState original = state;
     state = ClusterState.fromSnapshot(original.createSnapshot());
     for (Command command :
@@ -242,11 +244,29 @@ class ClusterStateTest {
   }
 
   @Test
+  void readsASnapshotWithoutTheRetentionClock() {
+    byte[] expected = state.createSnapshot();
+    byte[] version8 = Arrays.copyOf(expected, expected.length - 1);
+    version8[0] = 8;
+    assertThat(ClusterState.fromSnapshot(version8).createSnapshot()).isEqualTo(expected);
+  }
+
+  @Test
+  void retentionClockFollowsTheSlowestClockOfTheRetention() {
+    assertAccepted(new Command.RecordClock(1000, 500_000));
+    assertAccepted(new Command.RecordClock(2000, 100_000));
+    assertAccepted(new Command.RecordClock(9000, 500_000));
+
+    assertThat(state.getRetentionClock().getTimeMs(7000)).isEqualTo(109_000);
+    assertThat(state.getRetentionClock().getTimeMs(6999)).isEqualTo(509_000);
+  }
+
+  @Test
   void refusesASnapshotOfAnotherVersion() {
     byte[] snapshot = state.createSnapshot();
-    snapshot[0] = 9;
+    snapshot[0] = 10;
     assertThatThrownBy(() -> ClusterState.fromSnapshot(snapshot))
-        .hasMessageContaining("format version 9");
+        .hasMessageContaining("format version 10");
   }
 
   private Join createJoin(Incarnation incarnation, boolean isStandby) {

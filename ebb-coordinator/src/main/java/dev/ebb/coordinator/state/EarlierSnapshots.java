@@ -10,14 +10,22 @@ import dev.ebb.cluster.metadata.Waiver;
 import java.util.Map;
 import java.util.function.Function;
 
-/** The snapshots of release 0.1.0. */
-final class Version7Snapshot {
-  private static final Codec<ClusterState.Snapshot> CODEC =
+/** Reads the snapshots of release 0.1.0 (version 7) and of the second release (version 8). */
+final class EarlierSnapshots {
+  private static final Codec<RetentionClock> ABSENT_CLOCK =
+      new ReadOnlyCodec<>(_ -> RetentionClock.EMPTY);
+
+  static final Codec<ClusterState.Snapshot> VERSION_8 =
+      Codecs.ofRecord(ClusterState.Snapshot.class, Map.of(RetentionClock.class, ABSENT_CLOCK));
+
+  static final Codec<ClusterState.Snapshot> VERSION_7 =
       Codecs.ofRecord(
           ClusterState.Snapshot.class,
           Map.of(
+              RetentionClock.class,
+              ABSENT_CLOCK,
               TaskFaults.class,
-              new ReadOnlyCodec<>(Version7Snapshot::decodeFaults),
+              new ReadOnlyCodec<>(EarlierSnapshots::decodeFaults),
               Command.RecordCosts.class,
               new ReadOnlyCodec<>(_ -> new Command.RecordCosts(Map.of()))));
 
@@ -26,7 +34,7 @@ final class Version7Snapshot {
   private record ReadOnlyCodec<T>(Function<Decoder, T> reader) implements Codec<T> {
     @Override
     public void encode(T value, Encoder encoder) {
-      throw new UnsupportedOperationException("format version 7 is read-only");
+      throw new UnsupportedOperationException("an earlier format version is read-only");
     }
 
     @Override
@@ -35,11 +43,7 @@ final class Version7Snapshot {
     }
   }
 
-  private Version7Snapshot() {}
-
-  static ClusterState.Snapshot decode(Decoder decoder) {
-    return CODEC.decode(decoder);
-  }
+  private EarlierSnapshots() {}
 
   private static TaskFaults decodeFaults(Decoder decoder) {
     Faults faults = Codecs.ofRecord(Faults.class).decode(decoder);
