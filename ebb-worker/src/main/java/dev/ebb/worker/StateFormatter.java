@@ -1,5 +1,7 @@
 package dev.ebb.worker;
 
+import dev.ebb.worker.deploy.ConstantScanner;
+import java.util.stream.Stream;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
@@ -27,20 +29,21 @@ record StateFormatter(StageState state) {
 
   private static final int MAX_COLLECTION_BYTES = 8 << 20;
 
-  /** A descriptor that the stage may use, with whether the task has used its name and schema. */
+  /** A descriptor that the stage may use, with whether the task has used its name. */
   private record Candidate(
       String kind,
       String name,
       boolean isUsed,
-      boolean hasStoredSchema,
+      boolean hasCurrentSchema,
       Supplier<@Nullable Object> reader) {}
 
   /** Returns the states of {@code function} by name. */
   Map<String, @Nullable Object> readStates(Object function) {
     // A read records its schema, so all candidates are classified first.
     Map<String, List<Candidate>> candidatesByName =
-        StateFinder.findDescriptors(function).stream()
-            .flatMap(descriptor -> findCandidate(descriptor).stream())
+        Stream.concat(
+                streamCandidates(StateFinder.findDescriptors(function)),
+                streamCandidates(ConstantScanner.findDescriptors(function)).filter(Candidate::isUsed))
             .collect(Collectors.groupingBy(Candidate::name));
     var states = new TreeMap<String, @Nullable Object>();
     candidatesByName.forEach(
@@ -59,11 +62,15 @@ record StateFormatter(StageState state) {
     var selectedByKind = new TreeMap<String, Candidate>();
     candidates.stream()
         .filter(Candidate::isUsed)
-        .sorted(Comparator.comparing(Candidate::hasStoredSchema).reversed())
+        .sorted(Comparator.comparing(Candidate::hasCurrentSchema).reversed())
         .forEach(candidate -> selectedByKind.putIfAbsent(candidate.kind, candidate));
     return selectedByKind.isEmpty()
         ? List.of(candidates.getFirst())
         : List.copyOf(selectedByKind.values());
+  }
+
+  private Stream<Candidate> streamCandidates(List<Object> descriptors) {
+    return descriptors.stream().flatMap(descriptor -> findCandidate(descriptor).stream());
   }
 
   private Optional<Candidate> findCandidate(Object descriptor) {
@@ -81,9 +88,9 @@ record StateFormatter(StageState state) {
 
   private Candidate createCandidate(
       String kind, String name, Codec<?> codec, Supplier<@Nullable Object> reader) {
-    var stored = state.findStoredSchema(kind, name);
+    var current = state.findCurrentSchema(kind, name);
     return new Candidate(
-        kind, name, stored.isPresent(), stored.equals(Optional.of(codec.getSchema())), reader);
+        kind, name, current.isPresent(), current.equals(Optional.of(codec.getSchema())), reader);
   }
 
   private <V> Object readList(ListState.Descriptor<V> descriptor) {

@@ -1,5 +1,7 @@
 package dev.ebb.simulated;
 
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.Format;
@@ -33,6 +35,20 @@ class StateReadTest {
   private static final ClusterConfig CONFIG = new ClusterConfig(1, false, 3, 4, true, 1 << 20);
   private static final ValueState.Descriptor<Long> COUNT =
       new ValueState.Descriptor<>("count", Codecs.LONG, 0L);
+
+  record Count(long value) {}
+
+  interface SecondVersion {
+ record Count(long value, int weight) {}
+}
+
+  private record IndirectWriter(CompletableFuture<ValueState.Descriptor<Long>> descriptor)
+      implements KeyedProcessFunction<Long, Long, Long> {
+    @Override
+    public void process(Long number, KeyedContext<Long, Long> context) {
+      context.getState(descriptor.join()).set(3L);
+    }
+  }
 
   @Test
   void answersOnlyOnceTheInputsBehindTheStateAreDurable() {
@@ -149,6 +165,26 @@ class StateReadTest {
   }
 
   @Test
+  void showsTheDeployedSchemaIfAnotherStageKeepsTheEarlierOne() {
+    var earlier = new ListState.Descriptor<>("seen", Codecs.ofRecord(Count.class));
+    var later = new ListState.Descriptor<>("seen", Codecs.ofRecord(SecondVersion.Count.class));
+    Map<String, Object> states =
+        readStates(
+            (_, context) -> {
+              context.getState(earlier).clear();
+              context.getState(earlier).add(new Count(3));
+            },
+            (_, context) -> (context.getKey() == 0 ? context.getState(later) : context.getState(earlier)).clear());
+    assertThat(states).containsEntry("seen", List.of(new SecondVersion.Count(3, 0)));
+  }
+
+  @Test
+  void showsAStateWhoseUseIsNotVisibleInTheCode() {
+    assertThat(readStates(new IndirectWriter(CompletableFuture.completedFuture(COUNT))))
+        .containsEntry("count", 3L);
+  }
+
+  @Test
   void showsEachEntryOfAMapWhoseKeysHaveNoDistinctText() {
     var map = new MapState.Descriptor<>("map", Codecs.BYTES, Codecs.LONG);
     Map<String, Object> states =
@@ -206,12 +242,14 @@ class StateReadTest {
   }
 
   private static Map<String, Object> readStates(KeyedProcessFunction<Long, Long, Long> function) {
-    var pipeline = new Pipeline();
-    pipeline
-        .readFrom("numbers")
-        .map("parse", NumberClient::toNumber, Codecs.LONG)
-        .keyBy(_ -> 0L, KeyType.LONG)
-        .process("stage", function, Codecs.LONG);
+    return readStates(function, null);
+  }
+
+  /** Deploys {@code nextFunction} after the last input. */
+  private static Map<String, Object> readStates(
+      KeyedProcessFunction<Long, Long, Long> function,
+      @Nullable KeyedProcessFunction<Long, Long, Long> nextFunction) {
+    Pipeline pipeline = createPipeline(function);
     var simulation = new Simulation(1);
     var cluster =
         new SimulatedCluster(
@@ -219,6 +257,12 @@ class StateReadTest {
     var client = new NumberClient(cluster);
     simulation.runFor(Duration.ofSeconds(2));
     client.stopProducing();
+    if (nextFunction != null) {
+      simulation.runFor(Duration.ofSeconds(2));
+      cluster.deployPipeline(_ -> createPipeline(nextFunction));
+      cluster.waitForStatus("version 2 is current", status -> status.pipeline().version() == 2);
+      simulation.runFor(Duration.ofSeconds(5));
+    }
     var results = new ArrayList<StateResult>();
     cluster.waitUntil(
         "the state is read",
@@ -232,6 +276,16 @@ class StateReadTest {
         });
     assertThat(results.getFirst()).isInstanceOf(StateResult.Found.class);
     return ((StateResult.Found) results.getFirst()).states();
+  }
+
+  private static Pipeline createPipeline(KeyedProcessFunction<Long, Long, Long> function) {
+    var pipeline = new Pipeline();
+    pipeline
+        .readFrom("numbers")
+        .map("parse", NumberClient::toNumber, Codecs.LONG)
+        .keyBy(_ -> 0L, KeyType.LONG)
+        .process("stage", function, Codecs.LONG);
+    return pipeline;
   }
 
   private static Pipeline createPipeline() {

@@ -58,6 +58,29 @@ class StateChangesIT {
           abstract void apply(KeyedContext<?, ?> context);
         }
 
+        enum Kind {
+          CARD(STATE), CASH(STATE);
+
+          final ListState.Descriptor<?> state;
+
+          Kind(ListState.Descriptor<?> state) { this.state = state; }
+
+          void clear(KeyedContext<?, ?> context) { context.getState(state).clear(); }
+        }
+
+        enum Owner {
+          SHOP(TOTAL), USER(STATE);
+
+          final ListState.Descriptor<?> state;
+
+          Owner(ListState.Descriptor<?> state) { this.state = state; }
+        }
+
+        static class Containers {
+          static final List<Map.Entry<String, ListState.Descriptor<?>>> ENTRIES =
+              List.of(Map.entry("a", STATE));
+        }
+
         static class Composed {
           static final java.util.function.Consumer<KeyedContext<?, ?>> FIRST =
               context -> context.getState(STATE).clear();
@@ -114,6 +137,10 @@ class StateChangesIT {
         "(record, context) -> Action.valueOf(record.toString()).apply(context)",
         "(_, context) -> Composed.BOTH.accept(context)",
         "(_, context) -> { Lazy.MODEL.hashCode(); context.getState(STATE).clear(); }",
+        "(record, context) -> context.getState(((Kind) (Object) record).state).clear()",
+        "(record, context) -> Kind.valueOf(record.toString()).clear(context)",
+        "(_, context) -> context.getState(Owner.USER.state).clear()",
+        "(_, context) -> context.getState(Containers.ENTRIES.getFirst().getValue()).clear()",
         "new Counter(STATE)",
         "new KeyedProcessFunction<Integer, Long, Long>() {"
             + " public void process(Long record, KeyedContext<Integer, Long> context) {}"

@@ -61,7 +61,7 @@ public record Layout(
       return new StageDescriptor(name, kind, chain, key, timing, states, true);
     }
 
-    private StageDescriptor withStates(List<StateDescriptor> newStates) {
+    public StageDescriptor withStates(List<StateDescriptor> newStates) {
       return new StageDescriptor(name, kind, chain, key, timing, newStates, isRemoved);
     }
   }

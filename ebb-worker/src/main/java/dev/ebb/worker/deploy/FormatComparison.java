@@ -57,8 +57,9 @@ final class FormatComparison {
 
   FormatComparison(Topology topology) {
     StageGraph graph = topology.graph();
+    var stageStates = new StageStates(graph);
     for (Stage stage : graph.getStages()) {
-      addStage(stage, graph.getChainIndex(stage));
+      addStage(stage, graph.getChainIndex(stage), stageStates);
     }
     for (Edge edge : graph.listHandoffEdges()) {
       addSchema(
@@ -101,7 +102,7 @@ final class FormatComparison {
         .orElseThrow();
   }
 
-  private void addStage(Stage stage, int chain) {
+  private void addStage(Stage stage, int chain, StageStates stageStates) {
     String subject = "stage '" + stage.name() + "'";
     KeyType<Object> keyType = stage.keyType();
     if (keyType != null && !stage.isTopic()) {
@@ -109,8 +110,8 @@ final class FormatComparison {
       addSchema(new Use("chain " + chain, Role.KEY), "the key of " + subject, keyType.codec());
     }
     switch (stage.operation()) {
-      case Stage.KeyedProcess(var function) ->
-          StateFinder.findDescriptors(function).forEach(state -> addState(state, subject));
+      case Stage.KeyedProcess _ ->
+          stageStates.listDescriptors(stage).forEach(state -> addState(state, subject));
       case Stage.Combine _ ->
           addValue("buffer", "groups", subject, stage.inputs().getFirst().codec());
       default -> {}

@@ -45,8 +45,9 @@ final class LayoutBuilder {
 
   /** Derives the shard count of each new chain from {@code counts}. */
   Layout buildLayout(ShardCounts counts) {
-    return new Layout(
-        version, describeChains(counts), describeStages(), describeLinks(/* samplesKeys= */ true));
+    var stageStates = new StageStates(graph);
+    return StageHistories.markUnattributedStates(graph, stageStates, new Layout(
+        version, describeChains(counts), describeStages(stageStates), describeLinks(/* samplesKeys= */ true)));
   }
 
   List<Deployment.ChainDescriptor> describeChains(ShardCounts counts) {
@@ -64,10 +65,11 @@ final class LayoutBuilder {
    * name possibly another stage's.
    */
   Layout correctStates() {
+    var stageStates = new StageStates(graph);
     var statesByIndex = new TreeMap<Integer, List<StateDescriptor>>();
     for (Stage stage : graph.getStages()) {
       if (StageGraph.getKind(stage) == Layout.Kind.KEYED) {
-        statesByIndex.put(StageGraph.findStage(stage, previous).orElseThrow(), listStates(stage));
+        statesByIndex.put(StageGraph.findStage(stage, previous).orElseThrow(), listStates(stage, stageStates));
       }
     }
     List<StateDescriptor> allUsed = statesByIndex.values().stream().flatMap(List::stream).toList();
@@ -80,19 +82,10 @@ final class LayoutBuilder {
                 .ifPresent(state -> states.put(state.name(), state));
           }
           used.forEach(state -> states.computeIfAbsent(state.name(), _ -> backdateState(state)));
-          StageDescriptor stage = stages.get(index);
-          stages.set(
-              index,
-              new StageDescriptor(
-                  stage.name(),
-                  stage.kind(),
-                  stage.chain(),
-                  stage.key(),
-                  stage.timing(),
-                  List.copyOf(states.values()),
-                  false));
+          stages.set(index, stages.get(index).withStates(List.copyOf(states.values())));
         });
-    return new Layout(previous.version(), previous.chains(), List.copyOf(stages), previous.links());
+    return StageHistories.markUnattributedStates(graph, stageStates,
+        new Layout(previous.version(), previous.chains(), List.copyOf(stages), previous.links()));
   }
 
   /** Returns nothing if {@code stored} belongs to another stage. */
@@ -235,22 +228,23 @@ final class LayoutBuilder {
         false);
   }
 
-  private List<StageDescriptor> describeStages() {
+  private List<StageDescriptor> describeStages(StageStates stageStates) {
     var stages =
         new ArrayList<>(previous.stages().stream().map(StageDescriptor::markRemoved).toList());
     for (Stage stage : graph.getStages()) {
+      List<StateDescriptor> states = listStates(stage, stageStates);
       StageGraph.findStage(stage, previous)
           .ifPresentOrElse(
-              index -> stages.set(index, describeStage(stage, stages.get(index).states())),
-              () -> stages.add(describeStage(stage, List.of())));
+              index -> stages.set(index, describeStage(stage, states, stages.get(index).states())),
+              () -> stages.add(describeStage(stage, states, List.of())));
     }
     return List.copyOf(stages);
   }
 
-  private StageDescriptor describeStage(Stage stage, List<StateDescriptor> earlierStates) {
+  private StageDescriptor describeStage(Stage stage, List<StateDescriptor> foundStates, List<StateDescriptor> earlierStates) {
     var states = new LinkedHashMap<String, StateDescriptor>();
     earlierStates.forEach(state -> states.put(state.name(), state.markRemoved()));
-    listStates(stage).stream()
+    foundStates.stream()
         .collect(Collectors.groupingBy(StateDescriptor::name, TreeMap::new, Collectors.toList()))
         .forEach(
             (name, found) ->
@@ -295,10 +289,10 @@ final class LayoutBuilder {
         : extended;
   }
 
-  private List<StateDescriptor> listStates(Stage stage) {
+  private List<StateDescriptor> listStates(Stage stage, StageStates stageStates) {
     return switch (stage.operation()) {
-      case Stage.KeyedProcess(var function) ->
-          StateFinder.findDescriptors(function).stream().map(this::describeDescriptor).toList();
+      case Stage.KeyedProcess _ ->
+          stageStates.listDescriptors(stage).stream().map(this::describeDescriptor).toList();
       case Stage.Combine _ ->
           List.of(describeState("buffer", "groups", null, stage.inputs().getFirst().codec(), null));
       default -> List.of();

@@ -96,7 +96,7 @@ public final class LayoutComparison {
     comparePairs(
         before.states(),
         after.states(),
-        (earlier, later) -> compareStates(before, earlier, later),
+        (earlier, later) -> compareStates(before, after, earlier, later),
         _ -> {});
     compareTableCopies(after);
   }
@@ -173,12 +173,12 @@ public final class LayoutComparison {
     }
   }
 
-  private void compareStates(StageDescriptor stage, StateDescriptor before, StateDescriptor after) {
+  private void compareStates(StageDescriptor stage, StageDescriptor nextStage, StateDescriptor before, StateDescriptor after) {
     String subject = after.name() + " of " + describeStage(stage);
+    if (!before.isRemoved() && losesState(stage, nextStage, after)) {
+      addChange(Severity.LOSSY, subject + " is removed");
+    }
     if (after.isRemoved()) {
-      if (!before.isRemoved()) {
-        addChange(Severity.LOSSY, subject + " is removed");
-      }
       return;
     }
     if (before.hasTtl() && !after.hasTtl()) {
@@ -192,6 +192,16 @@ public final class LayoutComparison {
           after.key());
     }
     compareHistories(subject, before.values(), after.values());
+  }
+
+  /** An unattributed state may be an unused constant, or belong to another stage. */
+  private boolean losesState(StageDescriptor before, StageDescriptor after, StateDescriptor state) {
+    if (!StageHistories.isUnattributed(before, state)) {
+      return state.isRemoved() || StageHistories.isUnattributed(after, state);
+    }
+    return next.stages().stream()
+        .flatMap(stage -> stage.states().stream())
+        .noneMatch(other -> !other.isRemoved() && other.name().equals(state.name()));
   }
 
   /** Keys with a removed variant may still exist, so no other variant may take its position. */

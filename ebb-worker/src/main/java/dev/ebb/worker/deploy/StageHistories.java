@@ -1,5 +1,6 @@
 package dev.ebb.worker.deploy;
 
+import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.metadata.Layout.StageDescriptor;
@@ -18,6 +19,11 @@ import java.util.stream.Stream;
  */
 public final class StageHistories {
   private static final String STAGE_KEYS_NAME = "earlier keys of the stage";
+  private static final String UNATTRIBUTED_PREFIX = "unattributed ";
+
+  /** It has no version of its own, so that equal code gives an equal layout. */
+  private static final SchemaHistory UNATTRIBUTED_MARK =
+      SchemaHistory.EMPTY.addSchema(1, new Schema.Opaque());
 
   private StageHistories() {}
 
@@ -66,18 +72,33 @@ public final class StageHistories {
               listCopyEntries(graph, previous, index, next.version()))
           .flatMap(List::stream)
           .forEach(state -> states.put(state.name(), state));
-      stages.set(
-          index,
-          new StageDescriptor(
-              stage.name(),
-              stage.kind(),
-              stage.chain(),
-              stage.key(),
-              stage.timing(),
-              List.copyOf(states.values()),
-              stage.isRemoved()));
+      stages.set(index, stage.withStates(List.copyOf(states.values())));
     }
     return new Layout(next.version(), next.chains(), List.copyOf(stages), next.links());
+  }
+
+  /** Returns whether {@code stage} has {@code state} without a visible use: see {@link StageStates}. */
+  static boolean isUnattributed(StageDescriptor stage, StateDescriptor state) {
+    return findHistory(stage.states(), UNATTRIBUTED_PREFIX + state.name()).equals(UNATTRIBUTED_MARK);
+  }
+
+  /** Returns {@code layout}, which describes {@code graph}, with the entries for {@link #isUnattributed}. */
+  static Layout markUnattributedStates(StageGraph graph, StageStates stageStates, Layout layout) {
+    var stages = new ArrayList<>(layout.stages());
+    for (Stage stage : graph.getStages()) {
+      int index = StageGraph.findStage(stage, layout).orElseThrow();
+      var states = new LinkedHashMap<String, StateDescriptor>();
+      for (StateDescriptor state : stages.get(index).states()) {
+        // An entry keeps its index in all later layouts.
+        boolean isMark = state.name().startsWith(UNATTRIBUTED_PREFIX);
+        states.put(state.name(), isMark ? createEntry(state.name(), SchemaHistory.EMPTY) : state);
+      }
+      stageStates.listUnattributedNames(stage).stream()
+          .map(name -> createEntry(UNATTRIBUTED_PREFIX + name, UNATTRIBUTED_MARK))
+          .forEach(entry -> states.put(entry.name(), entry));
+      stages.set(index, stages.get(index).withStates(List.copyOf(states.values())));
+    }
+    return new Layout(layout.version(), layout.chains(), List.copyOf(stages), layout.links());
   }
 
   private static List<StateDescriptor> listKeyEntries(

@@ -1,5 +1,6 @@
 package dev.ebb.worker.deploy;
 
+import java.lang.classfile.Instruction;
 import dev.ebb.api.KeyedProcessFunction;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.state.BlobState;
@@ -49,7 +50,7 @@ import org.jspecify.annotations.Nullable;
  * and assumes that they read all their fields and call all methods of their interfaces.
  */
 public final class StateFinder {
-  private static final Set<Class<?>> DESCRIPTOR_TYPES =
+  static final Set<Class<?>> DESCRIPTOR_TYPES =
       Set.of(
           ValueState.Descriptor.class,
           ListState.Descriptor.class,
@@ -143,6 +144,7 @@ public final class StateFinder {
       case Object _ when !object.getClass().getModule().isNamed() -> Stream.empty();
       case Collection<?> collection -> collection.stream();
       case Map<?, ?> map -> Stream.concat(map.keySet().stream(), map.values().stream());
+      case Map.Entry<?, ?> entry -> Stream.of(entry.getKey(), entry.getValue());
       case Optional<?> optional -> optional.stream();
       case AtomicReference<?> reference -> Stream.ofNullable(reference.get());
       default -> Stream.empty();
@@ -150,9 +152,9 @@ public final class StateFinder {
   }
 
   private void visitFields(Object object, int depth) {
-    for (Class<?> type : listSupertypes(object.getClass())) {
+    for (Class<?> type : Reflection.listSupertypes(object.getClass())) {
       boolean isScanned = findCode(type).isPresent();
-      for (Field field : listFields(type)) {
+      for (Field field : Reflection.listFields(type)) {
         if (!Modifier.isStatic(field.getModifiers())) {
           fieldReads.runWhenUsed(field, () -> visitField(field, object, depth + 1));
           if (!isScanned) {
@@ -218,7 +220,7 @@ public final class StateFinder {
     if (!instantiatedClasses.add(type)) {
       return;
     }
-    List<Class<?>> supertypes = listSupertypes(type);
+    List<Class<?>> supertypes = Reflection.listSupertypes(type);
     if (supertypes.stream().noneMatch(supertype -> findCode(supertype).isPresent())) {
       return;
     }
@@ -244,7 +246,30 @@ public final class StateFinder {
 
   private void visitMethod(Class<?> owner, MethodModel method) {
     if (visitedMethods.add(method)) {
-      listInstructions(method).forEach(element -> visitInstruction(owner, element));
+      CodeElement previous = null;
+      for (CodeElement element : listInstructions(method)) {
+        visitInstruction(owner, element);
+        // In Kind.CARD.total, the previous instruction names the only receiver.
+        if (hasOpcode(element, Opcode.GETFIELD) && !hasOpcode(previous, Opcode.GETSTATIC)) {
+          visitEnumConstants(owner, (FieldInstruction) element);
+        }
+        previous = element instanceof Instruction ? element : previous;
+      }
+    }
+  }
+
+  private static boolean hasOpcode(@Nullable CodeElement element, Opcode opcode) {
+    return element instanceof Instruction instruction && instruction.opcode() == opcode;
+  }
+
+  /** The constant whose field is read may come from a record, from state or from valueOf. */
+  private void visitEnumConstants(Class<?> caller, FieldInstruction access) {
+    if (mayHoldDescriptor(access.typeSymbol())) {
+      Reflection.loadSupertypes(caller, access.owner().asSymbol()).stream()
+          .filter(Class::isEnum)
+          .flatMap(type -> Reflection.listFields(type).stream())
+          .filter(Field::isEnumConstant)
+          .forEach(constant -> steps.add(() -> visitField(constant, null, 0)));
     }
   }
 
@@ -274,7 +299,7 @@ public final class StateFinder {
 
   /** Visits the declared method, and its overrides in the classes that have instances. */
   private void visitCall(Class<?> caller, ClassDesc ownerName, Signature signature) {
-    List<Class<?>> owners = loadSupertypes(caller, ownerName);
+    List<Class<?>> owners = Reflection.loadSupertypes(caller, ownerName);
     boolean isVirtual = true;
     for (Class<?> owner : owners) {
       for (MethodModel method : listMethods(owner)) {
@@ -319,15 +344,13 @@ public final class StateFinder {
     if (!mayHoldDescriptor(access.typeSymbol())) {
       return;
     }
-    loadSupertypes(caller, access.owner().asSymbol()).stream()
-        .flatMap(owner -> listFields(owner).stream())
-        .filter(field -> access.name().equalsString(field.getName()))
-        .limit(1)
-        .forEach(
+    Reflection.findField(caller, access.field())
+        .ifPresent(
             field -> {
               if (!Modifier.isStatic(field.getModifiers())) {
                 fieldReads.markUsed(field);
-              } else if (findCode(field.getDeclaringClass()).isPresent()) {
+              } else if (findCode(field.getDeclaringClass()).isPresent()
+                  || findCode(field.getType()).isPresent()) {
                 visitField(field, null, 0);
               }
             });
@@ -339,7 +362,7 @@ public final class StateFinder {
         : !type.isPrimitive() && !type.equals(ConstantDescs.CD_String);
   }
 
-  private static @Nullable Object readField(Field field, @Nullable Object owner) {
+  static @Nullable Object readField(Field field, @Nullable Object owner) {
     try {
       return field.trySetAccessible() ? field.get(owner) : null;
     } catch (IllegalAccessException e) {
@@ -367,36 +390,5 @@ public final class StateFinder {
 
   private static List<CodeElement> listInstructions(MethodModel method) {
     return method.code().map(code -> code.elementList()).orElse(List.of());
-  }
-
-  /** A library's class may have fields of an optional dependency, which the jar lacks. */
-  private static List<Field> listFields(Class<?> type) {
-    try {
-      return type.getModule().isNamed() ? List.of() : List.of(type.getDeclaredFields());
-    } catch (NoClassDefFoundError _) {
-      return List.of();
-    }
-  }
-
-  private static List<Class<?>> loadSupertypes(Class<?> caller, ClassDesc name) {
-    if (!name.isClassOrInterface()) {
-      return List.of();
-    }
-    String descriptor = name.descriptorString();
-    String className = descriptor.substring(1, descriptor.length() - 1).replace('/', '.');
-    try {
-      return listSupertypes(
-          Class.forName(className, /* initialize= */ false, caller.getClassLoader()));
-    } catch (ClassNotFoundException | LinkageError _) {
-      return List.of(); // The code that uses it may never run.
-    }
-  }
-
-  /** Returns {@code type} itself first. */
-  private static List<Class<?>> listSupertypes(Class<?> type) {
-    var types = new LinkedHashSet<Class<?>>(List.of(type));
-    Stream.concat(Stream.ofNullable(type.getSuperclass()), Arrays.stream(type.getInterfaces()))
-        .forEach(supertype -> types.addAll(listSupertypes(supertype)));
-    return List.copyOf(types);
   }
 }

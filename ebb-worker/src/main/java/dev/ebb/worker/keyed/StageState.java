@@ -61,9 +61,9 @@ public final class StageState implements StatePrefetcher {
     return openValue(descriptor).find();
   }
 
-  /** Returns the schema in which the task has last used a state's values, if it has. */
-  public Optional<Schema> findStoredSchema(String kind, String stateName) {
-    return state.getSchemas().findLatestSchema(getTableName(kind, stateName));
+  /** Returns the current version's schema of a state's values, if the task has used that state. */
+  public Optional<Schema> findCurrentSchema(String kind, String stateName) {
+    return state.getSchemas().findCurrentSchema(getTableName(kind, stateName));
   }
 
   /** Returns whether the stage has lately used a list, or values that are outside the rows. */

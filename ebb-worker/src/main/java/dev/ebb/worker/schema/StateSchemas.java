@@ -90,6 +90,16 @@ public final class StateSchemas {
     return Optional.ofNullable(histories.get(stateName)).map(SchemaHistory::getLatest);
   }
 
+  /**
+   * Returns the schema in which the task has last used {@code stateName}, or its successor after a
+   * deploy. A layout of an earlier release may declare another stage's schemas instead.
+   */
+  public Optional<Schema> findCurrentSchema(String stateName) {
+    SchemaHistory declared = findDeclaredHistory(stateName);
+    return findLatestSchema(stateName)
+        .map(used -> declared.listSchemasAfter(0).contains(used) ? declared.getLatest() : used);
+  }
+
   /** Returns the schema of the keys of the map or blob state {@code stateName}. */
   public Optional<Schema> findKeySchema(String stateName) {
     return findLatestSchema("key/" + stateName);
