@@ -1,11 +1,10 @@
 package dev.ebb.worker;
 
-import dev.ebb.worker.deploy.ConstantScanner;
-import java.util.stream.Stream;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
 import dev.ebb.api.state.ValueState;
+import dev.ebb.worker.deploy.ConstantScanner;
 import dev.ebb.worker.deploy.StateFinder;
 import dev.ebb.worker.keyed.IndexedMap;
 import dev.ebb.worker.keyed.StageState;
@@ -20,6 +19,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the current key's states into values, lists and maps of a bounded size. */
@@ -43,7 +43,8 @@ record StateFormatter(StageState state) {
     Map<String, List<Candidate>> candidatesByName =
         Stream.concat(
                 streamCandidates(StateFinder.findDescriptors(function)),
-                streamCandidates(ConstantScanner.findDescriptors(function)).filter(Candidate::isUsed))
+                streamCandidates(ConstantScanner.findDescriptors(function))
+                    .filter(Candidate::isUsed))
             .collect(Collectors.groupingBy(Candidate::name));
     var states = new TreeMap<String, @Nullable Object>();
     candidatesByName.forEach(

@@ -1,7 +1,5 @@
 package dev.ebb.simulated;
 
-import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.Format;
@@ -27,8 +25,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class StateReadTest {
@@ -39,8 +39,8 @@ class StateReadTest {
   record Count(long value) {}
 
   interface SecondVersion {
- record Count(long value, int weight) {}
-}
+    record Count(long value, int weight) {}
+  }
 
   private record IndirectWriter(CompletableFuture<ValueState.Descriptor<Long>> descriptor)
       implements KeyedProcessFunction<Long, Long, Long> {
@@ -174,7 +174,9 @@ class StateReadTest {
               context.getState(earlier).clear();
               context.getState(earlier).add(new Count(3));
             },
-            (_, context) -> (context.getKey() == 0 ? context.getState(later) : context.getState(earlier)).clear());
+            (_, context) ->
+                (context.getKey() == 0 ? context.getState(later) : context.getState(earlier))
+                    .clear());
     assertThat(states).containsEntry("seen", List.of(new SecondVersion.Count(3, 0)));
   }
 

@@ -11,7 +11,9 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Runs the checks of {@code ebb deploy} on successive versions of class Demo, without a cluster. */
+/**
+ * Runs the checks of {@code ebb deploy} on successive versions of class Demo, without a cluster.
+ */
 final class DraftedVersions {
   private final Path directory;
   private final Map<String, byte[]> contents = new HashMap<>();

@@ -46,8 +46,14 @@ final class LayoutBuilder {
   /** Derives the shard count of each new chain from {@code counts}. */
   Layout buildLayout(ShardCounts counts) {
     var stageStates = new StageStates(graph);
-    return StageHistories.markUnattributedStates(graph, stageStates, new Layout(
-        version, describeChains(counts), describeStages(stageStates), describeLinks(/* samplesKeys= */ true)));
+    return StageHistories.markUnattributedStates(
+        graph,
+        stageStates,
+        new Layout(
+            version,
+            describeChains(counts),
+            describeStages(stageStates),
+            describeLinks(/* samplesKeys= */ true)));
   }
 
   List<Deployment.ChainDescriptor> describeChains(ShardCounts counts) {
@@ -69,7 +75,8 @@ final class LayoutBuilder {
     var statesByIndex = new TreeMap<Integer, List<StateDescriptor>>();
     for (Stage stage : graph.getStages()) {
       if (StageGraph.getKind(stage) == Layout.Kind.KEYED) {
-        statesByIndex.put(StageGraph.findStage(stage, previous).orElseThrow(), listStates(stage, stageStates));
+        statesByIndex.put(
+            StageGraph.findStage(stage, previous).orElseThrow(), listStates(stage, stageStates));
       }
     }
     List<StateDescriptor> allUsed = statesByIndex.values().stream().flatMap(List::stream).toList();
@@ -84,7 +91,9 @@ final class LayoutBuilder {
           used.forEach(state -> states.computeIfAbsent(state.name(), _ -> backdateState(state)));
           stages.set(index, stages.get(index).withStates(List.copyOf(states.values())));
         });
-    return StageHistories.markUnattributedStates(graph, stageStates,
+    return StageHistories.markUnattributedStates(
+        graph,
+        stageStates,
         new Layout(previous.version(), previous.chains(), List.copyOf(stages), previous.links()));
   }
 
@@ -241,7 +250,8 @@ final class LayoutBuilder {
     return List.copyOf(stages);
   }
 
-  private StageDescriptor describeStage(Stage stage, List<StateDescriptor> foundStates, List<StateDescriptor> earlierStates) {
+  private StageDescriptor describeStage(
+      Stage stage, List<StateDescriptor> foundStates, List<StateDescriptor> earlierStates) {
     var states = new LinkedHashMap<String, StateDescriptor>();
     earlierStates.forEach(state -> states.put(state.name(), state.markRemoved()));
     foundStates.stream()

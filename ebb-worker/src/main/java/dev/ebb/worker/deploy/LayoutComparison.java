@@ -173,7 +173,11 @@ public final class LayoutComparison {
     }
   }
 
-  private void compareStates(StageDescriptor stage, StageDescriptor nextStage, StateDescriptor before, StateDescriptor after) {
+  private void compareStates(
+      StageDescriptor stage,
+      StageDescriptor nextStage,
+      StateDescriptor before,
+      StateDescriptor after) {
     String subject = after.name() + " of " + describeStage(stage);
     if (!before.isRemoved() && losesState(stage, nextStage, after)) {
       addChange(Severity.LOSSY, subject + " is removed");

@@ -77,12 +77,18 @@ public final class StageHistories {
     return new Layout(next.version(), next.chains(), List.copyOf(stages), next.links());
   }
 
-  /** Returns whether {@code stage} has {@code state} without a visible use: see {@link StageStates}. */
+  /**
+   * Returns whether {@code stage} has {@code state} without a visible use: see {@link StageStates}.
+   */
   static boolean isUnattributed(StageDescriptor stage, StateDescriptor state) {
-    return findHistory(stage.states(), UNATTRIBUTED_PREFIX + state.name()).equals(UNATTRIBUTED_MARK);
+    return findHistory(stage.states(), UNATTRIBUTED_PREFIX + state.name())
+        .equals(UNATTRIBUTED_MARK);
   }
 
-  /** Returns {@code layout}, which describes {@code graph}, with the entries for {@link #isUnattributed}. */
+  /**
+   * Returns {@code layout}, which describes {@code graph}, with the entries for {@link
+   * #isUnattributed}.
+   */
   static Layout markUnattributedStates(StageGraph graph, StageStates stageStates, Layout layout) {
     var stages = new ArrayList<>(layout.stages());
     for (Stage stage : graph.getStages()) {

@@ -1,6 +1,5 @@
 package dev.ebb.worker.deploy;
 
-import java.lang.classfile.Instruction;
 import dev.ebb.api.KeyedProcessFunction;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.state.BlobState;
@@ -9,6 +8,7 @@ import dev.ebb.api.state.MapState;
 import dev.ebb.api.state.ValueState;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
+import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.FieldInstruction;
