@@ -60,8 +60,9 @@ public final class NodeCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     options.validate();
     Failures.haltOnUncaughtFailures();
-    try (var _ = DataDirectoryLock.acquire(options.dataDirectory);
+    try (var lock = DataDirectoryLock.acquire(options.dataDirectory);
         var shutdown = new GracefulShutdown()) {
+      lock.startWatching(Failures::halt);
       if (provisionerOptions.isSupervised()) {
         Thread.ofPlatform().name("supervisor").daemon().start(shutdown::exitAtEndOfInput);
       }

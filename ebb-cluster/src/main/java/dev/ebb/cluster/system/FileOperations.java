@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 
@@ -32,6 +33,11 @@ public final class FileOperations {
   /** Creates {@code directory} for its owner alone. An existing one keeps its permissions. */
   public static Path createPrivateDirectory(Path directory) throws IOException {
     return Files.createDirectories(directory, PRIVATE_DIRECTORY);
+  }
+
+  /** Returns what identifies the file at {@code path}, for as long as that is open. */
+  public static Object readFileKey(Path path) throws IOException {
+    return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
   }
 
   /** Makes a file's content durable, or a directory's entries. */

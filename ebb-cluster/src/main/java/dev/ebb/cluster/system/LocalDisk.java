@@ -12,17 +12,19 @@ import java.nio.file.StandardOpenOption;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 
 /**
  * A directory of the local file system. Never interrupt a thread that uses it: an interrupt closes
  * the file for every thread. A directory that is deleted while in use is created again, so that
- * only its files are lost.
+ * only its files are lost, unless its parent is gone too.
  */
 public final class LocalDisk implements Disk {
   private static final OpenOption DIRECT = loadDirectOption();
 
   private final Path directory;
+  private final Object parentKey;
   private final PendingWrites pendingWrites;
   private final LongConsumer writeObserver;
 
@@ -41,6 +43,7 @@ public final class LocalDisk implements Disk {
     this.writeObserver = writeObserver;
     this.directory = directory.toAbsolutePath();
     createDurably(this.directory);
+    parentKey = readParentKey();
   }
 
   @Override
@@ -77,7 +80,7 @@ public final class LocalDisk implements Disk {
 
   @Override
   public long getUsableBytes() throws IOException {
-    createDurably(directory);
+    recreateIfDeleted();
     return directory.toFile().getUsableSpace();
   }
 
@@ -86,8 +89,22 @@ public final class LocalDisk implements Disk {
     Collections.addAll(
         options, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
     Path file = resolve(name);
-    createDurably(directory);
+    recreateIfDeleted();
     return new LocalFile(file, FileChannel.open(file, options), pendingWrites, writeObserver);
+  }
+
+  /** Another parent is not locked by this process, and may be an empty mount point. */
+  private void recreateIfDeleted() throws IOException {
+    if (!Files.isDirectory(directory)) {
+      if (!readParentKey().equals(parentKey)) {
+        throw new IOException("the parent of " + directory + " was replaced or unmounted");
+      }
+      createDurably(directory);
+    }
+  }
+
+  private Object readParentKey() throws IOException {
+    return FileOperations.readFileKey(Objects.requireNonNullElse(directory.getParent(), directory));
   }
 
   private Path resolve(String name) {

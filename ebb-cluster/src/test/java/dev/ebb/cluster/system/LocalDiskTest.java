@@ -63,4 +63,17 @@ class LocalDiskTest {
     disk.open("file").close();
     assertThat(disk.listFiles()).containsExactly("file");
   }
+
+  @Test
+  void createsNothingAfterItsParentIsDeletedOrReplaced() throws IOException {
+    Path dataDirectory = directory.resolve("data");
+    var disk = new LocalDisk(dataDirectory.resolve("state"));
+
+    Files.move(dataDirectory, directory.resolve("unmounted"));
+    assertThatThrownBy(disk::getUsableBytes).isInstanceOf(IOException.class);
+    Files.createDirectory(dataDirectory);
+    assertThatThrownBy(() -> disk.open("file")).isInstanceOf(IOException.class);
+
+    assertThat(dataDirectory).isEmptyDirectory();
+  }
 }
