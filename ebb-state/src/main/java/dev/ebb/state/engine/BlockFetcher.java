@@ -20,6 +20,11 @@ final class BlockFetcher {
   private static final int MAX_PRELOAD_COUNT = 256;
   private static final int MAX_ACTIONS_PER_PRELOAD = 16;
 
+  private static final int MAX_NEIGHBOR_EXTENT_BYTES = 256 << 10;
+
+  /** Bounds what a transaction fetches in vain. */
+  private static final int MAX_UNREAD_NEIGHBOR_BYTES = 32 << 20;
+
   private record BlockId(Run run, int block) {}
 
   private record FetchedBlock(Bytes content, long lastUseTick) {}
@@ -40,6 +45,10 @@ final class BlockFetcher {
    */
   private final LinkedHashMap<BlockId, FetchedBlock> fetchedBlocks = new LinkedHashMap<>();
 
+  /** The blocks of {@link #fetchWithNeighbors} that the transaction has not read yet. */
+  private final Set<BlockId> unreadNeighbors = new HashSet<>();
+
+  private long unreadNeighborBytes;
   private int fetchCount;
   private long fetchedBytes;
   private long requestedBytesSinceCommit;
@@ -57,6 +66,9 @@ final class BlockFetcher {
     FetchedBlock fetched = fetchedBlocks.get(id);
     if (fetched == null) {
       return null;
+    }
+    if (unreadNeighbors.remove(id)) {
+      unreadNeighborBytes -= fetched.content().length();
     }
     fetchedBlocks.putLast(id, new FetchedBlock(fetched.content(), tickCount));
     return fetched.content();
@@ -86,6 +98,55 @@ final class BlockFetcher {
   }
 
   /**
+   * Like {@link #fetchExtent}, and also waits for about {@code neighborBytes} of the nearest blocks
+   * that are not here yet. A sequence is adjacent in a run, and so is a table.
+   */
+  void fetchWithNeighbors(Extent extent, long neighborBytes) {
+    Run run = extent.run();
+    int block = extent.firstBlock();
+    boolean isSpeculative = !awaitedBlocks.isEmpty();
+    run.demand.recordRestart(neighborBytes);
+    fetchExtent(new Extent(run, block, block + 1), _ -> {});
+    if (!isSpeculative) {
+      long byteCount = Math.min(neighborBytes, MAX_UNREAD_NEIGHBOR_BYTES - unreadNeighborBytes) / 2;
+      fetchNeighbors(run, block, 1, byteCount);
+      fetchNeighbors(run, block, -1, byteCount);
+    }
+  }
+
+  /** Fetches the blocks next to {@code origin} in the direction of {@code step}, up to a known one. */
+  private void fetchNeighbors(Run run, int origin, int step, long maxBytes) {
+    int last = origin;
+    long remainingBytes = maxBytes;
+    while (isMissing(run, last + step) && run.index.getBlockBytes(last + step) <= remainingBytes) {
+      last += step;
+      remainingBytes -= run.index.getBlockBytes(last);
+    }
+    int end = step > 0 ? last + 1 : origin;
+    for (int first = step > 0 ? origin + 1 : last; first < end; ) {
+      var extent =
+          new Extent(
+              run, first, Math.min(end, run.index.findEndBlock(first, MAX_NEIGHBOR_EXTENT_BYTES)));
+      for (BlockId id : listBlocks(extent)) {
+        awaitedBlocks.add(id);
+        if (unreadNeighbors.add(id)) {
+          unreadNeighborBytes += run.index.getBlockBytes(id.block);
+        }
+      }
+      Fetch fetch = addFetch(extent, _ -> {});
+      services.parallelAccess().runOnLoop(() -> startFetch(fetch));
+      first = extent.endBlock();
+    }
+  }
+
+  private boolean isMissing(Run run, int block) {
+    return block >= 0
+        && block < run.index.getBlockCount()
+        && !isFetching(run, block)
+        && !fetchedBlocks.containsKey(new BlockId(run, block));
+  }
+
+  /**
    * Like {@link #fetchExtent}, but nothing waits, and the first block is kept only while {@code
    * preload} runs. It may do nothing instead.
    */
@@ -112,6 +173,10 @@ final class BlockFetcher {
   }
 
   void onCommit() {
+    if (!unreadNeighbors.isEmpty()) {
+      unreadNeighbors.clear();
+      unreadNeighborBytes = 0;
+    }
     renewFetchBudget();
     releaseExcessBlocks();
   }

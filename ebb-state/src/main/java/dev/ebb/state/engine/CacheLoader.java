@@ -50,14 +50,20 @@ final class CacheLoader {
   }
 
   /**
-   * Returns a new entry for {@code key}, which is not cached.
+   * Returns a new entry for {@code key}, which is not cached. A miss also fetches up to {@code
+   * neighborBytes} of the blocks around it.
    *
    * @throws StateUnavailableException if a block must be fetched first
    */
-  long loadEntry(Encoder key) {
+  long loadEntry(Encoder key, long neighborBytes) {
     services.parallelAccess().checkCacheCapacity();
     memory.enforceBudgetIfGrown();
-    long entry = tryLoadEntry(key, this::fetchWindow);
+    long entry =
+        tryLoadEntry(
+            key,
+            neighborBytes == 0
+                ? this::fetchWindow
+                : (_, window) -> fetcher.fetchWithNeighbors(window.extent(), neighborBytes));
     if (entry == CacheEntry.NONE) {
       throw StateUnavailableException.READS_PENDING;
     }

@@ -58,6 +58,7 @@ final class CachedTaskStore implements TaskStore {
   private final WorkingSet copies;
   private final WorkingSetWriter workingSet;
   private final WorkingSetLoader workingSetLoader;
+  private final RepeatedReads repeatedReads = new RepeatedReads();
   private final List<Runnable> blockedWriters = new ArrayList<>();
   private Phase phase = Phase.INACTIVE;
   private @Nullable List<RunFile> checkpointFiles;
@@ -152,6 +153,9 @@ final class CachedTaskStore implements TaskStore {
 
   @Override
   public void requestEntries(BulkRead read) {
+    if (read.keyCount() > 0) {
+      repeatedReads.clear(); // The caller knows better than their position what follows a miss.
+    }
     bulkLoader.addRead(read);
   }
 
@@ -163,6 +167,7 @@ final class CachedTaskStore implements TaskStore {
   @Override
   public void commit() {
     cache.commit();
+    repeatedReads.clear();
     loader.releaseRetainedValues();
     fetcher.onCommit();
     memory.enforceBudgetIfGrown();
@@ -176,6 +181,7 @@ final class CachedTaskStore implements TaskStore {
   @Override
   public void rollback() {
     cache.rollback();
+    repeatedReads.onRollback();
     memory.enforceBudgetIfGrown();
   }
 
@@ -386,6 +392,7 @@ final class CachedTaskStore implements TaskStore {
   }
 
   private long findEntry(Encoder key) {
+    repeatedReads.countRead();
     long entry = cache.find(key);
     return entry == CacheEntry.NONE || CacheEntry.hasOneAccess(entry)
         ? loadEntry(key, entry)
@@ -395,7 +402,7 @@ final class CachedTaskStore implements TaskStore {
   /** Handles a miss, or the first read of {@code entry}. */
   private long loadEntry(Encoder key, long entry) {
     if (entry == CacheEntry.NONE) {
-      return loader.loadEntry(key);
+      return loader.loadEntry(key, repeatedReads.getFetchBudgetBytes());
     }
     workingSet.recordFirstRead(key);
     loader.preloadSuccessor(key);
@@ -412,8 +419,8 @@ final class CachedTaskStore implements TaskStore {
 
   private void onRemoteRead(Run run) {
     boolean isRecovering = runSet.peer == null && checkpointFiles == null;
-    if (isRecovering) {
-      downloader.downloadForRecovery(runSet, run);
+    if (isRecovering || run.demand.takeUrgency()) {
+      downloader.downloadUrgently(runSet, run);
     }
   }
 

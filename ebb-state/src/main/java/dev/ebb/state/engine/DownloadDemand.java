@@ -15,9 +15,26 @@ final class DownloadDemand {
 
   private long costNanos;
   private boolean isRequired;
+  private boolean isUrgent;
 
   void recordRemoteRead(int byteCount) {
     costNanos += REMOTE_READ_NANOS + byteCount * BackgroundJob.TRANSFER_NANOS_PER_BYTE;
+  }
+
+  /**
+   * Notes a miss of a transaction whose restarts have cost as much as a download of {@code
+   * equivalentBytes}. They keep the worker too busy for a paced one.
+   */
+  void recordRestart(long equivalentBytes) {
+    costNanos = Math.max(costNanos, equivalentBytes * DOWNLOAD_NANOS_PER_BYTE);
+    isUrgent = true;
+  }
+
+  /** Returns whether {@link #recordRestart} was called since the last call. */
+  boolean takeUrgency() {
+    boolean wasUrgent = isUrgent;
+    isUrgent = false;
+    return wasUrgent;
   }
 
   /** Asks for the run whatever its reads, as for a merge. */

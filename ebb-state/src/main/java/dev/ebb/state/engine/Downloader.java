@@ -64,10 +64,10 @@ final class Downloader {
   }
 
   /**
-   * Copies the next chunk of a run that a recovery keeps reading. Clients wait for a recovery, and
-   * its reads leave no spare CPU time, so this is not paced.
+   * Copies the next chunk of a run that a recovery or a long transaction keeps reading. Clients wait
+   * for those, and their reads leave no spare CPU time, so this is not paced.
    */
-  void downloadForRecovery(RunSet runSet, Run run) {
+  void downloadUrgently(RunSet runSet, Run run) {
     int firstBlock = run.localBlockCount;
     if (!run.isLocal() && !run.isReleased && !busyRuns.contains(run) && getBenefitRatio(run) >= 1) {
       reserveRun(run);

@@ -1,5 +1,9 @@
 package dev.ebb.worker.keyed;
 
+import java.util.function.ObjIntConsumer;
+import java.util.concurrent.atomic.AtomicLong;
+import java.time.Duration;
+import dev.ebb.api.state.BlobState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.codec.Codec;
@@ -30,6 +34,7 @@ class ColdCollectionTest {
   private final ColdStates states = new ColdStates();
   private BatchKeys keys;
   private StageState stage;
+  private StageTimers timers;
 
   @ParameterizedTest
   @CsvSource({
@@ -100,6 +105,53 @@ class ColdCollectionTest {
     assertThat(states.getWaitCount()).isBetween(1, MAX_WAIT_COUNT);
   }
 
+  /** The store finds these by their position alone, which takes more waits than a named window. */
+  @ParameterizedTest
+  @ValueSource(strings = {"ascending", "descending", "hashed", "deadlines", "timers"})
+  void readsColdEntriesThatCannotBeListed(String operation) {
+    var numbered = new BlobState.Descriptor<>("numbered", Codecs.INT);
+    var named = new BlobState.Descriptor<>("named", Codecs.STRING);
+    var expiring = named.withTtl(Duration.ofDays(1));
+    byte[] content = new byte[200];
+    List<String> names = createElements(100).stream().map(name -> name + '\u00e9').toList();
+    ObjIntConsumer<StageState> write =
+        (state, index) -> {
+          switch (operation) {
+            case "hashed" -> state.getHandle(named).put(names.get(index), content);
+            case "deadlines" -> state.getHandle(expiring).put(names.get(index), content);
+            case "timers" -> timers.add(1_800_000_000_000L + index * 60_000L);
+            default -> state.getHandle(numbered).put(index, content);
+          }
+        };
+    openStage();
+    IntStream.range(0, ELEMENT_COUNT).forEach(index -> runCall(state -> write.accept(state, index)));
+    keys.storeRows();
+    states.failOver(64 << 20);
+    openStage();
+
+    var attemptedCount = new AtomicLong();
+    runCall(
+        state -> {
+          for (int index = 0; index < ELEMENT_COUNT; index++) {
+            attemptedCount.incrementAndGet();
+            switch (operation) {
+              case "hashed" -> assertLength(state.getHandle(named), names.get(index));
+              case "ascending" -> assertLength(state.getHandle(numbered), index);
+              case "descending" ->
+                  assertLength(state.getHandle(numbered), ELEMENT_COUNT - 1 - index);
+              default -> write.accept(state, index);
+            }
+          }
+        });
+
+    assertThat(states.getWaitCount()).isPositive();
+    assertThat(attemptedCount).hasValueLessThan(20L * ELEMENT_COUNT);
+  }
+
+  private static <M> void assertLength(BlobState<M> blobs, M name) {
+    assertThat(blobs.read(name, 0, new byte[0], 0)).isEqualTo(200);
+  }
+
   @Test
   void loadsNoNeighborsForTheReadsOfAnotherCollection() {
     openStage();
@@ -131,6 +183,7 @@ class ColdCollectionTest {
     keys = new BatchKeys(state, (Codec<Object>) (Codec<?>) Codecs.STRING);
     keys.select(keys.add("key"));
     stage = new StageState(state, "stage", keys, new StateExpiry(state, keys, () -> 0));
+    timers = new StageTimers(state, "stage", keys, keys.getCodec());
   }
 
   private void runCall(Consumer<StageState> call) {
