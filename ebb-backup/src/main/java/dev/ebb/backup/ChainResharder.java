@@ -59,8 +59,8 @@ final class ChainResharder {
     tableNames =
         EntryResharder.mergeTableNames(
             Stream.concat(
-                    tasks.stream().flatMap(old -> old.task().getState().getTableNames().stream()),
-                    Stream.of(StoredProducers.TABLE_NAME))
+                    tasks.stream().map(old -> old.task().getState().getTableNames()),
+                    Stream.of(List.of(StoredProducers.TABLE_NAME)))
                 .toList());
     spill = new SpillFiles(directory, shardCount);
   }

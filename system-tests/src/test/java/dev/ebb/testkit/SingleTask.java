@@ -1,5 +1,6 @@
 package dev.ebb.testkit;
 
+import java.util.Objects;
 import dev.ebb.api.Format;
 import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
@@ -34,6 +35,7 @@ final class SingleTask implements ChainOutput {
   private TaskState state;
   private long timeMs = START_MS;
   private long blockNumber;
+  private @Nullable ChainExecutor lastExecutor;
 
   SingleTask(int shardCount, List<String> tableNames, Consumer<Pipeline> definition) {
     var pipeline = new Pipeline();
@@ -57,7 +59,12 @@ final class SingleTask implements ChainOutput {
 
   void runBlock(Revision revision, String... texts) {
     state = state.createDetachedView();
-    var executor = new ChainExecutor(new TaskId(0, 0), topology, state, this, List.of());
+    lastExecutor = new ChainExecutor(new TaskId(0, 0), topology, state, this, List.of());
+    runBlockWithoutRestart(revision, texts);
+  }
+
+  void runBlockWithoutRestart(Revision revision, String... texts) {
+    ChainExecutor executor = Objects.requireNonNull(lastExecutor);
     executor.setRevision(revision);
     executor.beginBlock(blockNumber++, timeMs);
     drainExecutor(executor);

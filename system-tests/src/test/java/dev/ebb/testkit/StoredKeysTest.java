@@ -61,6 +61,18 @@ class StoredKeysTest {
     }
   }
 
+  /** Without a checkpoint, the tables do not exist until the replay has opened them. */
+  @ParameterizedTest
+  @EnumSource(names = {"V1", "V2"})
+  void findsStateThatReplayHasJustCreated(Revision revision) {
+    SingleTask task = createTask(1, List.of(), Tags.class, key -> key);
+    task.runBlock(revision, FIRST_ORDER);
+    task.runBlockWithoutRestart(Revision.V3, SECOND_ORDER);
+    task.advanceTime(2000);
+
+    assertThat(task.getTexts("counts")).containsExactly("1 1 1", "2 2 2", "timer 2");
+  }
+
   @Test
   void firesTimersOfBothHalvesOfSplitKey() {
     SingleTask task = createTask(1, List.of(), Tags.class, key -> key);

@@ -78,11 +78,12 @@ public final class EntryResharder {
   }
 
   /**
-   * Returns the distinct {@code tableNames} of a chain's tasks, in an order for its new shards.
+   * Returns the distinct table names of a chain's tasks, in an order for its new shards.
    *
    * @throws IllegalArgumentException if a row cannot name all their columns
    */
-  public static List<String> mergeTableNames(List<String> tableNames) {
+  public static List<String> mergeTableNames(List<List<String>> tableNamesByTask) {
+    List<String> tableNames = tableNamesByTask.stream().flatMap(List::stream).toList();
     List<String> columns =
         tableNames.stream().filter(name -> getKind(name).endsWith("column")).distinct().toList();
     if (columns.size() > ValueRows.MAX_COLUMN) {
@@ -93,6 +94,9 @@ public final class EntryResharder {
     var merged = new LinkedHashSet<>(columns);
     merged.addAll(tableNames);
     merged.removeIf(KeyVariants::containsTable);
+    if (tableNamesByTask.stream().anyMatch(StateExpiry::hasUnrepairedDeadlines)) {
+      merged.remove(StateExpiry.REPAIRED_TABLE);
+    }
     return List.copyOf(merged);
   }
 

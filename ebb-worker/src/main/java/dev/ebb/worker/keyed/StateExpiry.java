@@ -79,7 +79,7 @@ public final class StateExpiry {
   private static final String TABLE_PREFIX = "ttl/";
 
   /** A table without entries, which marks a task whose deadlines all have a wakeup. */
-  private static final String REPAIRED_TABLE = "ttl-repaired";
+  static final String REPAIRED_TABLE = "ttl-repaired";
 
   private static final Codec<Entry> ENTRY_CODEC = Codecs.ofRecord(Entry.class);
 
@@ -116,10 +116,16 @@ public final class StateExpiry {
         state.getTableNames().stream().filter(name -> name.startsWith(TABLE_PREFIX)).toList();
     if (!deadlineTables.isEmpty()) {
       queue = new WakeupQueue(state, QUEUE_NAME);
-      if (!state.getTable(REPAIRED_TABLE).exists()) {
+      if (hasUnrepairedDeadlines(state.getTableNames())) {
         repair = new ExpiryRepair(state, keys, queue, deadlineTables);
       }
     }
+  }
+
+  /** Returns whether a task with {@code tableNames} may have a deadline without a wakeup. */
+  static boolean hasUnrepairedDeadlines(List<String> tableNames) {
+    return !tableNames.contains(REPAIRED_TABLE)
+        && tableNames.stream().anyMatch(name -> name.startsWith(TABLE_PREFIX));
   }
 
   public boolean needsRepair() {

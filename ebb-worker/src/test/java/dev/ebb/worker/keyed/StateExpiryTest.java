@@ -1,5 +1,8 @@
 package dev.ebb.worker.keyed;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.codec.Bytes;
@@ -80,6 +83,21 @@ class StateExpiryTest {
     advanceTime(1);
     assertThat(countValues(keyCount)).isZero();
     assertThat(new StateExpiry(state, keys, () -> timeMs).needsRepair()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repairsMergedShardsUnlessAllWereRepaired(boolean hasUnrepairedShard) {
+    setExpiringValues(0, 1);
+    List<String> repaired = state.getTableNames();
+    var other = new ArrayList<>(repaired);
+    other.removeIf(name -> hasUnrepairedShard && name.equals("ttl-repaired"));
+
+    List<String> merged =
+        EntryResharder.mergeTableNames(List.of(repaired, other, List.of("values")));
+    openStage(new TaskState(state.getStore(), merged, Map.of()));
+
+    assertThat(expiry.needsRepair()).isEqualTo(hasUnrepairedShard);
   }
 
   @Test
