@@ -18,7 +18,7 @@ window that grows with the call's reads so far, so the restarts form a geometric
 The first version counted the reads of all collections together, without a limit in bytes. An independent test of the engine noticed that many small reads and one cold large one
 would then load a whole large map. The count is per collection, and a wait loads at most 32 MiB.
 
-Blob names cannot be listed, so a loop over blobs with non-numeric names still needs `BlobState.preload` to overlap its reads.
+Blob names cannot be listed, so they have [another mechanism](cold-blobs.md).
 
 **Test.** `ColdCollectionTest` allows 80 restarts for 20,000 elements, also with a cache of 1 MiB.
 

@@ -11,4 +11,4 @@
 - **Cost.** One scan per table of a task whose keys have a custom codec, or JSON with more than plain fields. A task with a non-empty index encodes each such key several times, and reads the index. Not measured.
 
 **Regression.** An independent test killed 312eaa11 before its first checkpoint, and the keys lost their state: the scan listed the tables before the replay opened them.
-It lists them again when it starts. This has no permanent test.
+It lists them again when it starts. `StoredKeysTest.findsStateThatReplayHasJustCreated` fails without that.

@@ -6,4 +6,3 @@ Each was repeated on real processes, with a control that passed. No fix has been
 | --- | --- | --- |
 | A stage moved across a `combine`: a total of 333,600 instead of 96,000. | `HandoffSides` compares the sides of handoffs only. | Compare the sides of each `combine` too. |
 | `ebb dead-letters --config F replay --all` acted on port 8080. | The nested command does not inherit the options. | Inherit them. |
-| A call that read 50,000 blobs took 35 s after a kill, instead of 0.1 s. | `StoredBlobs.read` has no read window, so each miss restarts the call. | Request neighbors, as lists do. |

@@ -1,6 +1,5 @@
 package dev.ebb.testkit;
 
-import java.util.Objects;
 import dev.ebb.api.Format;
 import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
@@ -18,6 +17,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;

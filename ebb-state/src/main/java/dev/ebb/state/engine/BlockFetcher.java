@@ -114,7 +114,9 @@ final class BlockFetcher {
     }
   }
 
-  /** Fetches the blocks next to {@code origin} in the direction of {@code step}, up to a known one. */
+  /**
+   * Fetches the blocks next to {@code origin} in the direction of {@code step}, up to a known one.
+   */
   private void fetchNeighbors(Run run, int origin, int step, long maxBytes) {
     int last = origin;
     long remainingBytes = maxBytes;

@@ -64,8 +64,8 @@ final class Downloader {
   }
 
   /**
-   * Copies the next chunk of a run that a recovery or a long transaction keeps reading. Clients wait
-   * for those, and their reads leave no spare CPU time, so this is not paced.
+   * Copies the next chunk of a run that a recovery or a long transaction keeps reading. Clients
+   * wait for those, and their reads leave no spare CPU time, so this is not paced.
    */
   void downloadUrgently(RunSet runSet, Run run) {
     int firstBlock = run.localBlockCount;

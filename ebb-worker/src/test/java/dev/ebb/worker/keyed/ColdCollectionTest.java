@@ -1,21 +1,21 @@
 package dev.ebb.worker.keyed;
 
-import java.util.function.ObjIntConsumer;
-import java.util.concurrent.atomic.AtomicLong;
-import java.time.Duration;
-import dev.ebb.api.state.BlobState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
 import dev.ebb.state.StateUnavailableException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -124,7 +124,8 @@ class ColdCollectionTest {
           }
         };
     openStage();
-    IntStream.range(0, ELEMENT_COUNT).forEach(index -> runCall(state -> write.accept(state, index)));
+    IntStream.range(0, ELEMENT_COUNT)
+        .forEach(index -> runCall(state -> write.accept(state, index)));
     keys.storeRows();
     states.failOver(64 << 20);
     openStage();

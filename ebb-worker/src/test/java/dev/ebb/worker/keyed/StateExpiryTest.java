@@ -1,8 +1,5 @@
 package dev.ebb.worker.keyed;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.codec.Bytes;
@@ -18,11 +15,14 @@ import dev.ebb.state.StateUnavailableException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StateExpiryTest {
   private static final Duration TTL = Duration.ofSeconds(100);
