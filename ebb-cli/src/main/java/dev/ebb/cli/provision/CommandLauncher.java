@@ -17,6 +17,11 @@ record CommandLauncher(String startCommand, String stopCommand, Duration timeout
     return () -> runCommand("--stop-command", stopCommand, node);
   }
 
+  @Override
+  public boolean acceptsAnyId() {
+    return false;
+  }
+
   /** Errors name the option and not the command, which may hold a secret. */
   private void runCommand(String optionName, String command, NodeId node)
       throws IOException, InterruptedException {

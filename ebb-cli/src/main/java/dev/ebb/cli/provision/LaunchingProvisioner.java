@@ -6,6 +6,7 @@ import dev.ebb.cluster.metadata.Member;
 import dev.ebb.coordinator.provision.Provisioner;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -13,16 +14,27 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
-/** Gives each new worker the lowest free id, and runs a {@link WorkerLauncher} off the loop. */
+/** Gives each new worker the lowest usable id, and runs a {@link WorkerLauncher} off the loop. */
 final class LaunchingProvisioner implements Provisioner {
   /** The leader retries as soon as it learns of a failure, which could exhaust an API's quota. */
   private static final Duration RETRY_DELAY = Duration.ofSeconds(3);
+
+  /**
+   * librdkafka retries a request to a stopped worker for 60 s, with a reconnect backoff of up to 10
+   * s, which a new worker with the same id would inherit.
+   */
+  private static final Duration ID_REUSE_DELAY = Duration.ofSeconds(90);
 
   private final EventLoop loop;
   private final WorkerLauncher launcher;
   private final Set<NodeId> coordinators;
   private final Duration provisionDelay;
   private final Duration startTime;
+
+  /** A new leader repeats the releases of all earlier workers, which must delay no id. */
+  private final Set<NodeId> startedNodes = new HashSet<>();
+
+  private final Set<NodeId> recentlyStoppedNodes = new HashSet<>();
 
   /**
    * Creates a provisioner that never starts or stops {@code coordinators}.
@@ -47,12 +59,13 @@ final class LaunchingProvisioner implements Provisioner {
   public Optional<NodeId> selectNode(Set<NodeId> excludedNodes, Collection<Member> members) {
     return IntStream.iterate(1, id -> id + 1)
         .mapToObj(NodeId::new)
-        .filter(node -> !excludedNodes.contains(node))
+        .filter(node -> !excludedNodes.contains(node) && !recentlyStoppedNodes.contains(node))
         .findFirst();
   }
 
   @Override
   public CompletableFuture<Void> startWorker(NodeId node) {
+    startedNodes.add(node);
     return coordinators.contains(node)
         ? CompletableFuture.completedFuture(null)
         : scheduleCall(provisionDelay, () -> launcher.startWorker(node));
@@ -79,6 +92,10 @@ final class LaunchingProvisioner implements Provisioner {
   }
 
   private void stopWorker(NodeId node, WorkerLauncher.Call stop, CompletableFuture<Void> stopped) {
+    if (startedNodes.remove(node) && launcher.acceptsAnyId()) {
+      recentlyStoppedNodes.add(node);
+      loop.schedule(ID_REUSE_DELAY, () -> recentlyStoppedNodes.remove(node));
+    }
     loop.whenComplete(
         scheduleCall(Duration.ZERO, stop),
         _ -> repeatUntilDone(Duration.ZERO, () -> !launcher.isStopping(node), stopped),

@@ -10,21 +10,16 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LaunchingProvisionerTest {
+  private static final NodeId FIRST_NODE = new NodeId(1);
+
+  private final Simulation simulation = new Simulation(1);
   private final List<String> calls = new ArrayList<>();
 
   @Test
   void checksTheLeadershipBetweenIdentifyingAndStoppingAWorker() {
-    var simulation = new Simulation(1);
-    var provisioner =
-        new LaunchingProvisioner(
-            simulation.addMachine("leader").getLoop(),
-            new RecordingLauncher(),
-            Set.of(),
-            Duration.ZERO,
-            Duration.ZERO);
+    LaunchingProvisioner provisioner = createProvisioner(new RecordingLauncher());
     var confirmation = new CompletableFuture<Void>();
     final CompletableFuture<Void> release =
         provisioner.releaseWorker(
@@ -43,24 +38,46 @@ class LaunchingProvisionerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a reused node id inherits librdkafka's reconnect backoff",
-      withExceptions = AssertionError.class)
   void avoidsIdOfWorkerThatWasJustReleased() {
-    var simulation = new Simulation(1);
-    var provisioner =
-        new LaunchingProvisioner(
-            simulation.addMachine("leader").getLoop(),
-            new RecordingLauncher(),
-            Set.of(),
-            Duration.ZERO,
-            Duration.ZERO);
-    NodeId node = provisioner.selectNode(Set.of(), List.of()).orElseThrow();
-    simulation.await(provisioner.startWorker(node));
-    simulation.await(
-        provisioner.releaseWorker(node, () -> CompletableFuture.completedFuture(null)));
+    LaunchingProvisioner provisioner = createProvisioner(new RecordingLauncher());
+    simulation.await(provisioner.startWorker(FIRST_NODE));
+    releaseFirstNode(provisioner);
 
-    assertThat(provisioner.selectNode(Set.of(), List.of()).orElseThrow()).isNotEqualTo(node);
+    simulation.runFor(Duration.ofSeconds(70));
+    assertThat(provisioner.selectNode(Set.of(), List.of())).contains(new NodeId(2));
+    simulation.runFor(Duration.ofSeconds(30));
+    assertThat(provisioner.selectNode(Set.of(), List.of())).contains(FIRST_NODE);
+  }
+
+  /** The ids would otherwise grow with every election. */
+  @Test
+  void reusesIdWhoseReleaseANewLeaderRepeats() {
+    LaunchingProvisioner provisioner = createProvisioner(new RecordingLauncher());
+
+    releaseFirstNode(provisioner);
+
+    assertThat(provisioner.selectNode(Set.of(), List.of())).contains(FIRST_NODE);
+  }
+
+  @Test
+  void reusesIdAtOnceIfItNamesAMachine() {
+    LaunchingProvisioner provisioner =
+        createProvisioner(new CommandLauncher("true", "true", Duration.ofMinutes(1)));
+    simulation.await(provisioner.startWorker(FIRST_NODE));
+
+    releaseFirstNode(provisioner);
+
+    assertThat(provisioner.selectNode(Set.of(), List.of())).contains(FIRST_NODE);
+  }
+
+  private LaunchingProvisioner createProvisioner(WorkerLauncher launcher) {
+    return new LaunchingProvisioner(
+        simulation.addMachine("leader").getLoop(), launcher, Set.of(), Duration.ZERO, Duration.ZERO);
+  }
+
+  private void releaseFirstNode(LaunchingProvisioner provisioner) {
+    simulation.await(
+        provisioner.releaseWorker(FIRST_NODE, () -> CompletableFuture.completedFuture(null)));
   }
 
   private final class RecordingLauncher implements WorkerLauncher {
