@@ -36,4 +36,4 @@ These are all runs of `bin/ebb demo`, in order, on ten CPUs of a host whose othe
 **Open.** 0.1.0 has a lower p99 at the peak too, where no task moves. Its shorter flush interval and its placement are the likely reasons.
 
 **Tests.** `PlacementTest.sendsOneTaskToAWorkerWhoseReportsAreEmptyDuringItsWarmUp`, `ScaleInTest.releasesNoWorkerInTheFirstSecondsOfARamp` and `FailuresTest`.
-The end of the warm-up, the waiting tasks and the compiler's room have no test of their own.
+`BusySourceMigrationTest` has the end of the warm-up. The waiting tasks and the compiler's room have no test of their own.

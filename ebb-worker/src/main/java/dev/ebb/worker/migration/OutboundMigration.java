@@ -105,6 +105,7 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
 
   void start(Duration timeout) {
     enterState(State.PREPARING);
+    task.setLeaving(true);
     deadlineTimer = worker.loop().schedule(timeout, () -> abort("the deadline has passed"));
     backgroundEndNanos = worker.loop().getNanoTime() + timeout.toNanos() * 2 / 3;
     acquireLock(() -> worker.loop().whenSucceeded(task.getStore().startExport(), this::sendOffer));
@@ -169,6 +170,7 @@ final class OutboundMigration implements Receiver<MigrationMessage> {
   /** Releases what the migration holds. It leaves a frozen task frozen. */
   void end() {
     enterState(State.ENDED);
+    task.setLeaving(false);
     deadlineTimer.cancel();
     waitTimer.cancel();
     if (connection != null) {

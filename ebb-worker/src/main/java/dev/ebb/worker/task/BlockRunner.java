@@ -112,6 +112,10 @@ final class BlockRunner {
     betweenBlocksActions.add(action);
   }
 
+  boolean hasActionAfterBlock() {
+    return !betweenBlocksActions.isEmpty();
+  }
+
   void runStep(BooleanSupplier shouldYield) {
     if (!checkStoreWritable()) {
       return;

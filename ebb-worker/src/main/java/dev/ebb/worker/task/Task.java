@@ -221,6 +221,11 @@ public final class Task {
     execution.runBetweenBlocks(action);
   }
 
+  /** A migration waits for the ends of the task's blocks, so a long one gets more turns. */
+  public void setLeaving(boolean isLeaving) {
+    execution.setLeaving(isLeaving);
+  }
+
   /** Captures the task with all inputs admitted so far, logged or not. Call it between blocks. */
   public TaskSnapshot takeSnapshot() {
     inbox.sealIfOpen();

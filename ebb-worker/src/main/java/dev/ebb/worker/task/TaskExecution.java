@@ -93,6 +93,15 @@ final class TaskExecution {
     }
   }
 
+  void setLeaving(boolean isLeaving) {
+    scheduler.setLeaving(this, isLeaving);
+  }
+
+  /** Returns whether an action, such as a checkpoint or a freeze, awaits the block's end. */
+  boolean hasActionAfterBlock() {
+    return runner.hasActionAfterBlock();
+  }
+
   void finishBlock(Block block) {
     // Only the version that parsed them can read the parsed records of a replay.
     if (block.countRecords() > 0
@@ -193,6 +202,7 @@ final class TaskExecution {
   }
 
   void close() {
+    setLeaving(false);
     runner.releaseReplayBudget();
   }
 

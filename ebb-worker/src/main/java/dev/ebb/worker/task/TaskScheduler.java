@@ -30,7 +30,9 @@ public final class TaskScheduler {
   private final LinkedHashSet<TaskExecution> urgentTasks = new LinkedHashSet<>();
   private final LinkedHashSet<TaskExecution> otherTasks = new LinkedHashSet<>();
   private final LinkedHashSet<TaskExecution> replayingTasks = new LinkedHashSet<>();
+  private final LinkedHashSet<TaskExecution> leavingTasks = new LinkedHashSet<>();
   private boolean isScheduled;
+  private boolean isMigrationSlice;
   private long saturatedTurnCount;
   private long servingStartNanos;
   private boolean hasCrashed;
@@ -70,6 +72,14 @@ public final class TaskScheduler {
     schedule(task);
   }
 
+  void setLeaving(TaskExecution task, boolean isLeaving) {
+    if (isLeaving) {
+      leavingTasks.add(task);
+    } else {
+      leavingTasks.remove(task);
+    }
+  }
+
   void schedule(TaskExecution task) {
     if (!task.isServing()) {
       replayingTasks.add(task);
@@ -92,6 +102,10 @@ public final class TaskScheduler {
     long nowNanos = loop.getNanoTime();
     long deadlineNanos = nowNanos + TIME_SLICE_NANOS;
     BooleanSupplier shouldYield = () -> loop.getNanoTime() - deadlineNanos >= 0;
+    isMigrationSlice = !isMigrationSlice;
+    if (isMigrationSlice) {
+      prioritizeLeavingTask();
+    }
     while (hasRunnableTasks() && nowNanos - deadlineNanos < 0) {
       TaskExecution task = chooseNextTask(nowNanos);
       if (cores.getCoreCount() > 1 && task.canRunOffLoop()) {
@@ -114,6 +128,21 @@ public final class TaskScheduler {
     isScheduled = hasRunnableTasks();
     if (isScheduled) {
       loop.schedule(Duration.ZERO, this::runTimeSlice);
+    }
+  }
+
+  /**
+   * Long blocks that alternate all end late, under overload after a migration's deadline. So every
+   * second time slice starts with the one that the oldest migration waits for.
+   */
+  private void prioritizeLeavingTask() {
+    for (TaskExecution task : leavingTasks) {
+      if (task.hasActionAfterBlock()
+          && task.getBlockExecutionNanos() >= MAX_EXCLUSIVE_NANOS
+          && urgentTasks.contains(task)) {
+        urgentTasks.addFirst(task);
+        return;
+      }
     }
   }
 

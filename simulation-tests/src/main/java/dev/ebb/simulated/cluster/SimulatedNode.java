@@ -25,6 +25,7 @@ import dev.ebb.worker.Worker;
 import dev.ebb.worker.WorkerEnvironment;
 import dev.ebb.worker.deploy.PipelineVersions;
 import dev.ebb.worker.topic.TopicService;
+import dev.ebb.worker.warmup.WarmUpRunner;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +49,7 @@ public final class SimulatedNode {
   private @Nullable Coordinator coordinator;
   private @Nullable Worker worker;
   private @Nullable PipelineVersions versions;
+  private @Nullable WarmUpRunner warmUpRunner;
   private boolean isRunning;
 
   SimulatedNode(SimulatedCluster cluster, NodeId id, boolean isCoordinator, boolean isWorker) {
@@ -84,6 +86,11 @@ public final class SimulatedNode {
 
   public SimulatedDisk getStateDisk() {
     return machine.getDisk("state");
+  }
+
+  /** Gives the workers of later starts a warm-up, as in a new JVM. */
+  public void setWarmUpRunner(WarmUpRunner runner) {
+    warmUpRunner = runner;
   }
 
   /** Starts the process, unless it is running. */
@@ -216,7 +223,7 @@ public final class SimulatedNode {
     }
     if (versions != null) {
       worker =
-          new Worker(createEnvironment(replicaLoop), control, versions, /* warmUpRunner= */ null);
+          new Worker(createEnvironment(replicaLoop), control, versions, warmUpRunner);
     }
     control.addListener(listener);
   }

@@ -1,0 +1,15 @@
+# Migrations off an overloaded worker waited for long blocks
+
+**Found** in the logs of the script for A1. Three new workers stood idle while the overloaded one kept eight of twelve tasks for 35 s. Single moves took 15 to 33 s.
+
+**Cause.** A migration waits for the end of up to two blocks: one for the checkpoint that holds the task's lock, and one for its freeze. Under overload, a block is a producer's
+whole batch, with seconds of CPU time, and the long blocks of all tasks alternate. In the simulation, most attempts reached their deadline of 45 s.
+
+**Fix.** Every second time slice starts with the long block that the oldest migration waits for. All turns would stop the worker's other tasks for seconds.
+
+**Test.** `BusySourceMigrationTest.finishesTheBlocksOfLeavingTasksFirst`: seven moves in 50 s, and one without the fix. In one real run each, the worker had
+given up six tasks after 30 s, and four before.
+
+**Failed attempt.** Preferring the block that has come furthest ends the first block of every migration before any second one.
+
+**Cost.** Meanwhile, the worker's other tasks share half of its time. A move still waits for about twice the CPU time of each block ahead of it, which was up to 18 s.

@@ -1,0 +1,128 @@
+package dev.ebb.simulated;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ebb.api.Pipeline;
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.simulated.cluster.ClusterConfig;
+import dev.ebb.simulated.cluster.SimulatedCluster;
+import dev.ebb.simulated.cluster.SimulatedNode;
+import dev.ebb.simulation.Machine;
+import dev.ebb.simulation.Simulation;
+import dev.ebb.worker.topic.ProducerBatch;
+import java.time.Duration;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** A worker that needs relief must not wait long for its tasks to leave. */
+class BusySourceMigrationTest {
+  private static final int SHARD_COUNT = 12;
+
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(
+          simulation,
+          new ClusterConfig(3, false, 3, SHARD_COUNT, true, 1 << 20, 1, 1, 1),
+          createPipeline());
+  private Duration recordCost = Duration.ZERO;
+
+  /** Only this worker is slow, since the simulation cannot block several at a time. */
+  private String sourceHost = "";
+
+  private long batchCount;
+
+  /** Each block takes 3 s of CPU time, and so 36 s in turns with all others. */
+  @Test
+  void finishesTheBlocksOfLeavingTasksFirst() {
+    scaleToOneWorker();
+    recordCost = Duration.ofMillis(1);
+    sendPeriodically(Duration.ofSeconds(1), 3_000);
+    simulation.runFor(Duration.ofSeconds(5));
+
+    cluster.scale(3);
+    simulation.runFor(Duration.ofSeconds(50));
+
+    assertThat(countMigrations()).isGreaterThanOrEqualTo(SHARD_COUNT / 2);
+  }
+
+  @Test
+  void endsTheWarmUpOfTheTargetOnceTheSourceNearsSaturation() {
+    scaleToOneWorker();
+    for (SimulatedNode node :
+        cluster.listNodes(node -> node.isWorker() && !isAllocated(node))) {
+      node.stop(Machine::crash);
+      node.setWarmUpRunner((_, _, _, _, _) -> () -> {});
+      node.start();
+    }
+    sendPeriodically(Duration.ofMillis(100), 100);
+    simulation.runFor(Duration.ofSeconds(10));
+
+    cluster.scale(2);
+    simulation.runFor(Duration.ofSeconds(4));
+    assertThat(cluster.findStatus().orElseThrow().migrations().inProgress()).isPositive();
+    assertThat(countMigrations()).isZero();
+
+    // Work waits for about a quarter of a second, which is no saturation.
+    recordCost = Duration.ofNanos(100_000);
+    cluster.getLoop().schedule(Duration.ofMillis(300), () -> recordCost = Duration.ZERO);
+    simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(countMigrations()).isPositive();
+  }
+
+  private Pipeline createPipeline() {
+    var pipeline = new Pipeline();
+    pipeline
+        .readFrom("input")
+        .map("parse", NumberClient::toNumber, Codecs.LONG)
+        .filter(
+            "work",
+            _ -> {
+              if (recordCost.isPositive() && sourceHost.equals(simulation.getRunningHost())) {
+                cluster.blockRunningWorker(recordCost);
+              }
+              return false;
+            })
+        .sinkTo("output", NumberClient::toMessage);
+    return pipeline;
+  }
+
+  private void scaleToOneWorker() {
+    cluster.scale(1);
+    cluster.waitForStatus("1 worker remains", status -> status.workers() == 1);
+    sourceHost = cluster.listNodes(this::isAllocated).getFirst().getMachine().getHost();
+  }
+
+  private boolean isAllocated(SimulatedNode node) {
+    return cluster.readMetadata().getMembership().getAllocatedNodes().contains(node.getId());
+  }
+
+  private long countMigrations() {
+    return cluster.findStatus().orElseThrow().migrations().completed();
+  }
+
+  /** Sends one batch of {@code recordCount} records to each partition in each {@code period}. */
+  private void sendPeriodically(Duration period, int recordCount) {
+    var payload =
+        Bytes.wrap(
+            SimulatedNode.BATCH_CODEC.toByteArray(
+                LongStream.range(0, recordCount).mapToObj(NumberClient::toMessage).toList()));
+    cluster
+        .getLoop()
+        .schedulePeriodically(
+            period,
+            () -> {
+              for (int partition = 0; partition < SHARD_COUNT; partition++) {
+                sendBatch(partition, new ProducerBatch(++batchCount, 0, 0, recordCount, 0, payload));
+              }
+            });
+  }
+
+  private void sendBatch(int partition, ProducerBatch batch) {
+    for (SimulatedNode node : cluster.listNodes(SimulatedNode::isWorker)) {
+      node.call(
+          service -> service.produce(service.getTopics().getFirst(), partition, batch, _ -> {}));
+    }
+  }
+}
