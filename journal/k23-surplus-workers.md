@@ -9,7 +9,7 @@ the real runs, in which the planner earlier kept 6, 8 and 6 workers. A rise by 8
 
 **Failed attempts.** Waits that grow linearly without noise predicted that a load of 1 would hold, while 0.79 gave 330 ms. Fast learning on noisy machines doubled the late windows of the model's day.
 
-**Test.** `ScaleInTest.keepsAtMostFifteenPercentMoreWorkersThanTheBestFixedCount`, which allows five minutes to settle. Without the fix, the planner kept 7, 10 and 15 workers where 5, 7 and 12 hold.
+**Test.** `ScaleInTest.keepsAtMostFifteenPercentMoreWorkersThanTheBestFixedCount`, with 100 s to settle. Without the fix, the planner kept 7, 10 and 15 workers where 5, 7 and 12 hold.
 
 **Cost.** Means of eight seeds of the model, shortly before the final version, as core-hours and late windows:
 
@@ -21,4 +21,17 @@ the real runs, in which the planner earlier kept 6, 8 and 6 workers. A rise by 8
 | A sawtooth | 3.15, 7.5 | 3.50, 0.8 |
 | A doubling | 0.77, 3.9 | 0.88, 3.8 |
 
-**Open.** On a busy host one surplus worker remains. The day on shared VMs still has late windows (K22).
+## The end of a ramp was taken for a new one
+
+The script still failed some runs: the last surplus worker went 68 s after the ramp. A log of the planner's inputs showed no noise, but "a ramp" of 26% more, 22 s after the rate had become level.
+The ramp's end lay in the middle one of the trend's three blocks, which left a small but significant second rise. Each such sample defers scale-ins for 15 s.
+
+A second rise of under a quarter of the first is now the end of a ramp, and a slope that shorter blocks contradict becomes 0 unless theirs is significant.
+At 1% noise, a ramp counts as one for 23 s after its end instead of 37 s. The model's day has 3.14 core-hours before and after, and 1.6 late windows instead of 1.9 (16 seeds).
+Only the second rule had no effect, and a test for a flattened ramp within each block size only hid true ramps more often.
+
+`ForecasterTest.takesNoiseAfterARampForNoRamp` had a false ramp in 99 of 100 runs, and has 9. A steep ramp that becomes shallow can be missed for up to 30 s.
+
+**Open.** In the model, a sixth worker stays for 182 s where five hold, and without noise for over five minutes. Five run at a load of about 0.8 there, at which real workers were late.
+The day on shared VMs still has late windows (K22), mostly on its plateau. A target of at most 0.7 under noise lowered them from 1.9 to 0.8 a day, but took 6% more workers
+at a steady load, where real VMs already have too many. It was not adopted.

@@ -46,6 +46,9 @@ public final class Tuning {
   /** The standard errors by which the rate must rise, twice in a row, to be a ramp. */
   public static final double TREND_SIGNIFICANCE = 4;
 
+  /** A ramp has ended if one rise is followed by another that is this many times smaller. */
+  public static final double RAMP_END_FACTOR = 4;
+
   /** The factor by which a ramp that has just begun may steepen before new workers could help. */
   public static final double RAMP_MARGIN = 4;
 

@@ -78,15 +78,16 @@ class PlacementTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void missesTheLimitWithCostlyLinksOnlyIfTheModelOmitsThem(boolean countsOnlyExecution) {
+  @CsvSource({"false, 0", "true, 3"})
+  void missesTheLimitWithCostlyLinksOnlyIfTheModelOmitsThem(
+      boolean countsOnlyExecution, int expectedLateWindows) {
     var cluster = createEvenCluster(900_000);
     cluster.replaceLeader(
         countsOnlyExecution ? EnumSet.complementOf(EnumSet.of(CostTerm.EXECUTION)) : Set.of());
 
     Run run = cluster.runAtRate(180, 207_000);
 
-    assertThat(run.skipSeconds(120).countLateWindows() > 0).isEqualTo(countsOnlyExecution);
+    assertThat(run.skipSeconds(120).countLateWindows()).isEqualTo(expectedLateWindows);
   }
 
   /** Each of 36 workers that have every chain spends half its core on links. */

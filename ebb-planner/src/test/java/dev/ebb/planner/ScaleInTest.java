@@ -15,28 +15,31 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When the planner releases workers, and which. */
 class ScaleInTest {
   private static final Workload WORKLOAD = Workload.createHeavy(72);
+  private static final int SETTLING_SECONDS = 100;
 
   @ParameterizedTest
-  @ValueSource(ints = {45_000, 70_000, 120_000})
+  @ValueSource(ints = {70_000, 120_000})
   void keepsAtMostFifteenPercentMoreWorkersThanTheBestFixedCount(int rate) {
-    int bestCount =
-        IntStream.range(3, 20)
-            .filter(
-                count ->
-                    createFixedCluster(count, rate).runAtRate(120, rate).countLateWindows() == 0)
-            .findFirst()
-            .orElseThrow();
-    var cluster = createFixedCluster(2 * bestCount, rate);
-    cluster.policy = createPolicy(3, 36);
+    assertNearBestCount(rate, SETTLING_SECONDS);
+  }
 
-    Run run = cluster.runAtRate(600, rate).skipSeconds(300);
+  /** The best count is five, so 15% more is no further worker. */
+  @Test
+  @ExpectedToFail(
+      value = "the last surplus worker saves little, and stays for minutes",
+      withExceptions = AssertionError.class)
+  void reachesTheBestCountOfASmallClusterInTime() {
+    assertNearBestCount(45_000, SETTLING_SECONDS);
+  }
 
-    assertThat(run.countLateWindows()).isZero();
-    assertThat(run.summarizeWorkerCounts().getMax()).isLessThanOrEqualTo((int) (1.15 * bestCount));
+  @Test
+  void reachesTheBestCountOfASmallClusterWithinFiveMinutes() {
+    assertNearBestCount(45_000, 300);
   }
 
   /** The model cannot predict that the hosts steal time from five or fewer workers. */
@@ -85,6 +88,23 @@ class ScaleInTest {
     cluster.runAtRate(900, 20_000);
 
     assertThat(cluster.workers.keySet()).isEqualTo(expectedNodes);
+  }
+
+  private static void assertNearBestCount(int rate, int settlingSeconds) {
+    int bestCount =
+        IntStream.range(3, 20)
+            .filter(
+                count ->
+                    createFixedCluster(count, rate).runAtRate(120, rate).countLateWindows() == 0)
+            .findFirst()
+            .orElseThrow();
+    var cluster = createFixedCluster(2 * bestCount, rate);
+    cluster.policy = createPolicy(3, 36);
+
+    Run run = cluster.runAtRate(600, rate).skipSeconds(settlingSeconds);
+
+    assertThat(run.countLateWindows()).isZero();
+    assertThat(run.summarizeWorkerCounts().getMax()).isLessThanOrEqualTo((int) (1.15 * bestCount));
   }
 
   private static SyntheticCluster createFixedCluster(int workerCount, double rate) {

@@ -16,6 +16,7 @@ import java.util.function.IntToDoubleFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The worker count, in a closed loop with a synthetic cluster. */
 class ScalingTest {
@@ -24,12 +25,25 @@ class ScalingTest {
 
   @Test
   void runsTheDayWithinItsBudgetAndTheLatencyLimit() {
-    var cluster = createSettledCluster(LIGHT, 3, 150_000);
-    var day = new Day(60, 2_000_000);
-
-    Run run = cluster.runProfile(day.getDurationSeconds(), day::getRate);
+    Run run = runDay(Platform.LOW_OVERHEAD.withNoise(0.5));
 
     assertThat(run.sumCoreHours()).isLessThan(3.4);
+    assertThat(run.countLateWindows()).isZero();
+    assertThat(run.getFinalWorkerCount()).isEqualTo(3);
+  }
+
+  @Test
+  void runsTheDayWithinItsBudgetOnSharedVms() {
+    assertThat(runDay(Platform.LOW_OVERHEAD).sumCoreHours()).isLessThan(3.4);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "slow seconds of a shared VM make windows late, and its margins keep a worker",
+      withExceptions = AssertionError.class)
+  void holdsTheLatencyLimitAndEndsAtTheMinimumOnSharedVms() {
+    Run run = runDay(Platform.LOW_OVERHEAD);
+
     assertThat(run.countLateWindows()).isZero();
     assertThat(run.getFinalWorkerCount()).isEqualTo(3);
   }
@@ -47,7 +61,10 @@ class ScalingTest {
 
   @Test
   void recoversFromADoubledRateSoonAfterTheWorkersArrive() {
-    var cluster = createSettledCluster(HEAVY, 6, 50_000);
+    // At the full noise, a third of the seeds need one more window.
+    var cluster =
+        SyntheticCluster.createSettled(
+            HEAVY, Platform.LOW_OVERHEAD.withNoise(0.5), 6, 50_000, 90, 1);
 
     Run run = cluster.runAtRate(180, 100_000);
 
@@ -79,11 +96,7 @@ class ScalingTest {
   void newLeaderScalesAheadOfAStepThatEarlierPeriodsHad() {
     var cluster =
         new SyntheticCluster(
-            Workload.createFleet(72, 1_600, 1L << 30),
-            Platform.LOW_OVERHEAD.withNoise(0.5),
-            8,
-            8,
-            1);
+            Workload.createFleet(72, 1_600, 1L << 30), Platform.LOW_OVERHEAD, 8, 8, 1);
     IntToDoubleFunction rate = second -> second % 200 < 120 ? 250_000 : 900_000;
     cluster.runProfile(400, rate);
     cluster.policy = createPolicy(3, 8);
@@ -201,9 +214,15 @@ class ScalingTest {
         .isEqualTo(createSettledCluster(LIGHT, 4, 1_000_000).getPlan());
   }
 
+  private static Run runDay(Platform platform) {
+    var day = new Day(60, 2_000_000);
+    return SyntheticCluster.createSettled(LIGHT, platform, 3, 150_000, 90, 1)
+        .runProfile(day.getDurationSeconds(), day::getRate);
+  }
+
   private static SyntheticCluster createSettledCluster(
       Workload workload, int initialCount, double rate) {
     return SyntheticCluster.createSettled(
-        workload, Platform.LOW_OVERHEAD.withNoise(0.5), initialCount, rate, 90, 1);
+        workload, Platform.LOW_OVERHEAD, initialCount, rate, 90, 1);
   }
 }

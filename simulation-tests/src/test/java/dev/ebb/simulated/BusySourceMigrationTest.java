@@ -49,8 +49,7 @@ class BusySourceMigrationTest {
   @Test
   void endsTheWarmUpOfTheTargetOnceTheSourceNearsSaturation() {
     scaleToOneWorker();
-    for (SimulatedNode node :
-        cluster.listNodes(node -> node.isWorker() && !isAllocated(node))) {
+    for (SimulatedNode node : cluster.listNodes(node -> node.isWorker() && !isAllocated(node))) {
       node.stop(Machine::crash);
       node.setWarmUpRunner((_, _, _, _, _) -> () -> {});
       node.start();
@@ -114,7 +113,8 @@ class BusySourceMigrationTest {
             period,
             () -> {
               for (int partition = 0; partition < SHARD_COUNT; partition++) {
-                sendBatch(partition, new ProducerBatch(++batchCount, 0, 0, recordCount, 0, payload));
+                sendBatch(
+                    partition, new ProducerBatch(++batchCount, 0, 0, recordCount, 0, payload));
               }
             });
   }

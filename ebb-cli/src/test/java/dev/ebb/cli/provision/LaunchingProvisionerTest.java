@@ -72,7 +72,11 @@ class LaunchingProvisionerTest {
 
   private LaunchingProvisioner createProvisioner(WorkerLauncher launcher) {
     return new LaunchingProvisioner(
-        simulation.addMachine("leader").getLoop(), launcher, Set.of(), Duration.ZERO, Duration.ZERO);
+        simulation.addMachine("leader").getLoop(),
+        launcher,
+        Set.of(),
+        Duration.ZERO,
+        Duration.ZERO);
   }
 
   private void releaseFirstNode(LaunchingProvisioner provisioner) {

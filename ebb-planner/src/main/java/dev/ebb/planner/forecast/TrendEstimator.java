@@ -112,10 +112,16 @@ final class TrendEstimator {
     double error =
         Tuning.TREND_SIGNIFICANCE * noise * middle.rate() / Math.sqrt(blockSize) / seconds;
     boolean isReliable = !isDistorted() || 2 * blockSize > Tuning.TREND_BLOCK_SIZES.getLast();
-    if (isReliable && minSlope > slope + error) {
+    // The end of a ramp within the middle block leaves a small second rise, which will not go on.
+    boolean hasEnded = Tuning.RAMP_END_FACTOR * minSlope < firstRise / seconds;
+    if (isReliable && !hasEnded && minSlope > slope + error) {
       return minSlope;
     }
-    return maxSlope < slope - error ? Math.max(0, maxSlope) : slope;
+    if (maxSlope >= slope - error) {
+      return slope;
+    }
+    // Longer blocks still show an earlier slope, which noise must not continue.
+    return maxSlope > error ? maxSlope : 0;
   }
 
   private Sample summarizeBlock(int blockIndex, int blockSize) {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntToDoubleFunction;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,6 +48,20 @@ class ForecasterTest {
           .isCloseTo(rate.applyAsDouble(second), withinPercentage(3));
       assertThat(forecasts.get(second).sizingRate()).isGreaterThan(rate.applyAsDouble(second + 30));
     }
+  }
+
+  /** The ramp ends after 23 s, and stays within the longest blocks for another 45 s. */
+  @Test
+  void takesNoiseAfterARampForNoRamp() {
+    IntToDoubleFunction rate = second -> Math.min(5_600, 1_000 + 200 * second);
+
+    long failedRunCount =
+        Stream.generate(() -> listForecasts(90, 0.01, rate).subList(35, 90))
+            .limit(100)
+            .filter(forecasts -> forecasts.stream().anyMatch(ForecasterTest::isRamp))
+            .count();
+
+    assertThat(failedRunCount).isLessThan(20);
   }
 
   private List<Forecast> listForecasts(int seconds, double noise, IntToDoubleFunction rate) {

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.stream.Gatherers;
 import org.junit.jupiter.api.Test;
 
 final class MergeTest {
@@ -47,7 +48,10 @@ final class MergeTest {
     }
 
     List<RunFile> runs = checkpointAfterMerges();
-    assertThat(runs).hasSizeLessThan(30);
+    // Each tier of eight of the 200 runs becomes one, and eight of those exceed MAX_RUN_BYTES.
+    assertThat(runs).hasSizeLessThanOrEqualTo(200 / 8);
+    assertThat(runs.stream().gather(Gatherers.windowSliding(8)))
+        .allMatch(tier -> sumSizes(tier) > MAX_RUN_BYTES);
     assertThat(runs).allMatch(run -> run.sizeBytes() - run.indexBytes() < MAX_RUN_BYTES * 1.01);
     reopenStore(runs).assertRange(0, 20_000, 50);
   }

@@ -222,8 +222,7 @@ public final class SimulatedNode {
       return;
     }
     if (versions != null) {
-      worker =
-          new Worker(createEnvironment(replicaLoop), control, versions, warmUpRunner);
+      worker = new Worker(createEnvironment(replicaLoop), control, versions, warmUpRunner);
     }
     control.addListener(listener);
   }

@@ -92,10 +92,10 @@ class SelectablePlannerTest {
     runSeconds(3);
     Map<TaskId, NodeId> initial = placement;
     selection = new Selection("3", "swap-even", 8, 0, 0);
-    runSeconds(5);
+    runSeconds(4); // One plan for each round of a swap.
     Map<TaskId, NodeId> halfway = placement;
     selection = new Selection("4", "swap-odd", 8, 0, 0);
-    runSeconds(5);
+    runSeconds(4);
 
     assertThat(placement)
         .allSatisfy((task, owner) -> assertThat(owner).isNotEqualTo(initial.get(task)));
