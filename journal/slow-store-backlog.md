@@ -14,6 +14,20 @@ bound of 60. Without those reports, seeds 24 and 35 of the first 40 gave 62 and 
 | `THROTTLED_SHARE` 0.25 | 40 | 39 to 58 MB, median 48 |
 | The fix | 26 | 39 to 59 MB, median 48 |
 
-The gain is small, so other seeds may still exceed the bound. Each worker's assumed initial rate, which exceeds this store's, is the likely remaining cause.
+The gain was small, and the next change of the schedule gave 65 MB. A trace showed two more causes:
 
-**Cost.** An outage that begins while the store is behind keeps the input throttled.
+- The throttle looked only at finished writes. Whenever it opened, a task admitted all that its senders had collected, which wrote up to 14 MB at once. `WriteEstimator` now counts the inbox's records too.
+- Before a worker's first upload, the limit grew at an assumed rate, for up to 50 s. It no longer grows until then.
+
+| Variant | Seeds | State after 120 s |
+|---|---|---|
+| Before | 16 | 36 to 65 MB, median 52 |
+| Counting the inbox | 80 | 34 to 68 MB, median 42 |
+| Both | 80 | 21 to 55 MB, median 33 |
+
+One batch is still admitted whole, whatever it writes.
+
+The throttle also held back outputs that were [queued](c5-bounded-blocks.md) already, so in an outage a large result stayed incomplete. Blocks that release those now run regardless
+(`OutputBudgetTest.queuedOutputsLeaveDuringAStoreOutage`).
+
+**Cost.** An outage that begins while the store is behind, or before a worker's first upload, keeps the input throttled once the limit is reached.

@@ -96,6 +96,12 @@ public interface TaskStore extends AutoCloseable {
   /** Returns how far the object store is behind this task's writes. A checkpoint lowers it. */
   UploadBacklog getUploadBacklog();
 
+  /** Returns whether the backlog would be full after {@code expectedBytes} of further writes. */
+  boolean wouldFillUploadBacklog(long expectedBytes);
+
+  /** Returns the writes that count toward the backlog, including those that are uploaded. */
+  long getWrittenBytes();
+
   /**
    * Captures the state at this call. Completes once its large runs are in the object store, and the
    * rest has been appended to {@code bundle}. No other checkpoint or export may start until that is

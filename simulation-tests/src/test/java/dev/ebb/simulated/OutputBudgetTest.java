@@ -65,6 +65,33 @@ class OutputBudgetTest {
         .isEqualTo(LongStream.range(0, RECORD_COUNT).boxed().toList());
   }
 
+  @Test
+  void queuedOutputsLeaveDuringAStoreOutage() {
+    var pipeline = new Pipeline();
+    pipeline
+        .readFrom("numbers")
+        .map("parse", NumberClient::toNumber, Codecs.LONG)
+        .flatMap(
+            "repeat",
+            (Long number, Context<Long> context) ->
+                LongStream.range(0, number == 1000 ? 1000 : 1)
+                    .forEach(_ -> context.emit(number == 1000 ? -1L : 0L)),
+            Codecs.LONG)
+        .sinkTo(
+            "out",
+            number ->
+                new Message(number < 0 ? PADDING : null, NumberClient.toMessage(number).value()));
+    var cluster =
+        new SimulatedCluster(
+            simulation, new ClusterConfig(1, false, 3, 1, true, 1 << 20), pipeline);
+    var client = new NumberClient(cluster);
+    simulation.getObjectStore().setAvailable(false);
+
+    simulation.runFor(Duration.ofSeconds(25));
+
+    assertThat(client.acknowledged).contains(999L, 1000L);
+  }
+
   private static void emitIndexes(Long number, Context<Long> context) {
     LongStream.range(0, RECORD_COUNT).forEach(context::emit);
   }

@@ -88,8 +88,7 @@ final class CachedTaskStore implements TaskStore {
         new Flusher(
             services, cache, runSet, memory::isOverLimit, this::onRunsAdded, this::onFlushed);
     uploader = new Uploader(services, this::getUploadBacklog);
-    uploads =
-        services.uploadLimiter().openAccount(() -> flusher.getTotalBytes() + cache.getDirtyBytes());
+    uploads = services.uploadLimiter().openAccount(this::getWrittenBytes);
     copies = new WorkingSet(services.workingSetHeapBytes());
     workingSet = new WorkingSetWriter(services, cache.createHotEntries(), runSet, copies);
     workingSetLoader = new WorkingSetLoader(services, memory, cache, copies);
@@ -201,6 +200,16 @@ final class CachedTaskStore implements TaskStore {
   public void whenWritable(Runnable action) {
     blockedWriters.add(action);
     wakeWriters();
+  }
+
+  @Override
+  public boolean wouldFillUploadBacklog(long expectedBytes) {
+    return uploads.isThrottled(expectedBytes);
+  }
+
+  @Override
+  public long getWrittenBytes() {
+    return flusher.getTotalBytes() + cache.getDirtyBytes();
   }
 
   @Override

@@ -48,7 +48,9 @@ final class UploadLimiter {
   private double sampledSeconds;
   private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
   private int secondsWithoutProgress;
-  private boolean isLoadSustained = true;
+
+  /** False until the first upload, since the initial rate is only an assumption. */
+  private boolean isLoadSustained;
 
   /** The recent seconds with an upload in progress, minus those without one. */
   private int busySurplusSeconds;
@@ -127,10 +129,10 @@ final class UploadLimiter {
     }
 
     UploadBacklog getBacklog() {
-      if (isThrottled()) {
+      if (isThrottled(0)) {
         return UploadBacklog.FULL;
       }
-      return exceedsLimit(getLimitBytes() / 2) ? UploadBacklog.HIGH : UploadBacklog.LOW;
+      return exceedsLimit(getLimitBytes() / 2, 0) ? UploadBacklog.HIGH : UploadBacklog.LOW;
     }
 
     void startUpload() {
@@ -157,21 +159,23 @@ final class UploadLimiter {
       }
     }
 
-    private boolean isThrottled() {
+    /** Counts {@code expectedBytes} as written. */
+    boolean isThrottled(long expectedBytes) {
       return busySurplusSeconds >= SATURATION_SECONDS
-          && writtenBytes.getAsLong() > allowedBytes
-          && exceedsLimit(getLimitBytes());
+          && writtenBytes.getAsLong() + expectedBytes > allowedBytes
+          && exceedsLimit(getLimitBytes(), expectedBytes);
     }
 
     /** A throttled store keeps its debt, and none saves credit. */
     private void renewAllowance() {
-      long startBytes = isThrottled() ? allowedBytes : writtenBytes.getAsLong();
+      long startBytes = isThrottled(0) ? allowedBytes : writtenBytes.getAsLong();
       allowedBytes = startBytes + (long) (THROTTLED_SHARE * bytesPerSecond / accounts.size());
     }
 
     /** A store within its share never exceeds it, so one that cannot upload blocks no small one. */
-    private boolean exceedsLimit(double limitBytes) {
-      return getBacklogBytes() > limitBytes / accounts.size() && sumBacklogBytes() > limitBytes;
+    private boolean exceedsLimit(double limitBytes, long expectedBytes) {
+      return getBacklogBytes() + expectedBytes > limitBytes / accounts.size()
+          && sumBacklogBytes() + expectedBytes > limitBytes;
     }
 
     private long getBacklogBytes() {

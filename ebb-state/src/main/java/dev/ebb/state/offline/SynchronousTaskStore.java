@@ -135,6 +135,16 @@ public abstract class SynchronousTaskStore implements TaskStore {
   }
 
   @Override
+  public boolean wouldFillUploadBacklog(long expectedBytes) {
+    return false;
+  }
+
+  @Override
+  public long getWrittenBytes() {
+    return 0;
+  }
+
+  @Override
   public UploadBacklog getUploadBacklog() {
     return UploadBacklog.LOW;
   }

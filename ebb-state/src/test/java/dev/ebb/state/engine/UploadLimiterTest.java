@@ -63,6 +63,17 @@ final class UploadLimiterTest {
     assertThat(countRefusedWrites(100, 4 * MEBIBYTE)).isGreaterThan(40);
   }
 
+  @Test
+  void expectedWritesCountOnlyWhileUploadsAreBusy() {
+    assertThat(account.isThrottled(100 * MEBIBYTE)).isFalse();
+
+    account.startUpload();
+    countRefusedWrites(5, 0);
+
+    assertThat(account.isThrottled(100 * MEBIBYTE)).isTrue();
+    assertThat(account.isThrottled(10 * MEBIBYTE)).isFalse();
+  }
+
   /** Offers one write each second. */
   private int countRefusedWrites(int seconds, long writeBytes) {
     int refusedCount = 0;

@@ -42,6 +42,7 @@ public final class Task {
   private final TaskTracer tracer;
   private final Inbox inbox;
   private final BacklogLimit backlogLimit = new BacklogLimit();
+  private final WriteEstimator writes = new WriteEstimator();
   private final Outbox outbox;
   private final TaskOutputs outputs;
   private final EffectRecorder effects;
@@ -204,7 +205,9 @@ public final class Task {
         replay.finishBefore(next);
       }
       execution.scheduleIfRunnable(); // Its version may have loaded, or a congestion has ended.
-    } else if (canOpenBlock() && needsEmptyBlock(taskTimeMs)) {
+    } else if (canOpenBlock()
+        && (hasQueuedOutputs || !isAwaitingUploads())
+        && needsEmptyBlock(taskTimeMs)) {
       inbox.open(nowMs);
       boolean isSource = services.versions().getLayout().chains().get(id.chain()).isSource();
       services.groupCommit().onEmptyBlockOpened(this, isSource);
@@ -329,6 +332,7 @@ public final class Task {
         .setNanosPerRecord(processedRecords == 0 ? 0 : report.executionNanos() / processedRecords);
 
     backlogLimit.recordThroughput(processedRecords, report.executionNanos());
+    writes.addSample(processedRecords, getStore().getWrittenBytes());
 
     admittedBytes = 0;
     reportedExecutionNanos = executionNanos;
@@ -340,7 +344,7 @@ public final class Task {
    * waiting for this one in turn.
    */
   boolean hasCapacity() {
-    return canOpenBlock() && (!hasUnfinishedWork || outbox.blocksIngress());
+    return canOpenBlock() && !isAwaitingUploads() && (!hasUnfinishedWork || outbox.blocksIngress());
   }
 
   /** Returns whether outputs of processed blocks may be waiting in the store. */
@@ -361,15 +365,22 @@ public final class Task {
         && !outbox.isRetainingSlices()
         && !isInboxFull()
         && !outbox.isCongested()
-        && !isAwaitingUploads()
         && services.groupCommit().hasCapacity();
   }
 
   boolean isInboxFull() {
     return inbox.getSizeBytes() >= services.limits().getInboxBytes()
-        || backlogLimit.isReachedBy(inbox.getRecordCount());
+        || backlogLimit.isReachedBy(inbox.getRecordCount())
+        || wouldInboxFillUploadBacklog();
   }
 
+  /** Small records can write much, and throttled senders offer all that they have at once. */
+  private boolean wouldInboxFillUploadBacklog() {
+    long expectedBytes = writes.estimateBytes(inbox.getRecordCount());
+    return expectedBytes > 0 && getStore().wouldFillUploadBacklog(expectedBytes);
+  }
+
+  /** This holds back inputs and timers, but not the outputs that are queued already. */
   private boolean isAwaitingUploads() {
     return getStore().getUploadBacklog() == UploadBacklog.FULL;
   }
