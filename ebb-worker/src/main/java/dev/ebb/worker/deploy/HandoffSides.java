@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
  * Tells whether each stage gets its records before or after a handoff. The first keyBy is a handoff
  * between the tasks of one chain, so a stage's chain number does not show that.
  */
-record HandoffSides(Map<String, Set<Side>> sidesByStage, Map<String, Set<Side>> sidesByTopic) {
+record HandoffSides(Map<String, Set<Side>> sidesByStage, Map<String, Set<Side>> sidesByTopic, BufferSides bufferSides) {
   /** For a version of which only the layout is known. */
-  static final HandoffSides UNKNOWN = new HandoffSides(Map.of(), Map.of());
+  static final HandoffSides UNKNOWN = new HandoffSides(Map.of(), Map.of(), BufferSides.UNKNOWN);
 
   /** A stage after a union may be on both. */
   enum Side {
@@ -23,7 +23,7 @@ record HandoffSides(Map<String, Set<Side>> sidesByStage, Map<String, Set<Side>> 
   }
 
   static HandoffSides of(StageGraph graph) {
-    var sides = new HandoffSides(new HashMap<>(), new HashMap<>());
+    var sides = new HandoffSides(new HashMap<>(), new HashMap<>(), BufferSides.of(graph));
     // The edges are in the order of their targets, so an upstream stage is complete.
     for (Edge edge : graph.getEdges()) {
       if (!edge.isBroadcast()) {

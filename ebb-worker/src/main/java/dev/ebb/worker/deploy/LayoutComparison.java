@@ -84,6 +84,12 @@ public final class LayoutComparison {
       addChange(Severity.INCOMPATIBLE, subject + " moves across a keyBy, so it needs another name");
       return;
     }
+    previousSides
+        .bufferSides()
+        .findCrossedBuffer(previous, before, nextSides.bufferSides())
+        .ifPresent(
+            buffer -> addChange(Severity.INCOMPATIBLE,
+                "%s moves across stage '%s', which buffers records, so it needs another name".formatted(subject, buffer)));
     if (!before.timing().equals(after.timing())) {
       addChange(
           Severity.INCOMPATIBLE,

@@ -1,5 +1,9 @@
 package dev.ebb.worker.deploy;
 
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.Windows;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.KeyType;
@@ -51,10 +55,10 @@ class MovedStageTest {
   void refusesATopicThatCrossesTheKeyByWithoutGainingAKey() {
     deployStages(
         input -> {
-          dropKey(addKey(input));
+          addCombine(addKey(input));
           input.sinkTo("out", message -> message);
         });
-    assertThat(deployStages(input -> dropKey(addKey(input)).sinkTo("out", message -> message)))
+    assertThat(deployStages(input -> addCombine(addKey(input)).sinkTo("out", message -> message)))
         .containsExactly("topic 'out' moves across a keyBy, so it needs another name");
   }
 
@@ -66,10 +70,67 @@ class MovedStageTest {
     assertThat(
             deployStages(
                 input ->
-                    dropKey(addKey(input).filter("first", _ -> true))
+                    addCombine(addKey(input).filter("first", _ -> true))
                         .sinkTo("out", message -> message)))
         .isEmpty();
     assertThat(deployStages(keyed)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void refusesAStageThatCrossesACombineInEitherDirection(boolean isEarlierGraphKnown) {
+    Consumer<Stream<Message>> before = input -> addCombine(input.filter("filter", _ -> true));
+    Consumer<Stream<Message>> after = input -> addCombine(input).filter("filter", _ -> true);
+    deployStages(before);
+    for (Consumer<Stream<Message>> next : List.of(after, before)) {
+      sides = isEarlierGraphKnown ? sides : HandoffSides.UNKNOWN;
+      assertThat(deployStages(next)).containsExactly(describeMove("stage 'filter'", "combine"));
+    }
+  }
+
+  @Test
+  void refusesAStageThatCrossesAWindow() {
+    deployStages(input -> addWindow(addTimedKey(input).filter("filter", _ -> true)));
+    assertThat(deployStages(input -> addWindow(addTimedKey(input)).filter("filter", _ -> true)))
+        .containsExactly(describeMove("stage 'filter'", "window"));
+  }
+
+  @Test
+  void refusesATopicThatMovesFromAnotherBranchBehindACombine() {
+    Consumer<Stream<Message>> branched =
+        input -> {
+          addCombine(input);
+          input.sinkTo("out", message -> message);
+        };
+    deployStages(branched);
+    assertThat(deployStages(input -> addCombine(input).sinkTo("out", message -> message)))
+        .containsExactly(describeMove("topic 'out'", "combine"));
+    assertThat(deployStages(branched)).containsExactly(describeMove("topic 'out'", "combine"));
+  }
+
+  @Test
+  void acceptsACombineThatIsAddedOrBecomesAFurtherInput() {
+    deployStages(input -> input.filter("first", _ -> true).filter("last", _ -> true));
+    assertThat(
+            deployStages(
+                input -> {
+                  addCombine(input.filter("first", _ -> true)).filter("last", _ -> true);
+                  input.sinkTo("out", message -> message);
+                }))
+        .isEmpty();
+    assertThat(
+            deployStages(
+                input ->
+                    addCombine(input.filter("first", _ -> true))
+                        .filter("last", _ -> true)
+                        .union(input)
+                        .sinkTo("out", message -> message)))
+        .isEmpty();
+  }
+
+  private static String describeMove(String subject, String buffer) {
+    return "%s moves across stage '%s', which buffers records, so it needs another name"
+        .formatted(subject, buffer);
   }
 
   /** Returns the reasons for a refusal. */
@@ -91,7 +152,15 @@ class MovedStageTest {
     return stream.keyBy(Message::timestampMs, KeyType.LONG);
   }
 
-  private static Stream<Message> dropKey(KeyedStream<Long, Message> stream) {
+  private static KeyedStream<Long, Message> addTimedKey(Stream<Message> stream) {
+    return addKey(stream.trackEventTime("time", Message::timestampMs, Duration.ZERO, Duration.ofMinutes(1)));
+  }
+
+  private static Stream<?> addWindow(KeyedStream<Long, Message> stream) {
+    return stream.window(Windows.tumbling(Duration.ofSeconds(1)), Message::timestampMs).aggregate("window", _ -> 1, Integer::sum, Codecs.INT);
+  }
+
+  private static Stream<Message> addCombine(Stream<Message> stream) {
     return stream.combine(
         "combine", Message::timestampMs, (first, _) -> first, Duration.ofSeconds(1));
   }
