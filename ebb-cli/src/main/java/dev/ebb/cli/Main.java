@@ -80,17 +80,20 @@ public final class Main {
 
   static int runCommand(List<String> arguments) {
     try {
-      List<String> expanded = ConfigFile.expandArguments(arguments, Main::createCommandLine);
       // Reading the options of all commands would delay a new worker by a third of a second.
-      boolean isNode = !expanded.isEmpty() && expanded.getFirst().equals("node");
+      boolean isNode = !arguments.isEmpty() && arguments.getFirst().equals("node");
       if (isNode) {
         JvmThreadPriority.lowerBackgroundThreads();
       }
-      return createCommandLine(isNode ? List.of(NodeCommand.class) : COMMAND_CLASSES)
-          .execute(expanded.toArray(String[]::new));
+      CommandLine root = createCommandLine(isNode ? List.of(NodeCommand.class) : COMMAND_CLASSES);
+      return root.execute(expandArguments(arguments, root).toArray(String[]::new));
     } catch (ConfigurationException failure) {
       return Failures.report(failure);
     }
+  }
+
+  static List<String> expandArguments(List<String> arguments, CommandLine root) {
+    return ConfigFile.expandArguments(NestedCommands.moveNameForward(arguments, root), Main::createCommandLine);
   }
 
   static CommandLine createCommandLine() {

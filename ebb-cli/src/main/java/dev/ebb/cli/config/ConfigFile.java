@@ -21,9 +21,12 @@ import picocli.CommandLine.ParseResult;
 public final class ConfigFile {
   public static final String OPTION_NAME = "--config";
 
+  /** A file's value is a node's, although other commands have an option of this name. */
+  private static final String NODE_ID_KEY = "id";
+
   private ConfigFile() {}
 
-  /** Adds the option to each subcommand of {@code root}. */
+  /** Adds the option to each subcommand of {@code root}, at any depth. */
   public static void declareOption(CommandLine root) {
     for (CommandLine command : root.getSubcommands().values()) {
       command
@@ -34,12 +37,14 @@ public final class ConfigFile {
                   .paramLabel("FILE")
                   .description("A YAML file of options. The command line overrides it.")
                   .build());
+      declareOption(command);
     }
   }
 
   /**
    * Returns {@code arguments} with the settings of their configuration file, if they name one.
    *
+   * @param arguments begin with the names of the command and of its nested command, if any
    * @param parserFactory creates a parser for trial runs
    */
   public static List<String> expandArguments(
@@ -49,22 +54,26 @@ public final class ConfigFile {
     }
     CommandLine root = parserFactory.get();
     listCommands(root).forEach(command -> command.parser().collectErrors(true));
-    ParseResult given = root.parseArgs(arguments.toArray(String[]::new)).subcommand();
-    if (given == null || !(given.matchedOptionValue(OPTION_NAME, null) instanceof Path file)) {
+    List<CommandLine> path = root.parseArgs(arguments.toArray(String[]::new)).asCommandLineList();
+    ParseResult given = path.getLast().getParseResult();
+    if (!(given.matchedOptionValue(OPTION_NAME, null) instanceof Path file)) {
       return arguments;
     }
     CommandSpec command = given.commandSpec();
-    var expanded = new ArrayList<String>();
+    int nameCount = path.size() - 1;
+    var expanded = new ArrayList<>(arguments.subList(0, nameCount));
     for (Setting setting : new ConfigFileReader(file).readSettings()) {
       checkSetting(setting, root, command);
+      if (setting.key().equals(NODE_ID_KEY) && !command.name().equals("node")) {
+        continue;
+      }
       OptionSpec option = command.findOption(setting.getOptionName());
       // The entries of a map are overridden one by one, since the later entry wins.
       if (option != null && (option.typeInfo().isMap() || !given.hasMatchedOption(option))) {
         expanded.addAll(setting.toArguments());
       }
     }
-    expanded.addFirst(arguments.getFirst());
-    expanded.addAll(arguments.subList(1, arguments.size()));
+    expanded.addAll(arguments.subList(nameCount, arguments.size()));
     return expanded;
   }
 
@@ -100,8 +109,9 @@ public final class ConfigFile {
   }
 
   private static Stream<CommandSpec> listCommands(CommandLine root) {
-    return Stream.concat(Stream.of(root), root.getSubcommands().values().stream())
-        .map(CommandLine::getCommandSpec);
+    return Stream.concat(
+        Stream.of(root.getCommandSpec()),
+        root.getSubcommands().values().stream().flatMap(ConfigFile::listCommands));
   }
 
   private static Stream<String> listKeys(CommandSpec command) {
