@@ -9,4 +9,4 @@
 - **Test.** `StageChangesIT`. `DeployTest` shows what remains.
 - **Cost.** The command runs the earlier selectors for up to 2 s per `keyBy`, and the new ones on the same records. A selector that differs only for values that never occur needs the flag.
 
-**Regression.** An independent test found that `ebb deploy` hung if a selector looped on a generated record. That link's comparison is now dropped after 8 s. This has no permanent test.
+**Regression.** An independent test found that `ebb deploy` hung if a selector looped on a generated record. That link's comparison is now dropped after 8 s, and so are the layout's own samples, on which both releases hang. `KeyProbeIT` has both cases.

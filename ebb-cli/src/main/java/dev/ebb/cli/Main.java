@@ -93,7 +93,8 @@ public final class Main {
   }
 
   static List<String> expandArguments(List<String> arguments, CommandLine root) {
-    return ConfigFile.expandArguments(NestedCommands.moveNameForward(arguments, root), Main::createCommandLine);
+    return ConfigFile.expandArguments(
+        NestedCommands.moveNameForward(arguments, root), Main::createCommandLine);
   }
 
   static CommandLine createCommandLine() {

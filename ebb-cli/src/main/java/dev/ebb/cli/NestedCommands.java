@@ -5,7 +5,10 @@ import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.OptionSpec;
 
-/** Makes the options before a nested command's name apply to it, as in {@code sources --url U retire}. */
+/**
+ * Makes the options before a nested command's name apply to it, as in {@code sources --url U
+ * retire}.
+ */
 final class NestedCommands {
   private NestedCommands() {}
 

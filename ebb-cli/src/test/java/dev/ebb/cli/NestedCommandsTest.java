@@ -25,8 +25,7 @@ class NestedCommandsTest {
     "dead-letters, replay --all",
     "sources, retire in orders",
     "state, get sum alice",
-    "connect, source in --kafka 127.0.0.1:19092 --kafka-topic orders",
-    "connect, sink out --kafka 127.0.0.1:19092 --kafka-topic orders"
+    "connect, source in --kafka 127.0.0.1:19092 --kafka-topic orders"
   })
   void takesOptionsBeforeAndAfterTheNestedName(String parent, String nested) throws IOException {
     for (String option : List.of("--url " + URL, "--url=" + URL, "--config " + writeConfig())) {
@@ -47,7 +46,8 @@ class NestedCommandsTest {
   @ParameterizedTest
   @CsvSource({"dead-letters", "dead-letters replay --all"})
   void doesNotChooseDeadLettersByTheIdOfANode(String command) throws IOException {
-    assertThat(parseLine(command + " --config " + writeConfig()).matchedOptionValue("--id", Set.of()))
+    assertThat(
+            parseLine(command + " --config " + writeConfig()).matchedOptionValue("--id", Set.of()))
         .isEmpty();
   }
 

@@ -1,8 +1,7 @@
 package dev.ebb.worker.deploy;
 
-import dev.ebb.cluster.metadata.Layout;
-import java.util.Objects;
 import dev.ebb.api.Stage;
+import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.metadata.Layout.Kind;
 import dev.ebb.cluster.metadata.Layout.StageDescriptor;
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 

@@ -12,7 +12,10 @@ import org.jspecify.annotations.Nullable;
  * Tells whether each stage gets its records before or after a handoff. The first keyBy is a handoff
  * between the tasks of one chain, so a stage's chain number does not show that.
  */
-record HandoffSides(Map<String, Set<Side>> sidesByStage, Map<String, Set<Side>> sidesByTopic, BufferSides bufferSides) {
+record HandoffSides(
+    Map<String, Set<Side>> sidesByStage,
+    Map<String, Set<Side>> sidesByTopic,
+    BufferSides bufferSides) {
   /** For a version of which only the layout is known. */
   static final HandoffSides UNKNOWN = new HandoffSides(Map.of(), Map.of(), BufferSides.UNKNOWN);
 

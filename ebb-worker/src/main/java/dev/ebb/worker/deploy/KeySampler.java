@@ -35,6 +35,12 @@ final class KeySampler {
     }
     Function<Decoder, Object> keyReader =
         SchemaConversion.createReader(written, edge.input().codec()).andThen(selector);
+    return ProbeTimeout.callWithTimeout(() -> Optional.of(formatKeys(written, keyReader, keyType)))
+        .orElse(Map.of());
+  }
+
+  private static Map<Integer, String> formatKeys(
+      Schema written, Function<Decoder, Object> keyReader, KeyType<Object> keyType) {
     var keys = new TreeMap<Integer, String>();
     for (int index = 0; index < SAMPLE_COUNT; index++) {
       Optional<String> key =
@@ -51,7 +57,7 @@ final class KeySampler {
       Bytes sample, Function<Decoder, Object> keyReader, KeyType<Object> keyType) {
     try {
       return Optional.of(keyType.formatKey(keyReader.apply(new Decoder(sample))));
-    } catch (RuntimeException | AssertionError _) {
+    } catch (RuntimeException | Error _) {
       return Optional.empty(); // A correct pipeline may reject a synthetic record.
     }
   }

@@ -88,8 +88,11 @@ public final class LayoutComparison {
         .bufferSides()
         .findCrossedBuffer(previous, before, nextSides.bufferSides())
         .ifPresent(
-            buffer -> addChange(Severity.INCOMPATIBLE,
-                "%s moves across stage '%s', which buffers records, so it needs another name".formatted(subject, buffer)));
+            buffer ->
+                addChange(
+                    Severity.INCOMPATIBLE,
+                    "%s moves across stage '%s', which buffers records, so it needs another name"
+                        .formatted(subject, buffer)));
     if (!before.timing().equals(after.timing())) {
       addChange(
           Severity.INCOMPATIBLE,

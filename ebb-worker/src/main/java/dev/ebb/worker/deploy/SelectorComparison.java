@@ -28,10 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
@@ -53,7 +50,7 @@ final class SelectorComparison {
   /** Records the keys of {@code previous}, whose classes need not stay loadable. */
   SelectorComparison(Topology previous, ProbeValues values) {
     for (Edge edge : listKeyedEdges(previous)) {
-      callWithTimeout(() -> Optional.of(createProbes(edge, values)))
+      ProbeTimeout.callWithTimeout(() -> Optional.of(createProbes(edge, values)))
           .ifPresent(probes -> probesByLink.put(previous.getLinkIndex(edge), probes));
     }
   }
@@ -98,17 +95,10 @@ final class SelectorComparison {
     for (Edge edge : listKeyedEdges(next)) {
       Probes probes = probesByLink.get(next.getLinkIndex(edge));
       if (probes != null) {
-        callWithTimeout(() -> findChange(edge, probes)).ifPresent(changes::add);
+        ProbeTimeout.callWithTimeout(() -> findChange(edge, probes)).ifPresent(changes::add);
       }
     }
     return changes;
-  }
-
-  /** A correct selector may never return for a record that an earlier stage would filter out. */
-  private static <T> Optional<T> callWithTimeout(Supplier<Optional<T>> call) {
-    return CompletableFuture.supplyAsync(call, task -> Thread.ofPlatform().daemon().start(task))
-        .completeOnTimeout(Optional.empty(), 4 * TIMEOUT_PER_LINK.toMillis(), TimeUnit.MILLISECONDS)
-        .join();
   }
 
   private static Probes createProbes(Edge edge, ProbeValues values) {

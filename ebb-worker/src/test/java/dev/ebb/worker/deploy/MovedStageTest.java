@@ -1,9 +1,5 @@
 package dev.ebb.worker.deploy;
 
-import dev.ebb.api.codec.Codecs;
-import dev.ebb.api.Windows;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.KeyType;
@@ -11,6 +7,8 @@ import dev.ebb.api.KeyedStream;
 import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.Stream;
+import dev.ebb.api.Windows;
+import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.metadata.ShardCounts;
 import dev.ebb.worker.schema.Change;
@@ -18,6 +16,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MovedStageTest {
   private static final Consumer<Stream<Message>> FILTER_BEFORE =
@@ -153,11 +153,14 @@ class MovedStageTest {
   }
 
   private static KeyedStream<Long, Message> addTimedKey(Stream<Message> stream) {
-    return addKey(stream.trackEventTime("time", Message::timestampMs, Duration.ZERO, Duration.ofMinutes(1)));
+    return addKey(
+        stream.trackEventTime("time", Message::timestampMs, Duration.ZERO, Duration.ofMinutes(1)));
   }
 
   private static Stream<?> addWindow(KeyedStream<Long, Message> stream) {
-    return stream.window(Windows.tumbling(Duration.ofSeconds(1)), Message::timestampMs).aggregate("window", _ -> 1, Integer::sum, Codecs.INT);
+    return stream
+        .window(Windows.tumbling(Duration.ofSeconds(1)), Message::timestampMs)
+        .aggregate("window", _ -> 1, Integer::sum, Codecs.INT);
   }
 
   private static Stream<Message> addCombine(Stream<Message> stream) {
