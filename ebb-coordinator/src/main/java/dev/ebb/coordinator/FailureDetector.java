@@ -115,6 +115,15 @@ final class FailureDetector implements AutoCloseable {
     return node != null && node.probeDeadlineMs != Long.MAX_VALUE;
   }
 
+  /** Returns false once a heartbeat is overdue, which is long before the node is fenced. */
+  boolean hasCurrentHeartbeat(Incarnation incarnation) {
+    Liveness node = nodes.get(incarnation);
+    return node != null
+        && !node.isDisconnected
+        && clockMs >= node.blockedUntilMs
+        && clockMs - node.lastMessageMs <= ControlMessage.HEARTBEAT_INTERVAL.toMillis() * 3 / 2;
+  }
+
   void recordMessage(Incarnation incarnation) {
     Liveness node = getLiveness(incarnation);
     node.isDisconnected = false;

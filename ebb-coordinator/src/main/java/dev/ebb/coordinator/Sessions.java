@@ -66,6 +66,7 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
   private final ClockRecorder clockRecorder;
   private final BiConsumer<Incarnation, Report> onReport;
   private final Supplier<Duration> flushInterval;
+  private final Supplier<List<Integer>> unavailableInputChains;
   private final Consumer<ControlMessage.MigrationAborted> onAbort;
   private final Cancellable timer;
   private final Map<Connection<ControlMessage>, Session> sessions = new LinkedHashMap<>();
@@ -98,7 +99,8 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
       FailureDetector detector,
       BiConsumer<Incarnation, Report> onReport,
       Consumer<ControlMessage.MigrationAborted> onAbort,
-      Supplier<Duration> flushInterval) {
+      Supplier<Duration> flushInterval,
+      Supplier<List<Integer>> unavailableInputChains) {
     this.loop = loop;
     this.state = state;
     this.proposer = proposer;
@@ -106,6 +108,7 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
     this.onReport = onReport;
     this.onAbort = onAbort;
     this.flushInterval = flushInterval;
+    this.unavailableInputChains = unavailableInputChains;
     clockRecorder = new ClockRecorder(loop, state, proposer);
     this.timer = loop.schedulePeriodically(IDLE_TIMEOUT, this::closeIdleSessions);
   }
@@ -306,6 +309,7 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
         state.getPosition(),
         members,
         routes,
+        unavailableInputChains.get(),
         flushInterval.get().toNanos(),
         loop.getNanoTime() / 1_000_000,
         responses);

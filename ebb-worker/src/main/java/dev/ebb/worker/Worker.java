@@ -206,6 +206,7 @@ public final class Worker implements AutoCloseable {
                 control.getSelf().getNodeId(),
                 environment.stallsMs(),
                 groupCommit::getSlowestReplica),
+            control::isInputAvailable,
             this::addReadyChannel);
     return new WorkerServices(
         taskServices,

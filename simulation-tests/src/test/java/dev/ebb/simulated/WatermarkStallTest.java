@@ -11,6 +11,7 @@ import dev.ebb.api.Windows;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.io.DiskFile;
 import dev.ebb.coordinator.ClusterStatus;
 import dev.ebb.coordinator.OperatorRequest.AcceptLoss;
@@ -73,6 +74,49 @@ class WatermarkStallTest {
     assertThat(consumer.listReceived("results", 0)).hasSizeGreaterThan(resultCount);
   }
 
+  /** No task sends a handoff to one that only reads a partition. */
+  @ParameterizedTest(name = "all partitions are idle before: {0}")
+  @ValueSource(booleans = {false, true})
+  void makesNoRecordLateWhileOnlyAnInputTaskIsDown(boolean areAllIdle) {
+    partitionCount = 3;
+    startCluster(1, /* startsNewChain= */ true, new ClusterConfig(1, false, 6, 3, true, 1 << 20));
+    cluster.scale(6);
+    simulation.runFor(Duration.ofSeconds(30));
+    SimulatedNode victim =
+        cluster
+            .listNodes(
+                node ->
+                    List.of(List.of(new TaskId(0, 1)), List.of(new TaskId(0, 2)))
+                        .contains(listTasks(node)))
+            .getFirst();
+    if (areAllIdle) {
+      partitionCount = 0;
+      simulation.runFor(Duration.ofSeconds(LAG_MS / 1000 + 5));
+    }
+
+    simulation.getObjectStore().setAvailable(false);
+    int victimPartition = listTasks(victim).getFirst().shard();
+    victim.getMachine().pause();
+    simulation.runFor(Duration.ofSeconds(1));
+    if (areAllIdle) {
+      // The victim's record is the oldest, and waits while a later one resumes another partition.
+      partitionCount = 3;
+      createNextBatch();
+      partition = victimPartition;
+      simulation.runFor(Duration.ofSeconds(3));
+      sendBatch(Long.MAX_VALUE, 3 - victimPartition, cluster.getLoop().getWallTimeMs());
+    }
+    simulation.runFor(Duration.ofSeconds(8));
+    simulation.getObjectStore().setAvailable(true);
+    victim.getMachine().resume();
+    cluster.waitForStatus("all tasks run", ClusterStatus::isReady);
+    int resultCount = consumer.listReceived("results", 0).size();
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(consumer.listReceived("late", 0)).isEmpty();
+    assertThat(consumer.listReceived("results", 0)).hasSizeGreaterThan(resultCount);
+  }
+
   @Test
   void closesWindowsAfterLossOfIdleReports() throws IOException {
     startCluster(1, /* startsNewChain= */ true);
@@ -108,6 +152,10 @@ class WatermarkStallTest {
   }
 
   private void startCluster(long seed, boolean startsNewChain) {
+    startCluster(seed, startsNewChain, new ClusterConfig(1, false, 4, SHARD_COUNT, true, 1 << 20));
+  }
+
+  private void startCluster(long seed, boolean startsNewChain, ClusterConfig config) {
     var pipeline = new Pipeline();
     Stream<Long> times =
         pipeline
@@ -123,9 +171,7 @@ class WatermarkStallTest {
     counts.sinkTo("results", result -> NumberClient.toMessage(result.key()));
     counts.getSideOutput(LATE).sinkTo("late", NumberClient::toMessage);
     simulation = new Simulation(seed);
-    cluster =
-        new SimulatedCluster(
-            simulation, new ClusterConfig(1, false, 4, SHARD_COUNT, true, 1 << 20), pipeline);
+    cluster = new SimulatedCluster(simulation, config, pipeline);
     simulation.runFor(Duration.ofMillis(LAG_MS));
     consumer = new NumberClient(cluster);
     consumer.stopProducing();
@@ -142,8 +188,14 @@ class WatermarkStallTest {
   }
 
   private boolean ownsTask(SimulatedNode node, TaskId task) {
+    return listTasks(node).contains(task);
+  }
+
+  private List<TaskId> listTasks(SimulatedNode node) {
     return cluster.readMetadata().getOwnerships().listRoutes().stream()
-        .anyMatch(route -> route.task().equals(task) && route.owner().node().equals(node.getId()));
+        .filter(route -> route.owner().node().equals(node.getId()))
+        .map(Route::task)
+        .toList();
   }
 
   private void createNextBatch() {
@@ -157,11 +209,13 @@ class WatermarkStallTest {
       createNextBatch();
       return;
     }
-    long number = batchNumber;
-    int target = partition;
+    sendBatch(batchNumber, partition, eventTimeMs);
+  }
+
+  private void sendBatch(long number, int target, long timeMs) {
     List<Message> messages =
         LongStream.range(0, KEY_COUNT)
-            .mapToObj(index -> NumberClient.toMessage(eventTimeMs - 10 * index))
+            .mapToObj(index -> NumberClient.toMessage(timeMs - 10 * index))
             .toList();
     var payload = Bytes.wrap(SimulatedNode.BATCH_CODEC.toByteArray(messages));
     var batch = new ProducerBatch(number, (short) 0, 0, KEY_COUNT, number, payload);

@@ -84,6 +84,11 @@ record PrivateControlPlane(
   }
 
   @Override
+  public boolean isInputAvailable(int chain) {
+    return true;
+  }
+
+  @Override
   public CompletableFuture<Outcome> submit(Command command) {
     return answerLater(() -> applyCommand(command));
   }

@@ -76,12 +76,14 @@ public sealed interface ControlMessage {
    * no later state.
    *
    * @param position the leader's state
+   * @param unavailableInputChains all source chains of which a task is not known to run
    * @param sendTimeMs by the leader's monotonic clock
    */
   record Update(
       HistoryPosition position,
       List<Member> members,
       List<Route> routes,
+      List<Integer> unavailableInputChains,
       long flushIntervalNanos,
       long sendTimeMs,
       List<Response> responses)

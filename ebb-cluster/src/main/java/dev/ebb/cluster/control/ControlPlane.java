@@ -42,6 +42,9 @@ public interface ControlPlane extends MetadataClient, CatalogClient {
 
   TickSchedule getTickSchedule();
 
+  /** Returns whether the leader has just confirmed that all tasks of a source chain run. */
+  boolean isInputAvailable(int chain);
+
   /** Reads an ownership record that is no older than the task's route. The future never fails. */
   CompletableFuture<Ownership> describeTask(TaskId task);
 

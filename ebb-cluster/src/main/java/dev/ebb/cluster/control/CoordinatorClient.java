@@ -63,6 +63,8 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
   private final CompletableFuture<View> firstView = new CompletableFuture<>();
   private ClockOffset leaderClock = new ClockOffset();
   private TickSchedule tickSchedule = new TickSchedule(0, 0);
+  private List<Integer> unavailableInputChains = List.of();
+  private long updateTimeMs;
   private long nextRequestId;
   private @Nullable Member self;
   private @Nullable Deployment deployment;
@@ -164,6 +166,13 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
   @Override
   public TickSchedule getTickSchedule() {
     return tickSchedule;
+  }
+
+  @Override
+  public boolean isInputAvailable(int chain) {
+    long ageMs = loop.getNanoTime() / 1_000_000 - updateTimeMs;
+    return ageMs <= 2 * ControlMessage.HEARTBEAT_INTERVAL.toMillis()
+        && !unavailableInputChains.contains(chain);
   }
 
   @Override
@@ -364,7 +373,9 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
 
   private void applyUpdate(Update update) {
     boolean wasFenced = isFenced();
-    long offsetMs = leaderClock.updateOffsetMs(update.sendTimeMs(), loop.getNanoTime() / 1_000_000);
+    updateTimeMs = loop.getNanoTime() / 1_000_000;
+    unavailableInputChains = update.unavailableInputChains();
+    long offsetMs = leaderClock.updateOffsetMs(update.sendTimeMs(), updateTimeMs);
     tickSchedule = new TickSchedule(update.flushIntervalNanos(), offsetMs * 1_000_000);
     boolean haveMembersChanged = false;
     for (Member member : update.members()) {

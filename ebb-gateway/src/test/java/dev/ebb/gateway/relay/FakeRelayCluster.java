@@ -96,6 +96,7 @@ final class FakeRelayCluster implements AutoCloseable {
             new HistoryPosition("cluster", 1, 1),
             List.of(new Member(descriptor, 1, workerStatus)),
             List.of(),
+            List.of(),
             0,
             0,
             List.of());

@@ -29,6 +29,7 @@ final class ExecutorBinding {
   private final CallGuard callGuard;
   private final ChainOutput output;
   private final Counters counters = new Counters();
+  private List<Integer> eventTimeChains = List.of();
   private int coreIndex;
   private @Nullable ChainExecutor executor;
 
@@ -61,6 +62,11 @@ final class ExecutorBinding {
     return executor == null ? 0 : executor.getTopology().getVersion();
   }
 
+  /** Returns the chains that track event time, in the version that was bound last. */
+  List<Integer> getEventTimeChains() {
+    return eventTimeChains;
+  }
+
   ChainExecutor getExecutor() {
     return Objects.requireNonNull(executor);
   }
@@ -78,6 +84,7 @@ final class ExecutorBinding {
   ChainExecutor bindVersion(int version) {
     Topology topology = Objects.requireNonNull(versions.findTopology(version, coreIndex));
     executor = new ChainExecutor(task, topology, state, output, takeSnapshot());
+    eventTimeChains = topology.graph().listEventTimeChains();
     executor.setCallGuard(callGuard);
     executor.setSenderVersions(senders::findTopology);
     combineBuffers = List.of();

@@ -6,6 +6,7 @@ import dev.ebb.worker.output.Outbox;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * Observes what a task's watermarks depend on, but its inputs do not show: when the cluster holds
@@ -18,7 +19,12 @@ final class StallTracker {
   /** A repetition costs a slice for each reading task, and routes change in bursts. */
   private static final long MIN_REPEAT_INTERVAL_MS = 5000;
 
+  /** A shorter outage of an input may be a late heartbeat, which a large cluster always has. */
+  private static final long MIN_INPUT_OUTAGE_MS = 1000;
+
   private final Outbox outbox;
+  private final ExecutorBinding binding;
+  private final IntPredicate isInputAvailable;
 
   /** The slices that were unacknowledged at {@link #markTimeMs}. */
   private final ArrayDeque<Outbox.Mark> marks = new ArrayDeque<>();
@@ -29,6 +35,10 @@ final class StallTracker {
   /** When the task could last admit an input. It is 0 at first, as a move is a stall too. */
   private long capacityTimeMs;
 
+  /** When all inputs with event times were last known to take records. */
+  private long inputTimeMs;
+
+  private boolean isInputDown;
   private long stalledMs;
   private long repeatTimeMs;
 
@@ -36,13 +46,19 @@ final class StallTracker {
   private boolean restartsIdleTime = true;
   private boolean mustRepeatWatermarks = true;
 
-  StallTracker(Outbox outbox) {
+  StallTracker(Outbox outbox, ExecutorBinding binding, IntPredicate isInputAvailable) {
     this.outbox = outbox;
+    this.binding = binding;
+    this.isInputAvailable = isInputAvailable;
   }
 
   void recordTick(long timeMs, boolean hasCapacity, boolean hasBlockedProducer) {
+    isInputDown = !binding.getEventTimeChains().stream().allMatch(isInputAvailable::test);
     advanceTime(timeMs);
-    restartsIdleTime |= hasBlockedProducer;
+    if (!isInputDown) {
+      inputTimeMs = timeMs;
+    }
+    restartsIdleTime |= hasBlockedProducer || timeMs - inputTimeMs > MIN_INPUT_OUTAGE_MS;
     if (hasCapacity) {
       capacityTimeMs = timeMs;
     }
@@ -83,7 +99,8 @@ final class StallTracker {
       marks.removeFirst();
     }
     long waitStartMs = marks.isEmpty() ? capacityTimeMs : Math.min(capacityTimeMs, markTimeMs);
-    stalledMs += Math.max(0, timeMs - Math.max(updateTimeMs, waitStartMs + MAX_WAIT_MS));
+    long stallStartMs = isInputDown ? 0 : waitStartMs + MAX_WAIT_MS;
+    stalledMs += Math.max(0, timeMs - Math.max(updateTimeMs, stallStartMs));
     updateTimeMs = timeMs;
   }
 }

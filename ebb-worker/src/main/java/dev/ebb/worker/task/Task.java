@@ -91,7 +91,7 @@ public final class Task {
     replay =
         new Replay(id, lifecycle, inbox, positions, outputs, callGuard, this::scheduleExecution);
     execution = new TaskExecution(this, services, state, inbox, outbox, binding);
-    stalls = new StallTracker(outbox);
+    stalls = new StallTracker(outbox, binding, services.isInputAvailable());
     inbox.setFirstInputs(this::takeFirstInputs);
     hasQueuedOutputs = BoundedOutput.hasQueueTable(snapshot.tableNames());
     hasUnfinishedWork = hasQueuedOutputs;

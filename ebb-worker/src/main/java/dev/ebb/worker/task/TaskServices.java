@@ -6,10 +6,12 @@ import dev.ebb.worker.output.Channel;
 import dev.ebb.worker.topic.BatchDecoder;
 import dev.ebb.worker.trace.Tracer;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /**
  * What the tasks of one worker share.
  *
+ * @param isInputAvailable whether all tasks of a source chain are known to run
  * @param onChannelReady receives a channel when it gets slices to send
  */
 public record TaskServices(
@@ -21,4 +23,5 @@ public record TaskServices(
     BufferLimits limits,
     WorkerMetrics metrics,
     Tracer tracer,
+    IntPredicate isInputAvailable,
     Consumer<Channel> onChannelReady) {}
