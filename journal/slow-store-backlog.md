@@ -17,17 +17,17 @@ bound of 60. Without those reports, seeds 24 and 35 of the first 40 gave 62 and 
 The gain was small, and the next change of the schedule gave 65 MB. A trace showed two more causes:
 
 - The throttle looked only at finished writes. Whenever it opened, a task admitted all that its senders had collected, which wrote up to 14 MB at once. `WriteEstimator` now counts the inbox's records too.
-- Before a worker's first upload, the limit grew at an assumed rate, for up to 50 s. It no longer grows until then.
+- Before a worker's first upload, the limit grew at an assumed rate, for up to 50 s. It still does: without that growth, an outage at a worker's start stopped its input for over 30 s at a time, and `FullDiskTest` failed.
 
 | Variant | Seeds | State after 120 s |
 |---|---|---|
 | Before | 16 | 36 to 65 MB, median 52 |
-| Counting the inbox | 80 | 34 to 68 MB, median 42 |
-| Both | 80 | 21 to 55 MB, median 33 |
+| Counting the inbox, which is the fix | 80 | 34 to 68 MB, median 42 |
+| Also no growth before the first upload | 80 | 21 to 55 MB, median 33 |
 
-One batch is still admitted whole, whatever it writes.
+One batch is still admitted whole, whatever it writes, so two of those 80 seeds exceed the test's bound.
 
 The throttle also held back outputs that were [queued](c5-bounded-blocks.md) already, so in an outage a large result stayed incomplete. Blocks that release those now run regardless
 (`OutputBudgetTest.queuedOutputsLeaveDuringAStoreOutage`).
 
-**Cost.** An outage that begins while the store is behind, or before a worker's first upload, keeps the input throttled once the limit is reached.
+**Cost.** An outage that begins while the store is behind keeps the input throttled.

@@ -48,9 +48,7 @@ final class UploadLimiter {
   private double sampledSeconds;
   private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
   private int secondsWithoutProgress;
-
-  /** False until the first upload, since the initial rate is only an assumption. */
-  private boolean isLoadSustained;
+  private boolean isLoadSustained = true;
 
   /** The recent seconds with an upload in progress, minus those without one. */
   private int busySurplusSeconds;
