@@ -174,6 +174,33 @@ class WatermarkOrderTest {
     assertThat(cluster.getTexts("out")).containsExactly("1");
   }
 
+  /** The paused task gets both versions' watermarks in one batch, and never has the later time. */
+  @ParameterizedTest(name = "removes the input: {0}")
+  @ValueSource(booleans = {false, true})
+  void skipsIdleTasksThatADeployHasLeftAtDifferentWatermarks(boolean removesInput) {
+    var cluster = new ManualCluster(SHARD_COUNT, pipeline -> mergeTopics(pipeline, 0, true));
+    cluster.advanceTime(3 * IDLE_TIMEOUT_MS);
+    cluster.sendTexts(SOURCE, List.of("100"));
+    cluster.advanceTime(IDLE_TIMEOUT_MS * 3 / 4);
+    cluster.sendTexts(SOURCE, List.of("110"));
+    cluster.advanceTime(IDLE_TIMEOUT_MS * 3 / 4);
+    cluster.pausedTasks.add(new TaskId(3, 1));
+    cluster.sendTexts(SOURCE, List.of("500"));
+    cluster.advanceTime(IDLE_TIMEOUT_MS / 4);
+    cluster.deployVersion(pipeline -> mergeTopics(pipeline, 300, !removesInput));
+    cluster.advanceTime(IDLE_TIMEOUT_MS / 4);
+    cluster.pausedTasks.clear();
+    cluster.advanceTime(3 * IDLE_TIMEOUT_MS);
+
+    int resultCount = cluster.getTexts("out").size();
+    for (int step = 1; step <= 8; step++) {
+      cluster.sendTexts(new TaskId(2, 0), List.of(Integer.toString(1000 * step)));
+      cluster.advanceTime(IDLE_TIMEOUT_MS / 2);
+    }
+
+    assertThat(cluster.getTexts("out")).hasSizeGreaterThanOrEqualTo(resultCount + 7);
+  }
+
   /** Clicks come in pairs, so that the first stage has many sessions. */
   @ParameterizedTest
   @MethodSource("listFirstWindows")
@@ -224,12 +251,35 @@ class WatermarkOrderTest {
     cluster.advanceTime(3 * IDLE_TIMEOUT_MS);
   }
 
+  private static void mergeTopics(Pipeline pipeline, long disorderMs, boolean hasFirstInput) {
+    KeyedStream<Long, Long> first =
+        trackTimes(pipeline, "in", disorderMs).keyBy(timeMs -> timeMs, KeyType.LONG);
+    KeyedStream<Long, Long> idle =
+        trackTimes(pipeline, "idle").keyBy(timeMs -> timeMs, KeyType.LONG);
+    KeyedStream<Long, Long> live = trackTimes(pipeline, "live").keyBy(_ -> 0L, KeyType.LONG);
+    KeyedStream<Long, Long> merged =
+        (hasFirstInput ? idle.union(first) : idle)
+            .<Long>process("merge", (timeMs, context) -> context.emit(timeMs), Codecs.LONG)
+            .keyBy(_ -> 0L, KeyType.LONG);
+    if (!hasFirstInput) {
+      first.sinkTo("unmerged", timeMs -> Format.TEXT.toMessage(timeMs.toString()));
+    }
+    countWindows(merged.union(live));
+  }
+
   private static Stream<Long> trackTimes(Pipeline pipeline, String topic) {
+    return trackTimes(pipeline, topic, 0);
+  }
+
+  private static Stream<Long> trackTimes(Pipeline pipeline, String topic, long disorderMs) {
     return pipeline
         .readFrom(topic)
         .map("parse-" + topic, message -> Long.valueOf(Format.TEXT.readValue(message)), Codecs.LONG)
         .trackEventTime(
-            "time-" + topic, timeMs -> timeMs, Duration.ZERO, Duration.ofMillis(IDLE_TIMEOUT_MS));
+            "time-" + topic,
+            timeMs -> timeMs,
+            Duration.ofMillis(disorderMs),
+            Duration.ofMillis(IDLE_TIMEOUT_MS));
   }
 
   private static Stream<Long> passTimes(Stream<Long> times) {

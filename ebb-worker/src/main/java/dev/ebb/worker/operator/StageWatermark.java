@@ -116,7 +116,7 @@ final class StageWatermark {
     long postponedTimeMs = operator.getPostponedTimeMs();
     Watermark fired =
         postponedTimeMs == Long.MAX_VALUE
-            ? current
+            ? source.createReport(current)
             : new Watermark(
                 Math.max(0, postponedTimeMs - 1),
                 /* isIdle= */ false,

@@ -129,6 +129,17 @@ final class WatermarkMerger implements WatermarkSource {
     return progress.get().merged.current();
   }
 
+  /** A deploy can lower or remove an input, whose former time each task has seen differently. */
+  @Override
+  public Watermark createReport(Watermark current) {
+    if (!current.isIdle()) {
+      return current;
+    }
+    long latestInputMs =
+        progress.get().inputs.stream().mapToLong(Watermark::timeMs).reduce(0, Math::max);
+    return current.withTime(Math.min(current.timeMs(), latestInputMs));
+  }
+
   @Override
   public long getUpdateTimeMs() {
     Progress current = progress.peek();

@@ -11,6 +11,14 @@ interface WatermarkSource {
   /** Returns the watermark after the batch so far. Call it when no record is in the chain. */
   Watermark updateWatermark();
 
+  /**
+   * Returns what the stage's readers learn of {@code current}. Idle tasks that have had the same
+   * inputs must report the same time, since a difference means that one of them is behind.
+   */
+  default Watermark createReport(Watermark current) {
+    return current;
+  }
+
   /** Returns a time before which only an input can change the watermark. */
   long getUpdateTimeMs();
 }
