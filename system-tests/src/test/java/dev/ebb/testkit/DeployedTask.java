@@ -20,17 +20,12 @@ import java.util.Map;
 
 /** A {@link SingleTask} whose versions come from jars, and pass the checks of a deploy. */
 final class DeployedTask implements AutoCloseable {
-  private final DirectoryObjectStore store;
-  private final JarLoader loader;
-  private final List<LoadedPipeline> loadedVersions = new ArrayList<>();
+  private final LoadedVersions versions;
   private final SingleTask task;
-  private Deployment current;
 
   DeployedTask(Path directory, PipelineSource source) throws IOException {
-    store = new DirectoryObjectStore(Files.createTempDirectory(directory, "store"));
-    store.initialize();
-    loader = new JarLoader(store, Files.createTempDirectory(directory, "jars"), 1);
-    task = new SingleTask(loadDraft(source.draftFirstVersion(ShardCounts.of(1))), List.of());
+    versions = new LoadedVersions(directory, source);
+    task = new SingleTask(versions.getTopology(1), List.of());
   }
 
   /**
@@ -38,25 +33,21 @@ final class DeployedTask implements AutoCloseable {
    */
   String deployVersion(PipelineSource source) throws IOException {
     PipelineSource.Draft draft =
-        source.draftNextVersion(current, new ContentStore(store)::getContent);
-    List<Change.Severity> severities = draft.changes().stream().map(Change::severity).toList();
-    if (severities.contains(Change.Severity.INCOMPATIBLE)) {
-      return "refused";
+        versions.draftVersion(source);
+    String result = LoadedVersions.describeResult(draft.changes());
+    if (!result.equals("refused")) {
+      task.setTopology(versions.loadDraft(draft));
     }
-    task.setTopology(loadDraft(draft));
-    if (severities.contains(Change.Severity.REKEYING)) {
-      return "key-change";
-    }
-    return severities.contains(Change.Severity.LOSSY) ? "loss" : "ok";
+    return result;
   }
 
   /** Deploys {@code source} as release 0.1.0 did, which recorded nothing about its classes. */
   void deployWithoutCatalog(PipelineSource source) throws IOException {
     PipelineSource.Draft draft =
-        source.draftNextVersion(current, new ContentStore(store)::getContent);
+        versions.draftVersion(source);
     Deployment next = draft.deployment();
     task.setTopology(
-        loadDraft(
+        versions.loadDraft(
             new PipelineSource.Draft(
                 next.withLayout(next.layout().withClassHistories(Map.of())),
                 draft.contents(),
@@ -76,14 +67,6 @@ final class DeployedTask implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    for (LoadedPipeline loaded : loadedVersions) {
-      loaded.resources().close();
-    }
-  }
-
-  private Topology loadDraft(PipelineSource.Draft draft) throws IOException {
-    current = draft.storeContents(store);
-    loadedVersions.add(loader.loadPipeline(current));
-    return loadedVersions.getLast().topologies().getFirst();
+    versions.close();
   }
 }

@@ -34,6 +34,7 @@ class TypeChangesIT {
         %s
         record Outer(Item item) {}
         static final Item ITEM = new Item(%s);
+        %s
 
         public String getName() { return "types"; }
 
@@ -47,7 +48,7 @@ class TypeChangesIT {
         }
 
         static <T extends Record> void addStages(Pipeline pipeline, String variant, Class<T> type, T item) {
-          Codec<T> codec = variant.contains("json") ? dev.ebb.json.Json.createFormat(type) : Codecs.ofRecord(type);
+          Codec<T> codec = createCodec(variant, type);
           var texts = pipeline.readFrom("in").map("parse", Format.TEXT::readValue, Codecs.STRING);
           if (variant.contains("stage key")) {
             addMap(texts.keyBy(_ -> item, KeyType.of(codec, _ -> "")), Codecs.INT, 0, Codecs.STRING, "found");
@@ -73,33 +74,55 @@ class TypeChangesIT {
       }
       """;
 
+  /** A custom codec that overrides getSchema has the rules of a derived one. */
+  private static final String CODEC_FACTORY =
+      """
+      static <T extends Record> Codec<T> createCodec(String variant, Class<T> type) {
+        if (variant.contains("json")) return dev.ebb.json.Json.createFormat(type);
+        Codec<T> derived = Codecs.ofRecord(type);
+        return !variant.contains("custom") ? derived : new Codec<T>() {
+          public void encode(T value, Encoder encoder) { derived.encode(value, encoder); }
+          public T decode(Decoder decoder) { return derived.decode(decoder); }
+          public Schema getSchema() { return derived.getSchema(); }
+        };
+      }
+      """;
+
+  private static final String CLASSES = "record Full(int a, int b) {} record Part(int a) {} ";
   private static final String SHAPES =
       "@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME) sealed interface Shape {} record Item(Shape"
           + " a) {} record Dot() implements Shape {}";
   private static final String LINE = " record Line() implements Shape {}";
 
-  private record Version(String types, String arguments) {}
+  record Version(String types, String arguments) {
+    String fillSource(String template) {
+      return template.formatted(types, arguments, CODEC_FACTORY);
+    }
+  }
 
   /**
    * An outcome lists the result of the deploy, what is read then, the result of the rollback, and
    * what is read after that.
    *
-   * @param jsonValue null if it equals {@code value}
+   * @param nestedJsonValue null if it equals {@code value}
    * @param jsonKey null if it equals {@code key}
    */
-  private record Row(
+  record Row(
       String name,
       Version before,
       Version after,
       String value,
-      String jsonValue,
+      String nestedJsonValue,
       String key,
       String jsonKey) {
-    String getOutcome(String codec, String use) {
-      String derived = use.equals("value") ? value : key;
-      return codec.equals("json")
-          ? Objects.requireNonNullElse(use.equals("value") ? jsonValue : jsonKey, derived)
-          : derived;
+    String getOutcome(String codec, String use, String depth) {
+      if (nestedJsonValue != null && List.of(codec, use, depth).equals(List.of("json", "value", "nested"))) {
+        return nestedJsonValue;
+      }
+      if (use.equals("value")) {
+        return value;
+      }
+      return codec.equals("json") ? Objects.requireNonNullElse(jsonKey, key) : key;
     }
 
     @Override
@@ -137,7 +160,7 @@ class TypeChangesIT {
             wide,
             new Version("record Item(String a, boolean b) {}", "\"x\", true"),
             "refused",
-            null,
+            "loss: dead letter: loss: a=x, b=2",
             "refused",
             null),
         new Row(
@@ -146,6 +169,14 @@ class TypeChangesIT {
             new Version("record Item(String a, @Nullable String b) {}", "\"x\", null"),
             "ok: a=x, b=null: ok: a=x",
             null,
+            "refused",
+            null),
+        new Row(
+            "replaced class",
+            new Version(CLASSES + "record Item(Full c) {}", "new Full(1, 2)"),
+            new Version(CLASSES + "record Item(Part c) {}", "new Part(1)"),
+            "refused",
+            "ok: c=Parta=1: loss: c=Fulla=1, b=0",
             "refused",
             null),
         new Row(
@@ -196,18 +227,16 @@ class TypeChangesIT {
     buildJars(row.before, row.after);
     var expected = new TreeMap<String, String>();
     var actual = new TreeMap<String, String>();
-    for (String codec : List.of("derived", "json")) {
+    for (String codec : List.of("derived", "custom", "json")) {
       for (String use : List.of("value", "map key", "stage key")) {
         for (String depth : List.of("top", "nested")) {
           String variant = String.join(" ", codec, use, depth);
-          expected.put(variant, row.getOutcome(codec, use));
+          expected.put(variant, row.getOutcome(codec, use, depth));
           actual.put(variant, runVersions(variant));
         }
       }
     }
-    if (row.name.equals("retyped field")) {
-      expected.put("json value nested", "loss: dead letter: loss: a=x, b=2");
-    } else if (row.key.startsWith("loss")) {
+    if (row.key.startsWith("loss")) {
       // The selector returns another variant in place of the removed one.
       expected.replaceAll(
           (variant, outcome) ->
@@ -274,9 +303,9 @@ class TypeChangesIT {
 
   private void buildJars(Version before, Version after) throws IOException {
     PipelineJars.buildJar(
-        directory.resolve("before"), "Types", SOURCE.formatted(before.types, before.arguments));
+        directory.resolve("before"), "Types", before.fillSource(SOURCE));
     PipelineJars.buildJar(
-        directory.resolve("after"), "Types", SOURCE.formatted(after.types, after.arguments));
+        directory.resolve("after"), "Types", after.fillSource(SOURCE));
   }
 
   private PipelineSource createSource(String name, String variant) {

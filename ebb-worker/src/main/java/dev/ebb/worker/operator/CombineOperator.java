@@ -1,5 +1,6 @@
 package dev.ebb.worker.operator;
 
+import dev.ebb.worker.schema.Schemas;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
@@ -28,6 +29,7 @@ final class CombineOperator extends Operator {
   private final Stage.Combine combine;
   private final Codec<Object> codec;
   private final Schema schema;
+  private final String bufferName;
   private final CombineGroups groups;
   private long flushTimeMs = Long.MAX_VALUE;
 
@@ -36,6 +38,12 @@ final class CombineOperator extends Operator {
     this.combine = combine;
     codec = stage.inputs().getFirst().codec();
     schema = codec.getSchema();
+    // A schema omits nested JSON fields, so each version must encode such records again.
+    int version = chain.topology.getVersion();
+    bufferName =
+        version > 1 && Schemas.listParts(schema).anyMatch(Schema.Document.class::isInstance)
+            ? stage.name() + CombineBuffer.VERSION_SEPARATOR + version
+            : stage.name();
     groups = new CombineGroups(chain, this, combine);
   }
 
@@ -104,7 +112,7 @@ final class CombineOperator extends Operator {
                 records::add, () -> rejected.add(DeadLetters.describeRecord(group.record)));
       }
     }
-    var buffer = new CombineBuffer(stage.name(), flushTimeMs, schema, records);
+    var buffer = new CombineBuffer(bufferName, flushTimeMs, schema, records);
     return rejected.isEmpty()
         ? List.of(buffer)
         : List.of(buffer, new CombineBuffer(stage.name() + REJECTED_SUFFIX, 0, schema, rejected));
@@ -122,11 +130,11 @@ final class CombineOperator extends Operator {
       buffer.records().forEach(description -> rejectInput(description, cause));
       return true;
     }
-    if (!buffer.stageName().equals(stage.name())) {
+    if (!buffer.getNameWithoutVersion().equals(stage.name())) {
       return false;
     }
     flushTimeMs = buffer.flushTimeMs();
-    boolean isConverted = !buffer.schema().equals(schema);
+    boolean isConverted = !buffer.schema().equals(schema) || !buffer.stageName().equals(bufferName);
     Function<Decoder, Object> reader = SchemaConversion.createReader(buffer.schema(), codec);
     for (Bytes encoded : buffer.records()) {
       try {

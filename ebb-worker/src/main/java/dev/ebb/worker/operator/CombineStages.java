@@ -60,6 +60,6 @@ final class CombineStages {
         .records()
         .forEach(
             record ->
-                chain.deadLetters.addOrphanedRecord(buffer.stageName(), new Message(null, record)));
+                chain.deadLetters.addOrphanedRecord(buffer.getNameWithoutVersion(), new Message(null, record)));
   }
 }
