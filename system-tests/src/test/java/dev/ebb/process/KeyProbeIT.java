@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,6 +50,18 @@ class KeyProbeIT {
                     .formatted(maxNumber));
     deployStages(stages);
     assertThat(deployStages(stages)).isEmpty();
+  }
+
+  @Test
+  void acceptsANewBranchAfterAnotherWasRemovedAndTheReturnOfThatOne() throws IOException {
+    String first = createBranch("first", "number % 5");
+    String second = createBranch("second", "number % 7");
+    deployStages(NUMBERS + first);
+    deployStages(NUMBERS);
+    assertThat(deployStages(NUMBERS + second))
+        .containsExactly("COMPATIBLE stage 'second' is added");
+    assertThat(deployStages(NUMBERS + second + first))
+        .containsExactly("COMPATIBLE stage 'first' is added again");
   }
 
   private static String createBranch(String name, String key) {

@@ -115,8 +115,8 @@ class BufferedStageChangesIT {
   }
 
   /**
-   * Version 1 gets a table row and the record "old", whose handoffs stay in flight. The last version
-   * gets the record "new". An outcome has the deploy's result and all outputs after it.
+   * Version 1 gets a table row and the record "old", whose handoffs stay in flight. The last
+   * version gets the record "new". An outcome has the deploy's result and all outputs after it.
    */
   @ParameterizedTest
   @CsvSource(

@@ -85,7 +85,9 @@ class BufferedTypeChangesIT {
         runVersions(variant)
             .forEach(
                 (holder, outcome) -> {
-                  expected.put(variant + " " + holder, adaptOutcome(row.getOutcome(codec, "value", depth), holder));
+                  expected.put(
+                      variant + " " + holder,
+                      adaptOutcome(row.getOutcome(codec, "value", depth), holder));
                   actual.put(variant + " " + holder, outcome);
                 });
       }

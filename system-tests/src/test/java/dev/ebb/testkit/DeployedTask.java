@@ -3,18 +3,9 @@ package dev.ebb.testkit;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.codec.Revision;
 import dev.ebb.cluster.metadata.Deployment;
-import dev.ebb.cluster.metadata.ShardCounts;
-import dev.ebb.state.objects.DirectoryObjectStore;
-import dev.ebb.worker.deploy.ContentStore;
-import dev.ebb.worker.deploy.JarLoader;
-import dev.ebb.worker.deploy.LoadedPipeline;
 import dev.ebb.worker.deploy.PipelineSource;
-import dev.ebb.worker.deploy.Topology;
-import dev.ebb.worker.schema.Change;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
@@ -32,8 +23,7 @@ final class DeployedTask implements AutoCloseable {
    * Returns "refused", or else deploys {@code source} and returns the flag that it needs, or "ok".
    */
   String deployVersion(PipelineSource source) throws IOException {
-    PipelineSource.Draft draft =
-        versions.draftVersion(source);
+    PipelineSource.Draft draft = versions.draftVersion(source);
     String result = LoadedVersions.describeResult(draft.changes());
     if (!result.equals("refused")) {
       task.setTopology(versions.loadDraft(draft));
@@ -43,8 +33,7 @@ final class DeployedTask implements AutoCloseable {
 
   /** Deploys {@code source} as release 0.1.0 did, which recorded nothing about its classes. */
   void deployWithoutCatalog(PipelineSource source) throws IOException {
-    PipelineSource.Draft draft =
-        versions.draftVersion(source);
+    PipelineSource.Draft draft = versions.draftVersion(source);
     Deployment next = draft.deployment();
     task.setTopology(
         versions.loadDraft(

@@ -2,6 +2,7 @@ package dev.ebb.testkit;
 
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.ShardCounts;
+import dev.ebb.state.objects.DirectoryObjectStore;
 import dev.ebb.worker.deploy.ContentStore;
 import dev.ebb.worker.deploy.JarLoader;
 import dev.ebb.worker.deploy.LoadedPipeline;
@@ -13,7 +14,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import dev.ebb.state.objects.DirectoryObjectStore;
 
 /** The versions of a pipeline with one shard, drafted and loaded from jars as in a deploy. */
 final class LoadedVersions implements AutoCloseable {

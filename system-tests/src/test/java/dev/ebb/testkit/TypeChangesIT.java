@@ -116,7 +116,8 @@ class TypeChangesIT {
       String key,
       String jsonKey) {
     String getOutcome(String codec, String use, String depth) {
-      if (nestedJsonValue != null && List.of(codec, use, depth).equals(List.of("json", "value", "nested"))) {
+      if (nestedJsonValue != null
+          && List.of(codec, use, depth).equals(List.of("json", "value", "nested"))) {
         return nestedJsonValue;
       }
       if (use.equals("value")) {
@@ -302,10 +303,8 @@ class TypeChangesIT {
   }
 
   private void buildJars(Version before, Version after) throws IOException {
-    PipelineJars.buildJar(
-        directory.resolve("before"), "Types", before.fillSource(SOURCE));
-    PipelineJars.buildJar(
-        directory.resolve("after"), "Types", after.fillSource(SOURCE));
+    PipelineJars.buildJar(directory.resolve("before"), "Types", before.fillSource(SOURCE));
+    PipelineJars.buildJar(directory.resolve("after"), "Types", after.fillSource(SOURCE));
   }
 
   private PipelineSource createSource(String name, String variant) {

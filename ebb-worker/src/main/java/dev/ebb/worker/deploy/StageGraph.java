@@ -263,19 +263,25 @@ public final class StageGraph {
       }
     }
     Schema key = Objects.requireNonNull(stage.keyType()).codec().getSchema();
-    return stages.stream()
+    List<Layout.StageDescriptor> earlierKeyed =
+        known.stages().stream()
+            .filter(other -> other.chain() == source.getAsInt() && other.key() != null)
+            .toList();
+    // A removed branch keeps its handoff and its state there, since it may return.
+    boolean hasRemovedBranch =
+        !earlierKeyed.isEmpty()
+            && earlierKeyed.stream().allMatch(Layout.StageDescriptor::isRemoved);
+    return hasRemovedBranch
+        || stages.stream()
             .anyMatch(
                 other ->
                     other.keyType() != null
                         && !other.isTopic()
                         && findChain(other, known).equals(source)
                         && !dependsOn(other, stage))
-        || known.stages().stream()
-            .anyMatch(
-                other ->
-                    other.chain() == source.getAsInt()
-                        && other.key() != null
-                        && !KeySchemas.listEncodingChanges(other.key(), key).isEmpty());
+        || earlierKeyed.stream()
+            .map(other -> Objects.requireNonNull(other.key()))
+            .anyMatch(earlier -> !KeySchemas.listEncodingChanges(earlier, key).isEmpty());
   }
 
   private boolean dependsOn(Stage stage, Stage upstream) {

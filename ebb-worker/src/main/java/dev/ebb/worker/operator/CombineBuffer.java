@@ -7,7 +7,9 @@ import java.util.List;
 /** What a combining stage holds between two blocks: its encoded records, and when they are due. */
 public record CombineBuffer(
     String stageName, long flushTimeMs, Schema schema, List<Bytes> records) {
-  /** In {@link #stageName}, it precedes the version that has encoded the records, if that matters. */
+  /**
+   * In {@link #stageName}, it precedes the version that has encoded the records, if that matters.
+   */
   static final String VERSION_SEPARATOR = "/version-";
 
   String getNameWithoutVersion() {

@@ -1,6 +1,5 @@
 package dev.ebb.worker.operator;
 
-import dev.ebb.worker.schema.Schemas;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
@@ -10,6 +9,7 @@ import dev.ebb.api.codec.Schema;
 import dev.ebb.worker.keyed.BatchKeys;
 import dev.ebb.worker.operator.CombineGroups.Group;
 import dev.ebb.worker.schema.SchemaConversion;
+import dev.ebb.worker.schema.Schemas;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -60,6 +60,7 @@ final class CombineStages {
         .records()
         .forEach(
             record ->
-                chain.deadLetters.addOrphanedRecord(buffer.getNameWithoutVersion(), new Message(null, record)));
+                chain.deadLetters.addOrphanedRecord(
+                    buffer.getNameWithoutVersion(), new Message(null, record)));
   }
 }
