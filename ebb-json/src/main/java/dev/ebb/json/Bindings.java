@@ -29,12 +29,17 @@ final class Bindings<T> {
     latest = Revision.LATEST.call(() -> factory.createBinding(/* isKey= */ false));
   }
 
-  /** Returns a format that tries {@code directReader} first. */
-  Format<T> toFormat(@Nullable ValueReader directReader, boolean isStored) {
+  /**
+   * Returns a format that tries {@code directReader} first.
+   *
+   * @param times null unless the format is the stored one, and is JSON text
+   */
+  Format<T> toFormat(
+      @Nullable ValueReader directReader, boolean isStored, @Nullable PatternedTimes times) {
     Function<T, byte[]> serializer = value -> getCurrent().writeValue(value);
     Function<byte[], T> parser = json -> getCurrent().readValue(Bytes.wrap(json), StaleFields.NONE);
-    return Format.ofSlices(
-        value -> SubclassCheck.writeValue(value, serializer, parser),
+    Function<T, byte[]> writer = value -> SubclassCheck.writeValue(value, serializer, parser);
+    Function<Bytes, T> reader =
         json -> {
           StaleFields staleFields = isStored ? StaleFields.getCurrent() : StaleFields.NONE;
           Object value =
@@ -42,7 +47,14 @@ final class Bindings<T> {
                   ? null
                   : DirectReaders.tryRead(directReader, json);
           return value != null ? type.cast(value) : getCurrent().readValue(json, staleFields);
-        });
+        };
+    if (times == null) {
+      return Format.ofSlices(writer, reader);
+    }
+    Function<Bytes, T> plainReader = json -> getCurrent().readValue(json, StaleFields.NONE);
+    return Format.ofSlices(
+        value -> times.appendPatch(writer.apply(value), value, serializer, plainReader),
+        stored -> PatternedTimes.readValue(stored, reader));
   }
 
   private Binding<T> getKeyBinding() {

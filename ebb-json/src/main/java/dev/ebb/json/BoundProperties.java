@@ -1,5 +1,9 @@
 package dev.ebb.json;
 
+import tools.jackson.databind.deser.bean.BeanDeserializerBase;
+import tools.jackson.databind.deser.AbstractDeserializer;
+import tools.jackson.databind.ValueDeserializer;
+import java.util.Arrays;
 import java.util.ArrayList;
 import java.util.List;
 import tools.jackson.databind.BeanDescription;
@@ -23,14 +27,19 @@ final class BoundProperties extends ValueDeserializerModifier {
   }
 
   private final List<Property> properties = new ArrayList<>();
+  private final List<Class<?>> rootTypes = new ArrayList<>();
 
   private BoundProperties() {}
 
   static BoundProperties findProperties(Class<?> type, ObjectMapper mapper) {
     var found = new BoundProperties();
     var module = new SimpleModule(BoundProperties.class.getName()).setDeserializerModifier(found);
-    // A new reader builds the deserializers of all declared types.
-    var _ = mapper.rebuild().addModule(module).build().readerFor(type);
+    ObjectMapper observed = mapper.rebuild().addModule(module).build();
+    found.addRootType(type);
+    for (int index = 0; index < found.rootTypes.size(); index++) {
+      // A new reader builds the deserializers of all declared types, but not of their subtypes.
+      var _ = observed.readerFor(found.rootTypes.get(index));
+    }
     return found;
   }
 
@@ -53,5 +62,26 @@ final class BoundProperties extends ValueDeserializerModifier {
                       new Property(bean.getBeanClass(), each.getName(), each.getType())));
     }
     return builder;
+  }
+
+  @Override
+  public ValueDeserializer<?> modifyDeserializer(
+      DeserializationConfig config, BeanDescription.Supplier bean, ValueDeserializer<?> standard) {
+    if (standard instanceof Union.Reader) {
+      Arrays.stream(bean.getBeanClass().getPermittedSubclasses()).forEach(this::addRootType);
+    } else if ((standard instanceof AbstractDeserializer || standard instanceof BeanDeserializerBase)
+        && config.getAnnotationIntrospector().findPolymorphicTypeInfo(config, bean.getClassInfo()) != null) {
+      config
+          .getSubtypeResolver()
+          .collectAndResolveSubtypesByTypeId(config, bean.getClassInfo())
+          .forEach(subtype -> addRootType(subtype.getType()));
+    }
+    return standard;
+  }
+
+  private void addRootType(Class<?> type) {
+    if (!rootTypes.contains(type)) {
+      rootTypes.add(type);
+    }
   }
 }

@@ -222,7 +222,12 @@ final class ElementOrder {
     };
   }
 
-  private static List<@Nullable Object> readFields(Object value) {
+  /** Returns the instance fields that {@code type} has outside the JDK, in the order of their names. */
+  static List<Field> listFields(Class<?> type) {
+    return FIELDS.get(type);
+  }
+
+  static List<@Nullable Object> readFields(Object value) {
     var values = new ArrayList<@Nullable Object>();
     for (Field field : FIELDS.get(value.getClass())) {
       try {

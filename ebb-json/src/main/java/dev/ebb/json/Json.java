@@ -1,5 +1,7 @@
 package dev.ebb.json;
 
+import tools.jackson.databind.ValueSerializer;
+import java.util.function.UnaryOperator;
 import dev.ebb.api.Format;
 import dev.ebb.api.codec.DocumentOutline;
 import dev.ebb.api.codec.Revision;
@@ -116,18 +118,19 @@ public final class Json {
             type,
             _ ->
                 Binding.forMessages(type, createMessageMapper(type, messageMapper), messageMapper));
+    var times = new PatternedTimes();
     var stored =
         new Bindings<>(
             type,
             isKey ->
                 Binding.forStoredValues(
                     type,
-                    createStoredMapper(type, lenientMapper, classLoader, isKey),
+                    createStoredMapper(type, lenientMapper, classLoader, isKey, times),
                     lenientMapper));
     return messages
-        .toFormat(directReader, /* isStored= */ false)
+        .toFormat(directReader, /* isStored= */ false, /* times= */ null)
         .withStoredForm(
-            stored.toFormat(directReader, /* isStored= */ true),
+            stored.toFormat(directReader, /* isStored= */ true, mapper.tokenStreamFactory() instanceof JsonFactory ? times : null),
             new DocumentOutline(type, fieldTypes, OutlineBuilder.listParts(type, lenientMapper)));
   }
 
@@ -143,13 +146,15 @@ public final class Json {
   }
 
   private static ObjectMapper createStoredMapper(
-      Class<?> type, ObjectMapper base, ClassLoader classLoader, boolean isKey) {
+      Class<?> type, ObjectMapper base, ClassLoader classLoader, boolean isKey, PatternedTimes times) {
     MapperBuilder<?, ?> builder = base.rebuild();
+    UnaryOperator<ValueSerializer<Object>> annotatedWrapper = UnaryOperator.identity();
     if (!Revision.getCurrent().isBefore(Revision.V3)) {
       AnnotatedReaders.register(builder);
       PresentationRules.registerReaders(builder);
       if (!isKey) {
-        PresentationRules.registerWriters(builder, BoundProperties.findProperties(type, base));
+        PresentationRules.registerWriters(builder, BoundProperties.findProperties(type, base), times);
+        annotatedWrapper = annotated -> PresentationRules.wrapAnnotatedWriter(annotated, times);
       }
       // The first module's serializer is the outermost, and so decides on the order.
       builder.addModules(
@@ -157,7 +162,7 @@ public final class Json {
           TimePatterns.createModule(/* isStored= */ true, usesTimeZone(base)));
     }
     TypeTags.register(ExactValues.configureStored(builder), classLoader);
-    SubclassCheck.register(builder, type);
+    SubclassCheck.register(builder, type, annotatedWrapper);
     return builder.build();
   }
 

@@ -1,5 +1,8 @@
 package dev.ebb.json;
 
+import tools.jackson.databind.JavaType;
+import java.time.format.DateTimeParseException;
+import java.util.Optional;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Duration;
@@ -84,7 +87,31 @@ final class PresentationRules {
                             : null)));
   }
 
-  static void registerWriters(MapperBuilder<?, ?> builder, BoundProperties bound) {
+  static boolean isTimeType(Class<?> type) {
+    return TIME_PARSERS.containsKey(type);
+  }
+
+  static String formatTime(Object time) {
+    return (time instanceof Date date ? Instant.ofEpochMilli(date.getTime()) : time).toString();
+  }
+
+  /** Reads the result of {@link #formatTime}, and returns nothing if it is of another type. */
+  static Optional<Object> tryParseTime(Class<?> type, String text) {
+    try {
+      return Optional.ofNullable(TIME_PARSERS.get(type)).map(parser -> parser.apply(text));
+    } catch (DateTimeParseException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** Returns {@code annotated}, whose times with a {@link JsonFormat} are then verified. */
+  static ValueSerializer<Object> wrapAnnotatedWriter(
+      ValueSerializer<Object> annotated, PatternedTimes times) {
+    return new AnnotatedWriter(annotated, times);
+  }
+
+  static void registerWriters(
+      MapperBuilder<?, ?> builder, BoundProperties bound, PatternedTimes times) {
     AnnotationIntrospector annotations = builder.annotationIntrospector();
     builder
         .changeDefaultPropertyInclusion(declared -> widenInclusion(declared, /* isRecord= */ false))
@@ -112,7 +139,7 @@ final class PresentationRules {
                           ValueSerializer<?> standard) {
                         Class<?> type = description.getBeanClass();
                         return TIME_PARSERS.containsKey(type)
-                            ? new TimeWriter(standard, type, bound)
+                            ? new TimeWriter(standard, type, bound, times)
                             : standard;
                       }
                     }));
@@ -132,36 +159,69 @@ final class PresentationRules {
         JsonInclude.Include.USE_DEFAULTS);
   }
 
+  /** Removes itself once Jackson supplies the property. */
+  private static final class AnnotatedWriter extends SerializerDecorator {
+    private final PatternedTimes times;
+
+    AnnotatedWriter(ValueSerializer<?> standard, PatternedTimes times) {
+      super(standard);
+      this.times = times;
+    }
+
+    @Override
+    protected ValueSerializer<Object> newDelegatingInstance(ValueSerializer<?> standard) {
+      return new AnnotatedWriter(standard, times);
+    }
+
+    @Override
+    public ValueSerializer<?> createContextual(
+        SerializationContext context, @Nullable BeanProperty property) {
+      ValueSerializer<?> standard = context.handleSecondaryContextualization(_delegatee, property);
+      if (property == null || property.getAnnotation(JsonFormat.class) == null) {
+        return standard;
+      }
+      JavaType type = property.getType();
+      while (type.getContentType() != null) {
+        type = type.getContentType();
+      }
+      return isTimeType(type.getRawClass()) ? times.recordTimes(standard) : standard;
+    }
+  }
+
   private static final class TimeWriter extends SerializerDecorator {
     private final Class<?> type;
     private final BoundProperties bound;
+    private final PatternedTimes times;
 
-    TimeWriter(ValueSerializer<?> standard, Class<?> type, BoundProperties bound) {
+    TimeWriter(
+        ValueSerializer<?> standard, Class<?> type, BoundProperties bound, PatternedTimes times) {
       super(standard);
+      this.times = times;
       this.bound = bound;
       this.type = type;
     }
 
     @Override
     protected ValueSerializer<Object> newDelegatingInstance(ValueSerializer<?> standard) {
-      return new TimeWriter(standard, type, bound);
+      return new TimeWriter(standard, type, bound, times);
     }
 
     @Override
     public ValueSerializer<?> createContextual(
         SerializationContext context, @Nullable BeanProperty property) {
+      if (findFormatOverrides(context, property, type).equals(JsonFormat.Value.empty())) {
+        return context.handleSecondaryContextualization(_delegatee, property);
+      }
       // A pipeline's own creator or deserializer would not know the exact form.
-      if (findFormatOverrides(context, property, type).equals(JsonFormat.Value.empty())
-          || property == null
+      if (property == null
           || !bound.containsProperty(property)
           || property.getAnnotation(JsonDeserialize.class) != null) {
-        return context.handleSecondaryContextualization(_delegatee, property);
+        return times.recordTimes(context.handleSecondaryContextualization(_delegatee, property));
       }
       return new ToStringSerializerBase(type) {
         @Override
         public String valueToString(Object time) {
-          return ExactValues.TEXT_MARKER
-              + (time instanceof Date date ? Instant.ofEpochMilli(date.getTime()) : time);
+          return ExactValues.TEXT_MARKER + formatTime(time);
         }
       };
     }

@@ -1,5 +1,6 @@
 package dev.ebb.json;
 
+import java.util.function.UnaryOperator;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.Revision;
 import java.util.ArrayList;
@@ -42,15 +43,22 @@ final class SubclassCheck {
 
   private SubclassCheck() {}
 
-  /** Configures a mapper that writes only within {@link #writeValue}. */
-  static void register(MapperBuilder<?, ?> builder, Class<?> rootType) {
+  /**
+   * Configures a mapper that writes only within {@link #writeValue}. {@code annotatedWrapper} gets
+   * each serializer that an annotation selects.
+   */
+  static void register(
+      MapperBuilder<?, ?> builder,
+      Class<?> rootType,
+      UnaryOperator<ValueSerializer<Object>> annotatedWrapper) {
     SerializerWrapping.register(
         builder,
         (standard, type) ->
-            type == null || mayLoseClass(standard, type)
-                ? new UpcastDetector(
-                    standard, type == null ? Object.class : type.getRawClass(), rootType)
-                : standard);
+            type == null
+                ? new UpcastDetector(annotatedWrapper.apply(standard), Object.class, rootType)
+                : mayLoseClass(standard, type)
+                    ? new UpcastDetector(standard, type.getRawClass(), rootType)
+                    : standard);
   }
 
   /** Jackson's own forms of the JDK's types and of trees are exact, or have their own checks. */
@@ -79,6 +87,10 @@ final class SubclassCheck {
     } catch (UncheckedUpcastException _) {
       return writeAndVerify(value, writer, reader);
     }
+  }
+
+  static <T> byte[] writeUncheckedValue(T value, Function<T, byte[]> writer) {
+    return ScopedValue.where(UPCASTS, new ArrayList<>()).call(() -> writer.apply(value));
   }
 
   private static <T> byte[] writeAndVerify(

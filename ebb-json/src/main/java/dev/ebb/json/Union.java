@@ -89,7 +89,7 @@ record Union(Class<?> type, String tagName, @Nullable Class<?> untaggedType) {
   }
 
   /** Buffers the object, as its tag may come last. Of a repeated field, the last value counts. */
-  private final class Reader extends ValueDeserializer<Object> {
+  final class Reader extends ValueDeserializer<Object> {
     @Override
     public Object deserialize(JsonParser parser, DeserializationContext context) {
       if (!parser.isExpectedStartObjectToken()) {
