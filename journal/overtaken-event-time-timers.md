@@ -9,6 +9,16 @@ under load one always does.
 
 **Test.** `LargeWorkTest.firesAllDueEventTimeTimersBeforeLaterRecords`.
 
-**Limit.** After 4 million calls of one stage in one block, about 2 million timers, the rest is still postponed. A periodic timer that starts in 1970 would otherwise prevent the deploy that fixes it.
+**Beyond 2 million timers.** After 4 million calls of one stage in one block, the rest is postponed, since a periodic timer that starts in 1970 would otherwise prevent the deploy that fixes it.
+At first, admitted records overtook that rest. Now the stage puts each record into `HeldRecords`, with the watermark at its arrival, and takes it out once the timers up to that watermark have fired.
+The entries have the form of dead letters, so a later version can read them, and they become dead letters if it lacks the stage.
+
+| Rejected | Reason |
+| --- | --- |
+| No limit, or none while a record follows | Endless timers would block checkpoints and deploys. |
+| Stop the task at a higher limit | It would refuse a long but finite catch-up. |
+| Hold the block's remaining inputs | Earlier stages' timers also send records, and parsed batches belong to one version. |
+
+`PostponedTimersTest` compares runs with small limits, misses, restarts and logged effects to runs without a limit. A held record costs one store entry with its schema; not measured.
 
 **Cost.** A large window closes in one block, which its task's checkpoint and migration wait for. Its first results leave only after that block.

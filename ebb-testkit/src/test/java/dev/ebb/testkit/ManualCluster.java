@@ -1,5 +1,6 @@
 package dev.ebb.testkit;
 
+import java.util.OptionalInt;
 import dev.ebb.api.Format;
 import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
@@ -47,6 +48,7 @@ final class ManualCluster {
   long maxBlockBytes;
   int effectReplayCount;
   Revision revision = Revision.LATEST;
+  OptionalInt maxEventTimeCalls = OptionalInt.empty();
 
   /** If present, it causes cache misses, yields, restarts and replays of logged effects. */
   @Nullable RandomGenerator faults;
@@ -227,6 +229,7 @@ final class ManualCluster {
 
     private void executeBlock(List<String> texts, List<Handoff> handoffs) {
       executor.setRevision(revision);
+      maxEventTimeCalls.ifPresent(executor::limitEventTimeCalls);
       executor.beginBlock(nextBlockNumber, timeMs);
       if (texts.isEmpty() && handoffs.isEmpty()) {
         executor.releaseQueuedOutputs();

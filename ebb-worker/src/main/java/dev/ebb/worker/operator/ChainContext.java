@@ -1,5 +1,6 @@
 package dev.ebb.worker.operator;
 
+import java.util.function.Consumer;
 import dev.ebb.api.KeyType;
 import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
@@ -59,10 +60,15 @@ final class ChainContext {
   final BoundedOutput output;
   final KeyVariantScan keyScan;
   IntFunction<@Nullable Topology> senderVersions = _ -> null;
+
+  /** Gives a record of {@link HeldRecords} to its stage. */
+  Consumer<Message> heldRecordReceiver = _ -> {};
+
   CallGuard guard = new CallGuard(Runnable::run);
   final Map<String, TableReplica> tablesByName = new HashMap<>();
   final DeadLetters deadLetters = new DeadLetters(this);
   final ShardSelector shardSelector = new ShardSelector();
+  int maxEventTimeCalls = EventTimeKeyedOperator.MAX_BLOCK_CALLS;
   long blockNumber;
   long timeMs;
 

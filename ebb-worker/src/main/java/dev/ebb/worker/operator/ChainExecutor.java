@@ -47,6 +47,7 @@ public final class ChainExecutor {
   private final @Nullable HandoffReader[] readersByLink;
   private final List<Router> routers = new ArrayList<>();
   private final DeadLetterReplayer replayer;
+  private final AbandonedRecords abandonedRecords;
   private final boolean isSource;
   private final @Nullable ParsePrefix prefix;
   private final Decoder decoder = new Decoder(Bytes.EMPTY);
@@ -117,6 +118,8 @@ public final class ChainExecutor {
     isSource = topology.getChain(chain.task).isSource();
     prefix = isSource ? ParsePrefix.find(operators, topology.graph().getEdges()) : null;
     replayer = new DeadLetterReplayer(chain, operatorsByStage, routers);
+    chain.heldRecordReceiver = replayer::replayRecord;
+    abandonedRecords = new AbandonedRecords(chain, operators);
     combineStages = new CombineStages(chain, operators, combineBuffers);
   }
 
@@ -184,6 +187,11 @@ public final class ChainExecutor {
   /** Has the block that has just begun queue what it sends beyond {@code maxBytes}. */
   public void limitOutputs(int maxBytes) {
     chain.output.getQueues().forEach(queue -> queue.setMaxBlockBytes(maxBytes));
+  }
+
+  /** Lets a test postpone event-time timers after fewer calls of a stage in one block. */
+  public void limitEventTimeCalls(int maxCallCount) {
+    chain.maxEventTimeCalls = maxCallCount;
   }
 
   /** Lets the block that has just begun send queued outputs. It must get no inputs. */
@@ -341,6 +349,7 @@ public final class ChainExecutor {
   private void prepareBlock() {
     if (!isLoaded) {
       watermarks.forEach(StageWatermark::loadTime);
+      Arrays.stream(operators).forEach(Operator::loadState);
       chain.output.getQueues().forEach(OutputQueue::loadBounds);
       isLoaded = true;
     }
@@ -417,6 +426,7 @@ public final class ChainExecutor {
   /** Returns a time before which a block without inputs has nothing to do. */
   public long getWakeupTimeMs() {
     if (hasUnfinishedWork()
+        || abandonedRecords.mayHaveRecords()
         || combineStages.hasUnrestoredBuffers()
         || chain.keyScan.hasUnscannedTables()
         || (chain.expiry != null && chain.expiry.needsRepair())) {
@@ -498,7 +508,8 @@ public final class ChainExecutor {
         return true;
       }
     }
-    if ((chain.revision != Revision.V1 && fireOverdueTimers(shouldYield))
+    if (abandonedRecords.releaseNextRecord()
+        || (chain.revision != Revision.V1 && fireOverdueTimers(shouldYield))
         || deleteExpiredEntries()) {
       return true;
     }

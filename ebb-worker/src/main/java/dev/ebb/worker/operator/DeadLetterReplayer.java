@@ -45,13 +45,19 @@ final class DeadLetterReplayer {
       Message deadLetter = pending.getFirst();
       ReplayHeader header = ReplayHeader.find(deadLetter).orElseThrow();
       if (tryMarkReplayed(header.id())) {
-        try {
-          deliverRecord(deadLetter, header);
-        } catch (Exception | AssertionError e) {
-          chain.deadLetters.addFailedReplay(deadLetter, header, e);
-        }
+        replayRecord(deadLetter);
       }
       pending.removeFirst();
+    }
+  }
+
+  /** Gives {@code deadLetter} to its stage, or else writes it to the dead-letter topic. */
+  void replayRecord(Message deadLetter) {
+    ReplayHeader header = ReplayHeader.find(deadLetter).orElseThrow();
+    try {
+      deliverRecord(deadLetter, header);
+    } catch (Exception | AssertionError e) {
+      chain.deadLetters.addFailedReplay(deadLetter, header, e);
     }
   }
 

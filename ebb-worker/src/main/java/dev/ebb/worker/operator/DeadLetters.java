@@ -60,23 +60,16 @@ final class DeadLetters {
           stage.name(), new Message(messageKey, describeRecord(record)), cause, () -> null);
       return;
     }
-    writeDeadLetter(
-        stage.name(),
-        original,
-        cause,
-        () -> {
-          Bytes encodedKey =
-              key == null || stage.keyType() == null
-                  ? null
-                  : Bytes.wrap(stage.keyType().codec().toByteArray(key));
-          return new ReplayHeader(
-              createId(),
-              stage.name(),
-              ReplayInputs.describeInput(edge),
-              encodedKey,
-              record instanceof Message ? null : codec.getSchema(),
-              original.headers().size());
-        });
+    writeDeadLetter(stage.name(), original, cause, () -> createHeader(edge, key, record));
+  }
+
+  /** Returns a record of {@code edge} in the form that {@link DeadLetterReplayer} reads. */
+  Message createReplayableMessage(Edge edge, Object key, Object record) {
+    Message original =
+        record instanceof Message message
+            ? message
+            : new Message(null, Bytes.wrap(edge.input().codec().toByteArray(record)));
+    return createHeader(edge, key, record).appendTo(original);
   }
 
   /** Writes {@code original}, which is no record that {@code stage} could take again. */
@@ -135,6 +128,21 @@ final class DeadLetters {
             describeFailure(stageName, createExcerpt(original), failure))) {
       throw new IllegalStateException("cannot encode a dead letter of stage '" + stageName + "'");
     }
+  }
+
+  private ReplayHeader createHeader(Edge edge, @Nullable Object key, Object record) {
+    Stage stage = edge.target();
+    Bytes encodedKey =
+        key == null || stage.keyType() == null
+            ? null
+            : Bytes.wrap(stage.keyType().codec().toByteArray(key));
+    return new ReplayHeader(
+        createId(),
+        stage.name(),
+        ReplayInputs.describeInput(edge),
+        encodedKey,
+        record instanceof Message ? null : edge.input().codec().getSchema(),
+        record instanceof Message message ? message.headers().size() : 0);
   }
 
   private ReplayHeader.Id createId() {

@@ -1,5 +1,6 @@
 package dev.ebb.worker.operator;
 
+import org.jspecify.annotations.Nullable;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Revision;
 import java.util.Objects;
@@ -9,19 +10,47 @@ import java.util.function.BooleanSupplier;
 final class EventTimeKeyedOperator extends KeyedOperator {
   /**
    * Further due timers wait for the next block, so that a periodic one that starts in 1970 cannot
-   * prevent checkpoints and deploys. The limit is high, as admitted records then overtake them.
+   * prevent checkpoints and deploys. Records then wait in {@link HeldRecords}, which is slow.
    */
-  private static final int MAX_BLOCK_CALLS = 4_000_000;
+  static final int MAX_BLOCK_CALLS = 4_000_000;
 
+  private final HeldRecords heldRecords;
   private long postponedTimeMs = Long.MAX_VALUE;
+
+  /** The watermark at which the next held record has arrived, or the largest long. */
+  private long heldWatermarkMs = Long.MAX_VALUE;
+
+  /** The held record whose turn has come. */
+  private @Nullable RecordBatch releasedBatch;
 
   EventTimeKeyedOperator(ChainContext chain, Stage stage, Stage.KeyedProcess process) {
     super(chain, stage, process);
+    heldRecords = new HeldRecords(chain, stage.name());
+  }
+
+  @Override
+  void loadState() {
+    heldRecords.loadBounds();
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality")
+  boolean tryHoldRecord(RecordBatch batch, int index) {
+    if (!heldRecords.isActive() || batch == releasedBatch) {
+      return false;
+    }
+    heldRecords.addRecord(
+        chain.deadLetters.createReplayableMessage(
+            chain.getEdge(batch.getEdgeId(index)),
+            chain.getKeys().get(batch.getKeyIndex(index)),
+            batch.getRecord(index)),
+        Objects.requireNonNull(watermark).getTimeMs());
+    return true;
   }
 
   @Override
   public long getWatermarkMs() {
-    return Objects.requireNonNull(watermark).getTimeMs();
+    return Math.min(Objects.requireNonNull(watermark).getTimeMs(), heldWatermarkMs);
   }
 
   @Override
@@ -32,13 +61,26 @@ final class EventTimeKeyedOperator extends KeyedOperator {
   @Override
   boolean fireTimers(BooleanSupplier shouldYield) {
     postponedTimeMs = Long.MAX_VALUE;
-    if (chain.revision.isBefore(Revision.V3) || getCallNumber() < MAX_BLOCK_CALLS) {
-      return releaseDeferredTimers() || super.fireTimers(shouldYield);
+    releasedBatch = null;
+    HeldRecords.Entry next = heldRecords.findFirstEntry();
+    heldWatermarkMs = next == null ? Long.MAX_VALUE : next.watermarkMs();
+    if (chain.revision.isBefore(Revision.V3) || getCallNumber() < chain.maxEventTimeCalls) {
+      if (releaseDeferredTimers() || super.fireTimers(shouldYield)) {
+        return true;
+      }
+      if (heldRecords.releaseFirstRecord()) {
+        releasedBatch = hasWork() ? getInputs() : null;
+        return true;
+      }
+    } else {
+      long dueTimeMs = findEarliestDueTimeMs();
+      if (dueTimeMs <= getWatermarkMs() || next != null) {
+        postponedTimeMs = Math.min(dueTimeMs - 1, getWatermarkMs()) + 1;
+        heldRecords.activateQueue();
+        return false;
+      }
     }
-    long dueTimeMs = findEarliestDueTimeMs();
-    if (dueTimeMs <= getWatermarkMs()) {
-      postponedTimeMs = dueTimeMs;
-    }
+    heldRecords.deactivateQueue();
     return false;
   }
 

@@ -71,6 +71,14 @@ abstract class Operator implements Context<Object>, CallSite {
   /** Calls the user's function, which may throw anything, and commits what it wrote. */
   abstract void process(Object record, int keyIndex);
 
+  /** Reads what the stage must know before a new executor makes any call. */
+  void loadState() {}
+
+  /** Returns true if it has stored the record at {@code index} for a later call. */
+  boolean tryHoldRecord(RecordBatch batch, int index) {
+    return false;
+  }
+
   /** Prepares for the calls of a batch. It must have no visible effect. */
   void prepareBatch(RecordBatch batch) {}
 
@@ -355,7 +363,9 @@ abstract class Operator implements Context<Object>, CallSite {
     beginCall(batch.getKeyIndex(index), batch.getPositionOnEdge(index));
     try {
       chain.checkCall(this);
-      process(batch.getRecord(index), keyIndex);
+      if (!tryHoldRecord(batch, index)) {
+        process(batch.getRecord(index), keyIndex);
+      }
     } catch (StateUnavailableException e) {
       abortCall();
       if (!chain.isSpeculative) {
