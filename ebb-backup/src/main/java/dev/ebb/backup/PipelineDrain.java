@@ -97,7 +97,7 @@ final class PipelineDrain {
   private static void spillChanges(
       TaskId task, OfflineTaskStore store, Path directory, long maxBytes) throws IOException {
     if (store.getCachedBytes() > maxBytes) {
-      String name = "spilled/" + task + "-" + store.getRuns().size() + ".run";
+      String name = "tasks/" + task + "/spilled-" + store.getRuns().size() + ".run";
       try (DiskFile file = Transfers.openFile(directory.resolve(name))) {
         store.spillChanges(new DirectoryObjectStore(directory), name, file);
       }
