@@ -14,6 +14,7 @@ import dev.ebb.worker.topic.ProducerBatch;
 import java.time.Duration;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A worker that needs relief must not wait long for its tasks to leave. */
 class BusySourceMigrationTest {
@@ -68,6 +69,22 @@ class BusySourceMigrationTest {
     simulation.runFor(Duration.ofSeconds(3));
 
     assertThat(countMigrations()).isPositive();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each step of a handover waits for a call of another task",
+      withExceptions = AssertionError.class)
+  void pausesForUnderOneSecondBesideSlowCalls() {
+    scaleToOneWorker();
+    recordCost = Duration.ofMillis(700);
+    sendPeriodically(Duration.ofSeconds(1), 1);
+    simulation.runFor(Duration.ofSeconds(5));
+
+    cluster.scale(3);
+    simulation.runFor(Duration.ofSeconds(40));
+
+    assertThat(cluster.findStatus().orElseThrow().migrations().maxPauseMs()).isLessThan(1_000);
   }
 
   private Pipeline createPipeline() {
