@@ -9,6 +9,12 @@ In the synthetic cluster, it repeated the overload every 100 s. It also released
 
 **Related.** A swap released the new, empty worker instead of the slow one, and one task without an owner stopped all decisions.
 
-**Tests.** `ScaleInTest`, and in `MeasuredWorkTest`, `keepsOneCountForRegularBursts` and `addsWorkersWhileOneTaskHasNoOwner`. None of these was repeated on a real cluster.
+**Tests.** `ScaleInTest`, and in `MeasuredWorkTest`, `keepsOneCountForRegularBursts` and `addsWorkersWhileOneTaskHasNoOwner`.
+
+**Real processes,** one run each, with a CPU for each worker:
+- A stage became three times as costly on fewer than four workers. The scale-in from four to three was undone within 4 s, with two late windows, of 4.7 and 2.8 s.
+  The count rose to seven, returned to four after 20 s, and stayed there for the remaining 33 s.
+- A key with 1.5 cores of work appeared beside 0.3 cores of others. The count went from one to two of at most eight, and the hot task had its worker to itself after 15 s.
+  Between its large batches, the rate dips, and `ebb plan` then names the worker's CPU as the bottleneck instead of that task.
 
 **Cost.** An unrelated saturation soon after a scale-in keeps half of its workers for five minutes.

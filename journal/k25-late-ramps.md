@@ -33,6 +33,23 @@ These are all runs of `bin/ebb demo`, in order, on ten CPUs of a host whose othe
 | The fix | 0 | 261 | 905 | correct |
 | The fix | 0 | 275 | 907 | correct |
 
+These later runs did alternate, in this order, again on ten CPUs of a host with 32. The others were busy, and their load average shows how much. Every answer was correct.
+
+| Version | Late windows of 14 | Worst p99, ms | Worker-seconds | Longest pause, ms | Load average at the start and end |
+| --- | --- | --- | --- | --- | --- |
+| 97b80f1 | 10 | 3041 | 959 | 225 | 131, 111 |
+| 312eaa11 | 3 | 785 | 871 | 97 | 111, 58 |
+| The fix | 2 | 512 | 895 | 232 | 58, 100 |
+| 97b80f1 | 3 | 736 | 917 | 271 | 100, 142 |
+| 312eaa11 | 6 | 1518 | 895 | 196 | 142, 112 |
+| The fix | 2 | 775 | 896 | 193 | 93, 58 |
+| 97b80f1 | 0 | 277 | 910 | 114 | 77, 22 |
+| 312eaa11 | 3 | 692 | 899 | 149 | 22, 23 |
+| The fix | 0 | 296 | 891 | 136 | 23, 21 |
+
+In each round, the fix has no more late windows than either release. Its worst window is 39 and 19 ms above that of 97b80f1 in two rounds.
+The host's load evidently reaches these CPUs, so only the last round is near a quiet machine.
+
 **Open.** 0.1.0 has a lower p99 at the peak too, where no task moves. Its shorter flush interval and its placement are the likely reasons.
 
 **Tests.** `PlacementTest.sendsOneTaskToAWorkerWhoseReportsAreEmptyDuringItsWarmUp`, `ScaleInTest.releasesNoWorkerInTheFirstSecondsOfARamp` and `FailuresTest`.

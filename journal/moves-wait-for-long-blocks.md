@@ -7,9 +7,9 @@ whole batch, with seconds of CPU time, and the long blocks of all tasks alternat
 
 **Fix.** Every second time slice starts with the long block that the oldest migration waits for. All turns would stop the worker's other tasks for seconds.
 
-**Test.** `BusySourceMigrationTest.finishesTheBlocksOfLeavingTasksFirst`: seven moves in 50 s, and one without the fix. In one real run each, the worker had
-given up six tasks after 30 s, and four before.
+**Test.** `BusySourceMigrationTest.finishesTheBlocksOfLeavingTasksFirst`: seven moves in 50 s, and one without the fix. On real processes the gain is small:
+after 30 s, the worker had given up six and five tasks in two runs, and four in each of two before. It must still finish every block that it has begun.
 
 **Failed attempt.** Preferring the block that has come furthest ends the first block of every migration before any second one.
 
-**Cost.** Meanwhile, the worker's other tasks share half of its time. A move still waits for about twice the CPU time of each block ahead of it, which was up to 18 s.
+**Cost.** Meanwhile, the worker's other tasks share half of its time. A move still waits for about twice the CPU time of each block ahead of it, and some were pending for over 30 s.
