@@ -42,6 +42,10 @@ record KafkaJsIdentity(long fingerprint, long byteFingerprint, long minAgeMs) {
         minAgeMs);
   }
 
+  long getContentHash() {
+    return fingerprint & ~TIMESTAMP_MASK;
+  }
+
   /** Returns whether the batch with {@code otherFingerprint} differs at most in its timestamps. */
   boolean hasSameContent(long otherFingerprint) {
     return ((fingerprint ^ otherFingerprint) & ~TIMESTAMP_MASK) == 0;

@@ -49,6 +49,10 @@ final class KafkaJsWriter {
     int getBaseSequence() {
       return batch.logged().baseSequence();
     }
+
+    Write withCallback(Consumer<ProduceResult> newCallback) {
+      return new Write(topic, sender, batch, identity, allowsDuplicates, newCallback);
+    }
   }
 
   private record Conflict(int baseSequence, long startNanos) {}
@@ -56,6 +60,7 @@ final class KafkaJsWriter {
   private record AgeSample(int baseSequence, long ageMs, long timeNanos) {}
 
   private final EventLoop loop;
+  private final KafkaJsRepeats repeats;
 
   /** The end of each sender's last batch, if that was acknowledged. */
   private final LinkedHashMap<Sender, Integer> nextSequences = new LinkedHashMap<>();
@@ -65,9 +70,11 @@ final class KafkaJsWriter {
 
   KafkaJsWriter(EventLoop loop) {
     this.loop = loop;
+    repeats = new KafkaJsRepeats(loop);
   }
 
-  void writeRequest(List<Write> writes, BatchSink sink) {
+  void writeRequest(List<Write> request, BatchSink sink) {
+    List<Write> writes = repeats.trackRequest(request);
     var unverified = new ArrayList<Write>();
     var next = new ArrayList<Write>();
     for (Write write : writes) {
@@ -82,6 +89,7 @@ final class KafkaJsWriter {
         (write, callback) -> queryPosition(write, sink, callback),
         positions -> {
           var conflicting = new ArrayList<Write>();
+          boolean followsEqualBatches = !positions.isEmpty();
           for (int index = 0; index < positions.size(); index++) {
             ProduceResult result = positions.get(index);
             if (!(result instanceof ProduceResult.Position position)) {
@@ -90,8 +98,13 @@ final class KafkaJsWriter {
             }
             Write write = unverified.get(index);
             (position.nextSequence() == write.getBaseSequence() ? next : conflicting).add(write);
+            followsEqualBatches &= KafkaJsRepeats.followsEqualBatch(write, position);
           }
-          writeConflictingFirst(conflicting, next, sink);
+          if (conflicting.isEmpty() && repeats.reportCopy(writes, followsEqualBatches)) {
+            writes.forEach(each -> each.callback().accept(new ProduceResult.OutcomeUnknown()));
+          } else {
+            writeConflictingFirst(conflicting, next, sink);
+          }
         });
   }
 
@@ -227,8 +240,8 @@ final class KafkaJsWriter {
     }
   }
 
-  private static <V> void putBounded(SequencedMap<Sender, V> map, Sender sender, V value) {
-    map.put(sender, value);
+  static <K, V> void putBounded(SequencedMap<K, V> map, K key, V value) {
+    map.put(key, value);
     if (map.size() > MAX_SENDER_COUNT) {
       map.pollFirstEntry();
     }

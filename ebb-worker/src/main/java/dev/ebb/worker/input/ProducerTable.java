@@ -199,7 +199,7 @@ public final class ProducerTable {
     return new ProduceResult.Position(
         position.nextSequence(),
         last.fingerprint(),
-        isSource(query.producerId()) ? last.lastRecord() : RecordFingerprint.NONE);
+        last.lastRecord());
   }
 
   /** Starts a {@link Discontinuity}. */

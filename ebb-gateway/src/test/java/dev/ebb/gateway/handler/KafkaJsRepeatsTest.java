@@ -1,0 +1,130 @@
+package dev.ebb.gateway.handler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.gateway.batch.BatchValidator.ValidBatch;
+import dev.ebb.gateway.batch.DecodedBatch;
+import dev.ebb.simulation.Simulation;
+import dev.ebb.worker.topic.ProduceResult;
+import dev.ebb.worker.topic.ProducerBatch;
+import dev.ebb.worker.topic.RecordFingerprint;
+import dev.ebb.worker.topic.TopicService.TopicDescriptor;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Sends the requests of a {@code sendBatch()} with one record for each of two topics. */
+final class KafkaJsRepeatsTest {
+  private static final List<String> TOPICS = List.of("first", "second");
+  private static final ProduceResult ACKNOWLEDGEMENT = new ProduceResult.Acknowledged(0);
+  private static final ProduceResult OUTCOME_UNKNOWN = new ProduceResult.OutcomeUnknown();
+
+  private final Simulation simulation = new Simulation(1);
+  private final KafkaJsWriter writer = new KafkaJsWriter(simulation.addMachine("worker").getLoop());
+  private final Map<String, List<ProducerBatch>> batchesByTopic = new HashMap<>();
+  private long timestampMs = 1;
+
+  @Test
+  void failsACopyThatFollowsItsOriginalAtAnotherAddress() {
+    sendBatch(1, 0, 'a');
+
+    assertThat(sendBatch(2, 1, 'a')).containsExactly(OUTCOME_UNKNOWN, OUTCOME_UNKNOWN);
+    assertStoredCount(1);
+  }
+
+  @Test
+  void failsACopyThatFollowsItsOriginalAfterAReconnect() {
+    sendBatch(1, 0, 'a');
+    sendBatch(2, 1, 'b');
+    sendBatch(2, 2, 'c');
+
+    assertThat(sendBatch(2, 3, 'b')).containsExactly(OUTCOME_UNKNOWN, OUTCOME_UNKNOWN);
+    assertStoredCount(3);
+  }
+
+  @Test
+  void acknowledgesARetryAfterAReconnect() {
+    sendBatch(1, 0, 'a');
+    sendBatch(1, 1, 'a');
+
+    assertThat(sendBatch(2, 1, 'a')).containsOnly(ACKNOWLEDGEMENT);
+    assertThat(sendBatch(2, 1, 'a')).containsOnly(ACKNOWLEDGEMENT);
+    assertStoredCount(2);
+  }
+
+  @Test
+  void failsOnlyOneOfManyEqualCallsAfterAReconnect() {
+    sendBatch(1, 0, 'a');
+    sendBatch(1, 1, 'a');
+    sendBatch(2, 2, 'a');
+
+    assertThat(sendBatch(2, 2, 'a')).containsOnly(ACKNOWLEDGEMENT);
+    assertThat(sendBatch(2, 3, 'a')).containsOnly(ACKNOWLEDGEMENT);
+    assertStoredCount(4);
+  }
+
+  @Test
+  void storesEqualCallsThatAreFarApart() {
+    for (int sequence = 0; sequence < 4; sequence++) {
+      assertThat(sendBatch(sequence / 2, sequence, 'a')).containsOnly(ACKNOWLEDGEMENT);
+      simulation.runFor(KafkaJsRepeats.WINDOW.plusSeconds(1));
+      timestampMs += KafkaJsRepeats.WINDOW.plusSeconds(1).toMillis();
+    }
+    assertStoredCount(4);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "On a producer's first connection, a copy has the bytes of an ordinary equal call",
+      withExceptions = AssertionError.class)
+  void storesNoCopyOfAProducersFirstCall() {
+    sendBatch(1, 0, 'a');
+    sendBatch(1, 1, 'a');
+
+    assertStoredCount(1);
+  }
+
+  private void assertStoredCount(int expectedCount) {
+    TOPICS.forEach(topic -> assertThat(batchesByTopic.get(topic)).hasSize(expectedCount));
+  }
+
+  private List<ProduceResult> sendBatch(long connectionId, int sequence, char content) {
+    long fingerprint = (long) content << Integer.SIZE;
+    ProducerBatch batch =
+        new ProducerBatch(1, 0, sequence, 1, fingerprint, Bytes.EMPTY)
+            .withSession(connectionId, RecordFingerprint.ofRequest(timestampMs, content));
+    var results = new ArrayList<ProduceResult>();
+    writer.writeRequest(
+        TOPICS.stream()
+            .map(
+                topic ->
+                    new KafkaJsWriter.Write(
+                        new TopicDescriptor(topic, true, 1),
+                        new SequenceGaps.Sender(connectionId, topic, 0),
+                        new ValidBatch(batch, new DecodedBatch(Bytes.EMPTY, List.of(), 0)),
+                        new KafkaJsIdentity(fingerprint, -1, 0),
+                        false,
+                        results::add))
+            .toList(),
+        (topic, _, sent, callback) -> callback.accept(answerBatch(topic.name(), sent.logged())));
+    return results;
+  }
+
+  private ProduceResult answerBatch(String topic, ProducerBatch batch) {
+    List<ProducerBatch> stored = batchesByTopic.computeIfAbsent(topic, _ -> new ArrayList<>());
+    if (batch.recordCount() == 0) {
+      return stored.isEmpty()
+          ? new ProduceResult.Position(0, 0)
+          : new ProduceResult.Position(
+              stored.size(), stored.getLast().fingerprint(), stored.getLast().lastRecord());
+    }
+    if (batch.baseSequence() == stored.size()) {
+      stored.add(batch);
+    }
+    return ACKNOWLEDGEMENT;
+  }
+}
