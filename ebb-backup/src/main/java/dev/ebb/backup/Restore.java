@@ -1,5 +1,6 @@
 package dev.ebb.backup;
 
+import dev.ebb.worker.output.OutputPartition;
 import dev.ebb.api.Pipeline;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.catalog.CommittedOffset;
@@ -98,7 +99,7 @@ public final class Restore {
             catalog.getOffsetsByGroup(),
             topology,
             newTopology,
-            Discontinuity.skipToTime(checkpoints.findMaxEndOffset(), timing.nowMs()));
+            Discontinuity.skipToTime(checkpoints.findMaxEndOffset() + OutputPartition.BASE_OFFSET_MARGIN, timing.nowMs()));
     try (var sliceDirectory = TemporaryDirectory.createIn(transfers.temporaryDirectory())) {
       var drain =
           new PipelineDrain(topology, batchDecoder, checkpoints, timing, sliceDirectory.path());

@@ -173,6 +173,7 @@ class ReshardingTimeTest {
       var records = (FetchResult.Records) fetchFrom(0);
       assertThat(records.messages()).map(NumberClient::toNumber).containsExactly(1L, 2L, 3L);
       assertThat(fetchFrom(records.baseOffset())).isEqualTo(records);
+      assertThat(fetchFrom(records.endOffset() - 1000)).isEqualTo(records);
       oldOffsets.addAll(List.of(records.baseOffset(), records.endOffset()));
     }
   }

@@ -1,5 +1,6 @@
 package dev.ebb.process;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -154,14 +155,29 @@ class SecurityIT {
   @Test
   void givesGroupsOnlyToConsumers() {
     var offsets = Map.of(new TopicPartition("rejects", 0), new OffsetAndMetadata(0));
-    try (var consumer = createGroupConsumer("consumer")) {
+    try (var consumer = createGroupConsumer("consumer", "test")) {
       consumer.commitSync(offsets);
     }
-    try (var consumer = createGroupConsumer("producer")) {
+    try (var consumer = createGroupConsumer("producer", "test")) {
       assertThatThrownBy(() -> consumer.commitSync(offsets))
           .isInstanceOf(GroupAuthorizationException.class);
       consumer.subscribe(List.of("rejects"));
       assertThatThrownBy(() -> consumer.poll(TIMEOUT))
+          .isInstanceOf(GroupAuthorizationException.class);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The consume right covers all groups, and a group has no owner",
+      withExceptions = AssertionError.class)
+  void deniesAConsumerTheGroupOfAnotherUser() {
+    var offsets = Map.of(new TopicPartition("rejects", 0), new OffsetAndMetadata(0));
+    try (var owner = createGroupConsumer("admin", "administrators");
+        var consumer = createGroupConsumer("consumer", "administrators")) {
+      owner.commitSync(offsets);
+
+      assertThatThrownBy(() -> consumer.commitSync(offsets))
           .isInstanceOf(GroupAuthorizationException.class);
     }
   }
@@ -387,9 +403,9 @@ class SecurityIT {
     return consumer;
   }
 
-  private static KafkaConsumer<String, String> createGroupConsumer(String user) {
+  private static KafkaConsumer<String, String> createGroupConsumer(String user, String groupId) {
     Map<String, Object> settings = readSettings(credentials, user);
-    settings.putAll(Map.of("group.id", "test", "enable.auto.commit", false));
+    settings.putAll(Map.of("group.id", groupId, "enable.auto.commit", false));
     return new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
   }
 

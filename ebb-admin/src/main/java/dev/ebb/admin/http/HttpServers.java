@@ -19,7 +19,7 @@ public final class HttpServers {
   public static final int MAX_REQUESTS = 128;
 
   /** A connection that has sent nothing has no thread and no buffer. */
-  private static final int MAX_CONNECTIONS = 4096;
+  static final int MAX_CONNECTIONS = 4096;
 
   public static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_HEADER_BYTES = 16 << 10;

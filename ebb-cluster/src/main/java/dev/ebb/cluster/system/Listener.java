@@ -1,5 +1,7 @@
 package dev.ebb.cluster.system;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.Protocol;
 import dev.ebb.cluster.io.Receiver;
@@ -9,6 +11,11 @@ import java.util.Set;
 
 /** A protocol's server, and the open connections that it has accepted. */
 final class Listener<M> {
+  /** Far above what a cluster needs: a few for each node, and one for each recovering task. */
+  static final int MAX_CONNECTIONS = 16_384;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Listener.class);
+
   private final Protocol<M> protocol;
   private final NettyEventLoop loop;
   private final Receiver<M> receiver;
@@ -26,9 +33,12 @@ final class Listener<M> {
     return new Endpoint<>(protocol, loop, receiver, connections::remove);
   }
 
-  /** Takes over {@code connection}, or closes it if this is cancelled. Call it on the loop. */
+  /** Takes over {@code connection}, or closes it if this is cancelled or full. Call it on the loop. */
   void accept(Connection<M> connection) {
     if (isCancelled) {
+      connection.close();
+    } else if (connections.size() >= MAX_CONNECTIONS) {
+      LOG.warn("Refusing a peer: protocol '{}' has {} connections", protocol.name(), MAX_CONNECTIONS);
       connection.close();
     } else if (connection.isOpen()) {
       connections.add(connection);

@@ -1,5 +1,7 @@
 package dev.ebb.cluster.system;
 
+import static org.assertj.core.api.Assumptions.assumeThat;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.codec.Bytes;
@@ -104,6 +106,40 @@ class NettyNetworkTest {
     assertThat(takeEvent()).isEqualTo(message);
     listening.cancel();
     assertThat(takeEvent()).isEqualTo(CLOSED);
+  }
+
+  @Test
+  void refusesAConnectionBeyondTheLimitOfAProtocol() throws Exception {
+    Bytes message = Bytes.encodeUtf8("a");
+    Connection<Bytes> first = connectAndSend(server, ECHO, List.of(message));
+    assertThat(takeEvent()).isEqualTo(message);
+    for (int count = 1; count < Listener.MAX_CONNECTIONS; count++) {
+      connectAndSend(server, ECHO, List.of(message));
+      assertThat(takeEvent()).isEqualTo(message);
+    }
+
+    connectAndSend(client, ECHO, List.of(message));
+    assertThat(takeEvent()).isEqualTo(CLOSED);
+
+    clientLoop.execute(() -> first.send(Bytes.EMPTY));
+    assertThat(List.of(takeEvent(), takeEvent())).containsExactly(Bytes.EMPTY, CLOSED);
+    connectAndSend(client, ECHO, List.of(message));
+    assertThat(takeEvent()).isEqualTo(message);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Without credentials, the internal port does not check its peer's user",
+      withExceptions = AssertionError.class)
+  void sendsNoChallengeToAnotherLocalUser() throws Exception {
+    assumeThat(System.getProperty("user.name")).isEqualTo("root");
+    String script = "head -c 1 < /dev/tcp/127.0.0.1/" + server.getAddress().port();
+
+    Process peer = new ProcessBuilder("setpriv", "--reuid=65534", "bash", "-c", script).start();
+
+    byte[] received = peer.getInputStream().readAllBytes();
+    assumeThat(peer.waitFor()).as("the peer's exit code").isZero();
+    assertThat(received).isEmpty();
   }
 
   @Test

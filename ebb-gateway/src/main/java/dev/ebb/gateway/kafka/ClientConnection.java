@@ -66,6 +66,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private int oneWayRequestCount;
 
   private boolean hasSentOneWayRequest;
+  private boolean isSilent = true;
   private String softwareName = "";
   private boolean hasInputEnded;
   private boolean isSuspended;
@@ -91,6 +92,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
+    isSilent = false;
     timeouts.onBytesReceived(((ByteBuf) message).readableBytes());
     input =
         ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), input, (ByteBuf) message);
@@ -156,6 +158,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     return oneWayRequestCount > 0 || (hasSentOneWayRequest && input.isReadable());
   }
 
+  /** Returns whether the client has sent nothing yet. */
+  boolean isSilent() {
+    return isSilent;
+  }
+
   long getUnsentBytes() {
     return isClosed ? 0 : unsentBytes;
   }
@@ -216,8 +223,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       input.discardSomeReadBytes();
     }
     boolean needsInput = nextReservation == null ? !isAtLimit() : nextReservation.isGranted();
-    channel.config().setAutoRead(needsInput);
-    if (hasInputEnded && (needsInput || !hasSentOneWayRequest)) {
+    if (!hasInputEnded) {
+      channel.config().setAutoRead(needsInput);
+    } else if (needsInput || !hasSentOneWayRequest) {
       close();
     }
   }

@@ -1,5 +1,6 @@
 package dev.ebb.gateway.kafka;
 
+import java.util.Optional;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.io.Cancellable;
@@ -196,7 +197,7 @@ public final class KafkaGateway implements AutoCloseable {
         || (onlyClient != null && !onlyClient.equals(channel.remoteAddress()))
         || isIsolated.getAsBoolean()) {
       var _ = channel.close(); // The client tries its next bootstrap address, or this one again.
-    } else if (connections.size() >= Limits.MAX_CONNECTIONS) {
+    } else if (connections.size() >= Limits.MAX_CONNECTIONS && !tryCloseSilentConnection()) {
       LOG.warn("Refusing {}: {} connections are open", channel.remoteAddress(), connections.size());
       var _ = channel.close();
     } else {
@@ -206,6 +207,18 @@ public final class KafkaGateway implements AutoCloseable {
       channel.pipeline().addLast(connection);
       var _ = channel.closeFuture().addListener(_ -> removeConnection(connection));
     }
+  }
+
+  /** Closes the oldest connection that has sent nothing, so that such ones lock out no client. */
+  private boolean tryCloseSilentConnection() {
+    Optional<ClientConnection> silent =
+        connections.stream().filter(ClientConnection::isSilent).findFirst();
+    silent.ifPresent(
+        connection -> {
+          connections.remove(connection);
+          connection.close();
+        });
+    return silent.isPresent();
   }
 
   private void removeConnection(ClientConnection connection) {

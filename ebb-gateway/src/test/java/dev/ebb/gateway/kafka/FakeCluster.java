@@ -52,6 +52,7 @@ public final class FakeCluster implements AfterEachCallback {
   private final List<KafkaGateway> gateways = new ArrayList<>();
   private final List<Broker> brokers = new ArrayList<>();
   private final List<FakePartition> partitions = new ArrayList<>();
+  private final Map<Integer, Worker> workers = new HashMap<>();
   private final FakeCatalog catalog = new FakeCatalog();
   private final AtomicLong discardedCount = new AtomicLong();
   private long nextProducerId;
@@ -95,7 +96,16 @@ public final class FakeCluster implements AfterEachCallback {
 
   void restartWorker(int node) {
     runOnLoop(
-        () -> gateways.get(node).serve(new Worker(node), new NodeId(node), new OtherWorkers()));
+        () -> {
+          workers.put(node, new Worker(node));
+          gateways.get(node).serve(workers.get(node), new NodeId(node), new OtherWorkers());
+        });
+  }
+
+  /** Restarts a worker, whose earlier incarnation writes to its own partitions no more. */
+  void crashWorker(int node) {
+    runOnLoop(() -> workers.get(node).hasCrashed = true);
+    restartWorker(node);
   }
 
   CompletableFuture<Void> awaitOneWayRequests(int node) {
@@ -208,6 +218,7 @@ public final class FakeCluster implements AfterEachCallback {
 
   private final class Worker implements TopicService {
     private final int node;
+    private boolean hasCrashed;
 
     Worker(int node) {
       this.node = node;
@@ -295,7 +306,9 @@ public final class FakeCluster implements AfterEachCallback {
     @Override
     public void produce(
         TopicDescriptor topic, int index, ProducerBatch batch, Consumer<ProduceResult> callback) {
-      partitions.get(index).produce(node, batch, callback);
+      if (!hasCrashed) {
+        partitions.get(index).produce(node, batch, callback);
+      }
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.ebb.gateway.kafka;
 
+import java.util.ArrayList;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.ebb.gateway.batch.Batches.createProduceRequest;
 import static dev.ebb.gateway.batch.Batches.editBatch;
 import static dev.ebb.gateway.batch.Batches.encodeBatch;
@@ -193,6 +195,39 @@ class ProduceProtocolTest {
     cluster.updatePartition(0, partition -> partition.resumeOn(1));
     assertThat(shutdown).succeedsWithin(Duration.ofMinutes(1));
     assertThat(cluster.getValues(0)).containsExactly("waiting");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A record with acks=0 is only in the worker's memory until its partition accepts it",
+      withExceptions = AssertionError.class)
+  void storesOrCountsARecordWithoutAcknowledgementAfterACrash() throws IOException {
+    cluster.updatePartition(0, FakePartition::pause);
+    sendWithoutAcknowledgement(0, "waiting");
+    sendWithoutAcknowledgement(1, "marker");
+    await().until(() -> !cluster.getValues(1).isEmpty());
+
+    cluster.crashWorker(0);
+    cluster.updatePartition(0, partition -> partition.resumeOn(0));
+    client.close();
+    connectClient();
+    produceBatch(0, encodeValue(0, "later"));
+
+    assertThat(cluster.getValues(0).size() + cluster.getDiscardedCount()).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A producer that gave up a batch has the same gap as one that outlived a restore",
+      withExceptions = AssertionError.class)
+  void failsNoBatchAfterOneThatItsProducerGaveUp() throws IOException {
+    produceBatch(0, encodeValue(0, "first"));
+    var errors = new ArrayList<Errors>();
+    for (int attempt = 0; attempt < 10; attempt++) {
+      errors.add(getError(encodeValue(2, "after the gap")));
+    }
+
+    assertThat(errors).doesNotContain(Errors.UNKNOWN_SERVER_ERROR);
   }
 
   @Test

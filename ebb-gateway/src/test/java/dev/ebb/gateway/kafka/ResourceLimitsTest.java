@@ -119,6 +119,20 @@ class ResourceLimitsTest {
   }
 
   @Test
+  void replacesTheOldestSilentConnectionAtTheLimit() throws IOException {
+    RawClient active = connect();
+    assertResponsive(active);
+    RawClient oldestSilent = connect();
+    for (int count = 2; count < Limits.MAX_CONNECTIONS; count++) {
+      connect();
+    }
+
+    assertResponsive(connect());
+    oldestSilent.assertDisconnected();
+    assertResponsive(active);
+  }
+
+  @Test
   void shrinksFetchesWhileResponsesAreUnreadAndClosesTheirConnections() throws IOException {
     cluster.appendValues(0, Collections.nCopies(1000, "x".repeat(5000)));
     RawClient consumer = connect();

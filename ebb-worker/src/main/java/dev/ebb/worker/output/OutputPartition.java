@@ -30,6 +30,9 @@ public final class OutputPartition {
   public static final String TABLE_PREFIX = "output/";
   public static final long SEARCH_INCOMPLETE = -1;
 
+  /** The valid offsets before a base offset, as tools subtract a record count from the end. */
+  public static final long BASE_OFFSET_MARGIN = 1_000_000;
+
   private static final int CHUNK_BYTES = 32 << 10;
   private static final long BASE_OFFSET_KEY = Long.MIN_VALUE;
   private static final int MAX_CHUNKS_PER_DELETION = 10_000;
@@ -157,7 +160,7 @@ public final class OutputPartition {
   }
 
   /**
-   * Returns whether {@code offset} is below that of {@link #numberFrom}. Offset 0 is the beginning
+   * Returns whether {@code offset} is far below that of {@link #numberFrom}. Offset 0 is the beginning
    * in every numbering.
    *
    * @throws dev.ebb.state.StateUnavailableException if the base offset must be fetched first
@@ -169,7 +172,7 @@ public final class OutputPartition {
     if (baseOffset == null) {
       baseOffset = selectChunk(BASE_OFFSET_KEY).getOrDefault(Codecs.LONG, 0L);
     }
-    return offset < baseOffset;
+    return offset < baseOffset - BASE_OFFSET_MARGIN;
   }
 
   /**
