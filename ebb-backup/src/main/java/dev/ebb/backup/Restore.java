@@ -1,6 +1,5 @@
 package dev.ebb.backup;
 
-import dev.ebb.worker.output.OutputPartition;
 import dev.ebb.api.Pipeline;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.catalog.CommittedOffset;
@@ -21,6 +20,7 @@ import dev.ebb.worker.deploy.Topology;
 import dev.ebb.worker.format.Discontinuity;
 import dev.ebb.worker.format.TaskSnapshot;
 import dev.ebb.worker.keyed.TaskState;
+import dev.ebb.worker.output.OutputPartition;
 import dev.ebb.worker.ownership.Manifest;
 import dev.ebb.worker.topic.BatchDecoder;
 import java.io.IOError;
@@ -99,7 +99,9 @@ public final class Restore {
             catalog.getOffsetsByGroup(),
             topology,
             newTopology,
-            Discontinuity.skipToTime(checkpoints.findMaxEndOffset() + OutputPartition.BASE_OFFSET_MARGIN, timing.nowMs()));
+            Discontinuity.skipToTime(
+                checkpoints.findMaxEndOffset() + OutputPartition.BASE_OFFSET_MARGIN,
+                timing.nowMs()));
     try (var sliceDirectory = TemporaryDirectory.createIn(transfers.temporaryDirectory())) {
       var drain =
           new PipelineDrain(topology, batchDecoder, checkpoints, timing, sliceDirectory.path());

@@ -1,18 +1,18 @@
 package dev.ebb.json;
 
-import tools.jackson.databind.deser.bean.BeanDeserializerBase;
-import tools.jackson.databind.deser.AbstractDeserializer;
-import tools.jackson.databind.ValueDeserializer;
-import java.util.Arrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.BeanProperty;
 import tools.jackson.databind.DeserializationConfig;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.ObjectMapper;
+import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.deser.AbstractDeserializer;
 import tools.jackson.databind.deser.BeanDeserializerBuilder;
 import tools.jackson.databind.deser.ValueDeserializerModifier;
+import tools.jackson.databind.deser.bean.BeanDeserializerBase;
 import tools.jackson.databind.module.SimpleModule;
 
 /** The properties within a type that Jackson itself parses. A pipeline's code may parse others. */
@@ -69,8 +69,10 @@ final class BoundProperties extends ValueDeserializerModifier {
       DeserializationConfig config, BeanDescription.Supplier bean, ValueDeserializer<?> standard) {
     if (standard instanceof Union.Reader) {
       Arrays.stream(bean.getBeanClass().getPermittedSubclasses()).forEach(this::addRootType);
-    } else if ((standard instanceof AbstractDeserializer || standard instanceof BeanDeserializerBase)
-        && config.getAnnotationIntrospector().findPolymorphicTypeInfo(config, bean.getClassInfo()) != null) {
+    } else if ((standard instanceof AbstractDeserializer
+            || standard instanceof BeanDeserializerBase)
+        && config.getAnnotationIntrospector().findPolymorphicTypeInfo(config, bean.getClassInfo())
+            != null) {
       config
           .getSubtypeResolver()
           .collectAndResolveSubtypesByTypeId(config, bean.getClassInfo())

@@ -222,7 +222,9 @@ final class ElementOrder {
     };
   }
 
-  /** Returns the instance fields that {@code type} has outside the JDK, in the order of their names. */
+  /**
+   * Returns the instance fields that {@code type} has outside the JDK, in the order of their names.
+   */
   static List<Field> listFields(Class<?> type) {
     return FIELDS.get(type);
   }

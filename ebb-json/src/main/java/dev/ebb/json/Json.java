@@ -1,7 +1,5 @@
 package dev.ebb.json;
 
-import tools.jackson.databind.ValueSerializer;
-import java.util.function.UnaryOperator;
 import dev.ebb.api.Format;
 import dev.ebb.api.codec.DocumentOutline;
 import dev.ebb.api.codec.Revision;
@@ -11,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +20,7 @@ import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.ObjectMapper;
 import tools.jackson.databind.SerializationConfig;
 import tools.jackson.databind.SerializationFeature;
+import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.cfg.DateTimeFeature;
 import tools.jackson.databind.cfg.MapperBuilder;
 import tools.jackson.databind.cfg.MapperConfig;
@@ -130,7 +130,10 @@ public final class Json {
     return messages
         .toFormat(directReader, /* isStored= */ false, /* times= */ null)
         .withStoredForm(
-            stored.toFormat(directReader, /* isStored= */ true, mapper.tokenStreamFactory() instanceof JsonFactory ? times : null),
+            stored.toFormat(
+                directReader,
+                /* isStored= */ true,
+                mapper.tokenStreamFactory() instanceof JsonFactory ? times : null),
             new DocumentOutline(type, fieldTypes, OutlineBuilder.listParts(type, lenientMapper)));
   }
 
@@ -146,14 +149,19 @@ public final class Json {
   }
 
   private static ObjectMapper createStoredMapper(
-      Class<?> type, ObjectMapper base, ClassLoader classLoader, boolean isKey, PatternedTimes times) {
+      Class<?> type,
+      ObjectMapper base,
+      ClassLoader classLoader,
+      boolean isKey,
+      PatternedTimes times) {
     MapperBuilder<?, ?> builder = base.rebuild();
     UnaryOperator<ValueSerializer<Object>> annotatedWrapper = UnaryOperator.identity();
     if (!Revision.getCurrent().isBefore(Revision.V3)) {
       AnnotatedReaders.register(builder);
       PresentationRules.registerReaders(builder);
       if (!isKey) {
-        PresentationRules.registerWriters(builder, BoundProperties.findProperties(type, base), times);
+        PresentationRules.registerWriters(
+            builder, BoundProperties.findProperties(type, base), times);
         annotatedWrapper = annotated -> PresentationRules.wrapAnnotatedWriter(annotated, times);
       }
       // The first module's serializer is the outermost, and so decides on the order.

@@ -1,6 +1,5 @@
 package dev.ebb.json;
 
-import java.util.function.UnaryOperator;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.Revision;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.Arrays;
 import java.util.Date;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;

@@ -25,7 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class TimePatches {
   private TimePatches() {}
 
-  /** Returns null if {@code parsed} has altered none of {@code writtenTimes} that a patch reaches. */
+  /**
+   * Returns null if {@code parsed} has altered none of {@code writtenTimes} that a patch reaches.
+   */
   static @Nullable Object createPatch(Object original, Object parsed, Set<Object> writtenTimes) {
     return createPatch(
         original, parsed, writtenTimes, Collections.newSetFromMap(new IdentityHashMap<>()));
@@ -169,7 +171,8 @@ final class TimePatches {
         components.stream().map(component -> parts.get(component.getName())).toArray());
   }
 
-  private static void forEachIndex(Map<String, Object> changes, BiConsumer<Integer, Object> action) {
+  private static void forEachIndex(
+      Map<String, Object> changes, BiConsumer<Integer, Object> action) {
     changes.forEach((name, part) -> action.accept(Integer.valueOf(name), part));
   }
 }

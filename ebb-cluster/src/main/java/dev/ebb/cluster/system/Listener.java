@@ -1,13 +1,13 @@
 package dev.ebb.cluster.system;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.Protocol;
 import dev.ebb.cluster.io.Receiver;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A protocol's server, and the open connections that it has accepted. */
 final class Listener<M> {
@@ -33,12 +33,15 @@ final class Listener<M> {
     return new Endpoint<>(protocol, loop, receiver, connections::remove);
   }
 
-  /** Takes over {@code connection}, or closes it if this is cancelled or full. Call it on the loop. */
+  /**
+   * Takes over {@code connection}, or closes it if this is cancelled or full. Call it on the loop.
+   */
   void accept(Connection<M> connection) {
     if (isCancelled) {
       connection.close();
     } else if (connections.size() >= MAX_CONNECTIONS) {
-      LOG.warn("Refusing a peer: protocol '{}' has {} connections", protocol.name(), MAX_CONNECTIONS);
+      LOG.warn(
+          "Refusing a peer: protocol '{}' has {} connections", protocol.name(), MAX_CONNECTIONS);
       connection.close();
     } else if (connection.isOpen()) {
       connections.add(connection);

@@ -1,8 +1,7 @@
 package dev.ebb.cluster.system;
 
-import static org.assertj.core.api.Assumptions.assumeThat;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codecs;
@@ -31,6 +30,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NettyNetworkTest {
   private static final Protocol<Bytes> ECHO = new Protocol<>("echo", 1, Codecs.BYTES);

@@ -12,9 +12,9 @@ import java.util.function.Consumer;
 
 /**
  * Notices a {@code sendBatch()} that KafkaJS may have sent twice under different sequence numbers.
- * It does so if the leader's address changes between its lookups for two topics, so the copy arrives
- * on a new connection. An equal call has the same bytes, so neither storing nor acknowledging the
- * copy is safe. journal/kafkajs-send-batch.md has the argument.
+ * It does so if the leader's address changes between its lookups for two topics, so the copy
+ * arrives on a new connection. An equal call has the same bytes, so neither storing nor
+ * acknowledging the copy is safe. journal/kafkajs-send-batch.md has the argument.
  */
 final class KafkaJsRepeats {
   /** How long a connection counts as new, and how much later than its original a copy is dated. */

@@ -1,7 +1,5 @@
 package dev.ebb.gateway.kafka;
 
-import java.util.ArrayList;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.ebb.gateway.batch.Batches.createProduceRequest;
 import static dev.ebb.gateway.batch.Batches.editBatch;
 import static dev.ebb.gateway.batch.Batches.encodeBatch;
@@ -17,6 +15,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -38,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ProduceProtocolTest {
   @RegisterExtension final FakeCluster cluster = new FakeCluster();

@@ -197,9 +197,7 @@ public final class ProducerTable {
     }
     ProducerPosition.AdmittedBatch last = position.unconfirmed().getLast();
     return new ProduceResult.Position(
-        position.nextSequence(),
-        last.fingerprint(),
-        last.lastRecord());
+        position.nextSequence(), last.fingerprint(), last.lastRecord());
   }
 
   /** Starts a {@link Discontinuity}. */

@@ -1,10 +1,10 @@
 package dev.ebb.worker.operator;
 
-import org.jspecify.annotations.Nullable;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Revision;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** A keyed stage whose timers follow its watermark instead of the task's time. */
 final class EventTimeKeyedOperator extends KeyedOperator {

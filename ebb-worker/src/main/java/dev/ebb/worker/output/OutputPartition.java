@@ -160,8 +160,8 @@ public final class OutputPartition {
   }
 
   /**
-   * Returns whether {@code offset} is far below that of {@link #numberFrom}. Offset 0 is the beginning
-   * in every numbering.
+   * Returns whether {@code offset} is far below that of {@link #numberFrom}. Offset 0 is the
+   * beginning in every numbering.
    *
    * @throws dev.ebb.state.StateUnavailableException if the base offset must be fetched first
    */
