@@ -15,6 +15,12 @@ HTTP gets 409, and Kafka clients get `POLICY_VIOLATION`, which they pass to the 
 next heartbeat, and a fetch does not name the group. So a connection first gets a retriable error for 15 s.
 Translating an old offset is impossible: the unread records of an old partition are spread over the new ones.
 
-**Test.** `TopicReaderTest`, `RestoredClientsIT`, `ReshardingTimeTest`.
+An independent test of upgrades and restores found two more bugs:
+
+- The refusal also hit `kcat -o -100`, which subtracts from the end. The million offsets below the base now read from the first record, and the base lies at least that far above all offsets in the backup.
+- A consumer with `assign()` could commit its old offsets over its group's restored ones. `CommitValidator` asks the partition's owner about a commit below the stored offset.
+  The client retries meanwhile, since later commits would overtake a waiting one.
+
+**Test.** `ForeignCommitTest`, `TopicReaderTest`, `RestoredClientsIT`, `ReshardingTimeTest`.
 
 **Cost.** Lag is meaningless until a reader has passed the gap. A fetch from a restored cluster looks up its first chunk twice. Not measured.

@@ -13,6 +13,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -68,9 +69,9 @@ class RestoredClientsIT {
     downstream.consumer.assign(List.of(new TopicPartition("out", 0)));
     var javaConsumer = new LineConsumer(ebb.getBootstrapAddress(), Map.of("group.id", "group"));
     javaConsumer.consumer.subscribe(List.of("counted"), javaConsumer);
-    var assignedConsumer = new LineConsumer(ebb.getBootstrapAddress(), Map.of());
-    assignedConsumer.consumer.assign(
-        IntStream.range(0, 4).mapToObj(index -> new TopicPartition("counted", index)).toList());
+    var assignedConsumer =
+        new LineConsumer(ebb.getBootstrapAddress(), Map.of("group.id", "assigned"));
+    assignedConsumer.assignPartitions(4);
     startEbb("connect source lines --kafka-topic in --kafka " + broker + " " + ebb.getUrlOption());
     String sinkCommand =
         "connect sink counted --kafka-topic out --kafka %s --bootstrap %s"
@@ -88,6 +89,7 @@ class RestoredClientsIT {
     javaConsumer.pollUntilComplete(expectedLines);
     javaConsumer.consumer.commitSync();
     assignedConsumer.pollUntilComplete(expectedLines);
+    assignedConsumer.consumer.commitSync();
     waitUntilSinkHasCommitted();
     ebb.runEbb("backup", "backup", "--store=data-0/store", ebb.getUrlOption());
     List<String> linesAtCut = List.copyOf(expectedLines);
@@ -133,6 +135,21 @@ class RestoredClientsIT {
       assertThatThrownBy(() -> assignedConsumer.pollUntilComplete(linesAfterCut))
           .hasMessageStartingWith("Unexpected error code " + Errors.POLICY_VIOLATION.code());
       assertThat(assignedConsumer.lines).isEmpty();
+      assertThatThrownBy(() -> assignedConsumer.commitOffset(1))
+          .hasMessageContaining(Errors.POLICY_VIOLATION.message());
+      var restarted = new LineConsumer(ebb.getBootstrapAddress(), Map.of("group.id", "assigned"));
+      restarted.assignPartitions(shardCount);
+      restarted.pollUntilComplete(linesAfterCut);
+      assertThat(restarted.lines).containsExactlyInAnyOrderElementsOf(linesAfterCut);
+      var first = new TopicPartition("counted", 0);
+      restarted
+          .consumer
+          .endOffsets(restarted.consumer.assignment())
+          .forEach(
+              (partition, endOffset) ->
+                  restarted.consumer.seek(partition, Math.max(0, endOffset - 1000)));
+      restarted.pollUntilComplete(expectedLines);
+      restarted.commitOffset(restarted.consumer.committed(Set.of(first)).get(first).offset() - 1);
     }
     assertThat(
             ebb.readLines("counted", "new-group", _ -> true).stream()
@@ -243,6 +260,17 @@ class RestoredClientsIT {
               false));
       consumer = new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer());
       clients.add(consumer);
+    }
+
+    void assignPartitions(int count) {
+      consumer.assign(
+          IntStream.range(0, count)
+              .mapToObj(index -> new TopicPartition("counted", index))
+              .toList());
+    }
+
+    void commitOffset(long offset) {
+      consumer.commitSync(Map.of(new TopicPartition("counted", 0), new OffsetAndMetadata(offset)));
     }
 
     void pollUntilComplete(List<String> expected) {

@@ -8,11 +8,14 @@ import dev.ebb.cluster.catalog.Generation;
 import dev.ebb.cluster.catalog.GroupRecord;
 import dev.ebb.cluster.io.EventLoop;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -46,6 +49,7 @@ public final class Group {
   private final EventLoop loop;
   private final CatalogClient catalog;
   private final GroupWriter writer;
+  private final Map<TopicPartition, Long> loadedOffsets = new HashMap<>();
   private final GroupMembers members = new GroupMembers();
   private State state;
   private long stateStartNanos;
@@ -72,6 +76,14 @@ public final class Group {
     protocolName = generation.protocolName();
     refreshTimeMs = stored.updateTimeMs();
     storedGeneration = generation;
+    for (CommittedOffset each : stored.offsets()) {
+      loadedOffsets.put(new TopicPartition(each.topic(), each.partition()), each.offset());
+    }
+  }
+
+  /** Returns a partition's offset from when this worker loaded the group, or 0. */
+  public long getLoadedOffset(String topic, int partition) {
+    return loadedOffsets.getOrDefault(new TopicPartition(topic, partition), 0L);
   }
 
   public State getState() {
@@ -166,11 +178,15 @@ public final class Group {
       MemberIdentity identity,
       int generation,
       List<CommittedOffset> offsets,
+      Supplier<Errors> validation,
       Consumer<Errors> callback) {
     Errors error =
         generation < 0 && state == State.EMPTY ? Errors.NONE : renewSession(identity, generation);
     if (error == Errors.NONE && state == State.SYNCING) {
       error = Errors.REBALANCE_IN_PROGRESS;
+    }
+    if (error == Errors.NONE) {
+      error = validation.get();
     }
     if (error == Errors.NONE && !offsets.isEmpty()) {
       writer.storeOffsets(offsets, callback);

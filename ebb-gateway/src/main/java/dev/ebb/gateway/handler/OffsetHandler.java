@@ -35,8 +35,11 @@ public final class OffsetHandler {
 
   private final GroupCoordinator coordinator;
   private final TopicDirectory directory;
+  private final CommitValidator commits;
 
-  public OffsetHandler(GroupCoordinator coordinator, TopicDirectory directory) {
+  public OffsetHandler(
+      GroupCoordinator coordinator, TopicDirectory directory, CommitValidator commits) {
+    this.commits = commits;
     this.coordinator = coordinator;
     this.directory = directory;
   }
@@ -89,7 +92,12 @@ public final class OffsetHandler {
         request.groupId(),
         respond,
         group ->
-            group.commitOffsets(identity, request.generationIdOrMemberEpoch(), offsets, respond));
+            group.commitOffsets(
+                identity,
+                request.generationIdOrMemberEpoch(),
+                offsets,
+                () -> commits.checkOffsets(group, offsets),
+                respond));
   }
 
   public void handleFetch(OffsetFetchRequestData request, Exchange exchange) {

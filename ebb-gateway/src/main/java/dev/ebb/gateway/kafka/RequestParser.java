@@ -9,6 +9,7 @@ import dev.ebb.gateway.batch.PendingBatches;
 import dev.ebb.gateway.group.GroupCoordinator;
 import dev.ebb.gateway.handler.AdminHandler;
 import dev.ebb.gateway.handler.ApiVersionsHandler;
+import dev.ebb.gateway.handler.CommitValidator;
 import dev.ebb.gateway.handler.Exchange;
 import dev.ebb.gateway.handler.FetchHandler;
 import dev.ebb.gateway.handler.FindCoordinatorHandler;
@@ -117,7 +118,10 @@ final class RequestParser {
         3,
         FindCoordinatorRequestData::new,
         findCoordinator::handleRequest);
-    addGroupApis(new MembershipHandler(loop, groups), new OffsetHandler(groups, directory));
+    addGroupApis(
+        new MembershipHandler(loop, groups),
+        new OffsetHandler(
+            groups, directory, new CommitValidator(service, directory, remotePartitions)));
     addAdminApis(new AdminHandler(loop, service.getCatalog(), groups, directory));
   }
 
