@@ -16,12 +16,15 @@ import dev.ebb.worker.topic.BatchDecoder;
 import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;
 import dev.ebb.worker.topic.RecordFingerprint;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ProducerTableTest {
   private static final Codec<List<Message>> BATCH_CODEC = Codecs.ofList(Message.CODEC);
@@ -177,6 +180,45 @@ class ProducerTableTest {
     assertThat(classify(0, 0, "a")).isEqualTo(Verdict.REUSED_SEQUENCE);
     timestampMs--;
     assertThat(classify(1, 0, "a")).isEqualTo(Verdict.POSSIBLE_DUPLICATE);
+  }
+
+  @Test
+  void recognizesAnArchivedKafkaJsRetryWithRenewedTimestamps() {
+    table.advance(
+        new Input.Produced(
+            createBatch(0, 0, "a").withSession(1, RecordFingerprint.ofRequest(timestampMs, 7)), 0));
+    timestampMs++;
+    ProducerBatch retry =
+        createBatch(0, 0, "a").withSession(2, RecordFingerprint.ofRequest(timestampMs, 7));
+    for (producerId = 2; producerId <= ProducerTable.MAX_PRODUCER_COUNT + 1; producerId++) {
+      admit(0, 0, "a");
+    }
+    assertThat(table.takeSnapshot().positions()).noneMatch(each -> each.producerId() == 1);
+
+    assertThat(table.classify(retry, DECODER)).isEqualTo(Verdict.DUPLICATE);
+    producerId = 1;
+    admit(0, 1, "b");
+    assertThat(table.classify(retry, DECODER)).isEqualTo(Verdict.DUPLICATE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A retry may come at any time, and no request ends a producer",
+      withExceptions = AssertionError.class)
+  void trimsThePositionsOfProducersThatHaveBeenIdleForYears() {
+    var archive = new StoredProducers(TaskStates.openEmptyState());
+    var archivingTable = new ProducerTable(TaskSnapshot.EMPTY, archive);
+    int producerCount = 3 * ProducerTable.MAX_PRODUCER_COUNT;
+    for (producerId = 0; producerId < producerCount; producerId++) {
+      timestampMs += Duration.ofDays(1).toMillis();
+      archivingTable.advance(new Input.Produced(createBatch(0, 0, "a"), timestampMs));
+    }
+
+    assertThat(
+            LongStream.range(0, producerCount)
+                .filter(id -> archive.findPosition(id) != null)
+                .count())
+        .isLessThan(producerCount - ProducerTable.MAX_PRODUCER_COUNT);
   }
 
   @Test
