@@ -180,7 +180,11 @@ final class PartitionCopier {
     }
     // Offset 0 makes the start time apply again after a restart.
     boolean isBeforeStart = awaitedTimeMs.orElse(0) > System.currentTimeMillis();
-    return Optional.of(createReport(position.advanceTo(isBeforeStart ? 0 : consumerPosition)));
+    return Optional.of(
+        createReport(
+            position
+                .advanceTo(isBeforeStart ? 0 : consumerPosition)
+                .withAwaitingStart(awaitedTimeMs.isPresent())));
   }
 
   void finishHeartbeat(Heartbeat heartbeat, long storedOffset) {

@@ -10,12 +10,17 @@ import org.jspecify.annotations.Nullable;
  * @param offset the next offset to copy, or {@link SourceWriter#NO_OFFSET}
  * @param truncationCount how often {@code offset} has moved back
  * @param lastRecord the last record before {@code offset}, if it is known
+ * @param isAwaitingStart whether all records before {@code offset} were skipped for a start time
  */
-record SourcePosition(long offset, int truncationCount, @Nullable CopiedRecord lastRecord) {
-  static final SourcePosition NONE = new SourcePosition(SourceWriter.NO_OFFSET, 0, null);
+record SourcePosition(
+    long offset, int truncationCount, @Nullable CopiedRecord lastRecord, boolean isAwaitingStart) {
+  static final SourcePosition NONE = new SourcePosition(SourceWriter.NO_OFFSET, 0, null, false);
   static final int NO_LEADER_EPOCH = -1;
 
   private static final long OFFSET_RANGE = 1L << 52;
+
+  /** No record has this tag, since a record's distance from {@code offset} is positive. */
+  private static final SourceWriter.RecordTag AWAITING_START_TAG = new SourceWriter.RecordTag(0, 0);
 
   /** Identifies a record. Its {@code checksum} is not negative. */
   record CopiedRecord(long offset, int leaderEpoch, int checksum) {}
@@ -23,13 +28,15 @@ record SourcePosition(long offset, int truncationCount, @Nullable CopiedRecord l
   static SourcePosition decode(SourceWriter.Position stored) {
     long offset = stored.offset() % OFFSET_RANGE;
     SourceWriter.RecordTag tag = stored.lastRecord();
+    boolean isAwaitingStart = AWAITING_START_TAG.equals(tag);
     return new SourcePosition(
         offset,
         (int) (stored.offset() / OFFSET_RANGE),
-        tag == null
+        tag == null || isAwaitingStart
             ? null
             : new CopiedRecord(
-                offset - (tag.location() >>> Integer.SIZE), (int) tag.location(), tag.checksum()));
+                offset - (tag.location() >>> Integer.SIZE), (int) tag.location(), tag.checksum()),
+        isAwaitingStart);
   }
 
   /** Returns the offset for Ebb's compare-and-set, which rises even at a truncation. */
@@ -42,6 +49,9 @@ record SourcePosition(long offset, int truncationCount, @Nullable CopiedRecord l
    * epoch.
    */
   SourceWriter.@Nullable RecordTag encodeLastRecord() {
+    if (isAwaitingStart) {
+      return AWAITING_START_TAG;
+    }
     if (lastRecord == null || offset - lastRecord.offset > Integer.MAX_VALUE) {
       return null;
     }
@@ -52,15 +62,21 @@ record SourcePosition(long offset, int truncationCount, @Nullable CopiedRecord l
   }
 
   SourcePosition advanceTo(long nextOffset) {
-    return new SourcePosition(Math.max(offset, nextOffset), truncationCount, lastRecord);
+    return new SourcePosition(
+        Math.max(offset, nextOffset), truncationCount, lastRecord, isAwaitingStart);
+  }
+
+  SourcePosition withAwaitingStart(boolean isAwaiting) {
+    return new SourcePosition(offset, truncationCount, lastRecord, isAwaiting);
   }
 
   SourcePosition advancePast(CopiedRecord record) {
-    return new SourcePosition(record.offset + 1, truncationCount, record);
+    return new SourcePosition(record.offset + 1, truncationCount, record, false);
   }
 
   SourcePosition truncateTo(long nextOffset) {
-    return new SourcePosition(Math.min(offset, nextOffset), truncationCount + 1, null);
+    return new SourcePosition(
+        Math.min(offset, nextOffset), truncationCount + 1, null, isAwaitingStart);
   }
 
   /** Returns the offset from which a consumer reads the last record again. */

@@ -32,9 +32,12 @@ record SourceStart(
     // Only a first run may take the oldest record for the first one.
     boolean isFirstRun = stored.offset() == SourceWriter.NO_OFFSET && !isAdded;
     boolean maySkipDeleted = isFirstRun || kafka.isLossAllowed();
-    if (startTime != null && stored.encodeOffset() == 0) {
-      return seekToTime(
-          partition, Math.max(0, startTime.toInstant().toEpochMilli()), log, maySkipDeleted);
+    OptionalLong startTimeMs =
+        startTime == null
+            ? OptionalLong.empty()
+            : OptionalLong.of(Math.max(0, startTime.toInstant().toEpochMilli()));
+    if (startTimeMs.isPresent() && stored.encodeOffset() == 0) {
+      return seekToTime(partition, startTimeMs.getAsLong(), log, maySkipDeleted);
     }
     long offset = Math.max(stored.getVerificationOffset(), log.startOffset);
     if (stored.offset() < log.startOffset) {
@@ -48,7 +51,7 @@ record SourceStart(
               .filter(epoch -> epoch != SourcePosition.NO_LEADER_EPOCH && epoch <= log.leaderEpoch);
       consumer.seek(partition, new OffsetAndMetadata(offset, leaderEpoch, ""));
     }
-    return new SeekResult(offset, OptionalLong.empty());
+    return new SeekResult(offset, stored.isAwaitingStart() ? startTimeMs : OptionalLong.empty());
   }
 
   private SeekResult seekToTime(

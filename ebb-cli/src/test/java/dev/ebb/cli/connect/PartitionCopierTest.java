@@ -16,6 +16,8 @@ import dev.ebb.cluster.Address;
 import dev.ebb.gateway.relay.SourceWriter;
 import java.io.IOException;
 import java.net.URI;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -105,6 +107,27 @@ class PartitionCopierTest {
   }
 
   @Test
+  void appliesAPastStartTimeAcrossSeeksUntilARecordHasReachedIt() throws Exception {
+    long startTimeMs = 1000;
+    seekToStoredOffset(OptionalLong.of(startTimeMs));
+    copyRecords(0, 2);
+    sendHeartbeat();
+    assertThat(storedOffset).hasValue(2);
+
+    resumeWithStartTime(startTimeMs);
+    copier.appendRecords(
+        List.of(
+            createRecord(1, 1),
+            createRecord(2, 2),
+            createRecord(3, startTimeMs),
+            createRecord(4, 4)));
+    resumeWithStartTime(startTimeMs);
+    copyRecords(4, 6);
+
+    assertThat(storedTimestamps).containsExactly(startTimeMs, 4L, 5L);
+  }
+
+  @Test
   void resumesWithTheLeaderEpochThatLetsKafkaDetectATruncation() throws Exception {
     var partition = new TopicPartition("events", 0);
     seekToStoredOffset(OptionalLong.empty());
@@ -155,6 +178,25 @@ class PartitionCopierTest {
     copier.finishSeek(copier.getPosition().offset(), awaitedTimeMs);
   }
 
+  private void resumeWithStartTime(long startTimeMs) throws Exception {
+    var partition = new TopicPartition("events", 0);
+    copier.loadOffset();
+    try (var consumer = new MockConsumer<byte[], byte[]>("none")) {
+      consumer.assign(List.of(partition));
+      SourceStart.SeekResult result =
+          new SourceStart(
+                  consumer,
+                  new KafkaOptions(),
+                  Instant.ofEpochMilli(startTimeMs).atOffset(ZoneOffset.UTC))
+              .seekToStart(
+                  partition,
+                  copier.getPosition(),
+                  new SourceStart.LogState(0, LEADER_EPOCH),
+                  false);
+      copier.finishSeek(result.offset(), result.awaitedTimeMs());
+    }
+  }
+
   private void copyRecords(long startOffset, long endOffset) throws Exception {
     copier.appendRecords(
         LongStream.range(startOffset, endOffset)
@@ -167,7 +209,9 @@ class PartitionCopierTest {
     Optional<SourceRoute.Heartbeat> heartbeat = copier.beginHeartbeat();
     heartbeat.ifPresent(
         each -> {
-          storedOffset.compareAndSet(each.start(), each.end());
+          if (storedOffset.compareAndSet(each.start(), each.end())) {
+            storedTag = each.lastRecord();
+          }
           copier.finishHeartbeat(each, storedOffset.get());
         });
     return heartbeat;
