@@ -30,15 +30,20 @@ import dev.ebb.simulated.workload.WriteHeavyWorkload;
 import dev.ebb.simulation.Fuzzer;
 import dev.ebb.simulation.SimulatedObjectStore;
 import dev.ebb.simulation.Simulation;
+import dev.ebb.worker.format.Discontinuity;
 import dev.ebb.worker.ownership.CutService;
 import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -46,6 +51,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Backs up a cluster under load, restores it, and checks all outputs of the new one from the start.
@@ -67,6 +73,7 @@ class BackupTest {
   private SimulatedCluster source;
   private SimulatedClient client;
   private int[] acknowledgedCounts;
+  private Map<SimulatedClient.OutputOffset, Message> outputsBeforeBackup;
 
   /** Also writes each event to a topic as it arrives, which shows what a backup includes. */
   private record EchoWorkload(Workload workload, int[] eventCounts) implements Workload {
@@ -149,6 +156,28 @@ class BackupTest {
     verifyRestore(4, 2);
   }
 
+  /** The command is paused for longer than the workers defer deletions. */
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(ints = {0, 1, 4, 10})
+  void restoresExactlyAfterACrashAndDeletionsDuringTheCopy(int seed) throws Exception {
+    startSource(seed);
+    var hasCrashed = new AtomicBoolean();
+
+    writeBackup(
+        transfer -> {
+          transfer.run();
+          if (hasCopiedRun() && !hasCrashed.getAndSet(true)) {
+            new Faults(source)
+                .crashNode(
+                    source.listNodes(SimulatedNode::isWorker).getLast(), Duration.ofSeconds(3));
+            source.getSimulation().runFor(Duration.ofSeconds(50));
+          }
+        });
+
+    assertThat(hasCrashed).isTrue();
+    verifyRestore(seed, source.getConfig().shardCount() + seed % 4);
+  }
+
   @Test
   void failsWithoutAnIndexIfTheObjectStoreStaysDown() throws Exception {
     startSource(0);
@@ -215,15 +244,27 @@ class BackupTest {
   }
 
   private void writeBackup(Duration transferDelay) throws Exception {
+    writeBackup(transfer -> source.getLoop().schedule(transferDelay, transfer));
+  }
+
+  private void writeBackup(Executor transferExecutor) throws Exception {
     acknowledgedCounts = client.countAcknowledgedEvents();
-    var transfers =
-        new Transfers(transfer -> source.getLoop().schedule(transferDelay, transfer), directory);
+    outputsBeforeBackup = client.copyOutputs();
+    var transfers = new Transfers(transferExecutor, directory);
     new Backup(
             new SimulatedSourceCluster(source),
             source.getSimulation().getObjectStore(),
             backup,
             transfers)
         .writeBackup();
+  }
+
+  private boolean hasCopiedRun() {
+    try {
+      return !backup.listObjects("tasks/").isEmpty();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private void restoreBackup(ObjectStore destination, int shardCount) throws IOException {
@@ -282,6 +323,12 @@ class BackupTest {
     }
     cluster.waitUntil(
         "the further events have all their outputs", () -> workload.isComplete(counts));
+    if (shardCount == source.getConfig().shardCount()) {
+      assertThat(reader.copyOutputs()).containsAllEntriesOf(outputsBeforeBackup);
+    } else {
+      assertThat(reader.copyOutputs().keySet())
+          .allMatch(output -> Discontinuity.hasSkipped(output.offset()));
+    }
   }
 
   private static void sendNextEvents(SimulatedCluster cluster, int[] counts, long producerId) {

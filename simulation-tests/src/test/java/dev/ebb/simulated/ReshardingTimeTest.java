@@ -5,30 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ebb.api.KeyType;
 import dev.ebb.api.KeyedContext;
-import dev.ebb.api.Message;
 import dev.ebb.api.OutputTag;
 import dev.ebb.api.Pipeline;
-import dev.ebb.api.Stream;
 import dev.ebb.api.Windows;
-import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codecs;
-import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.state.ValueState;
-import dev.ebb.backup.Backup;
-import dev.ebb.backup.Restore;
-import dev.ebb.backup.RestoredStore;
-import dev.ebb.backup.Transfers;
-import dev.ebb.simulated.cluster.ClusterConfig;
-import dev.ebb.simulated.cluster.SimulatedCluster;
 import dev.ebb.simulated.cluster.SimulatedNode;
-import dev.ebb.simulation.SimulatedObjectStore;
 import dev.ebb.simulation.Simulation;
 import dev.ebb.worker.topic.FetchResult;
-import dev.ebb.worker.topic.ProduceResult;
-import dev.ebb.worker.topic.ProducerBatch;
 import dev.ebb.worker.topic.TopicService;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,25 +21,17 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restore with another shard count gives the results of one with the same count, 2. */
-class ReshardingTimeTest {
-  private static final int SHARD_COUNT = 2;
+class ReshardingTimeTest extends RestoreFixture {
   private static final Duration TTL = Duration.ofSeconds(60);
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
   private static final ValueState.Descriptor<Long> TOTAL =
       new ValueState.Descriptor<>("total", Codecs.LONG, 0L).withTtl(TTL);
   private static final OutputTag<Long> LATE = new OutputTag<>("late", Codecs.LONG);
-
-  private final SimulatedObjectStore backup = new Simulation(0).getObjectStore();
-  @TempDir private Path directory;
-  private SimulatedCluster cluster;
-  private NumberClient consumer;
-  private long producerId;
 
   @ParameterizedTest(name = "{0} shards after {1} s")
   @CsvSource({"2, 0", "3, 0", "2, 100", "3, 100"})
@@ -74,6 +51,27 @@ class ReshardingTimeTest {
 
     cluster.waitUntil("both totals arrive", () -> consumer.listReceived("totals", 0).size() == 2);
     assertThat(consumer.listReceived("totals", 0)).containsExactly(100L, 101L);
+  }
+
+  @ParameterizedTest(name = "{0} shards, next record after {1} s")
+  @CsvSource({"2, 50, 101", "3, 50, 101", "2, 62, 1", "3, 62, 1"})
+  void stateOfARecordInFlightExpiresOneTimeToLiveAfterTheRestore(
+      int shardCount, int delaySeconds, long expectedTotal) throws Exception {
+    var pipeline = new Pipeline();
+    holdNumbers(pipeline)
+        .keyBy(_ -> 0L, KeyType.LONG)
+        .process("add", ReshardingTimeTest::addNumber, Codecs.LONG)
+        .sinkTo("totals", NumberClient::toMessage);
+    startCluster(pipeline);
+    sendNumbers(1, LongStream.of(100));
+    writeBackup();
+
+    restoreCluster(shardCount, Duration.ofSeconds(30));
+    cluster.getSimulation().runFor(Duration.ofSeconds(delaySeconds).minus(HOLD_TIME));
+    sendNumbers(0, LongStream.of(1));
+    cluster.getSimulation().runFor(HOLD_TIME.plusSeconds(5));
+
+    assertThat(consumer.listReceived("totals", 0)).containsExactly(100L, expectedTotal);
   }
 
   @Test
@@ -147,6 +145,9 @@ class ReshardingTimeTest {
                           service.findOffset(topic, 0, Long.MAX_VALUE, callback))
                   .endOffset())
           .isEqualTo(2);
+      var restored = (FetchResult.Records) fetchFrom(0);
+      assertThat(restored.baseOffset()).isZero();
+      assertThat(restored.messages()).map(NumberClient::toNumber).containsExactly(1L, 2L);
       sendNumbers(0, LongStream.of(5, 6, 7));
       cluster.getSimulation().runFor(Duration.ofSeconds(1));
       var records = (FetchResult.Records) fetchFrom(offset);
@@ -210,6 +211,10 @@ class ReshardingTimeTest {
     sendNumbers(0, listTimes(startMs, 15, 75));
     cluster.getSimulation().runFor(Duration.ofSeconds(5));
     assertThat(consumer.listReceived("late", 0)).isEmpty();
+
+    cluster.getSimulation().runFor(IDLE_TIMEOUT);
+    assertThat(consumer.listReceived("counts", 0))
+        .containsExactly(20L, 20L, 20L, 20L, 20L, 20L, 20L);
   }
 
   /** Partition 0 has a record for each of 75 s, and partition 1 for 15 s. Returns their start. */
@@ -237,84 +242,9 @@ class ReshardingTimeTest {
     return LongStream.range(startSecond, endSecond).map(second -> startMs + 1000 * second);
   }
 
-  private static Stream<Long> readNumbers(Pipeline pipeline) {
-    return pipeline.readFrom("input").map("parse", NumberClient::toNumber, Codecs.LONG);
-  }
-
-  /** Keeps each number in flight for longer than a backup takes. */
-  private static Stream<Long> holdNumbers(Pipeline pipeline) {
-    return readNumbers(pipeline)
-        .combine("hold", number -> number, Long::sum, Duration.ofSeconds(20));
-  }
-
   private static void addNumber(Long number, KeyedContext<Long, Long> context) {
     ValueState<Long> total = context.getState(TOTAL);
     total.set(total.get() + number);
     context.emit(total.get());
-  }
-
-  private void startCluster(Pipeline pipeline) {
-    cluster =
-        new SimulatedCluster(
-            new Simulation(1),
-            new ClusterConfig(1, false, 3, SHARD_COUNT, true, 1 << 20),
-            pipeline);
-  }
-
-  private void writeBackup() throws Exception {
-    new Backup(
-            new SimulatedSourceCluster(cluster),
-            cluster.getSimulation().getObjectStore(),
-            backup,
-            new Transfers(Runnable::run, directory))
-        .writeBackup();
-  }
-
-  private void restoreCluster(int shardCount, Duration backupAge) throws IOException {
-    var simulation = new Simulation(2);
-    simulation.runFor(cluster.getSimulation().getElapsedTime().plus(backupAge));
-    restoreBackup(simulation, shardCount, Duration.ofMinutes(1));
-    cluster =
-        new SimulatedCluster(
-            simulation,
-            cluster,
-            new RestoredStore(simulation.getObjectStore()).findSeed().orElseThrow());
-    consumer = new NumberClient(cluster);
-    consumer.stopProducing();
-    simulation.runFor(Duration.ofSeconds(3));
-  }
-
-  private void restoreBackup(Simulation simulation, int shardCount, Duration recordTimeout)
-      throws IOException {
-    var restore =
-        new Restore(backup, simulation.getObjectStore(), new Transfers(Runnable::run, directory));
-    long nowMs = simulation.addMachine("restore").getLoop().getWallTimeMs();
-    if (shardCount == SHARD_COUNT) {
-      restore.copyTasks(nowMs);
-    } else {
-      restore.reshardTasks(
-          cluster::loadPipeline,
-          payload -> SimulatedNode.BATCH_CODEC.decode(new Decoder(payload)),
-          shardCount,
-          new Restore.Timing(nowMs, recordTimeout));
-    }
-  }
-
-  private void sendNumbers(int partition, LongStream numbers) {
-    List<Message> messages = numbers.mapToObj(NumberClient::toMessage).toList();
-    var payload = Bytes.wrap(SimulatedNode.BATCH_CODEC.toByteArray(messages));
-    var batch = new ProducerBatch(++producerId, 0, 0, messages.size(), 0, payload);
-    var results = new ArrayList<ProduceResult>();
-    cluster.waitUntil(
-        "the batch is acknowledged",
-        () -> {
-          for (SimulatedNode node : cluster.listNodes(SimulatedNode::isWorker)) {
-            node.call(
-                service ->
-                    service.produce(
-                        service.getTopics().getFirst(), partition, batch, results::add));
-          }
-          return results.stream().anyMatch(ProduceResult.Acknowledged.class::isInstance);
-        });
   }
 }

@@ -8,6 +8,7 @@ import dev.ebb.worker.topic.FetchResult;
 import dev.ebb.worker.topic.TopicService;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Every record that any reader has fetched from one partition. An offset must never change. */
@@ -27,6 +28,10 @@ final class OutputHistory {
 
   void allowRestoreJump() {
     isRestored = true;
+  }
+
+  void forEachRecord(BiConsumer<Long, Message> consumer) {
+    messages.forEach(consumer);
   }
 
   long getEndOffset() {

@@ -1,5 +1,6 @@
 package dev.ebb.simulated.client;
 
+import dev.ebb.api.Message;
 import dev.ebb.simulated.cluster.SimulatedCluster;
 import dev.ebb.simulated.cluster.SimulatedNode;
 import dev.ebb.simulated.workload.Event;
@@ -8,7 +9,9 @@ import dev.ebb.worker.topic.FetchResult;
 import dev.ebb.worker.topic.TopicService;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -139,6 +142,21 @@ public final class SimulatedClient {
   public void allowRestoreJump() {
     histories.forEach(OutputHistory::allowRestoreJump);
   }
+
+  /** Returns every output record that this client has read so far. */
+  public Map<OutputOffset, Message> copyOutputs() {
+    var outputs = new HashMap<OutputOffset, Message>();
+    for (OutputHistory history : histories) {
+      history.forEachRecord(
+          (offset, message) ->
+              outputs.put(
+                  new OutputOffset(history.topic.name(), history.partition, offset), message));
+    }
+    return outputs;
+  }
+
+  /** Identifies one record of an output topic. */
+  public record OutputOffset(String topic, int partition, long offset) {}
 
   /** Asks every worker, since one that has been replaced may still answer. */
   private void rereadRecentRecords() {

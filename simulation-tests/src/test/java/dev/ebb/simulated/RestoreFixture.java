@@ -1,0 +1,116 @@
+package dev.ebb.simulated;
+
+import dev.ebb.api.Message;
+import dev.ebb.api.Pipeline;
+import dev.ebb.api.Stream;
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.backup.Backup;
+import dev.ebb.backup.Restore;
+import dev.ebb.backup.RestoredStore;
+import dev.ebb.backup.Transfers;
+import dev.ebb.simulated.cluster.ClusterConfig;
+import dev.ebb.simulated.cluster.SimulatedCluster;
+import dev.ebb.simulated.cluster.SimulatedNode;
+import dev.ebb.simulation.SimulatedObjectStore;
+import dev.ebb.simulation.Simulation;
+import dev.ebb.worker.topic.ProduceResult;
+import dev.ebb.worker.topic.ProducerBatch;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Backs up and restores a simulated cluster whose pipeline processes numbers. */
+abstract class RestoreFixture {
+  static final int SHARD_COUNT = 2;
+  static final Duration HOLD_TIME = Duration.ofSeconds(20);
+
+  private final SimulatedObjectStore backup = new Simulation(0).getObjectStore();
+  @TempDir Path directory;
+  SimulatedCluster cluster;
+  NumberClient consumer;
+  private int backupShardCount;
+  private long producerId;
+
+  static Stream<Long> readNumbers(Pipeline pipeline) {
+    return pipeline.readFrom("input").map("parse", NumberClient::toNumber, Codecs.LONG);
+  }
+
+  /** Keeps each number in flight for longer than a backup takes. */
+  static Stream<Long> holdNumbers(Pipeline pipeline) {
+    return readNumbers(pipeline).combine("hold", number -> number, Long::sum, HOLD_TIME);
+  }
+
+  void startCluster(Pipeline pipeline) {
+    startCluster(pipeline, SHARD_COUNT);
+  }
+
+  void startCluster(Pipeline pipeline, int shardCount) {
+    backupShardCount = shardCount;
+    cluster =
+        new SimulatedCluster(
+            new Simulation(1), new ClusterConfig(1, false, 3, shardCount, true, 1 << 20), pipeline);
+  }
+
+  void writeBackup() throws Exception {
+    new Backup(
+            new SimulatedSourceCluster(cluster),
+            cluster.getSimulation().getObjectStore(),
+            backup,
+            new Transfers(Runnable::run, directory))
+        .writeBackup();
+  }
+
+  void restoreCluster(int shardCount, Duration backupAge) throws IOException {
+    var simulation = new Simulation(2);
+    simulation.runFor(cluster.getSimulation().getElapsedTime().plus(backupAge));
+    restoreBackup(simulation, shardCount, Duration.ofMinutes(1));
+    cluster =
+        new SimulatedCluster(
+            simulation,
+            cluster,
+            new RestoredStore(simulation.getObjectStore()).findSeed().orElseThrow());
+    consumer = new NumberClient(cluster);
+    consumer.stopProducing();
+    simulation.runFor(Duration.ofSeconds(3));
+  }
+
+  void restoreBackup(Simulation simulation, int shardCount, Duration recordTimeout)
+      throws IOException {
+    var restore =
+        new Restore(backup, simulation.getObjectStore(), new Transfers(Runnable::run, directory));
+    long nowMs = simulation.addMachine("restore").getLoop().getWallTimeMs();
+    if (shardCount == backupShardCount) {
+      restore.copyTasks(nowMs);
+    } else {
+      restore.reshardTasks(
+          cluster::loadPipeline,
+          payload -> SimulatedNode.BATCH_CODEC.decode(new Decoder(payload)),
+          shardCount,
+          new Restore.Timing(nowMs, recordTimeout));
+    }
+  }
+
+  void sendNumbers(int partition, LongStream numbers) {
+    List<Message> messages = numbers.mapToObj(NumberClient::toMessage).toList();
+    var payload = Bytes.wrap(SimulatedNode.BATCH_CODEC.toByteArray(messages));
+    var batch = new ProducerBatch(++producerId, 0, 0, messages.size(), 0, payload);
+    var results = new ArrayList<ProduceResult>();
+    cluster.waitUntil(
+        "the batch is acknowledged",
+        () -> {
+          for (SimulatedNode node : cluster.listNodes(SimulatedNode::isWorker)) {
+            node.call(
+                service ->
+                    service.produce(
+                        service.getTopics().getFirst(), partition, batch, results::add));
+          }
+          return results.stream().anyMatch(ProduceResult.Acknowledged.class::isInstance);
+        });
+  }
+}
