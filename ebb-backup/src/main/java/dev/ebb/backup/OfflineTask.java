@@ -4,7 +4,6 @@ import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.state.TaskStore;
-import dev.ebb.worker.deploy.Topology;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.format.TaskSnapshot;
@@ -34,7 +33,7 @@ import java.util.TreeMap;
  */
 final class OfflineTask {
   private final TaskId id;
-  private final Topology topology;
+  private final OfflineVersions versions;
   private final BatchDecoder batchDecoder;
   private final Transfers.Action<List<Input.Slice>> onBlockEnd;
   private final CallGuard guard = new CallGuard(Runnable::run);
@@ -50,14 +49,14 @@ final class OfflineTask {
   /** Creates a task that passes the slices of each finished block to {@code onBlockEnd}. */
   OfflineTask(
       TaskId id,
-      Topology topology,
+      OfflineVersions versions,
       BatchDecoder batchDecoder,
       TaskStore store,
       TaskSnapshot snapshot,
       long nowMs,
       Transfers.Action<List<Input.Slice>> onBlockEnd) {
     this.id = id;
-    this.topology = topology;
+    this.versions = versions;
     this.batchDecoder = batchDecoder;
     this.onBlockEnd = onBlockEnd;
     state = new TaskState(store, snapshot.tableNames(), snapshot.stateSchemas());
@@ -67,7 +66,7 @@ final class OfflineTask {
     nextBlockNumber = snapshot.nextBlockNumber();
     mayHaveUnfinishedWork =
         BoundedOutput.hasQueueTable(snapshot.tableNames())
-            || topology.getChain(id).stages().stream().anyMatch(Stage::usesEventTime);
+            || versions.getCurrent().getChain(id).stages().stream().anyMatch(Stage::usesEventTime);
     for (TaskSnapshot.OutputPosition position : snapshot.outputs()) {
       partitions.put(position.topic(), new OutputPartition(state, position));
     }
@@ -116,8 +115,9 @@ final class OfflineTask {
                 buffer ->
                     new CombineBuffer(buffer.stageName(), 0, buffer.schema(), buffer.records()))
             .toList();
-    var executor = new ChainExecutor(id, topology, state, new Output(), dueBuffers);
+    var executor = new ChainExecutor(id, versions.getCurrent(), state, new Output(), dueBuffers);
     executor.setCallGuard(guard);
+    executor.setSenderVersions(versions::findSender);
     while (!blocks.isEmpty()) {
       runBlock(executor, blocks.remove());
     }
@@ -135,6 +135,7 @@ final class OfflineTask {
   }
 
   private void runBlock(ChainExecutor executor, Block block) throws IOException {
+    versions.loadSenders(block);
     guard.beginBlock(/* loggedSkips= */ null);
     var reader = new BlockReader(block, batchDecoder);
     reader.beginBlock(executor);

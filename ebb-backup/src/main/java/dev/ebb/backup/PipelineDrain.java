@@ -5,7 +5,6 @@ import dev.ebb.cluster.io.DiskFile;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.state.objects.DirectoryObjectStore;
 import dev.ebb.state.offline.OfflineTaskStore;
-import dev.ebb.worker.deploy.Topology;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.ownership.Manifest;
 import dev.ebb.worker.topic.BatchDecoder;
@@ -22,7 +21,7 @@ final class PipelineDrain {
   private static final long MAX_RUNNING_HEAP_BYTES = 128 << 20;
   private static final long MAX_IDLE_HEAP_BYTES = 256 << 10;
 
-  private final Topology topology;
+  private final OfflineVersions versions;
   private final BatchDecoder batchDecoder;
   private final Checkpoints checkpoints;
   private final RecordTimeout recordTimeout;
@@ -31,13 +30,13 @@ final class PipelineDrain {
 
   /** Creates a drain that keeps the records between tasks in {@code sliceDirectory}. */
   PipelineDrain(
-      Topology topology,
+      OfflineVersions versions,
       BatchDecoder batchDecoder,
       Checkpoints checkpoints,
       Restore.Timing timing,
       Path sliceDirectory)
       throws IOException {
-    this.topology = topology;
+    this.versions = versions;
     this.batchDecoder = batchDecoder;
     this.checkpoints = checkpoints;
     recordTimeout = new RecordTimeout(timing.recordTimeout());
@@ -59,14 +58,14 @@ final class PipelineDrain {
   List<DrainedTask> drainChain(int chainIndex, ObjectStore runStore, Path spillDirectory)
       throws IOException {
     var tasks = new ArrayList<DrainedTask>();
-    for (int shard = 0; shard < topology.getShardCount(chainIndex); shard++) {
+    for (int shard = 0; shard < versions.getCurrent().getShardCount(chainIndex); shard++) {
       var id = new TaskId(chainIndex, shard);
       Manifest manifest = checkpoints.getManifest(id);
       var store = new OfflineTaskStore(runStore, manifest.runs());
       var task =
           new OfflineTask(
               id,
-              topology,
+              versions,
               batchDecoder,
               store,
               manifest.snapshot(),

@@ -17,6 +17,7 @@ import dev.ebb.worker.deploy.Chain;
 import dev.ebb.worker.deploy.ContentStore;
 import dev.ebb.worker.deploy.LoadedPipeline;
 import dev.ebb.worker.deploy.Topology;
+import dev.ebb.worker.deploy.VersionLoader;
 import dev.ebb.worker.format.Discontinuity;
 import dev.ebb.worker.format.TaskSnapshot;
 import dev.ebb.worker.keyed.TaskState;
@@ -103,8 +104,13 @@ public final class Restore {
                 checkpoints.findMaxEndOffset() + OutputPartition.BASE_OFFSET_MARGIN,
                 timing.nowMs()));
     try (var sliceDirectory = TemporaryDirectory.createIn(transfers.temporaryDirectory())) {
+      var versionLoader = new VersionLoader(new ContentStore(backup), loader);
+      var versions =
+          new OfflineVersions(
+              topology,
+              version -> versionLoader.loadVersion(old, version, () -> {}).topologies().getFirst());
       var drain =
-          new PipelineDrain(topology, batchDecoder, checkpoints, timing, sliceDirectory.path());
+          new PipelineDrain(versions, batchDecoder, checkpoints, timing, sliceDirectory.path());
       beginRestore();
       for (int chainIndex : topology.layout().sortChainsTopologically()) {
         Chain chain = topology.graph().getChains().get(chainIndex);

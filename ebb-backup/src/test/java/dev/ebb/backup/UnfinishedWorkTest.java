@@ -55,7 +55,13 @@ class UnfinishedWorkTest {
 
     var task =
         new OfflineTask(
-            TASK, topology, _ -> List.of(), store, takeSnapshot(state), NOW_MS, _ -> {});
+            TASK,
+            new OfflineVersions(topology, _ -> topology),
+            _ -> List.of(),
+            store,
+            takeSnapshot(state),
+            NOW_MS,
+            _ -> {});
     assertThat(task.hasPendingRecords()).isTrue();
     task.processPendingRecords(new SliceQueues(directory));
 

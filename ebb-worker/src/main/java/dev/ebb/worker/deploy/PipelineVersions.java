@@ -10,7 +10,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.ServiceConfigurationError;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -36,8 +35,7 @@ public final class PipelineVersions {
   private record CandidateLoad(Deployment deployment, CompletableFuture<LoadedPipeline> result) {}
 
   private final EventLoop loop;
-  private final ContentStore store;
-  private final LoadedPipeline.Loader loader;
+  private final VersionLoader loader;
   private final NavigableMap<Integer, CompletableFuture<LoadedPipeline>> loadsByVersion =
       new TreeMap<>();
   private final Map<Integer, Long> senderUseNanosByVersion = new HashMap<>();
@@ -58,11 +56,10 @@ public final class PipelineVersions {
       EventLoop loop, ObjectStore store, LoadedPipeline.Loader loader, Deployment deployment)
       throws IOException, ExecutionException {
     this.loop = loop;
-    this.store = new ContentStore(store);
-    this.loader = loader;
+    this.loader = new VersionLoader(new ContentStore(store), loader);
     current = deployment;
     promptSenders = deployment.layout().findPromptSenders();
-    LoadedPipeline loaded = loadPipeline(deployment);
+    LoadedPipeline loaded = loader.loadPipeline(deployment);
     coreCount = loaded.topologies().size();
     loadsByVersion.put(deployment.getVersion(), CompletableFuture.completedFuture(loaded));
   }
@@ -116,7 +113,8 @@ public final class PipelineVersions {
   public CompletableFuture<LoadedPipeline> loadCandidate(Deployment deployment) {
     releaseCandidate();
     candidate =
-        new CandidateLoad(deployment, loop.offloadAtLowPriority(() -> loadPipeline(deployment)));
+        new CandidateLoad(
+            deployment, loop.offloadAtLowPriority(() -> loader.loadPipeline(deployment)));
     return candidate.result;
   }
 
@@ -166,44 +164,9 @@ public final class PipelineVersions {
         });
   }
 
-  /**
-   * If an earlier version no longer loads, the latest code replays its blocks, provided that it has
-   * the same stages and schemas. The blocks' checksums show whether it gives the same outputs.
-   */
   private LoadedPipeline loadVersion(Deployment latest, int version)
       throws IOException, ExecutionException {
-    Deployment deployment = store.getDeployment(latest, version);
-    try {
-      return loadPipeline(deployment);
-    } catch (ExecutionException e) {
-      Layout layout = deployment.layout();
-      if (version == latest.getVersion() || !layout.hasSameStructure(latest.layout())) {
-        unloadableVersions.add(version);
-        throw e;
-      }
-
-      LOG.warn(
-          "Cannot load version {}; replaying with version {}", version, latest.getVersion(), e);
-      return loadPipeline(latest.withLayout(layout));
-    }
-  }
-
-  /**
-   * An error in a definition has touched no task, so it need not end the process. The JVM's options
-   * end it some seconds after an {@link OutOfMemoryError}, which suffices to refuse the candidate.
-   */
-  private LoadedPipeline loadPipeline(Deployment deployment)
-      throws IOException, ExecutionException {
-    try {
-      return loader.loadPipeline(deployment);
-    } catch (RuntimeException
-        | LinkageError
-        | ServiceConfigurationError
-        | AssertionError
-        | StackOverflowError
-        | OutOfMemoryError e) {
-      throw new ExecutionException(e);
-    }
+    return loader.loadVersion(latest, version, () -> unloadableVersions.add(version));
   }
 
   private void releaseLoad(CompletableFuture<LoadedPipeline> load) {
