@@ -72,7 +72,9 @@ final class ChainResharder {
       spillEntries(old);
       producers.addSnapshot(old.id().shard(), old.snapshot().producers());
     }
-    topics.forEach(topic -> offsets.moveRecords(topic, tasks, spill));
+    for (String topic : topics) {
+      offsets.moveRecords(topic, tasks, spill);
+    }
     for (int shard = 0; shard < shardCount; shard++) {
       spillEventTime(shard);
       var task = new TaskId(chain.index(), shard);

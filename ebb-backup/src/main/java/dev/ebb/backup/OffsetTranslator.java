@@ -11,15 +11,20 @@ import dev.ebb.worker.keyed.ShardSelector;
 import dev.ebb.worker.operator.UserCode;
 import dev.ebb.worker.output.OutputPartition;
 import dev.ebb.worker.topic.ReplayHeader;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Moves output records to their keys' new partitions, and finds each consumer group's offsets
@@ -27,9 +32,10 @@ import java.util.TreeMap;
  * offset for a new one.
  *
  * <p>The groups' offsets divide an old partition into ranges, and the ranges that most groups have
- * read go first. That keeps each old partition's order. A group resumes at the first record that it
- * has not read, so it skips none. It reads a record again only where it was ahead of another group
- * in one old partition, and behind that group in another.
+ * read go first. Those with the same readers are merged by age, since retention deletes from a
+ * partition's start. That keeps each old partition's order. A group resumes at the first record
+ * that it has not read, so it skips none. It reads a record again only where it was ahead of
+ * another group in one old partition, and behind that group in another.
  */
 final class OffsetTranslator {
   /** Consecutive records of one old partition, which exactly {@code readers} have read. */
@@ -39,6 +45,9 @@ final class OffsetTranslator {
       long startOffset,
       long endOffset,
       Set<String> readers) {}
+
+  /** The merged ranges that have the same {@code readers}. */
+  private record Section(Set<String> readers, List<Long> recordCountsByShard) {}
 
   private final Map<String, List<CommittedOffset>> oldOffsetsByGroup;
   private final Topology oldTopology;
@@ -73,36 +82,25 @@ final class OffsetTranslator {
   /**
    * Adds the records that the {@code tasks} of one chain have in {@code topic} to {@code spill}.
    */
-  void moveRecords(String topic, List<DrainedTask> tasks, SpillFiles spill) {
+  void moveRecords(String topic, List<DrainedTask> tasks, SpillFiles spill) throws IOException {
     int chain = tasks.getFirst().id().chain();
     int shardCount = newTopology.getShardCount(chain);
     Map<String, Map<Integer, Long>> offsetsByGroup = indexOffsets(topic);
-    List<Range> ranges =
+    Map<Set<String>, List<Range>> rangesByReaders =
         tasks.stream()
             .flatMap(task -> listRanges(topic, task, offsetsByGroup).stream())
             .sorted(Comparator.comparingInt(range -> -range.readers.size()))
-            .toList();
-    long[][] recordCounts = new long[shardCount][ranges.size()];
-    for (int index = 0; index < ranges.size(); index++) {
-      int rangeIndex = index;
-      Range range = ranges.get(index);
-      range.partition.exportRecords(
-          range.startOffset,
-          range.endOffset,
-          record -> {
-            int shard =
-                topic.equals(Pipeline.DEAD_LETTER_TOPIC)
-                    ? selectDeadLetterShard(record, range.task.id(), shardCount)
-                    : record.selectShard(shardCount);
-            spill.addItem(shard, new SpillFiles.OutputRecord(topic, record));
-            recordCounts[shard][rangeIndex]++;
-          });
-      range.task.store().releaseIndexes();
+            .collect(
+                Collectors.groupingBy(Range::readers, LinkedHashMap::new, Collectors.toList()));
+    var sections = new ArrayList<Section>();
+    for (var ranges : rangesByReaders.entrySet()) {
+      sections.add(
+          new Section(ranges.getKey(), mergeRanges(topic, ranges.getValue(), shardCount, spill)));
     }
     for (String group : offsetsByGroup.keySet()) {
       long[] offsets =
-          Arrays.stream(recordCounts)
-              .mapToLong(counts -> translateOffset(group, ranges, counts))
+          IntStream.range(0, shardCount)
+              .mapToLong(shard -> translateOffset(group, sections, shard))
               .toArray();
       String metadata = findMetadata(group, topic);
       for (int shard = 0; shard < shardCount; shard++) {
@@ -115,6 +113,38 @@ final class OffsetTranslator {
             .add(new CommittedOffset(topic, partition, offsets[shard], metadata));
       }
     }
+  }
+
+  /** Adds the records of {@code ranges} to {@code spill}, and returns their counts by new shard. */
+  private List<Long> mergeRanges(String topic, List<Range> ranges, int shardCount, SpillFiles spill)
+      throws IOException {
+    long[] recordCounts = new long[shardCount];
+    try (var merger = new RecordMerger(spill.getDirectory())) {
+      for (Range range : ranges) {
+        merger.addSequence(consumer -> exportRange(topic, range, shardCount, consumer));
+      }
+      merger.takeRecords(
+          moved -> {
+            spill.addItem(moved.newShard(), new SpillFiles.OutputRecord(topic, moved.record()));
+            recordCounts[moved.newShard()]++;
+          });
+    }
+    return Arrays.stream(recordCounts).boxed().toList();
+  }
+
+  private void exportRange(
+      String topic, Range range, int shardCount, Consumer<RecordMerger.MovedRecord> consumer) {
+    range.partition.exportRecords(
+        range.startOffset,
+        range.endOffset,
+        record -> {
+          int shard =
+              topic.equals(Pipeline.DEAD_LETTER_TOPIC)
+                  ? selectDeadLetterShard(record, range.task.id(), shardCount)
+                  : record.selectShard(shardCount);
+          consumer.accept(new RecordMerger.MovedRecord(shard, record));
+        });
+    range.task.store().releaseIndexes();
   }
 
   /** A dead letter is replayed by the task that holds it, which must own its record's key. */
@@ -135,20 +165,18 @@ final class OffsetTranslator {
         .orElseGet(() -> record.selectShard(shardCount));
   }
 
-  /**
-   * Returns the offset of {@code group} in a new partition that has {@code recordCounts} of each
-   * range.
-   */
-  private long translateOffset(String group, List<Range> ranges, long[] recordCounts) {
+  /** Returns the offset of {@code group} in the partition of the new {@code shard}. */
+  private long translateOffset(String group, List<Section> sections, int shard) {
     long readCount = 0;
     boolean hasUnreadRecords = false;
-    for (int index = 0; index < ranges.size(); index++) {
-      if (!ranges.get(index).readers.contains(group)) {
-        hasUnreadRecords |= recordCounts[index] > 0;
+    for (Section section : sections) {
+      long recordCount = section.recordCountsByShard.get(shard);
+      if (!section.readers.contains(group)) {
+        hasUnreadRecords |= recordCount > 0;
       } else if (!hasUnreadRecords) {
-        readCount += recordCounts[index];
-      } else if (recordCounts[index] > 0) {
-        repeatedRecordCounts.merge(group, recordCounts[index], Long::sum);
+        readCount += recordCount;
+      } else if (recordCount > 0) {
+        repeatedRecordCounts.merge(group, recordCount, Long::sum);
       }
     }
     return readCount == 0 ? 0 : baseOffset + readCount;

@@ -38,6 +38,10 @@ final class SpillFiles implements EntryResharder.Output {
     buffers = IntStream.range(0, shardCount).mapToObj(_ -> new Encoder()).toList();
   }
 
+  Path getDirectory() {
+    return directory;
+  }
+
   @Override
   public void addEntry(int shard, Bytes key, Bytes value) {
     addItem(shard, new Entry(key, value));

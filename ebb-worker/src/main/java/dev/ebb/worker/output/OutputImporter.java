@@ -11,9 +11,13 @@ import dev.ebb.worker.keyed.TaskState;
 public final class OutputImporter {
   private static final int CHUNK_BYTES = 16 << 10;
 
+  /** A chunk expires with its latest record, so this bounds the delay of a deletion. */
+  private static final long MAX_CHUNK_SPAN_MS = 1000;
+
   private final OutputPartition partition;
   private final Encoder encoded = new Encoder();
   private int openBytes;
+  private long chunkStartTimeMs;
 
   /** A partition's times never fall, so a record may be retained for longer than in its old one. */
   private long maxBlockTimeMs;
@@ -25,11 +29,17 @@ public final class OutputImporter {
   }
 
   public void appendRecord(OutputPartition.StoredRecord record) {
+    if (openBytes > 0 && record.blockTimeMs() - chunkStartTimeMs > MAX_CHUNK_SPAN_MS) {
+      flushRecords();
+    }
     Bytes content = record.content();
     encoded.clear();
     encoded.writeRaw(content.array(), content.offset(), content.length());
     partition.append(Message.CODEC.decode(new Decoder(content)).timestampMs(), encoded);
     maxBlockTimeMs = Math.max(maxBlockTimeMs, record.blockTimeMs());
+    if (openBytes == 0) {
+      chunkStartTimeMs = maxBlockTimeMs;
+    }
     openBytes += content.length();
     if (openBytes >= CHUNK_BYTES) {
       flushRecords();
