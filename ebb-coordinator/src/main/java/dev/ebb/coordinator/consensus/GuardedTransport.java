@@ -81,11 +81,12 @@ final class GuardedTransport implements RpcType {
         Class<T> type, T target, UnaryOperator<@Nullable Object> resultMapper) {
       InvocationHandler handler =
           (_, method, arguments) -> {
-            if (arguments != null && arguments[0] != null) {
-              floor.checkRequest(arguments[0]);
-            }
+            Object request = arguments == null ? null : arguments[0];
+            floor.checkRequest(request);
             try {
-              return resultMapper.apply(method.invoke(target, arguments));
+              Object result = method.invoke(target, arguments);
+              floor.checkRequest(request); // A revoked floor does not cover this result.
+              return resultMapper.apply(result);
             } catch (InvocationTargetException failure) {
               throw Objects.requireNonNull(failure.getCause());
             }

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Properties;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
@@ -21,6 +22,7 @@ import org.apache.ratis.server.storage.RaftStorageDirectory;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.util.MD5FileUtil;
 import org.apache.ratis.util.SizeInBytes;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +30,9 @@ import org.slf4j.LoggerFactory;
  * Checks Ratis's files before it starts. Ratis installs a leader's snapshot by two renames, and
  * purges the log before that snapshot is synced, so a power loss can leave files that it cannot
  * start from. The {@link RaftFloor} makes it safe to start empty instead.
+ *
+ * <p>Ratis also renames a temporary file whose write has failed over the real one. Full disks can
+ * do that to all members at once, so such a file must not cost the log.
  */
 final class RaftDirectory {
   private static final Logger LOG = LoggerFactory.getLogger(RaftDirectory.class);
@@ -46,9 +51,12 @@ final class RaftDirectory {
     try (var paths = Files.walk(directory)) {
       files = paths.filter(Files::isRegularFile).toList();
     }
+    deleteEmptyChecksums(files);
+    Path metadataFile;
+    long lastEntryTerm;
     try {
-      verifyMetadata(files);
-      verifyLog(files, verifyLatestSnapshot(files));
+      metadataFile = findMetadata(files);
+      lastEntryTerm = verifyLog(files, verifyLatestSnapshot(files));
     } catch (FileSystemException | FileNotFoundException inaccessible) {
       throw inaccessible;
     } catch (IOException corruption) {
@@ -61,33 +69,48 @@ final class RaftDirectory {
         FileOperations.deleteRecursively(target);
       }
       Files.move(directory, target);
+      return;
+    }
+    if (metadataFile != null && !isMetadataValid(metadataFile)) {
+      // This makes it an old disk, whose later terms and votes the floor replaces.
+      FileOperations.writeAtomically(metadataFile, "term=" + lastEntryTerm + "\nvotedFor=\n");
+      LOG.warn("Replaced the damaged {}, with term {}", metadataFile, lastEntryTerm);
+    }
+  }
+
+  private static void deleteEmptyChecksums(List<Path> files) throws IOException {
+    for (Path file : files) {
+      if (file.toString().endsWith(MD5FileUtil.MD5_SUFFIX) && Files.size(file) == 0) {
+        Files.delete(file);
+      }
     }
   }
 
   /** Ratis stores its term and vote before any other file but its lock. */
-  private static void verifyMetadata(List<Path> files) throws IOException {
-    var metadata = new Properties();
-    for (Path file : files) {
-      if (file.endsWith(METADATA_FILE)) {
-        try (var content = Files.newInputStream(file)) {
-          metadata.load(content);
-        } catch (IllegalArgumentException malformed) {
-          throw new IOException(file + " is malformed", malformed);
-        }
-      }
-    }
-    boolean isValid =
-        metadata.getProperty("term", "").matches("\\d{1,18}") && metadata.containsKey("votedFor");
-    if (!isValid
+  private static @Nullable Path findMetadata(List<Path> files) throws IOException {
+    Path found = files.stream().filter(file -> file.endsWith(METADATA_FILE)).findAny().orElse(null);
+    if (found == null
         && files.stream()
             .anyMatch(
                 file -> !file.endsWith(LOCK_FILE) && !file.endsWith(METADATA_FILE + ".tmp"))) {
-      throw new IOException(METADATA_FILE + " is missing or damaged");
+      throw new IOException(METADATA_FILE + " is missing");
     }
+    return found;
   }
 
-  /** Returns the index of the last entry in the latest snapshot. */
-  private static long verifyLatestSnapshot(List<Path> files) throws IOException {
+  private static boolean isMetadataValid(Path file) throws IOException {
+    var metadata = new Properties();
+    try (var content = Files.newInputStream(file)) {
+      metadata.load(content);
+    } catch (IllegalArgumentException _) {
+      return false;
+    }
+    return metadata.getProperty("term", "").matches("\\d{1,18}")
+        && metadata.containsKey("votedFor");
+  }
+
+  /** Returns the last entry in the latest snapshot. */
+  private static TermIndex verifyLatestSnapshot(List<Path> files) throws IOException {
     File latest =
         files.stream()
             .map(Path::toFile)
@@ -101,24 +124,27 @@ final class RaftDirectory {
             .max(Comparator.comparing(SimpleStateMachineStorage::getTermIndexFromSnapshotFile))
             .orElse(null);
     if (latest == null) {
-      return RaftLog.INVALID_LOG_INDEX;
+      return TermIndex.valueOf(0, RaftLog.INVALID_LOG_INDEX);
     }
     // A member's own snapshot is synced before its checksum is written.
     MD5Hash checksum = MD5FileUtil.readStoredMd5ForFile(latest);
     if (checksum != null && !checksum.equals(MD5FileUtil.computeMd5ForFile(latest))) {
       throw new IOException("snapshot " + latest + " does not match its checksum " + checksum);
     }
-    return SimpleStateMachineStorage.getTermIndexFromSnapshotFile(latest).getIndex();
+    return SimpleStateMachineStorage.getTermIndexFromSnapshotFile(latest);
   }
 
-  private static void verifyLog(List<Path> files, long snapshotIndex) throws IOException {
+  /** Returns the highest term of the log and the snapshot. */
+  private static long verifyLog(List<Path> files, TermIndex snapshot) throws IOException {
     List<LogSegmentPath> segments =
         files.stream()
             .map(LogSegmentPath::matchLogSegment)
             .filter(Objects::nonNull)
             .sorted(Comparator.comparing(LogSegmentPath::getStartEnd))
             .toList();
-    long lastIndex = snapshotIndex;
+    long lastIndex = snapshot.getIndex();
+    var terms = new LongSummaryStatistics();
+    terms.accept(snapshot.getTerm());
     for (LogSegmentPath segment : segments) {
       File file = segment.getPath().toFile();
       boolean mayBeTorn = file.getName().startsWith("log_inprogress_");
@@ -129,11 +155,15 @@ final class RaftDirectory {
           SizeInBytes.valueOf(RatisConfig.MAX_ENTRY_BYTES),
           mayBeTorn ? CorruptionPolicy.WARN_AND_RETURN : CorruptionPolicy.EXCEPTION,
           /* raftLogMetrics= */ null,
-          entry -> indexes.accept(entry.getIndex()));
+          entry -> {
+            indexes.accept(entry.getIndex());
+            terms.accept(entry.getTerm());
+          });
       if (indexes.getCount() > 0 && indexes.getMin() > lastIndex + 1) {
         throw new IOException("no snapshot or segment has the Raft entry " + (lastIndex + 1));
       }
       lastIndex = Math.max(lastIndex, indexes.getMax());
     }
+    return terms.getMax();
   }
 }

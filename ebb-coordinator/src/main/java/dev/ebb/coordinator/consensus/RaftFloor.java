@@ -22,14 +22,21 @@ final class RaftFloor {
     position = surveyed;
   }
 
+  /** Ends the member's part in Raft, and returns the position that it had. */
+  @Nullable RaftPosition revokePosition() {
+    RaftPosition revoked = position;
+    position = null;
+    return revoked;
+  }
+
   /** Throws if the member must neither serve nor send {@code request}. */
-  void checkRequest(Object request) throws IOException {
+  void checkRequest(@Nullable Object request) throws IOException {
     boolean isAllowed =
         switch (request) {
           case RequestVoteRequestProto vote -> isCandidateAllowed(vote);
           case AppendEntriesRequestProto append -> isLeaderAllowed(append.getLeaderTerm());
           case InstallSnapshotRequestProto install -> isLeaderAllowed(install.getLeaderTerm());
-          default -> true;
+          case null, default -> true;
         };
     if (!isAllowed) {
       throw new IOException(

@@ -35,7 +35,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Raft, by Apache Ratis, which uses threads and files of its own. A member does not trust its disk
  * to be current: at every start it surveys the others for a {@link RaftFloor}. Ratis does not
- * recover from a failed write, so the member then starts it again from its files.
+ * recover from a failed write, so the member then starts it again from its files. That needs no
+ * survey if they have every entry that the member has acknowledged.
  */
 public final class RatisConsensus implements Consensus {
   /** Ratis does not announce every change of role, nor that it has stopped after an error. */
@@ -51,6 +52,7 @@ public final class RatisConsensus implements Consensus {
   private final RatisConfig config;
   private final ClusterIdentity identity;
   private final StallDetector diskStall = new StallDetector(DISK_TIMEOUT, ROLE_POLL_INTERVAL);
+  private final StallDetector termStall = new StallDetector(DISK_TIMEOUT, ROLE_POLL_INTERVAL);
   private final ClientId clientId = ClientId.randomId();
   private volatile @Nullable Server server;
   private volatile boolean isClosed;
@@ -65,6 +67,12 @@ public final class RatisConsensus implements Consensus {
 
   /** The replica's state before any entry, to which a restart without a snapshot returns. */
   private byte[] initialSnapshot = {};
+
+  /** Null unless Ratis has failed after its survey, and has not started again yet. */
+  private @Nullable FailedPosition failedPosition;
+
+  /** The floor of a server that has failed, and its term with the last entry that it synced. */
+  private record FailedPosition(RaftPosition floor, RaftPosition synced) {}
 
   private record Server(
       RaftServer raft,
@@ -103,6 +111,10 @@ public final class RatisConsensus implements Consensus {
     }
     if (diskStall.isStalled()) {
       return Optional.of(config.self() + " waits for its disk to store the Raft log");
+    }
+    IOException snapshotFailure = running.stateMachine().getSnapshotFailure();
+    if (snapshotFailure != null) {
+      return Optional.of(config.self() + " cannot write its Raft snapshot: " + snapshotFailure);
     }
     RaftPosition floorPosition = running.floor().getPosition();
     if (floorPosition == null) {
@@ -193,6 +205,7 @@ public final class RatisConsensus implements Consensus {
     LOG.error("Restarting Raft in {}: {}", config.directory(), reason);
     failure = reason;
     failed.stateMachine().detach();
+    failedPosition = revokeFloor(failed);
     stopSurvey();
     publishLeadership(failed, Leadership.UNKNOWN);
     server = null;
@@ -203,6 +216,22 @@ public final class RatisConsensus implements Consensus {
               return failed.replica();
             }),
         this::scheduleLaunch);
+  }
+
+  private static @Nullable FailedPosition revokeFloor(Server failed) {
+    RaftPosition floor = failed.floor().revokePosition();
+    if (floor == null) {
+      return null;
+    }
+    try {
+      RaftLog log = failed.division().getRaftLog();
+      TermIndex syncedEntry = log.getTermIndex(log.getFlushIndex());
+      RaftPosition last = readPosition(failed);
+      return new FailedPosition(
+          floor, syncedEntry == null ? last : new RaftPosition(last.term(), syncedEntry));
+    } catch (IllegalStateException _) {
+      return null; // Ratis has closed its log.
+    }
   }
 
   private void scheduleLaunch(Replica replica) {
@@ -270,9 +299,19 @@ public final class RatisConsensus implements Consensus {
     surveyListener =
         network.listen(
             SurveyMessage.PROTOCOL, loop, (connection, _) -> answerQuery(connection, running));
-    survey =
-        new PeerSurvey(
-            loop, network, config.getOtherNodeAddresses(), identity, running.floor()::setPosition);
+    if (failedPosition != null && !readPosition(running).isLogBehind(failedPosition.synced())) {
+      // A survey would wait for members that are down, although this one has forgotten nothing.
+      running.floor().setPosition(failedPosition.floor().mergeWith(failedPosition.synced()));
+    } else {
+      survey =
+          new PeerSurvey(
+              loop,
+              network,
+              config.getOtherNodeAddresses(),
+              identity,
+              running.floor()::setPosition);
+    }
+    failedPosition = null;
   }
 
   private void stopSurvey() {
@@ -283,7 +322,7 @@ public final class RatisConsensus implements Consensus {
   }
 
   private void answerQuery(Connection<SurveyMessage> connection, Server running) {
-    if (isClosed || !running.equals(server)) {
+    if (isClosed || !running.equals(server) || !running.division().getInfo().isAlive()) {
       connection.close();
       return;
     }
@@ -345,6 +384,7 @@ public final class RatisConsensus implements Consensus {
     Server running = server;
     if (running == null || isClosed) {
       diskStall.recordPoll(OptionalLong.empty());
+      termStall.recordPoll(OptionalLong.empty());
       return;
     }
     RaftLog log = running.division().getRaftLog();
@@ -353,6 +393,22 @@ public final class RatisConsensus implements Consensus {
         readPosition(running).getLastEntry().getIndex() > flushIndex
             ? OptionalLong.of(flushIndex)
             : running.stateMachine().findSnapshotWrite());
+    pollTerm(running);
+  }
+
+  /** Ratis only logs a failed write of its term and vote, and then stands for no election again. */
+  private void pollTerm(Server running) {
+    long term = running.division().getInfo().getCurrentTerm();
+    try {
+      // Ratis returns the result of its last successful write, and reads no file.
+      long storedTerm = running.division().getRaftLog().loadMetadata().getTerm();
+      termStall.recordPoll(storedTerm < term ? OptionalLong.of(storedTerm) : OptionalLong.empty());
+      if (termStall.isStalled()) {
+        restartServer(running, "the vote of term " + term + " was not stored");
+      }
+    } catch (IOException e) {
+      restartServer(running, e.toString());
+    }
   }
 
   private void publishRole() {

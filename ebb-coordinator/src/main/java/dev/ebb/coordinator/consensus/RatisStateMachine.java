@@ -46,6 +46,7 @@ final class RatisStateMachine extends BaseStateMachine {
   private final PendingWrites snapshotWrites = new PendingWrites();
   private volatile @Nullable SnapshotInfo latestSnapshot;
   private volatile @Nullable Throwable logFailure;
+  private volatile @Nullable IOException snapshotFailure;
 
   RatisStateMachine(EventLoop loop, Consensus.Replica replica, Runnable onRoleChanged) {
     this.loop = loop;
@@ -61,6 +62,11 @@ final class RatisStateMachine extends BaseStateMachine {
   /** Returns the first failure of the log, after which Ratis refuses every write for good. */
   @Nullable Throwable getLogFailure() {
     return logFailure;
+  }
+
+  /** Returns why the latest snapshot was not written. Ratis retries it after each entry. */
+  @Nullable IOException getSnapshotFailure() {
+    return snapshotFailure;
   }
 
   /** No entry is applied while a snapshot is being written. */
@@ -129,16 +135,27 @@ final class RatisStateMachine extends BaseStateMachine {
     if (snapshot.isEmpty()) {
       return RaftLog.INVALID_LOG_INDEX;
     }
-    snapshotWrites.runWrite(() -> writeSnapshot(position, snapshot.get()));
+    File file = storage.getSnapshotFile(position.getTerm(), position.getIndex());
+    try {
+      snapshotWrites.runWrite(() -> writeSnapshot(file, position, snapshot.get()));
+    } catch (IOException e) {
+      snapshotFailure = e;
+      // Each retry has another name, so the remains would fill the disk.
+      Files.deleteIfExists(Path.of(file + ".tmp"));
+      Files.deleteIfExists(file.toPath());
+      Files.deleteIfExists(MD5FileUtil.getDigestFileForFile(file).toPath());
+      throw e;
+    }
+    snapshotFailure = null;
     return position.getIndex();
   }
 
-  private void writeSnapshot(TermIndex position, byte[] snapshot) throws IOException {
-    File file = storage.getSnapshotFile(position.getTerm(), position.getIndex());
+  private void writeSnapshot(File file, TermIndex position, byte[] snapshot) throws IOException {
     // Ratis's AtomicFileOutputStream makes a system call per byte, and no entry is applied
     // meanwhile.
     FileOperations.writeAtomically(file.toPath(), snapshot);
-    MD5Hash checksum = MD5FileUtil.computeAndSaveMd5ForFile(file);
+    MD5Hash checksum = MD5FileUtil.computeMd5ForFile(file);
+    MD5FileUtil.saveMD5File(file, checksum);
     // Ratis purges the log next, so the file's name must be durable too.
     FileOperations.syncFile(file.getParentFile().toPath());
     latestSnapshot =
@@ -168,6 +185,7 @@ final class RatisStateMachine extends BaseStateMachine {
           });
       setLastAppliedTermIndex(latest.getTermIndex());
       latestSnapshot = latest;
+      snapshotFailure = null;
     }
     getLifeCycle().transition(LifeCycle.State.RUNNING);
   }

@@ -84,6 +84,53 @@ class RatisDiskFaultTest {
     group.waitForAllPeers(13);
   }
 
+  /** The former leader stays down, so no survey could end. */
+  @Test
+  void electsALeaderAfterFailedWritesOfTheVote() throws IOException {
+    NodeId leader = group.waitForLeader().node;
+    var blockedFiles = new ArrayList<Path>();
+    for (NodeId node : group.listFollowers()) {
+      Path file = listFiles(node, "raft-meta").getFirst().resolveSibling("raft-meta.tmp");
+      // Ratis can neither write nor delete a directory that has content.
+      Files.createDirectories(file.resolve("content"));
+      blockedFiles.add(file);
+    }
+
+    group.stopPeer(leader);
+    group.peers.values().forEach(peer -> waitForReason(peer, "cannot write its Raft log"));
+    for (Path file : blockedFiles) {
+      Files.move(file, Files.createTempDirectory(directory, "moved").resolve("file"));
+    }
+
+    group.commitThrough(6, 8);
+    group.waitForAllPeers(6);
+  }
+
+  @Test
+  void reportsAFailedSnapshotAndLeavesNoPartOfIt() throws IOException {
+    Path snapshotDirectory = listFiles(follower, "sm").getFirst();
+    var blockedFiles = new ArrayList<Path>();
+    for (int term = 1; term < 20; term++) {
+      for (int index = 1; index < 60; index++) {
+        String name = "snapshot.%d_%d.md5.tmp".formatted(term, index);
+        blockedFiles.add(Files.createDirectory(snapshotDirectory.resolve(name)));
+      }
+    }
+    RatisGroup.Peer peer = group.peers.get(follower);
+
+    group.commitThrough(25, 8);
+    waitForReason(peer, "cannot write its Raft snapshot");
+    RatisGroup.createWait()
+        .ignoreExceptions()
+        .until(() -> listFiles(follower, "snapshot.").size() == blockedFiles.size());
+
+    for (Path file : blockedFiles) {
+      Files.delete(file);
+    }
+    group.commitThrough(26, 8);
+    RatisGroup.createWait().until(() -> peer.describeWait().isEmpty());
+  }
+
   @Test
   void leaderReplacesItsCorruptSnapshot() throws IOException {
     group.stopPeer(follower);

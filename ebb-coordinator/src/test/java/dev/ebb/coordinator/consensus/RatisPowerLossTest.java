@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restarts members from the files that a power loss or a faulty disk can leave. */
 class RatisPowerLossTest {
@@ -113,7 +114,33 @@ class RatisPowerLossTest {
     group.waitForAllPeers(40);
     group.commitThrough(41, 8);
     group.waitForAllPeers(41);
-    assertThat(Path.of(group.getDirectory(victim) + ".corrupt")).isNotEmptyDirectory();
+    Path quarantine = Path.of(group.getDirectory(victim) + ".corrupt");
+    if (damage == Damage.EMPTY_METADATA) {
+      assertThat(quarantine).doesNotExist();
+    } else {
+      assertThat(quarantine).isNotEmptyDirectory();
+    }
+  }
+
+  /** On a full disk, Ratis replaces each of these files with an empty one. */
+  @ParameterizedTest
+  @ValueSource(strings = {"raft-meta", "raft-meta\\.conf", "snapshot.*\\.md5"})
+  void keepsAllEntriesDespiteAnEmptyFileOnAllMembers(String namePattern) throws IOException {
+    group.commitThrough(40, LARGE_ENTRY_BYTES);
+    group.waitForAllPeers(40);
+    group.stopPeers();
+    for (NodeId node : group.addresses.keySet()) {
+      assertThat(listFiles(node, namePattern)).isNotEmpty();
+      for (Path file : listFiles(node, namePattern)) {
+        Files.write(file, new byte[0]);
+      }
+    }
+
+    group.startStoppedPeers();
+
+    group.waitForAllPeers(40);
+    group.commitThrough(41, 8);
+    group.waitForAllPeers(41);
   }
 
   private List<Path> listSnapshots(NodeId node) throws IOException {
