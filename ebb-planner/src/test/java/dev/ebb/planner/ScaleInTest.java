@@ -55,7 +55,12 @@ class ScaleInTest {
       steps.addAll(cluster.runAtRate(1, 25_000).steps());
     }
 
-    assertThat(steps).filteredOn(step -> step.lateFraction() > 0.01).hasSizeBetween(1, 8);
+    int[] lateSeconds =
+        IntStream.range(0, steps.size())
+            .filter(second -> steps.get(second).lateFraction() > 0.01)
+            .toArray();
+    assertThat(lateSeconds).isNotEmpty();
+    assertThat(lateSeconds[lateSeconds.length - 1] - lateSeconds[0]).isLessThan(8);
     assertThat(steps).allMatch(step -> step.workerCount() <= 11);
     assertThat(steps.getLast().workerCount()).isLessThan(11);
   }
@@ -101,10 +106,12 @@ class ScaleInTest {
     var cluster = createFixedCluster(2 * bestCount, rate);
     cluster.policy = createPolicy(3, 36);
 
-    Run run = cluster.runAtRate(600, rate).skipSeconds(settlingSeconds);
+    Run run = cluster.runAtRate(600, rate);
 
+    // Only the worker count may take time to settle: a scale-in must make no window late.
     assertThat(run.countLateWindows()).isZero();
-    assertThat(run.summarizeWorkerCounts().getMax()).isLessThanOrEqualTo((int) (1.15 * bestCount));
+    assertThat(run.skipSeconds(settlingSeconds).summarizeWorkerCounts().getMax())
+        .isLessThanOrEqualTo((int) (1.15 * bestCount));
   }
 
   private static SyntheticCluster createFixedCluster(int workerCount, double rate) {

@@ -33,19 +33,21 @@ class ScalingTest {
   }
 
   @Test
-  void runsTheDayWithinItsBudgetOnSharedVms() {
-    assertThat(runDay(Platform.LOW_OVERHEAD).sumCoreHours()).isLessThan(3.4);
+  void runsTheDayWithinItsBudgetAndTheLatencyLimitOnSharedVms() {
+    Run run = runDay(Platform.LOW_OVERHEAD);
+
+    assertThat(run.sumCoreHours()).isLessThan(3.4);
+    assertThat(run.countLateWindows()).isZero();
+    // The next test is expected to fail, so it accepts any surplus.
+    assertThat(run.getFinalWorkerCount()).isLessThanOrEqualTo(4);
   }
 
   @Test
   @ExpectedToFail(
-      value = "slow seconds of a shared VM make windows late, and its margins keep a worker",
+      value = "the margins of a shared VM keep a worker",
       withExceptions = AssertionError.class)
-  void holdsTheLatencyLimitAndEndsAtTheMinimumOnSharedVms() {
-    Run run = runDay(Platform.LOW_OVERHEAD);
-
-    assertThat(run.countLateWindows()).isZero();
-    assertThat(run.getFinalWorkerCount()).isEqualTo(3);
+  void endsTheDayAtTheMinimumOnSharedVms() {
+    assertThat(runDay(Platform.LOW_OVERHEAD).getFinalWorkerCount()).isEqualTo(3);
   }
 
   @ParameterizedTest

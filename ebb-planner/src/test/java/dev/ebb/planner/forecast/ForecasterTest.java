@@ -61,7 +61,7 @@ class ForecasterTest {
             .filter(forecasts -> forecasts.stream().anyMatch(ForecasterTest::isRamp))
             .count();
 
-    assertThat(failedRunCount).isLessThan(20);
+    assertThat(failedRunCount).isLessThan(10);
   }
 
   private List<Forecast> listForecasts(int seconds, double noise, IntToDoubleFunction rate) {
