@@ -48,6 +48,7 @@ final class Leader implements AutoCloseable {
 
   private final EventLoop loop;
   private final ClusterState state;
+  private final Proposer proposer;
   private final UsageMeter usage;
   private final CoordinatorConfig config;
   private final Reports reports = new Reports();
@@ -79,6 +80,7 @@ final class Leader implements AutoCloseable {
       @Nullable NodeId previousLeader) {
     this.loop = environment.loop();
     this.state = state;
+    this.proposer = proposer;
     this.usage = usage;
     this.config = config;
     Network network = environment.network();
@@ -236,7 +238,11 @@ final class Leader implements AutoCloseable {
 
   private void recordReport(Incarnation worker, ControlMessage.Report message) {
     WorkerReport report = message.report();
-    report.migrationPausesMs().forEach(usage::recordMigrationPause);
+    for (int pauseMs : report.migrationPausesMs()) {
+      if (usage.recordMigrationPause(pauseMs)) {
+        proposer.propose(usage.getTotals()); // No worker repeats it to the next leader.
+      }
+    }
     Member.Status status = state.getMembership().getStatus(worker);
     if (status == Member.Status.ACTIVE || status == Member.Status.DRAINING) {
       try {

@@ -128,6 +128,9 @@ final class Monitor {
       task.progress().newCounts().forEach(counters::addCount);
       if (task.phase() == Phase.RUNNING) {
         deadLetterCounts.put(task.task(), task.deadLetterCount());
+      } else if (task.phase() == Phase.MIGRATING) {
+        // A new leader has no earlier count, and a migration's target may have none yet.
+        deadLetterCounts.merge(task.task(), task.deadLetterCount(), Math::max);
       }
     }
   }

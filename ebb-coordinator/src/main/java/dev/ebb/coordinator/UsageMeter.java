@@ -31,8 +31,11 @@ final class UsageMeter {
     }
   }
 
-  void recordMigrationPause(int pauseMs) {
+  /** Returns whether {@code pauseMs} is a new maximum. */
+  boolean recordMigrationPause(int pauseMs) {
+    boolean isLongest = pauseMs > maxMigrationPauseMs;
     maxMigrationPauseMs = Math.max(maxMigrationPauseMs, pauseMs);
+    return isLongest;
   }
 
   RecordUsage getTotals() {

@@ -41,6 +41,8 @@ final class FakeNode implements ControlPlane.Listener {
   final Set<TaskId> outgoingTasks = new TreeSet<>();
   CoordinatorClient client;
   int coreCount = 1;
+  TaskReport.Phase taskPhase = TaskReport.Phase.RUNNING;
+  long deadLettersPerTask;
   int maxOutgoingCount;
   int abortsRemaining;
   boolean isIgnoringMigrations;
@@ -150,7 +152,7 @@ final class FakeNode implements ControlPlane.Listener {
       reports.add(
           new TaskReport(
               task,
-              TaskReport.Phase.RUNNING,
+              taskPhase,
               "",
               100,
               0,
@@ -162,7 +164,7 @@ final class FakeNode implements ControlPlane.Listener {
               1000,
               10,
               false,
-              0));
+              deadLettersPerTask));
       if (isCheckpointing) {
         client.submit(
             new Command.CommitCheckpoint(
