@@ -8,7 +8,6 @@
 | Nodes were restarted until a campaign's end, and the last exits were not checked | Only an explained exit is restarted silently, and all exits are checked once more at the end. |
 | The P3 checker accepts one failed batch after a timeout | Unchanged: it is the known issue of [a sequence gap](../docs/clients.md#after-a-failed-batch). Only that partition's next batch may fail, and only with "outcome unknown". |
 | The simulation requires no progress without coordinators if a worker has just halted | A failover needs a quorum, so that stays. All outputs must arrive once there is one. |
+| `MetadataChecker` used the decoder under test | It checks manifests without that decoder. |
 
 **Tests.** `RecordFailuresTest`, and `CheckerTest.acceptsUnknownOutcomeOnlyForThePartitionsNextBatchAfterATimeout`.
-
-**Open.** `MetadataChecker` reads the metadata with the decoder under test.

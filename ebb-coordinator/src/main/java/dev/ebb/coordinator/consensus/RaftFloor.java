@@ -38,7 +38,7 @@ final class RaftFloor {
           case InstallSnapshotRequestProto install -> isLeaderAllowed(install.getLeaderTerm());
           case null, default -> true;
         };
-    if (!isAllowed) {
+    if (request != null && !isAllowed) {
       throw new IOException(
           request.getClass().getSimpleName() + " is refused, since the floor is " + position);
     }
