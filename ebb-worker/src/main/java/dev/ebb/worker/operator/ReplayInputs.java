@@ -3,10 +3,12 @@ package dev.ebb.worker.operator;
 import dev.ebb.api.codec.Revision;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.worker.deploy.Edge;
+import dev.ebb.worker.deploy.StageGraph;
 import dev.ebb.worker.topic.ReplayHeader;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the input on which a dead letter arrived, although a deploy may have renamed it. */
@@ -37,6 +39,9 @@ final class ReplayInputs {
         edges.stream().filter(edge -> edge.target().name().equals(header.stage())).toList();
     if (inputs.isEmpty()) {
       throw chain.deadLetters.createOrphanError();
+    }
+    if (header.key() == null && !chain.revision.isBefore(Revision.V3)) {
+      inputs = inputs.stream().flatMap(this::streamSelectingEdges).distinct().toList();
     }
     List<Edge> sameNamed =
         inputs.stream()
@@ -85,6 +90,34 @@ final class ReplayInputs {
   private static @Nullable Object selectKey(Edge edge, Object record) {
     Function<Object, Object> selector = edge.input().keySelector();
     return selector == null ? null : selector.apply(record);
+  }
+
+  /**
+   * Returns the edges that select the keys of {@code edge}'s records. A deploy may have added
+   * stages after the keyBy, which a record without a key has yet to pass.
+   */
+  private Stream<Edge> streamSelectingEdges(Edge edge) {
+    if (!inheritsKey(edge) || hasSiblingInOtherChain(edge)) {
+      return Stream.of(edge);
+    }
+    return edges.stream()
+        .filter(
+            earlier ->
+                earlier.target().index() == edge.upstream().index() && !earlier.isBroadcast())
+        .flatMap(this::streamSelectingEdges);
+  }
+
+  /** Such a branch may have had its own call of the keyBy, and thus its own dead letter. */
+  private boolean hasSiblingInOtherChain(Edge edge) {
+    StageGraph graph = chain.topology.graph();
+    return edges.stream()
+        .filter(other -> other.upstream().index() == edge.upstream().index() && inheritsKey(other))
+        .anyMatch(
+            other -> graph.getChainIndex(other.target()) != graph.getChainIndex(edge.target()));
+  }
+
+  private static boolean inheritsKey(Edge edge) {
+    return edge.getKeyType() != null && edge.input().keySelector() == null;
   }
 
   /** Returns whether {@code edge} reads the output of {@code inputName}, or a later one. */

@@ -34,6 +34,60 @@ class ReplayInputsTest {
   }
 
   @Test
+  void findsTheKeyByBeforeAStageThatIsAddedAfterIt() {
+    var task = new SingleTask(defineOneInput(2, payees -> payees), 0, List.of());
+    task.runWords(1, "alice>bob");
+    Topology extended =
+        defineOneInput(1, payees -> payees.filter("all", _ -> true).filter("again", _ -> true));
+
+    SingleTask replayed = replayDeadLetter(task.deadLetters.getFirst(), extended);
+
+    assertThat(replayed.deadLetters).isEmpty();
+    assertThat(replayed.outputs).containsExactly("bob");
+  }
+
+  @Test
+  void distinguishesTwoInputsBeforeAStageThatIsAddedAfterTheirUnion() {
+    var task = new SingleTask(defineTwoUses(transfers -> transfers, 2), 0, List.of());
+    task.runWords(1, "alice>bob");
+    var pipeline = new Pipeline();
+    Stream<String> transfers = SingleTask.readWords(pipeline);
+    Topology extended =
+        finishVersion(
+            pipeline,
+            transfers
+                .keyBy(transfer -> transfer.split(">")[0], KeyType.STRING)
+                .union(selectPayee(transfers))
+                .filter("all", _ -> true));
+
+    assertThat(replayDeadLetter(task.deadLetters.get(0), extended).outputs)
+        .containsExactly("alice");
+    assertThat(replayDeadLetter(task.deadLetters.get(1), extended).outputs).containsExactly("bob");
+  }
+
+  /** Each branch has its own dead letter, so a common stage would give both the record twice. */
+  @Test
+  void keepsTheDeadLettersOfTwoBranchesThatNowShareAnAddedStage() {
+    UnaryOperator<KeyedStream<String, String>> addBranch =
+        payees -> {
+          payees.startNewChain().sinkTo("copies", Format.TEXT::toMessage);
+          return payees;
+        };
+    var task = new SingleTask(defineOneInput(2, addBranch), 0, List.of());
+    task.runWords(1, "alice>bob");
+    Topology extended =
+        defineOneInput(1, payees -> addBranch.apply(payees.filter("all", _ -> true)));
+
+    assertThat(task.deadLetters).hasSize(2);
+    for (Message deadLetter : task.deadLetters) {
+      SingleTask replayed = replayDeadLetter(deadLetter, extended);
+      assertThat(replayed.outputs).isEmpty();
+      assertThat(replayed.handoffs).isEmpty();
+      assertThat(ReplayHeader.find(replayed.deadLetters.getFirst())).isPresent();
+    }
+  }
+
+  @Test
   void keepsTheDeadLetterIfSeveralKeysAreEquallyLikely() {
     Message deadLetter = failPayeeSelector(credits -> credits.filter("all", _ -> true));
 
@@ -123,6 +177,17 @@ class ReplayInputsTest {
             .keyBy(transfer -> transfer.split(">")[0], KeyType.STRING);
     KeyedStream<String, String> payees = payeeInput.apply(transfers.filter("credit", _ -> true));
     return finishVersion(pipeline, payees == null ? payers : payers.union(payees));
+  }
+
+  /** The selector fails if {@code keyIndex} is 2. */
+  private Topology defineOneInput(
+      int keyIndex, UnaryOperator<KeyedStream<String, String>> keyedStages) {
+    var pipeline = new Pipeline();
+    return finishVersion(
+        pipeline,
+        keyedStages.apply(
+            SingleTask.readWords(pipeline)
+                .keyBy(transfer -> transfer.split(">")[keyIndex], KeyType.STRING)));
   }
 
   /** Both selectors fail unless {@code indexOffset} is 0. */
