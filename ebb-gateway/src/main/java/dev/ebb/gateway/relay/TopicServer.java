@@ -31,7 +31,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.json.JsonMapper;
 
 /** Serves one worker's topics and state on its internal port. */
 public final class TopicServer implements Receiver<RelayMessage> {
@@ -212,7 +211,7 @@ public final class TopicServer implements Receiver<RelayMessage> {
 
   private static Body formatState(StateResult.Found found) {
     try {
-      String json = JsonMapper.shared().writeValueAsString(found.states());
+      String json = StateJson.formatStates(found.states());
       return json.length() > MAX_BYTES_IN_FLIGHT / 4
           ? new RelayMessage.Invalid(
               "the state is too large to show: its JSON has " + json.length() + " characters")

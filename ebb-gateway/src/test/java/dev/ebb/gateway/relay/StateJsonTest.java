@@ -1,0 +1,82 @@
+package dev.ebb.gateway.relay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class StateJsonTest {
+  sealed interface Event {}
+
+  record Closed() implements Event {}
+
+  record Paid(int cents) implements Event {}
+
+  sealed interface Order extends Event {
+    record Created(int id) implements Order {}
+  }
+
+  sealed interface Payment extends Event {
+    record Created(int id) implements Payment {}
+  }
+
+  record History(Event last, List<Event> all) {}
+
+  record Mean(int sum, @JsonProperty("n") int count) {
+    public int getAverage() {
+      return sum / count;
+    }
+
+    public Mean getNegated() {
+      return new Mean(-sum, count);
+    }
+  }
+
+  record Flat(@JsonUnwrapped(prefix = "mean_") Mean mean) {}
+
+  static final class Basket {
+    public List<String> getItems() {
+      return List.of();
+    }
+
+    public String getFirst() {
+      throw new IllegalStateException("empty");
+    }
+  }
+
+  @Test
+  void namesSubtypesAtAnyDepth() {
+    assertThat(formatValue(new Paid(7))).isEqualTo("{'@subtype':'Paid','cents':7}");
+    assertThat(formatValue(new History(new Closed(), List.of(new Paid(7)))))
+        .isEqualTo("{'last':{'@subtype':'Closed'},'all':[{'@subtype':'Paid','cents':7}]}");
+  }
+
+  @Test
+  void distinguishesSubtypesWithEqualSimpleNames() {
+    for (Event event : List.of(new Order.Created(1), new Payment.Created(1))) {
+      assertThat(formatValue(event))
+          .isEqualTo("{'@subtype':'%s','id':1}", event.getClass().getName());
+    }
+  }
+
+  @Test
+  void writesOnlyComponentsOfRecord() {
+    assertThat(formatValue(new Mean(3, 0))).isEqualTo("{'sum':3,'n':0}");
+    assertThat(formatValue(new Flat(new Mean(3, 0)))).isEqualTo("{'mean_sum':3,'mean_n':0}");
+  }
+
+  @Test
+  void writesOtherPropertiesIfGetterThrows() {
+    assertThat(formatValue(new Basket()))
+        .isEqualTo(
+            "{'first':'the getter threw java.lang.IllegalStateException: empty','items':[]}");
+  }
+
+  private static String formatValue(Object value) {
+    String json = StateJson.formatStates(Map.of("state", value));
+    return json.substring("{'state':".length(), json.length() - 1).replace('"', '\'');
+  }
+}
