@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -25,14 +26,16 @@ final class ProgressSummary {
 
   private record SourceName(String topic, String name) {}
 
-  private record PartitionWatermark(String topic, int partition, long timeMs) {}
+  private record PartitionWatermark(
+      String topic, int partition, long timeMs, long eventTimeMs, boolean isAwaited) {}
+
+  private record Wait(PartitionWatermark watermark, long lagMs) {}
 
   private final Map<SourceName, List<TaskProgress.Source>> sources = new LinkedHashMap<>();
   private final Map<String, List<TaskProgress.StageWatermark>> watermarksByStage = new TreeMap<>();
-  private final List<PartitionWatermark> awaitedPartitions = new ArrayList<>();
+  private final Map<Integer, List<PartitionWatermark>> partitionsByReader = new TreeMap<>();
   private final Set<String> eventTimeTopics = new HashSet<>();
   private final Map<String, ClusterStatus.Output> outputs = new TreeMap<>();
-  private long latestWatermarkMs;
 
   void addTask(TaskReport report, double intervalSeconds, Deployment deployment) {
     TaskId task = report.task();
@@ -55,13 +58,26 @@ final class ProgressSummary {
     }
     for (TaskProgress.StageWatermark watermark : progress.watermarks()) {
       watermarksByStage.computeIfAbsent(watermark.stage(), _ -> new ArrayList<>()).add(watermark);
-      if (watermark.isTracker()) {
+      TaskProgress.Tracker tracker = watermark.tracker();
+      if (tracker != null) {
         eventTimeTopics.add(firstStageName);
-        latestWatermarkMs = Math.max(latestWatermarkMs, watermark.timeMs());
-        if (watermark.isAwaited()) {
-          awaitedPartitions.add(
-              new PartitionWatermark(firstStageName, task.shard(), watermark.timeMs()));
-        }
+        addPartition(firstStageName, task.shard(), watermark, tracker);
+      }
+    }
+  }
+
+  private void addPartition(
+      String topic,
+      int partition,
+      TaskProgress.StageWatermark watermark,
+      TaskProgress.Tracker tracker) {
+    long timeMs = watermark.timeMs();
+    if (timeMs > 0) {
+      var added =
+          new PartitionWatermark(
+              topic, partition, timeMs, timeMs + tracker.maxDisorderMs(), watermark.isAwaited());
+      for (int readerIndex : tracker.readerIndexes()) {
+        partitionsByReader.computeIfAbsent(readerIndex, _ -> new ArrayList<>()).add(added);
       }
     }
   }
@@ -110,19 +126,32 @@ final class ProgressSummary {
                             .formatted(source.topic(), source.name())));
       }
     }
-    awaitedPartitions.stream()
-        .filter(each -> each.timeMs > 0 && latestWatermarkMs - each.timeMs >= MIN_REPORTED_LAG_MS)
-        .min(Comparator.comparingLong(PartitionWatermark::timeMs))
+    partitionsByReader.values().stream()
+        .flatMap(partitions -> findWait(partitions).stream())
+        .max(Comparator.comparingLong(Wait::lagMs))
         .map(
             each ->
                 "windows wait for partition %d of topic '%s', whose watermark %s is %d s behind the latest"
                     .formatted(
-                        each.partition,
-                        each.topic,
-                        Instant.ofEpochMilli(each.timeMs),
-                        (latestWatermarkMs - each.timeMs) / 1000))
+                        each.watermark.partition,
+                        each.watermark.topic,
+                        Instant.ofEpochMilli(each.watermark.timeMs),
+                        each.lagMs / 1000))
         .ifPresent(waits::add);
     return waits;
+  }
+
+  /**
+   * Returns the wait of one stage for the earliest of its {@code partitions}. It compares event
+   * times, since a watermark trails by its input's {@code maxDisorder} on purpose.
+   */
+  private static Optional<Wait> findWait(List<PartitionWatermark> partitions) {
+    long latestMs = partitions.stream().mapToLong(PartitionWatermark::eventTimeMs).max().orElse(0);
+    return partitions.stream()
+        .filter(PartitionWatermark::isAwaited)
+        .min(Comparator.comparingLong(PartitionWatermark::timeMs))
+        .map(earliest -> new Wait(earliest, latestMs - earliest.eventTimeMs))
+        .filter(wait -> wait.lagMs >= MIN_REPORTED_LAG_MS);
   }
 
   private static ClusterStatus.Source summarizeSource(

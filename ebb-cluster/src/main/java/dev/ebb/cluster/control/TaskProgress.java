@@ -32,8 +32,16 @@ public record TaskProgress(
   /**
    * The watermark of a stage that tracks or uses event time, or lies between two such stages.
    *
-   * @param isTracker whether the stage derives the watermark of an input partition
+   * @param tracker null unless the stage derives the watermark of an input partition
    * @param isAwaited false if the stage's input is idle, or seems to have a wrong clock
    */
-  public record StageWatermark(String stage, long timeMs, boolean isTracker, boolean isAwaited) {}
+  public record StageWatermark(
+      String stage, long timeMs, @Nullable Tracker tracker, boolean isAwaited) {}
+
+  /**
+   * A stage that tracks event time.
+   *
+   * @param readerIndexes the indexes of the stages whose windows or timers follow its watermark
+   */
+  public record Tracker(long maxDisorderMs, List<Integer> readerIndexes) {}
 }

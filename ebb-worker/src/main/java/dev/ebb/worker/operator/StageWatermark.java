@@ -33,6 +33,7 @@ final class StageWatermark {
 
   private final List<Edge> outgoingEdges;
   private final WatermarkBroadcaster broadcaster;
+  private final TaskProgress.@Nullable Tracker tracker;
   private Watermark current = Watermark.INITIAL;
 
   private StageWatermark(ChainContext chain, Operator operator, List<Edge> outgoingEdges) {
@@ -41,6 +42,7 @@ final class StageWatermark {
     this.outgoingEdges = outgoingEdges;
     windowLag = WindowLag.createFunction(operator.stage, chain.topology.graph());
     source = operator instanceof WatermarkSource own ? own : createMerger(operator.stage);
+    tracker = describeTracker(operator.stage, chain.topology.graph());
     broadcaster =
         new WatermarkBroadcaster(
             chain,
@@ -67,10 +69,7 @@ final class StageWatermark {
 
   TaskProgress.StageWatermark describeProgress(Stage stage) {
     return new TaskProgress.StageWatermark(
-        stage.name(),
-        current.timeMs(),
-        stage.operation() instanceof Stage.EventTime,
-        !current.isIdle() && !current.isSkewed());
+        stage.name(), current.timeMs(), tracker, !current.isIdle() && !current.isSkewed());
   }
 
   long getWakeupTimeMs() {
@@ -157,6 +156,20 @@ final class StageWatermark {
       }
     }
     return new WatermarkMerger(chain, stage, senders);
+  }
+
+  private static TaskProgress.@Nullable Tracker describeTracker(Stage stage, StageGraph graph) {
+    if (!(stage.operation() instanceof Stage.EventTime settings)) {
+      return null;
+    }
+    List<Set<Integer>> originsByStage = listOrigins(graph);
+    return new TaskProgress.Tracker(
+        settings.maxDisorder().toMillis(),
+        graph.getStages().stream()
+            .filter(Stage::usesEventTime)
+            .map(Stage::index)
+            .filter(index -> originsByStage.get(index).contains(stage.index()))
+            .toList());
   }
 
   /** Returns, for each stage, the indexes of the stages that its watermark derives from. */

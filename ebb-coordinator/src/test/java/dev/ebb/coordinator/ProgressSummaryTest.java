@@ -1,0 +1,89 @@
+package dev.ebb.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.control.TaskProgress;
+import dev.ebb.cluster.control.TaskReport;
+import dev.ebb.cluster.metadata.Deployment;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ProgressSummaryTest {
+  private static final long NOW_MS = 3_600_000;
+  private static final Deployment DEPLOYMENT =
+      Deployment.ofChains(
+          "test",
+          Stream.of("clicks", "orders")
+              .map(topic -> new Deployment.ChainDescriptor(List.of(topic), 2, true, List.of()))
+              .toList());
+
+  private final ProgressSummary summary = new ProgressSummary();
+
+  @Test
+  void reportsNoWaitForCurrentInputWithLargerDisorder() {
+    addPartition(new TaskId(0, 0), NOW_MS, 0, 5);
+    addPartition(new TaskId(1, 0), NOW_MS, 600_000, 5);
+
+    assertThat(summary.describeWaits()).isEmpty();
+  }
+
+  @Test
+  void reportsNoWaitBetweenInputsOfDifferentWindows() {
+    addPartition(new TaskId(0, 0), NOW_MS, 0, 5);
+    addPartition(new TaskId(1, 0), NOW_MS - 600_000, 0, 6);
+
+    assertThat(summary.describeWaits()).isEmpty();
+  }
+
+  @Test
+  void reportsLagOfEventTimesWithoutDisorder() {
+    addPartition(new TaskId(0, 0), NOW_MS, 0, 5, 6);
+    addPartition(new TaskId(1, 0), NOW_MS, 600_000, 6);
+    addPartition(new TaskId(1, 1), NOW_MS - 120_000, 600_000, 6);
+
+    assertThat(summary.describeWaits())
+        .containsExactly(
+            "windows wait for partition 1 of topic 'orders', whose watermark 1970-01-01T00:48:00Z"
+                + " is 120 s behind the latest");
+  }
+
+  @Test
+  void reportsNoWaitForLagWithinDisorderOfAnotherInput() {
+    addPartition(new TaskId(0, 0), NOW_MS - 120_000, 0, 5);
+    addPartition(new TaskId(1, 0), NOW_MS, 600_000, 5);
+
+    assertThat(summary.describeWaits()).isEmpty();
+  }
+
+  private void addPartition(
+      TaskId task, long eventTimeMs, long maxDisorderMs, Integer... readerIndexes) {
+    var watermark =
+        new TaskProgress.StageWatermark(
+            "time" + task.chain(),
+            eventTimeMs - maxDisorderMs,
+            new TaskProgress.Tracker(maxDisorderMs, List.of(readerIndexes)),
+            /* isAwaited= */ true);
+    var progress = new TaskProgress(List.of(), List.of(watermark), List.of(), List.of());
+    summary.addTask(
+        new TaskReport(
+            task,
+            TaskReport.Phase.RUNNING,
+            "",
+            0,
+            0,
+            0,
+            0,
+            0,
+            List.of(),
+            0,
+            0,
+            0,
+            false,
+            0,
+            progress),
+        1,
+        DEPLOYMENT);
+  }
+}
