@@ -16,6 +16,7 @@ import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.MapState;
 import dev.ebb.api.state.ValueState;
 import dev.ebb.json.Json;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
@@ -40,6 +41,8 @@ class StoredKeysTest {
 
   record Tags(Set<String> names) {}
 
+  record UntypedTags(Set<Object> names) {}
+
   record Stamp(java.sql.Timestamp time) {}
 
   record Local(java.time.OffsetDateTime time) {}
@@ -59,6 +62,18 @@ class StoredKeysTest {
 
       assertThat(task.getTexts("counts")).containsExactly("1 1 1", "2 2 2", "3 3 3", "timer 3");
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void findsStateUnderAnyOrderOfUntypedSet(Revision revision) {
+    SingleTask task = createTask(1, List.of(), UntypedTags.class, key -> key);
+    task.runBlock(revision, FIRST_ORDER);
+    task.runBlock(Revision.V3, SECOND_ORDER);
+    task.runBlock(Revision.V3, FIRST_ORDER);
+    task.advanceTime(2000);
+
+    assertThat(task.getTexts("counts")).containsExactly("1 1 1", "2 2 2", "3 3 3", "timer 3");
   }
 
   /** Without a checkpoint, the tables do not exist until the replay has opened them. */
@@ -82,6 +97,33 @@ class StoredKeysTest {
     task.advanceTime(2000);
 
     assertThat(task.getTexts("counts")).endsWith("2 2 2", "timer 1", "timer 2");
+  }
+
+  @Test
+  void firesTimersOfBothHalvesIfDecodedKeyLosesItsOrder() {
+    for (int seed = 0; seed < 10; seed++) {
+      var task =
+          new SingleTask(
+              1,
+              List.of(),
+              pipeline ->
+                  pipeline
+                      .readFrom("keys")
+                      .map("parse", Format.TEXT::readValue, Codecs.STRING)
+                      .keyBy(
+                          text -> new Tags(new LinkedHashSet<>(List.of(text.split(",")))),
+                          KeyType.of(Json.createFormat(Tags.class), _ -> ""))
+                      .process("remind", new Reminder(), Codecs.STRING)
+                      .sinkTo("reminders", Format.TEXT::toMessage));
+      task.runBlock(Revision.V2, "a,b,c", "c,b,a", "b,a,c");
+      task.faults = new Random(seed);
+      task.runBlock(Revision.V3, "c,b,a");
+      task.advanceTime(1500);
+      task.advanceTime(1500);
+
+      assertThat(task.getTexts("reminders"))
+          .containsExactly("a,b,c", "c,b,a", "b,a,c", "a,b,c", "c,b,a", "b,a,c");
+    }
   }
 
   @Test
@@ -195,6 +237,26 @@ class StoredKeysTest {
                     KeyType.of(keyCodec, key -> key instanceof Local ? key.toString() : ""))
                 .process("count", new Counter<>(keyCodec), Codecs.STRING)
                 .sinkTo("counts", Format.TEXT::toMessage));
+  }
+
+  /** Emits a key's last record from a timer, and from that timer's successor. */
+  private record Reminder() implements KeyedProcessFunction<Tags, String, String> {
+    static final ValueState.Descriptor<String> TEXT =
+        new ValueState.Descriptor<>("text", Codecs.STRING, "");
+
+    @Override
+    public void process(String text, KeyedContext<Tags, String> context) {
+      context.getState(TEXT).set(text);
+      context.setTimer(SingleTask.START_MS + 1000);
+    }
+
+    @Override
+    public void onTimer(long timeMs, KeyedContext<Tags, String> context) {
+      context.emit(context.getState(TEXT).get());
+      if (timeMs == SingleTask.START_MS + 1000) {
+        context.setTimer(timeMs + 1000);
+      }
+    }
   }
 
   /** Counts in a value, and under the key as the name of a mapping and of a blob. */

@@ -22,6 +22,7 @@ public final class BatchKeys {
   private final TaskState state;
   private final Codec<Object> keyCodec;
   private final LegacyKeySelector legacyKeys;
+  private final WakeupKeys wakeupKeys;
 
   /** Unlike {@link #keyCodec}, it may read the store to find the encoding of a key's entries. */
   private final Codec<Object> storedKeyCodec;
@@ -49,9 +50,12 @@ public final class BatchKeys {
     this.state = state;
     this.keyCodec = UnreadableKey.extendCodec(state, keyCodec.getSchema(), keyCodec);
     legacyKeys = new LegacyKeySelector(state);
+    wakeupKeys = new WakeupKeys(state);
     storedKeyCodec =
         UnreadableKey.extendCodec(
-            state, keyCodec.getSchema(), LegacyKeyCodec.wrapCodec(state, keyCodec, legacyKeys));
+            state,
+            keyCodec.getSchema(),
+            LegacyKeyCodec.wrapCodec(state, keyCodec, legacyKeys, wakeupKeys::findEncoding));
     rowTable = state.openTable("values");
     rows = new ValueRows(state);
   }
@@ -86,6 +90,7 @@ public final class BatchKeys {
     indexedCount = 0;
     rows.clear();
     legacyKeys.clearChoices();
+    wakeupKeys.beginBatch();
   }
 
   /** Like {@link TaskStore#commit}, for a transaction that may have used a key's values. */
@@ -123,6 +128,10 @@ public final class BatchKeys {
 
   Codec<Object> getCodec() {
     return keyCodec;
+  }
+
+  WakeupKeys getWakeupKeys() {
+    return wakeupKeys;
   }
 
   /** Starts a store key in the current key's part of {@code table}. */

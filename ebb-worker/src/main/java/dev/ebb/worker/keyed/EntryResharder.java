@@ -152,9 +152,10 @@ public final class EntryResharder {
 
   private void moveWakeups(String queueName, long dueTimeMs, Bytes chunk) {
     for (var decoder = new Decoder(chunk); decoder.getRemaining() > 0; ) {
-      Object key = keyCodec.decode(decoder);
+      WakeupKeys.Decoded decoded = WakeupKeys.decodeWithEncoding(keyCodec, decoder);
+      Object key = decoded.key();
       encoded.clear();
-      keyCodec.encode(key, encoded);
+      StateExpiry.REMAINING_BYTES.encode(decoded.encoding(), encoded);
       if (queueName.equals(StateExpiry.QUEUE_NAME)) {
         StateExpiry.copyWakeupEntry(decoder, encoded, newTableNumbers);
       } else {

@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -51,14 +52,20 @@ public final class LegacyKeyCodec<K> implements Codec<K> {
   private final Codec<K> valueCodec;
   private final Codec<K> codec;
   private final Selector selector;
+  private final Function<K, @Nullable Bytes> decodedEncodings;
   private final boolean mayUseFormat;
 
-  private LegacyKeyCodec(TaskState state, Codec<K> codec, Selector selector) {
+  private LegacyKeyCodec(
+      TaskState state,
+      Codec<K> codec,
+      Selector selector,
+      Function<K, @Nullable Bytes> decodedEncodings) {
     schemas = state.getSchemas();
     variants = new KeyVariants(state);
     valueCodec = codec;
     this.codec = KeyCodecs.toCanonical(codec);
     this.selector = selector;
+    this.decodedEncodings = decodedEncodings;
     mayUseFormat = KeyCodecs.mayUseFormat(codec);
   }
 
@@ -66,16 +73,25 @@ public final class LegacyKeyCodec<K> implements Codec<K> {
   public static <K> Codec<K> wrapNameCodec(
       TaskState state, Codec<K> codec, Predicate<Bytes> hasEntry) {
     return wrapCodec(
-        state, codec, candidates -> candidates.findEncoding(hasEntry).orElse(candidates.canonical));
+        state,
+        codec,
+        candidates -> candidates.findEncoding(hasEntry).orElse(candidates.canonical),
+        _ -> null);
   }
 
   /**
    * Returns the codec of the keys in {@code state} that the pipeline encodes with {@code codec}.
+   *
+   * @param decodedEncodings returns the bytes that a key was decoded from, or null
    */
-  static <K> Codec<K> wrapCodec(TaskState state, Codec<K> codec, Selector selector) {
+  static <K> Codec<K> wrapCodec(
+      TaskState state,
+      Codec<K> codec,
+      Selector selector,
+      Function<K, @Nullable Bytes> decodedEncodings) {
     return KeyCodecs.mayUseFormat(codec)
             || Schemas.listParts(codec.getSchema()).anyMatch(Schema.Scalar.STRING::equals)
-        ? new LegacyKeyCodec<>(state, codec, selector)
+        ? new LegacyKeyCodec<>(state, codec, selector, decodedEncodings)
         : codec;
   }
 
@@ -110,7 +126,8 @@ public final class LegacyKeyCodec<K> implements Codec<K> {
     var encodings = new LinkedHashSet<Bytes>();
     // State that an earlier release has split cannot be merged, so each order keeps its own.
     if (!indexed.isEmpty()) {
-      encodings.add(Bytes.wrap(valueCodec.toByteArray(key)));
+      Bytes decoded = decodedEncodings.apply(key);
+      encodings.add(decoded != null ? decoded : Bytes.wrap(valueCodec.toByteArray(key)));
       encodings.retainAll(indexed);
     }
     encodings.add(canonical);

@@ -141,7 +141,7 @@ public final class StageTimers {
     }
     var wakeups = new ArrayList<Wakeup>();
     for (var decoder = new Decoder(chunk.wakeups()); decoder.getRemaining() > 0; ) {
-      Object key = keyCodec.decode(decoder);
+      Object key = keys.getWakeupKeys().decodeKey(keyCodec, decoder);
       Long overflowTimeMs = OVERFLOW_TIME_CODEC.decode(decoder);
       wakeups.add(new Wakeup(key, chunk.dueTimeMs(), overflowTimeMs));
     }
@@ -200,7 +200,7 @@ public final class StageTimers {
 
   private void addWakeup(WakeupQueue target, long dueTimeMs, @Nullable Long overflowTimeMs) {
     encodedWakeup.clear();
-    keyCodec.encode(keys.getCurrent(), encodedWakeup);
+    keys.getWakeupKeys().encodeKey(keyCodec, keys.getCurrent(), encodedWakeup);
     OVERFLOW_TIME_CODEC.encode(overflowTimeMs, encodedWakeup);
     target.add(dueTimeMs, encodedWakeup);
   }

@@ -172,7 +172,7 @@ public final class StateExpiry {
       }
       keys.clear();
       for (var decoder = new Decoder(chunk.wakeups()); decoder.getRemaining() > 0; ) {
-        keys.select(keys.add(keys.getCodec().decode(decoder)));
+        keys.select(keys.add(keys.getWakeupKeys().decodeKey(keys.getCodec(), decoder)));
         expireEntry(ENTRY_CODEC.decode(decoder), timeMs);
       }
     } catch (StateUnavailableException e) {
@@ -270,7 +270,7 @@ public final class StateExpiry {
 
   private void addWakeup(long dueTimeMs, Entry entry) {
     wakeup.clear();
-    keys.getCodec().encode(keys.getCurrent(), wakeup);
+    keys.getWakeupKeys().encodeKey(keys.getCodec(), keys.getCurrent(), wakeup);
     ENTRY_CODEC.encode(entry, wakeup);
     Objects.requireNonNull(queue).add(dueTimeMs, wakeup);
   }
