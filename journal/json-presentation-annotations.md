@@ -12,3 +12,4 @@
 - **Subtypes and own parsers.** Their times went on losing what the pattern omits. `BoundProperties` now follows unions and declared subtypes. Any other time keeps its pattern, and the value is read back
   when it is written. If a time has changed, `PatternedTimes` appends the exact ones by their paths, and `TimePatches` sets them after parsing. A path cannot name an element of a set, so such a value is rejected.
   Rejecting every lossy value would have stopped programs that ran on both releases. Test: `PatternedTimesTest`. Cost: such a value is written three times and read once, or four times and twice with a patch.
+  A review found that `ebb dead-letters` showed a patched value as text with NUL bytes. It now shows the JSON without the patch (`JsonRendererTest`).

@@ -53,9 +53,20 @@ record JsonRenderer(Schema root, Decoder input) {
       case Schema.MapOf(Schema key, Schema value) ->
           readElements(() -> Arrays.asList(readValue(key), readValue(value)));
       case Schema.Reference _ -> readValue(Schemas.resolveReference(schema, root));
-      case Schema.Document _ -> renderBytes(input.readBytes());
+      case Schema.Document _ -> renderDocument(input.readBytes());
       case Schema.Opaque _ -> throw new DecodingException("only its own codec can read the value");
     };
+  }
+
+  /** Omits the exact times that a JSON format may have appended between two NUL bytes. */
+  private static Object renderDocument(Bytes stored) {
+    Object whole = renderBytes(stored);
+    return whole instanceof String text
+            && text.endsWith("}\0")
+            && renderBytes(Bytes.encodeUtf8(text.substring(0, text.indexOf('\0'))))
+                instanceof JsonNode json
+        ? json
+        : whole;
   }
 
   private Object readScalar(Schema.Scalar scalar) {
