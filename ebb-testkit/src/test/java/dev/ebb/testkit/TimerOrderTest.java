@@ -12,6 +12,7 @@ import dev.ebb.api.codec.Revision;
 import dev.ebb.cluster.TaskId;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -66,6 +67,19 @@ class TimerOrderTest {
     cluster.sendTexts(TASK, List.of("0", "1000"));
 
     assertThat(cluster.getTexts("out")).containsExactly("10");
+  }
+
+  @Test
+  void continuesLongEventTimeChainInLaterBlocks() {
+    var cluster = new ManualCluster(1, defineStages(2, createMeter(1_500_000)));
+    cluster.maxEventTimeCalls = OptionalInt.of(100_000);
+
+    cluster.sendTexts(TASK, List.of("0", "5", "2000000"));
+    assertThat(cluster.getTexts("out")).hasSizeLessThan(100_000);
+    cluster.restartTasks();
+    cluster.runUntilIdle();
+
+    assertThat(cluster.getTexts("out")).isEqualTo(formatRange(10, 1_500_005, 5));
   }
 
   @Test
