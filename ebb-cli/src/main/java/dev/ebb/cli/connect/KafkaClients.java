@@ -82,7 +82,7 @@ final class KafkaClients {
     return new ConsumerRecords<>(records, nextOffsets);
   }
 
-  private static long estimateSize(ConsumerRecord<byte[], byte[]> record) {
+  static long estimateSize(ConsumerRecord<byte[], byte[]> record) {
     long sizeBytes = (long) record.serializedKeySize() + record.serializedValueSize();
     for (Header header : record.headers()) {
       byte[] value = header.value();

@@ -5,8 +5,8 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.stream.StreamSupport;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -36,6 +36,7 @@ final class KafkaSink {
   private final SinkProgress progress;
   private final int targetPartitionCount;
   private final Map<TopicPartition, Long> offsets = new HashMap<>();
+  private final SinkBacklog backlog = new SinkBacklog();
 
   /** Loaded only once Kafka has refused a transaction, since that needs a further right. */
   private TimestampLimits timestampLimits = TimestampLimits.NONE;
@@ -70,9 +71,13 @@ final class KafkaSink {
       commitToGroup();
       long deadlineNanos = System.nanoTime() + GROUP_COMMIT_INTERVAL.toNanos();
       while (System.nanoTime() - deadlineNanos < 0) {
-        ConsumerRecords<byte[], byte[]> records = pollRecords();
-        if (!records.isEmpty()) {
-          copyRecords(records);
+        if (backlog.isEmpty()) {
+          backlog.addRecords(pollRecords());
+        }
+        if (!backlog.isEmpty()) {
+          long startNanos = System.nanoTime();
+          copyRecords(backlog.takeTransaction());
+          backlog.recordDuration(Duration.ofNanos(System.nanoTime() - startNanos));
         }
       }
     }
@@ -126,7 +131,7 @@ final class KafkaSink {
     consumer.commitAsync(committed, null);
   }
 
-  private void copyRecords(ConsumerRecords<byte[], byte[]> records)
+  private void copyRecords(List<ConsumerRecord<byte[], byte[]>> records)
       throws IOException, InterruptedException {
     try {
       commitTransaction(records);
@@ -136,8 +141,7 @@ final class KafkaSink {
       }
       TimestampLimits limits = TimestampLimits.fetchLimits(kafkaAdmin, progress.kafkaTopic());
       long nowMs = System.currentTimeMillis();
-      if (StreamSupport.stream(records.spliterator(), false)
-          .allMatch(each -> limits.acceptsTimestamp(each.timestamp(), nowMs))) {
+      if (records.stream().allMatch(each -> limits.acceptsTimestamp(each.timestamp(), nowMs))) {
         throw failure;
       }
       LOG.warn(
@@ -158,19 +162,20 @@ final class KafkaSink {
             || isRecordRefusal(failure.getCause()));
   }
 
-  private void commitTransaction(ConsumerRecords<byte[], byte[]> records) {
+  private void commitTransaction(List<ConsumerRecord<byte[], byte[]>> records) {
     producer.beginTransaction();
     long nowMs = System.currentTimeMillis();
-    records.forEach(record -> producer.send(createCopy(record, nowMs)));
-    records
-        .nextOffsets()
-        .forEach(
-            (partition, next) ->
-                producer.send(
-                    progress.createRecord(
-                        partition.partition(), next.offset(), /* isFirstStart= */ false)));
+    var nextOffsets = new HashMap<Integer, Long>();
+    for (ConsumerRecord<byte[], byte[]> record : records) {
+      producer.send(createCopy(record, nowMs));
+      nextOffsets.put(record.partition(), record.offset() + 1);
+    }
+    nextOffsets.forEach(
+        (partition, next) ->
+            producer.send(progress.createRecord(partition, next, /* isFirstStart= */ false)));
     producer.commitTransaction();
-    records.nextOffsets().forEach((partition, next) -> offsets.put(partition, next.offset()));
+    nextOffsets.forEach(
+        (partition, next) -> offsets.put(new TopicPartition(progress.topic(), partition), next));
   }
 
   private ProducerRecord<byte[], byte[]> createCopy(
