@@ -6,7 +6,7 @@
 
 **Fix.** A worker's readers share a `PrefetchBudget` of 64 MiB. Beyond it, a reader fetches only what its task waits for, so a stopped task blocks no other.
 
-**Remaining.** Each recovering task can have one read in flight beyond the budget. Internal connections have no count limit. Each has at most one log read outstanding, so a replica's queued responses grow only with the number of recovering tasks.
+**Remaining.** Each recovering task can have one read in flight beyond the budget. Each internal protocol accepts 16,384 connections (`NettyNetworkTest`). Each has at most one log read outstanding, so a replica's queued responses grow only with the number of recovering tasks.
 
 **Test.** `LogReaderTest.prefetchingReadersShareABudgetAndEachProgressesWithoutIt`.
 

@@ -5,6 +5,7 @@
 | Bug | Cause | Fix | Test |
 |---|---|---|---|
 | 128 unauthenticated connections filled the HTTP port. | One limit counted all connections, and the JDK's server refuses the newest. | `RequestExecutor` limits requests before and after their authorization separately, and closes the oldest unauthorized one by an interrupt. | `AdminServerTest` |
+| 4,096 connections that sent nothing filled a Kafka port for 10 minutes. | The newest connection was refused. | The oldest silent one closes instead. | `ResourceLimitsTest` |
 | `consume` could delete any group. | The deletions counted as group APIs. | They need `administer`. | `ApiRightsTest` |
 | CreateTopics was denied to every user. | It was in no list. | It changes nothing, so every user may send it. | `ApiRightsTest` |
 | `ebb drain` with only `administer` acted, and then failed. `ebb deploy` and the retiring of a source failed at once. | They read the status. | `administer` may read the status. | `AdminServerTest` |

@@ -39,8 +39,7 @@ shared object. Each worker also stays listed under its own id, or a later entry 
 ## What remains
 
 - Sends of equal records with the current time are [interchangeable](k3-equal-kafkajs-send.md): the count is right, but a timestamp may be the other's.
-- From reading only: a `sendBatch()` to several topics looks up its broker once per topic. If the first lookup is still connecting to
-  a live worker when another call replaces that address, KafkaJS sends the request to both, with consecutive numbers.
+- KafkaJS can [send a `sendBatch()` twice](kafkajs-send-batch.md) while the address changes.
 
 ## Cost
 

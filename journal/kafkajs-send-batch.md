@@ -1,0 +1,20 @@
+# KafkaJS could store a `sendBatch()` twice
+
+**Found by** reading `sendMessages.js` of KafkaJS 2.2.4. No test provokes it with the real client.
+
+**Cause.** A call looks up its broker once per topic, and sends the whole request to each broker object that it got. If another call
+replaces the address of [broker 1](n1-kafkajs-concurrent-sends.md) while a lookup connects, there are two objects. The copy has later sequence numbers,
+and so looks like a second call with equal records.
+
+**Fix.** Storing such a request may duplicate records, and acknowledging it may lose them, so `KafkaJsRepeats` answers "outcome unknown". It examines only
+requests to several topics in a connection's first minute. One fails if its batches equal the producer's last ones, or if it equals an
+earlier request on a connection that is not the producer's first.
+
+**Test.** `KafkaJsRepeatsTest`.
+
+**Cost.** A producer that repeats a `sendBatch()` on purpose gets one error per distinct content in the minute after a reconnect.
+
+## What remains
+
+- Both requests arrive on the producer's first connection. Failing the second would fail equal calls without any fault.
+- They arrive at different addresses, and another send to one of their partitions comes between them.
