@@ -71,7 +71,7 @@ class RestoredClientsIT {
     javaConsumer.consumer.subscribe(List.of("counted"), javaConsumer);
     var assignedConsumer =
         new LineConsumer(ebb.getBootstrapAddress(), Map.of("group.id", "assigned"));
-    assignedConsumer.assignPartitions(4);
+    assignedConsumer.assignPartitions();
     startEbb("connect source lines --kafka-topic in --kafka " + broker + " " + ebb.getUrlOption());
     String sinkCommand =
         "connect sink counted --kafka-topic out --kafka %s --bootstrap %s"
@@ -138,7 +138,7 @@ class RestoredClientsIT {
       assertThatThrownBy(() -> assignedConsumer.commitOffset(1))
           .hasMessageContaining(Errors.POLICY_VIOLATION.message());
       var restarted = new LineConsumer(ebb.getBootstrapAddress(), Map.of("group.id", "assigned"));
-      restarted.assignPartitions(shardCount);
+      restarted.assignPartitions();
       restarted.pollUntilComplete(linesAfterCut);
       assertThat(restarted.lines).containsExactlyInAnyOrderElementsOf(linesAfterCut);
       var first = new TopicPartition("counted", 0);
@@ -262,7 +262,8 @@ class RestoredClientsIT {
       clients.add(consumer);
     }
 
-    void assignPartitions(int count) {
+    void assignPartitions() {
+      int count = consumer.partitionsFor("counted").size();
       consumer.assign(
           IntStream.range(0, count)
               .mapToObj(index -> new TopicPartition("counted", index))
