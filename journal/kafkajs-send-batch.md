@@ -10,9 +10,12 @@ and so looks like a second call with equal records.
 requests to several topics in a connection's first minute. One fails if its batches equal the producer's last ones, or if it equals an
 earlier request on a connection that is not the producer's first.
 
+The first version compared only the batches whose partitions were new to the connection. An independent test of restores found that a call with
+a unique record and an unchanged one then failed after a SIGTERM. All batches must match.
+
 **Test.** `KafkaJsRepeatsTest`.
 
-**Cost.** A producer that repeats a `sendBatch()` on purpose gets one error per distinct content in the minute after a reconnect.
+**Cost.** A producer that repeats all batches of a `sendBatch()` on purpose gets one error per distinct content in the minute after a reconnect.
 
 ## What remains
 

@@ -84,12 +84,15 @@ final class KafkaJsWriter {
               || (nextSequence != null && nextSequence == write.getBaseSequence());
       (isNext || write.allowsDuplicates() || writes.size() == 1 ? next : unverified).add(write);
     }
+    // A batch that follows one of this connection follows no original from another address.
+    boolean mayFollowOriginal =
+        !unverified.isEmpty() && next.stream().allMatch(Write::allowsDuplicates);
     collectResults(
         unverified,
         (write, callback) -> queryPosition(write, sink, callback),
         positions -> {
           var conflicting = new ArrayList<Write>();
-          boolean followsEqualBatches = !positions.isEmpty();
+          boolean followsEqualBatches = mayFollowOriginal;
           for (int index = 0; index < positions.size(); index++) {
             ProduceResult result = positions.get(index);
             if (!(result instanceof ProduceResult.Position position)) {

@@ -28,6 +28,8 @@ final class KafkaJsRepeatsTest {
   private final Map<String, List<ProducerBatch>> batchesByTopic = new HashMap<>();
   private long timestampMs = 1;
 
+  private record Batch(String topic, int sequence, char content) {}
+
   @Test
   void failsACopyThatFollowsItsOriginalAtAnotherAddress() {
     sendBatch(1, 0, 'a');
@@ -68,6 +70,16 @@ final class KafkaJsRepeatsTest {
   }
 
   @Test
+  void storesACallWithOneNewAndOneUnchangedBatchAfterAReconnect() {
+    sendBatch(1, 0, 'a');
+    sendRequest(2, List.of(new Batch("first", 1, 'b')));
+
+    assertThat(sendRequest(2, List.of(new Batch("first", 2, 'c'), new Batch("second", 1, 'a'))))
+        .containsExactly(ACKNOWLEDGEMENT, ACKNOWLEDGEMENT);
+    assertThat(batchesByTopic.get("second")).hasSize(2);
+  }
+
+  @Test
   void storesEqualCallsThatAreFarApart() {
     for (int sequence = 0; sequence < 4; sequence++) {
       assertThat(sendBatch(sequence / 2, sequence, 'a')).containsOnly(ACKNOWLEDGEMENT);
@@ -93,23 +105,29 @@ final class KafkaJsRepeatsTest {
   }
 
   private List<ProduceResult> sendBatch(long connectionId, int sequence, char content) {
-    long fingerprint = (long) content << Integer.SIZE;
-    ProducerBatch batch =
-        new ProducerBatch(1, 0, sequence, 1, fingerprint, Bytes.EMPTY)
-            .withSession(connectionId, RecordFingerprint.ofRequest(timestampMs, content));
+    return sendRequest(
+        connectionId, TOPICS.stream().map(topic -> new Batch(topic, sequence, content)).toList());
+  }
+
+  private List<ProduceResult> sendRequest(long connectionId, List<Batch> batches) {
     var results = new ArrayList<ProduceResult>();
+    var writes = new ArrayList<KafkaJsWriter.Write>();
+    for (Batch each : batches) {
+      long fingerprint = (long) each.content << Integer.SIZE;
+      ProducerBatch batch =
+          new ProducerBatch(1, 0, each.sequence, 1, fingerprint, Bytes.EMPTY)
+              .withSession(connectionId, RecordFingerprint.ofRequest(timestampMs, each.content));
+      writes.add(
+          new KafkaJsWriter.Write(
+              new TopicDescriptor(each.topic, true, 1),
+              new SequenceGaps.Sender(connectionId, each.topic, 0),
+              new ValidBatch(batch, new DecodedBatch(Bytes.EMPTY, List.of(), 0)),
+              new KafkaJsIdentity(fingerprint, -1, 0),
+              false,
+              results::add));
+    }
     writer.writeRequest(
-        TOPICS.stream()
-            .map(
-                topic ->
-                    new KafkaJsWriter.Write(
-                        new TopicDescriptor(topic, true, 1),
-                        new SequenceGaps.Sender(connectionId, topic, 0),
-                        new ValidBatch(batch, new DecodedBatch(Bytes.EMPTY, List.of(), 0)),
-                        new KafkaJsIdentity(fingerprint, -1, 0),
-                        false,
-                        results::add))
-            .toList(),
+        writes,
         (topic, _, sent, callback) -> callback.accept(answerBatch(topic.name(), sent.logged())));
     return results;
   }
