@@ -20,5 +20,8 @@ The entries have the form of dead letters, so a later version can read them, and
 | Hold the block's remaining inputs | Earlier stages' timers also send records, and parsed batches belong to one version. |
 
 `PostponedTimersTest` compares runs with small limits, misses, restarts and logged effects to runs without a limit. A held record costs one store entry with its schema; not measured.
+On three workers, 1,000 records kept their order with 8.5 million timers, although all nodes were killed after the first 256 results.
+
+A review found that `restore --shards` did not release the held records of a stage that had just stopped using event time, and their table cannot be resharded. `OfflineTask` now looks for that table (`UnfinishedWorkTest`).
 
 **Cost.** A large window closes in one block, which its task's checkpoint and migration wait for. Its first results leave only after that block.

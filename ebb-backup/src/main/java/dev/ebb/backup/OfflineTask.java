@@ -14,6 +14,7 @@ import dev.ebb.worker.operator.CallGuard;
 import dev.ebb.worker.operator.ChainExecutor;
 import dev.ebb.worker.operator.ChainOutput;
 import dev.ebb.worker.operator.CombineBuffer;
+import dev.ebb.worker.operator.HeldRecords;
 import dev.ebb.worker.output.OutputPartition;
 import dev.ebb.worker.output.RecordBuffer;
 import dev.ebb.worker.topic.BatchDecoder;
@@ -66,6 +67,7 @@ final class OfflineTask {
     nextBlockNumber = snapshot.nextBlockNumber();
     mayHaveUnfinishedWork =
         BoundedOutput.hasQueueTable(snapshot.tableNames())
+            || HeldRecords.hasQueueTable(snapshot.tableNames())
             || versions.getCurrent().getChain(id).stages().stream().anyMatch(Stage::usesEventTime);
     for (TaskSnapshot.OutputPosition position : snapshot.outputs()) {
       partitions.put(position.topic(), new OutputPartition(state, position));

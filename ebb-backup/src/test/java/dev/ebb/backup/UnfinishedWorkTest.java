@@ -6,11 +6,13 @@ import dev.ebb.api.KeyType;
 import dev.ebb.api.KeyedStream;
 import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
+import dev.ebb.api.Stage;
 import dev.ebb.api.Windows;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.metadata.ShardCounts;
 import dev.ebb.state.objects.DirectoryObjectStore;
 import dev.ebb.state.offline.OfflineTaskStore;
 import dev.ebb.worker.deploy.Topology;
@@ -23,6 +25,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -70,7 +73,45 @@ class UnfinishedWorkTest {
         .isEqualTo(hasWindow ? KEY_COUNT : KEY_COUNT + 1);
   }
 
+  @Test
+  void releasesHeldRecordsOfStageThatNoLongerUsesEventTime(@TempDir Path directory)
+      throws IOException {
+    Topology first = defineTopology(/* hasWindow= */ true);
+    var store = new OfflineTaskStore(new DirectoryObjectStore(directory), List.of());
+    var state = new TaskState(store, List.of(), Map.of());
+    var executor = new ChainExecutor(TASK, first, state, new CountingOutput(), List.of());
+    executor.limitEventTimeCalls(1);
+    executor.beginBlock(0, NOW_MS);
+    for (long timeMs : new long[] {1, NOW_MS, NOW_MS}) {
+      executor.offerMessage(new Message(null, null, List.of(), timeMs));
+      executor.drain(() -> false);
+    }
+    executor.finishBlock();
+    Topology second =
+        Topology.createSuccessor(
+            defineStages(/* hasWindow= */ false), true, first.layout(), ShardCounts.of(1));
+
+    var task =
+        new OfflineTask(
+            TASK,
+            new OfflineVersions(second, _ -> second),
+            _ -> List.of(),
+            store,
+            takeSnapshot(state),
+            NOW_MS,
+            _ -> {});
+    assertThat(task.hasPendingRecords()).isTrue();
+    task.processPendingRecords(new SliceQueues(directory));
+
+    assertThat(task.getOutputPartitions().get(Pipeline.DEAD_LETTER_TOPIC).getEndOffset())
+        .isEqualTo(1);
+  }
+
   private static Topology defineTopology(boolean hasWindow) {
+    return Topology.createFirst(defineStages(hasWindow), /* isChainingEnabled= */ true, 1);
+  }
+
+  private static List<Stage> defineStages(boolean hasWindow) {
     var pipeline = new Pipeline();
     KeyedStream<Long, Message> messages =
         pipeline
@@ -84,7 +125,7 @@ class UnfinishedWorkTest {
                 .aggregate("count", _ -> 1, Integer::sum, Codecs.INT)
             : messages;
     results.sinkTo("out", _ -> LARGE_MESSAGE);
-    return Topology.createFirst(pipeline.getStages(), /* isChainingEnabled= */ true, 1);
+    return pipeline.getStages();
   }
 
   private static TaskSnapshot takeSnapshot(TaskState state) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * They wait in the store, in the form of replayable dead letters, which any later version can read.
  * All methods that write commit, and an inactive queue has no entry.
  */
-final class HeldRecords {
+public final class HeldRecords {
   private static final String TABLE_PREFIX = "held-records/";
 
   /** {@code watermarkMs} is the stage's watermark at the record's arrival. */
@@ -34,6 +34,11 @@ final class HeldRecords {
     this.chain = chain;
     state = chain.state;
     tableName = TABLE_PREFIX + stageName;
+  }
+
+  /** Returns whether a task with {@code tableNames} may hold records. */
+  public static boolean hasQueueTable(List<String> tableNames) {
+    return tableNames.stream().anyMatch(name -> name.startsWith(TABLE_PREFIX));
   }
 
   /** Returns the names of the stages that have ever had an active queue in {@code state}. */
