@@ -3,6 +3,7 @@ package dev.ebb.worker.keyed;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.state.StateUnavailableException;
 import dev.ebb.state.TaskStore;
 import java.util.Arrays;
 
@@ -203,7 +204,9 @@ public final class BatchKeys {
     try {
       rowKeys.writeVarLong(rowTable);
       storedKeyCodec.encode(key, rowKeys);
-    } catch (Exception | AssertionError | StackOverflowError _) {
+    } catch (StateUnavailableException | OutOfMemoryError e) {
+      throw e;
+    } catch (Throwable _) {
       rowKeys.truncate(start); // It must fail its own record's call, and not this one.
     }
   }

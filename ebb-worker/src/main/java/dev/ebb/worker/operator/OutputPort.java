@@ -86,11 +86,7 @@ final class OutputPort {
   /** Returns about how much of the heap {@code record} takes. {@code scratch} must be empty. */
   long measureRecord(Object record, Encoder scratch) {
     Codec<Object> codec = findCodec();
-    try {
-      if (codec != null) {
-        codec.encode(record, scratch);
-      }
-    } catch (Exception | AssertionError | StackOverflowError _) {
+    if (codec == null || !UserCode.tryRun(() -> codec.encode(record, scratch))) {
       return RECORD_OVERHEAD_BYTES; // Only a handoff may fail for a codec.
     }
     return RECORD_OVERHEAD_BYTES + (long) scratch.getSize();

@@ -83,9 +83,7 @@ public final class ParsePrefix {
       return;
     }
     var encoder = new Encoder(previousBatchBytes + 64);
-    try {
-      last.listOutputs().forEach(port -> port.encodeBatch(encoder));
-    } catch (Exception | AssertionError | StackOverflowError _) {
+    if (!UserCode.tryRun(() -> last.listOutputs().forEach(port -> port.encodeBatch(encoder)))) {
       recordedBatches = null; // Only a handoff may fail for a codec.
       return;
     }

@@ -6,7 +6,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Calls user code while a failure is being reported, where a second failure has no handler. */
+/** Calls user code outside its record's call, where a failure has no handler. */
 public final class UserCode {
   private static final int MAX_ERROR_LENGTH = 4000;
   private static final int MAX_CAUSE_DEPTH = 4;
@@ -39,6 +39,11 @@ public final class UserCode {
     } catch (Throwable _) {
       return Optional.empty();
     }
+  }
+
+  /** Like {@link #tryCall}, and returns whether {@code action} has returned normally. */
+  static boolean tryRun(Runnable action) {
+    return tryCall(() -> { action.run(); return true; }).isPresent();
   }
 
   /** Returns a copy of {@code failure} whose methods run no user code, and whose text is short. */
