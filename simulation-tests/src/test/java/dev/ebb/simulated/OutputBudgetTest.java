@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.Context;
 import dev.ebb.api.KeyType;
+import dev.ebb.api.KeyedContext;
+import dev.ebb.api.KeyedProcessFunction;
 import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.codec.Bytes;
@@ -90,6 +92,48 @@ class OutputBudgetTest {
     simulation.runFor(Duration.ofSeconds(25));
 
     assertThat(client.acknowledged).contains(999L, 1000L);
+  }
+
+  @Test
+  void throttlesTimersThatRefillTheQueueDuringAStoreOutage() {
+    var pipeline = new Pipeline();
+    pipeline
+        .readFrom("numbers")
+        .map("parse", NumberClient::toNumber, Codecs.LONG)
+        .filter("select", number -> number == 150)
+        .keyBy(number -> number, KeyType.LONG)
+        .process("repeat", new PeriodicEmitter(), Codecs.LONG)
+        .sinkTo("out", number -> new Message(PADDING, NumberClient.toMessage(number).value()));
+    var cluster =
+        new SimulatedCluster(
+            simulation, new ClusterConfig(1, false, 3, SHARD_COUNT, true, 1 << 20), pipeline);
+    new NumberClient(cluster).retryUntilAcknowledged(150);
+    cluster.waitUntil("the first timer has fired", () -> createdCount > 0);
+    simulation.getObjectStore().setAvailable(false);
+
+    simulation.runFor(Duration.ofSeconds(12));
+    assertThat(createdCount).isLessThan(PeriodicEmitter.OUTPUT_COUNT / 2);
+
+    simulation.getObjectStore().setAvailable(true);
+    cluster.waitUntil("all timers have fired", () -> createdCount == PeriodicEmitter.OUTPUT_COUNT);
+  }
+
+  /** Emits one record per millisecond, which is more than the output queue releases. */
+  private final class PeriodicEmitter implements KeyedProcessFunction<Long, Long, Long> {
+    static final int OUTPUT_COUNT = 10_000;
+
+    @Override
+    public void process(Long number, KeyedContext<Long, Long> context) {
+      context.setTimer(context.getTimeMs() + 1);
+    }
+
+    @Override
+    public void onTimer(long timeMs, KeyedContext<Long, Long> context) {
+      context.emit((long) createdCount++);
+      if (createdCount < OUTPUT_COUNT) {
+        context.setTimer(timeMs + 1);
+      }
+    }
   }
 
   private static void emitIndexes(Long number, Context<Long> context) {

@@ -82,15 +82,22 @@ public final class Inbox {
 
   /** Returns the open block, and creates it if needed. An empty block advances the task's time. */
   public Block open(long nowMs) {
-    if (openBlock == null) {
-      blockTimeMs = readTimeMs(nowMs);
-      openBlock = new Block(nextBlockNumber++, blockTimeMs, new ArrayList<>());
-      unprocessedBlocks.add(openBlock);
-      for (Input input : firstInputs.apply(blockTimeMs)) {
-        append(openBlock, input);
-      }
+    if (openBlock != null) {
+      return openBlock;
     }
-    return openBlock;
+    blockTimeMs = readTimeMs(nowMs);
+    return openAtBlockTime(firstInputs.apply(blockTimeMs));
+  }
+
+  /** Opens a block with {@code inputs} at {@link #getBlockTimeMs}. No block may be open. */
+  public Block openAtBlockTime(List<Input> inputs) {
+    var block = new Block(nextBlockNumber++, blockTimeMs, new ArrayList<>());
+    openBlock = block;
+    unprocessedBlocks.add(block);
+    for (Input input : inputs) {
+      append(block, input);
+    }
+    return block;
   }
 
   public void sealIfOpen() {

@@ -208,7 +208,12 @@ public final class Task {
     } else if (canOpenBlock()
         && (hasQueuedOutputs || !isAwaitingUploads())
         && needsEmptyBlock(taskTimeMs)) {
-      inbox.open(nowMs);
+      if (isAwaitingUploads()) {
+        // A later block time would fire timers, which can refill the output queue without bound.
+        inbox.openAtBlockTime(listOutputLimits());
+      } else {
+        inbox.open(nowMs);
+      }
       boolean isSource = services.versions().getLayout().chains().get(id.chain()).isSource();
       services.groupCommit().onEmptyBlockOpened(this, isSource);
     }
@@ -544,11 +549,13 @@ public final class Task {
   /** Returns what a block that opens at {@code timeMs} depends on, beside its admitted inputs. */
   private List<Input> takeFirstInputs(long timeMs) {
     var inputs = new ArrayList<Input>(hasWatermarks ? stalls.takeInputs(timeMs) : List.of());
-    int outputBytes = services.limits().getBlockOutputBytes();
-    if (outputBytes < BoundedOutput.MAX_BLOCK_BYTES) {
-      inputs.add(new Input.OutputShare(outputBytes));
-    }
+    inputs.addAll(listOutputLimits());
     return inputs;
+  }
+
+  private List<Input> listOutputLimits() {
+    int outputBytes = services.limits().getBlockOutputBytes();
+    return outputBytes < BoundedOutput.MAX_BLOCK_BYTES ? List.of(new Input.OutputShare(outputBytes)) : List.of();
   }
 
   private void scheduleExecution() {
