@@ -35,6 +35,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -191,6 +192,44 @@ class FaultyCodeTest {
     assertThat(cluster.findStatus().orElseThrow().waits())
         .anyMatch(
             wait -> wait.contains("stage 'forward'") && wait.contains("UnsatisfiedLinkError"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A JVM cannot confine an OutOfMemoryError to one thread",
+      withExceptions = AssertionError.class)
+  void endsNoProcessForARecordThatExhaustsTheHeap() {
+    startCluster(
+        createPipeline(
+            (number, _) -> {
+              if (number == 150) {
+                throw new OutOfMemoryError();
+              }
+            }));
+    client.retryUntilAcknowledged(150);
+
+    simulation.runFor(Duration.ofSeconds(15));
+
+    assertThat(exits).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The tasks of a worker share its event loop",
+      withExceptions = AssertionError.class)
+  void delaysOnlyTheTaskOfASlowCall() {
+    startCluster(
+        createPipeline(
+            (number, _) -> {
+              if (number == 500) {
+                cluster.blockRunningWorker(Duration.ofSeconds(8));
+              }
+            }));
+
+    cluster.waitUntil("the call has lasted 4 s", () -> client.getNextNumber() > 700);
+
+    // Another chain acknowledges the inputs.
+    assertThat(client.acknowledged.subSet(550L, 600L)).hasSize(50);
   }
 
   @Test

@@ -19,6 +19,8 @@ import dev.ebb.simulated.cluster.SimulatedNode;
 import dev.ebb.simulation.Machine;
 import dev.ebb.simulation.Simulation;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -71,6 +73,43 @@ class WaitingTaskTest {
     assertThat(cluster.findStatus().orElseThrow().tasks().stopped()).isEqualTo(1);
     cluster.getNode(node).stop(Machine::crash);
     resumeAndVerifyOutputs(stopped, fault);
+  }
+
+  @Test
+  void repeatsALongReplayOnceOnTheTargetOfADrain() {
+    var task = new TaskId(0, 0);
+    simulation.runFor(Duration.ofSeconds(5));
+    simulation.getObjectStore().setAvailable(false); // Lengthens the replay.
+    long firstNumber = client.getNextNumber();
+    simulation.runFor(Duration.ofSeconds(100));
+    var replayedNumbers = new ArrayList<Long>();
+    long endNumber = client.getNextNumber();
+    impureFilter =
+        number -> {
+          if (number % CONFIG.partitionCount() == task.shard() && number >= firstNumber && number < endNumber) {
+            replayedNumbers.add(number);
+            cluster.blockRunningWorker(Duration.ofMillis(30));
+          }
+          return true;
+        };
+    SimulatedNode owner = cluster.getNode(getOwnerNode(task));
+    owner.stop(Machine::crash);
+    owner.start();
+    simulation.getObjectStore().setAvailable(true);
+    simulation.runFor(Duration.ofSeconds(11));
+    assertThat(cluster.findStatus().orElseThrow().tasks().recovering()).isPositive();
+
+    NodeId node = getOwnerNode(task);
+    cluster.submit(new OperatorRequest.Drain(node, false));
+    cluster.waitUntil("the node is drained", () -> cluster.readMetadata().findReleaseBlocker(node).isEmpty());
+    cluster.waitForStatus("all tasks run", ClusterStatus::isReady);
+    client.stopProducing();
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(Collections.frequency(replayedNumbers, replayedNumbers.getFirst())).isEqualTo(2);
+    assertThat(client.listReceived("out", 0))
+        .doesNotHaveDuplicates()
+        .containsAll(client.acknowledged);
   }
 
   @Test
