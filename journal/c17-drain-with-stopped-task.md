@@ -8,4 +8,5 @@
 
 **Test.** `WaitingTaskTest.leavesADrainingNodeAndStaysStopped`.
 
-**Cost.** A drain restarts a replay that has lasted over 10 s. Not measured.
+**Cost.** A drain restarts a replay that has lasted over 10 s. `repeatsALongReplayOnceOnTheTargetOfADrain` shows one repetition, with exact outputs.
+This is kept: waiting for the replay would make the duration of a drain, and thus of a shutdown, depend on it.

@@ -10,6 +10,7 @@
 | An exception in the handler of an internal message halts the node | Kept. The handler may have updated half of its state, and going on could acknowledge what is not stored. |
 | A slow call delays all tasks of its worker | Open. See [records-that-stop-a-task.md](records-that-stop-a-task.md). |
 
-**Test.** `FaultyCodeTest` requires that no process ends for an `UnsatisfiedLinkError` or an undecodable key.
+**Test.** `FaultyCodeTest` requires that no process ends for an `UnsatisfiedLinkError` or an undecodable key. Two of its tests are expected to fail:
+`endsNoProcessForARecordThatExhaustsTheHeap` and `delaysOnlyTheTaskOfASlowCall`. Isolating both would take a process for each task, which was not attempted.
 
 **Cost.** The second attempt after a `LinkageError` may run in the same JVM.

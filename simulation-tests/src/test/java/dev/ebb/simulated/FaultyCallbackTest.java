@@ -17,20 +17,20 @@ import dev.ebb.api.state.ValueState;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.coordinator.ClusterStatus;
+import dev.ebb.coordinator.OperatorRequest;
 import dev.ebb.simulated.cluster.ClusterConfig;
 import dev.ebb.simulated.cluster.SimulatedCluster;
 import dev.ebb.simulated.cluster.SimulatedNode;
 import dev.ebb.simulation.Machine;
 import dev.ebb.simulation.Simulation;
 import java.time.Duration;
-import dev.ebb.coordinator.OperatorRequest;
 import java.util.ArrayList;
-import java.util.TreeSet;
-import java.util.stream.LongStream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -38,8 +38,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * One callback fails for the records of one key, which arrive around a migration, a deploy and a
- * replay. No process ends, at most one task stops, and the logs are still truncated. Skipping
- * the reported records then loses no other.
+ * replay. No process ends, at most one task stops, and the logs are still truncated. Skipping the
+ * reported records then loses no other.
  */
 class FaultyCallbackTest {
   private static final long FAULTY_VALUE = -1;
@@ -151,7 +151,9 @@ class FaultyCallbackTest {
     var injection = new Injection(callback, fault);
     var cluster =
         new SimulatedCluster(
-            simulation, new ClusterConfig(1, false, 3, 4, true, 1 << 20), createPipeline(injection));
+            simulation,
+            new ClusterConfig(1, false, 3, 4, true, 1 << 20),
+            createPipeline(injection));
     var client = new NumberClient(cluster);
     FAULTY_NUMBERS.forEach(client::retryUntilAcknowledged);
 
@@ -176,7 +178,9 @@ class FaultyCallbackTest {
     assertThat(tasks.running()).isEqualTo(tasks.total() - tasks.stopped());
     assertThat(earlierEndIndexes.values()).anyMatch(endIndex -> endIndex > 0);
     earlierEndIndexes.forEach(
-            (writer, endIndex) -> assertThat(Stream.ofNullable(cluster.readMetadata().getLog(writer))).allMatch(log -> log.startIndex() >= endIndex));
+        (writer, endIndex) ->
+            assertThat(Stream.ofNullable(cluster.readMetadata().getLog(writer)))
+                .allMatch(log -> log.startIndex() >= endIndex));
     assertThat(client.listReceived("results", 0))
         .doesNotHaveDuplicates()
         .anyMatch(number -> Math.abs(number - client.getNextNumber()) < 50);
@@ -218,7 +222,8 @@ class FaultyCallbackTest {
         .map(Member::getIncarnation)
         .collect(
             Collectors.toMap(
-                writer -> writer, writer -> requireNonNull(metadata.getLog(writer)).durableEndIndex()));
+                writer -> writer,
+                writer -> requireNonNull(metadata.getLog(writer)).durableEndIndex()));
   }
 
   private static Pipeline createPipeline(Injection injection) {
@@ -229,7 +234,9 @@ class FaultyCallbackTest {
             key -> key.value + "0".repeat(injection.apply(Callback.KEY_TEXT, key.value)));
     var valueState =
         new ValueState.Descriptor<>(
-            "value", new FaultyCodec(injection, Callback.VALUE_ENCODER, Callback.VALUE_DECODER), 0L);
+            "value",
+            new FaultyCodec(injection, Callback.VALUE_ENCODER, Callback.VALUE_DECODER),
+            0L);
     var mapState =
         new MapState.Descriptor<>(
             "map",
@@ -240,12 +247,15 @@ class FaultyCallbackTest {
         .readFrom("numbers")
         .<Long>flatMap(
             "parse",
-            (message, context) -> expandNumber(NumberClient.toNumber(message)).forEach(context::emit),
+            (message, context) ->
+                expandNumber(NumberClient.toNumber(message)).forEach(context::emit),
             recordCodec)
         .map("relay", number -> number, recordCodec)
         .keyBy(number -> number % 16, KeyType.LONG)
         .map("copy", number -> number, recordCodec)
-        .keyBy(number -> new Key(injection, number + injection.apply(Callback.KEY_SELECTOR, number)), keyType)
+        .keyBy(
+            number -> new Key(injection, number + injection.apply(Callback.KEY_SELECTOR, number)),
+            keyType)
         .process(
             "store",
             (Long number, KeyedContext<Key, Long> context) -> {
@@ -272,7 +282,10 @@ class FaultyCallbackTest {
     return pipeline;
   }
 
-  /** Puts each faulty value in a batch of valid ones: first, last, or at index 5, whose size is sampled. */
+  /**
+   * Puts each faulty value in a batch of valid ones: first, last, or at index 5, whose size is
+   * sampled.
+   */
   private static List<Long> expandNumber(long number) {
     if (!FAULTY_NUMBERS.contains(number)) {
       return List.of(number);

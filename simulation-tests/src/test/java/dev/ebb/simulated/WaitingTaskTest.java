@@ -86,7 +86,9 @@ class WaitingTaskTest {
     long endNumber = client.getNextNumber();
     impureFilter =
         number -> {
-          if (number % CONFIG.partitionCount() == task.shard() && number >= firstNumber && number < endNumber) {
+          if (number % CONFIG.partitionCount() == task.shard()
+              && number >= firstNumber
+              && number < endNumber) {
             replayedNumbers.add(number);
             cluster.blockRunningWorker(Duration.ofMillis(30));
           }
@@ -101,7 +103,8 @@ class WaitingTaskTest {
 
     NodeId node = getOwnerNode(task);
     cluster.submit(new OperatorRequest.Drain(node, false));
-    cluster.waitUntil("the node is drained", () -> cluster.readMetadata().findReleaseBlocker(node).isEmpty());
+    cluster.waitUntil(
+        "the node is drained", () -> cluster.readMetadata().findReleaseBlocker(node).isEmpty());
     cluster.waitForStatus("all tasks run", ClusterStatus::isReady);
     client.stopProducing();
     simulation.runFor(Duration.ofSeconds(10));

@@ -3,6 +3,9 @@ package dev.ebb.admin.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
+import dev.ebb.cluster.Address;
+import dev.ebb.cluster.security.NodeCredentials;
+import dev.ebb.cluster.security.Right;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -12,10 +15,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import dev.ebb.cluster.Address;
-import dev.ebb.cluster.security.NodeCredentials;
-import dev.ebb.cluster.security.Right;
-import dev.ebb.cluster.security.Secrets; 
 
 class RequestExecutorTest {
   private final HttpClient client = HttpClient.newHttpClient();

@@ -75,7 +75,11 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
   void prepareBatch(RecordBatch batch) {
     try {
       state.prefetchRecentEntries(
-          batch.size(), index -> { prefetchIndex = index; return keys.get(batch.getKeyIndex(index)).hashCode(); });
+          batch.size(),
+          index -> {
+            prefetchIndex = index;
+            return keys.get(batch.getKeyIndex(index)).hashCode();
+          });
       boolean hasOwnEntries = state.hasOwnEntries();
       for (int index = 0; index < batch.size() && (hasHints || hasOwnEntries); index++) {
         keys.select(batch.getKeyIndex(index));

@@ -43,7 +43,12 @@ public final class UserCode {
 
   /** Like {@link #tryCall}, and returns whether {@code action} has returned normally. */
   static boolean tryRun(Runnable action) {
-    return tryCall(() -> { action.run(); return true; }).isPresent();
+    return tryCall(
+            () -> {
+              action.run();
+              return true;
+            })
+        .isPresent();
   }
 
   /** Returns a copy of {@code failure} whose methods run no user code, and whose text is short. */

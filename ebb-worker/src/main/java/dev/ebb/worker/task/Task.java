@@ -555,7 +555,9 @@ public final class Task {
 
   private List<Input> listOutputLimits() {
     int outputBytes = services.limits().getBlockOutputBytes();
-    return outputBytes < BoundedOutput.MAX_BLOCK_BYTES ? List.of(new Input.OutputShare(outputBytes)) : List.of();
+    return outputBytes < BoundedOutput.MAX_BLOCK_BYTES
+        ? List.of(new Input.OutputShare(outputBytes))
+        : List.of();
   }
 
   private void scheduleExecution() {
