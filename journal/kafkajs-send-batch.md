@@ -1,6 +1,6 @@
 # KafkaJS could store a `sendBatch()` twice
 
-**Found by** reading `sendMessages.js` of KafkaJS 2.2.4. No test provokes it with the real client.
+**Found by** reading `sendMessages.js` of KafkaJS 2.2.4.
 
 **Cause.** A call looks up its broker once per topic, and sends the whole request to each broker object that it got. If another call
 replaces the address of [broker 1](n1-kafkajs-concurrent-sends.md) while a lookup connects, there are two objects. The copy has later sequence numbers,
@@ -20,4 +20,6 @@ a unique record and an unchanged one then failed after a SIGTERM. All batches mu
 ## What remains
 
 - Both requests arrive on the producer's first connection. Failing the second would fail equal calls without any fault.
-- They arrive at different addresses, and another send to one of their partitions comes between them.
+- They arrive on different connections, and another send to one of their partitions comes between them. A closed connection also replaces the broker object.
+  An independent test with 120 producers, concurrent calls and resets every 0.6 s had 255 of 194,413 records twice, and none with one topic per call.
+  A fix needs a longer history of each producer's requests in the task, and would fail more equal calls. It was not tried.

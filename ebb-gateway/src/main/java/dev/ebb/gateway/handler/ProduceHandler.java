@@ -96,6 +96,17 @@ public final class ProduceHandler {
                 this::allowsDuplicates,
                 refreshedProducerIds)
             : null;
+    if (isAcknowledged && request.topicData().isEmpty() && KafkaJsRequest.matchesClient(exchange)) {
+      // KafkaJS omits a send's topics after confusing two broker ids, and succeeds unless a
+      // partition has an error. Another request may have stored the send.
+      var response = new PartitionProduceResponse().setBaseOffset(-1);
+      pending.addTopic("").add(response);
+      rejectBatch(
+          exchange,
+          response,
+          Errors.UNKNOWN_SERVER_ERROR.exception(
+              "outcome unknown: the request has no topics; create a new producer"));
+    }
     long initialExcessBytes = validator.getExcessBytes();
     for (TopicProduceData topicData : request.topicData()) {
       TopicDescriptor topic = directory.findTopic(topicData.name());

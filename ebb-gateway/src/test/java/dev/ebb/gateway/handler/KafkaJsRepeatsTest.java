@@ -100,6 +100,18 @@ final class KafkaJsRepeatsTest {
     assertStoredCount(1);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "On another connection, a copy is compared only with each partition's last batch",
+      withExceptions = AssertionError.class)
+  void storesNoCopyThatFollowsAnotherCallOnAnotherConnection() {
+    sendBatch(1, 0, 'a');
+    sendBatch(2, 1, 'b');
+    sendBatch(2, 2, 'a');
+
+    assertStoredCount(2);
+  }
+
   private void assertStoredCount(int expectedCount) {
     TOPICS.forEach(topic -> assertThat(batchesByTopic.get(topic)).hasSize(expectedCount));
   }

@@ -64,6 +64,16 @@ class KafkaJsProtocolTest {
   }
 
   @Test
+  void failsARequestFromWhichTheClientHasDroppedAllTopics() throws IOException {
+    var request = new ProduceRequestData().setAcks((short) -1);
+
+    assertThat(client.call(request, 7, ProduceResponseData.class).responses())
+        .flatMap(ProduceResponseData.TopicProduceResponse::partitionResponses)
+        .map(partition -> Errors.forCode(partition.errorCode()))
+        .containsExactly(Errors.UNKNOWN_SERVER_ERROR);
+  }
+
+  @Test
   void delaysOtherSendsUntilTheStoredOneIsRetried() throws IOException {
     produceBatches(createBatch(0, 0, "lost response"));
 
