@@ -99,6 +99,14 @@ final class ContainerOrder {
     };
   }
 
+  /** Returns {@code set}, or a copy in the order in which it is stored. */
+  static Set<?> orderSet(Set<?> set) {
+    if (KeyEncoding.isActive() || SetWriter.needsSorting(set)) {
+      return new LinkedHashSet<>(ElementOrder.sortElements(set));
+    }
+    return set instanceof ParsedSet ? HashOrderRestorer.copyToHashSet(set) : set;
+  }
+
   private static ValueSerializer<?> wrapCollectionSerializer(
       ValueSerializer<?> standard, JavaType type) {
     return type.isTypeOrSubTypeOf(List.class) || type.isTypeOrSubTypeOf(EnumSet.class)
@@ -150,13 +158,7 @@ final class ContainerOrder {
 
     @Override
     Object orderElements(Object container, SerializationContext context) {
-      if (!(container instanceof Set<?> set)) {
-        return container;
-      }
-      if (KeyEncoding.isActive() || needsSorting(set)) {
-        return new LinkedHashSet<>(ElementOrder.sortElements(set));
-      }
-      return set instanceof ParsedSet ? HashOrderRestorer.copyToHashSet(set) : set;
+      return container instanceof Set<?> set ? orderSet(set) : container;
     }
 
     private static boolean needsSorting(Set<?> set) {

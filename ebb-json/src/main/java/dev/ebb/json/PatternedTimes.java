@@ -4,13 +4,14 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.DecodingException;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.json.JsonMapper;
@@ -34,41 +35,45 @@ final class PatternedTimes {
   }
 
   /**
-   * Returns {@code json}, which {@code writer} has made of {@code value}, with a patch if needed.
-   *
-   * @throws IllegalArgumentException if no patch restores a time that {@code reader} alters
+   * Returns {@code json}, which {@code writer} has made of {@code value}, with a patch if needed. A
+   * time that no patch reaches keeps only its pattern, as in earlier releases.
    */
   <T> byte[] appendPatch(
       byte[] json, T value, Function<T, byte[]> writer, Function<Bytes, T> reader) {
-    List<Object> expected = mayHaveTimes ? listTimes(value, writer) : List.of();
-    if (expected.isEmpty()) {
+    if (!mayHaveTimes) {
       return json;
     }
-    T parsed;
+    Output original = recordOutput(value, writer);
+    if (original.times.isEmpty()) {
+      return json;
+    }
     try {
-      parsed = reader.apply(Bytes.wrap(json));
-    } catch (DecodingException _) {
-      return json; // It fails only if it is ever read.
-    }
-    if (findAlteredTime(expected, listTimes(parsed, writer)) == null) {
+      T parsed = reader.apply(Bytes.wrap(json));
+      Output unpatched = recordOutput(parsed, writer);
+      if (unpatched.times.equals(original.times)) {
+        return json;
+      }
+      var writtenTimes = new HashSet<>(original.times);
+      writtenTimes.addAll(unpatched.times);
+      Object patch = TimePatches.createPatch(value, parsed, writtenTimes);
+      if (patch == null) {
+        return json;
+      }
+      var patched = new ByteArrayOutputStream();
+      patched.writeBytes(json);
+      patched.write(0);
+      patched.writeBytes(JsonMapper.shared().writeValueAsBytes(patch));
+      patched.write(0);
+      byte[] result = patched.toByteArray();
+      // A patch must not move a time to another element.
+      Object restored = recordOutput(readValue(Bytes.wrap(result), reader), writer).parseContent();
+      return restored.equals(original.parseContent()) || restored.equals(unpatched.parseContent())
+          ? result
+          : json;
+    } catch (RuntimeException _) {
+      // The pipeline's classes may reject the patch. Unreadable JSON fails only if it is ever read.
       return json;
     }
-    var patched = new ByteArrayOutputStream();
-    patched.writeBytes(json);
-    patched.write(0);
-    patched.writeBytes(
-        JsonMapper.shared()
-            .writeValueAsBytes(TimePatches.createPatch(value, parsed, new HashSet<>(expected))));
-    patched.write(0);
-    byte[] result = patched.toByteArray();
-    Object altered =
-        findAlteredTime(expected, listTimes(readValue(Bytes.wrap(result), reader), writer));
-    if (altered != null) {
-      throw new IllegalArgumentException(
-          "cannot store a %s, since one of its times would be read back as %s; round it to what its @JsonFormat shows"
-              .formatted(value.getClass().getName(), altered));
-    }
-    return result;
   }
 
   /** Reads JSON text that may have a patch. */
@@ -83,35 +88,46 @@ final class PatternedTimes {
     while (array[start] != 0) {
       start++;
     }
-    T value = reader.apply(new Bytes(array, stored.offset(), start - stored.offset()));
+    var json = new Bytes(array, stored.offset(), start - stored.offset());
     try {
       Object patch =
           JsonMapper.shared()
               .readValue(array, start + 1, Math.max(0, end - start - 1), Object.class);
-      return patch == null ? value : (T) TimePatches.applyPatch(value, patch);
+      return patch == null
+          ? reader.apply(json)
+          : (T) TimePatches.applyPatch(() -> reader.apply(json), patch);
     } catch (JacksonException e) {
       throw new DecodingException("malformed patch of times: " + e.getMessage());
     }
   }
 
-  private static <T> List<Object> listTimes(T value, Function<T, byte[]> writer) {
+  private static <T> Output recordOutput(T value, Function<T, byte[]> writer) {
     var times = new ArrayList<Object>();
-    var _ =
+    byte[] json =
         ScopedValue.where(WRITTEN_TIMES, times)
             .call(() -> SubclassCheck.writeUncheckedValue(value, writer));
-    return times;
+    return new Output(Bytes.wrap(json), times);
   }
 
-  /** A property that is never read may lack its time, so only a surplus one counts. */
-  private static @Nullable Object findAlteredTime(List<Object> expected, List<Object> restored) {
-    var counts = new HashMap<Object, Integer>();
-    expected.forEach(time -> counts.merge(time, 1, Integer::sum));
-    for (Object time : restored) {
-      if (counts.merge(time, -1, Integer::sum) < 0) {
-        return time;
-      }
+  /** The JSON of a value, and the times that it shows in their patterns. */
+  private record Output(Bytes json, List<Object> times) {
+    /** Returns a tree whose {@code equals} ignores the order and repetition of array elements. */
+    Object parseContent() {
+      return convertArraysToSets(
+          JsonMapper.shared().readTree(json.array(), json.offset(), json.length()));
     }
-    return null;
+
+    private static Object convertArraysToSets(JsonNode node) {
+      if (node.isArray()) {
+        return node.valueStream().map(Output::convertArraysToSets).collect(Collectors.toSet());
+      }
+      return node.isObject()
+          ? node.propertyStream()
+              .collect(
+                  Collectors.toMap(
+                      Map.Entry::getKey, property -> convertArraysToSets(property.getValue())))
+          : node;
+    }
   }
 
   private static final class Recorder extends SerializerDecorator {

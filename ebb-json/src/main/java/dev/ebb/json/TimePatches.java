@@ -1,43 +1,57 @@
 package dev.ebb.json;
 
 import dev.ebb.api.codec.DecodingException;
-import java.lang.reflect.Array;
-import java.lang.reflect.Constructor;
-import java.lang.reflect.Field;
-import java.lang.reflect.RecordComponent;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.temporal.Temporal;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
+import java.util.UUID;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds and corrects the times in which a parsed value differs from the original. A patch is the
- * text of a time, or a map from the names of a value's parts to their patches.
+ * text of a time, or a map from the names of a value's parts to their patches. That of a set is a
+ * list with a pair for each original element: the {@linkplain ElementMatcher description} of a
+ * parsed element, and its patch or null.
  */
 final class TimePatches {
+  private final Set<Object> ancestors = Collections.newSetFromMap(new IdentityHashMap<>());
+
   private TimePatches() {}
 
   /**
-   * Returns null if {@code parsed} has altered none of {@code writtenTimes} that a patch reaches.
+   * Returns null if {@code parsed} has altered no time that a patch reaches.
+   *
+   * @param writtenTimes the patterned times of both values
    */
   static @Nullable Object createPatch(Object original, Object parsed, Set<Object> writtenTimes) {
-    return createPatch(
-        original, parsed, writtenTimes, Collections.newSetFromMap(new IdentityHashMap<>()));
+    return new TimePatches().compareValues(original, parsed, writtenTimes);
   }
 
-  private static @Nullable Object createPatch(
-      @Nullable Object original,
-      @Nullable Object parsed,
-      Set<Object> writtenTimes,
-      Set<Object> ancestors) {
+  /**
+   * Returns a patched value. It ignores a part that a deploy has removed or retyped.
+   *
+   * @param parser returns a new unpatched value at each call
+   */
+  static Object applyPatch(Supplier<?> parser, Object patch) {
+    return new TimePatches().patchValue(parser.get(), patch, parser);
+  }
+
+  private @Nullable Object compareValues(
+      @Nullable Object original, @Nullable Object parsed, Set<Object> writtenTimes) {
     if (original == null || parsed == null) {
       return null;
     }
@@ -51,128 +65,151 @@ final class TimePatches {
     if (!ancestors.add(original)) {
       return null;
     }
+    ancestors.add(parsed);
+    Object patch =
+        original instanceof Collection<?> originals
+                && parsed instanceof Collection<?> elements
+                && (original instanceof Set
+                    || parsed instanceof Set
+                    || !ElementOrder.hasEncounterOrder(elements))
+            ? compareElements(listElements(originals), listElements(elements), writtenTimes)
+            : compareParts(original, parsed, writtenTimes);
+    ancestors.remove(original);
+    ancestors.remove(parsed);
+    return patch;
+  }
+
+  private @Nullable Object compareParts(Object original, Object parsed, Set<Object> writtenTimes) {
     var patches = new TreeMap<String, Object>();
-    Map<String, @Nullable Object> originalParts = listParts(original);
-    listParts(parsed)
+    Map<String, @Nullable Object> originalParts = ValueParts.listParts(original);
+    ValueParts.listParts(parsed)
         .forEach(
             (name, part) -> {
-              Object patch = createPatch(originalParts.get(name), part, writtenTimes, ancestors);
+              Object patch = compareValues(originalParts.get(name), part, writtenTimes);
               if (patch != null) {
                 patches.put(name, patch);
               }
             });
-    ancestors.remove(original);
     return patches.isEmpty() ? null : patches;
   }
 
-  /** Returns {@code value} or a copy. It ignores a part that a deploy has removed or retyped. */
-  static Object applyPatch(Object value, Object patch) {
-    if (!(patch instanceof Map<?, ?> patches)) {
-      return PresentationRules.isTimeType(value.getClass())
-          ? PresentationRules.tryParseTime(value.getClass(), patch.toString()).orElse(value)
-          : value;
+  /** Any parsed element that differs only in its times can be patched to an original one. */
+  private @Nullable Object compareElements(
+      List<?> originals, List<?> parsed, Set<Object> writtenTimes) {
+    List<Map<String, String>> descriptions = describeElements(parsed, Set.of());
+    if (originals.size() == parsed.size()
+        && new HashSet<>(describeElements(originals, Set.of()))
+            .equals(new HashSet<>(descriptions))) {
+      return null;
     }
+    int[] matches =
+        ElementMatcher.matchOriginals(
+            describeElements(originals, writtenTimes), describeElements(parsed, writtenTimes));
+    if (matches == null) {
+      return null;
+    }
+    var pairs = new ArrayList<List<@Nullable Object>>();
+    for (int index = 0; index < matches.length; index++) {
+      Object patch = compareValues(originals.get(index), parsed.get(matches[index]), writtenTimes);
+      pairs.add(Arrays.asList(descriptions.get(matches[index]), patch));
+    }
+    boolean isUnchanged =
+        pairs.size() == parsed.size() && pairs.stream().allMatch(pair -> pair.getLast() == null);
+    return isUnchanged ? null : pairs;
+  }
+
+  /** {@code parser} returns an unpatched copy of {@code value}, which may be modified. */
+  private Object patchValue(Object value, Object patch, Supplier<?> parser) {
+    ancestors.add(value);
+    Object patched =
+        switch (patch) {
+          case String time -> PresentationRules.tryParseTime(value.getClass(), time).orElse(value);
+          case Map<?, ?> patches when !(value instanceof Set) -> patchParts(value, patches, parser);
+          case List<?> pairs when value instanceof Collection<?> elements ->
+              patchElements(elements, pairs, () -> listElements((Collection<?>) parser.get()));
+          default -> value;
+        };
+    ancestors.remove(value);
+    return patched;
+  }
+
+  private Object patchParts(Object value, Map<?, ?> patches, Supplier<?> parser) {
     var changes = new LinkedHashMap<String, Object>();
-    listParts(value)
+    ValueParts.listParts(value)
         .forEach(
             (name, part) -> {
-              Object partPatch = patches.get(name);
-              if (part != null && partPatch != null) {
-                changes.put(name, applyPatch(part, partPatch));
+              Object patch = patches.get(name);
+              if (part != null && patch != null) {
+                Supplier<?> partParser =
+                    () -> Objects.requireNonNull(ValueParts.listParts(parser.get()).get(name));
+                changes.put(name, patchValue(part, patch, partParser));
               }
             });
     try {
-      return changes.isEmpty() ? value : replaceParts(value, changes);
+      return changes.isEmpty() ? value : ValueParts.replaceParts(value, changes);
     } catch (ReflectiveOperationException e) {
       throw new DecodingException(
           "cannot restore the times of " + value.getClass().getName() + ": " + e);
     }
   }
 
-  /** The elements of a set have no names, since a changed time changes their order. */
-  private static Map<String, @Nullable Object> listParts(Object value) {
-    var parts = new LinkedHashMap<String, @Nullable Object>();
-    switch (value) {
-      case List<?> list -> list.forEach(part -> parts.put(Integer.toString(parts.size()), part));
-      case Object[] array -> parts.putAll(listParts(Arrays.asList(array)));
-      case Optional<?> optional -> parts.put("0", optional.orElse(null));
-      case Map<?, ?> map -> map.forEach((key, part) -> parts.put(String.valueOf(key), part));
-      default -> {
-        List<@Nullable Object> values = ElementOrder.readFields(value);
-        List<Field> fields = ElementOrder.listFields(value.getClass());
-        for (int index = 0; index < fields.size(); index++) {
-          parts.putIfAbsent(fields.get(index).getName(), values.get(index));
-        }
+  private Object patchElements(Collection<?> collection, List<?> pairs, Supplier<List<?>> parser) {
+    var descriptions = new ArrayList<Map<?, ?>>();
+    var patches = new ArrayList<@Nullable Object>();
+    for (Object entry : pairs) {
+      if (!(entry instanceof List<?> pair
+          && pair.size() == 2
+          && pair.getFirst() instanceof Map<?, ?> description)) {
+        throw new DecodingException("malformed patch of a set's element: " + entry);
       }
+      descriptions.add(description);
+      patches.add(pair.getLast());
     }
-    return parts;
-  }
-
-  @SuppressWarnings("unchecked") // A part is replaced by one of its own class.
-  private static Object replaceParts(Object value, Map<String, Object> changes)
-      throws ReflectiveOperationException {
-    switch (value) {
-      case List<?> list -> {
-        return replaceElements((List<Object>) list, changes);
-      }
-      case Object[] array -> forEachIndex(changes, (index, part) -> Array.set(array, index, part));
-      case Optional<?> _ -> {
-        return Optional.ofNullable(changes.get("0"));
-      }
-      case Map<?, ?> map -> {
-        return replaceValues((Map<Object, Object>) map, changes);
-      }
-      case Record record -> {
-        return replaceComponents(record, changes);
-      }
-      default -> {
-        var remaining = new LinkedHashMap<>(changes);
-        for (Field field : ElementOrder.listFields(value.getClass())) {
-          if (remaining.containsKey(field.getName())) {
-            field.set(value, remaining.remove(field.getName()));
-          }
-        }
-      }
+    List<?> elements = listElements(collection);
+    int[] matches = ElementMatcher.matchStored(descriptions, describeElements(elements, Set.of()));
+    if (matches == null) {
+      return collection;
     }
-    return value;
-  }
-
-  private static List<Object> replaceElements(List<Object> list, Map<String, Object> changes) {
-    try {
-      forEachIndex(changes, list::set);
-      return list;
-    } catch (UnsupportedOperationException _) {
-      return Collections.unmodifiableList(replaceElements(new ArrayList<>(list), changes));
+    // The set has merged elements that differed only in their times. Each needs its own instance.
+    var copies = new ArrayList<List<?>>(List.of(elements));
+    var useCounts = new int[elements.size()];
+    var patched = new ArrayList<@Nullable Object>();
+    for (int index = 0; index < matches.length; index++) {
+      int match = matches[index];
+      int copyIndex = isImmutable(elements.get(match)) ? 0 : useCounts[match]++;
+      if (copyIndex == copies.size()) {
+        copies.add(parser.get());
+      }
+      Object element = copies.get(copyIndex).get(match);
+      Object patch = patches.get(index);
+      patched.add(
+          element == null || patch == null
+              ? element
+              : patchValue(element, patch, () -> parser.get().get(match)));
     }
+    return ValueParts.refillCollection(collection, patched);
   }
 
-  private static Map<Object, Object> replaceValues(
-      Map<Object, Object> map, Map<String, Object> changes) {
-    try {
-      map.replaceAll((key, part) -> changes.getOrDefault(String.valueOf(key), part));
-      return map;
-    } catch (UnsupportedOperationException _) {
-      return Collections.unmodifiableMap(replaceValues(new LinkedHashMap<>(map), changes));
-    }
+  private List<Map<String, String>> describeElements(List<?> elements, Set<Object> omittedTimes) {
+    return elements.stream()
+        .map(element -> ElementMatcher.describeElement(element, omittedTimes, ancestors))
+        .toList();
   }
 
-  private static Object replaceComponents(Record record, Map<String, Object> changes)
-      throws ReflectiveOperationException {
-    Map<String, @Nullable Object> parts = listParts(record);
-    parts.putAll(changes);
-    List<RecordComponent> components = List.of(record.getClass().getRecordComponents());
-    Constructor<?> constructor =
-        record
-            .getClass()
-            .getDeclaredConstructor(
-                components.stream().map(RecordComponent::getType).toArray(Class<?>[]::new));
-    constructor.setAccessible(true);
-    return constructor.newInstance(
-        components.stream().map(component -> parts.get(component.getName())).toArray());
+  /** The order is the stored one, so that a patch has the same bytes in every process. */
+  private static List<?> listElements(Collection<?> elements) {
+    return new ArrayList<>(
+        elements instanceof Set<?> set ? ContainerOrder.orderSet(set) : elements);
   }
 
-  private static void forEachIndex(
-      Map<String, Object> changes, BiConsumer<Integer, Object> action) {
-    changes.forEach((name, part) -> action.accept(Integer.valueOf(name), part));
+  private static boolean isImmutable(@Nullable Object value) {
+    return switch (value) {
+      case null -> true;
+      case String _, Boolean _, Character _, Enum<?> _, UUID _, Temporal _, Duration _ -> true;
+      case Byte _, Short _, Integer _, Long _, Float _, Double _, BigDecimal _ -> true;
+      case Record _, Optional<?> _ ->
+          ValueParts.listParts(value).values().stream().allMatch(TimePatches::isImmutable);
+      default -> false;
+    };
   }
 }

@@ -5,23 +5,33 @@ import static dev.ebb.json.JsonTexts.writeKey;
 import static dev.ebb.json.JsonTexts.writeMessage;
 import static dev.ebb.json.JsonTexts.writeStored;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.ebb.api.Format;
 import dev.ebb.api.codec.Revision;
+import java.time.Duration;
 import java.time.LocalDateTime;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.ValueDeserializer;
@@ -107,6 +117,52 @@ class PatternedTimesTest {
     }
   }
 
+  record Stop(String name, Annotated arrival) {}
+
+  record StopSet(Set<Stop> stops) {}
+
+  record StopDeque(ArrayDeque<Stop> stops) {}
+
+  record StopCollection(Collection<Stop> stops) {}
+
+  record SortedTimes(
+      @JsonFormat(pattern = PATTERN) @JsonDeserialize(as = TreeSet.class)
+          Set<LocalDateTime> times) {}
+
+  record Exit(@JsonFormat(pattern = PATTERN) LocalDateTime time) implements Open {}
+
+  record OpenSet(Set<Open> events) {}
+
+  record Routes(Set<StopSet> routes) {
+    Routes {
+      routes = Set.copyOf(routes);
+    }
+  }
+
+  record Trips(Set<List<Stop>> trips) {}
+
+  record Latest(AtomicReference<Annotated> arrival) {}
+
+  static final class CountedSlot {
+    public Annotated arrival = new Annotated(MINUTE);
+    @JsonIgnore public int readCount;
+  }
+
+  record CountedSlots(Set<CountedSlot> slots) {}
+
+  record Derived(@JsonIgnore long seconds) {
+    @JsonCreator
+    static Derived parseTime(@JsonProperty("time") String time) {
+      return new Derived(Duration.between(MINUTE, LocalDateTime.parse(time)).toSeconds());
+    }
+
+    @JsonProperty("time")
+    @JsonFormat(pattern = PATTERN)
+    LocalDateTime getTime() {
+      return MINUTE.plusSeconds(seconds);
+    }
+  }
+
   static Stream<Object> listValues() {
     var booking = new Booking(TIME);
     return Stream.of(
@@ -124,7 +180,7 @@ class PatternedTimesTest {
   }
 
   @ParameterizedTest
-  @MethodSource("listValues")
+  @MethodSource({"listValues", "listCollections"})
   @SuppressWarnings("unchecked")
   void storesWholeTime(Object value) {
     Format<Object> format = Json.createFormat((Class<Object>) value.getClass());
@@ -161,12 +217,82 @@ class PatternedTimesTest {
         .isEqualTo(new Renamed("2026-03-01T10:20"));
   }
 
-  @Test
-  void rejectsTimeThatNoPatchReaches() {
-    var bookings = new Bookings(List.of(), Map.of(), Optional.empty(), Set.of(new Booking(TIME)));
+  static Stream<Object> listCollections() {
+    List<LocalDateTime> times = List.of(TIME.plusHours(1), TIME, MINUTE, TIME.plusSeconds(1));
+    List<Stop> stops =
+        Stream.of("b", "a")
+            .flatMap(name -> times.stream().map(time -> new Stop(name, new Annotated(time))))
+            .toList();
+    return Stream.of(
+        new StopSet(Set.copyOf(stops)),
+        new StopSet(Set.of(stops.get(1), stops.get(2))),
+        new StopDeque(new ArrayDeque<>(stops)),
+        new StopCollection(new TreeMap<>(Map.of(1, stops.get(0), 2, stops.get(5))).values()),
+        new StopCollection(new LinkedHashSet<>(stops)),
+        new SortedTimes(new TreeSet<>(times)),
+        new OpenSet(Set.of(new Visit(TIME), new Exit(TIME.plusSeconds(1)))),
+        new Routes(
+            Set.of(new StopSet(Set.copyOf(stops)), new StopSet(Set.copyOf(stops.subList(0, 2))))),
+        new Trips(Set.copyOf(stops.stream().map(List::of).toList())),
+        new Latest(new AtomicReference<>(new Annotated(TIME))),
+        new Bookings(List.of(), Map.of(), Optional.empty(), Set.of(new Booking(TIME))));
+  }
 
-    assertThatThrownBy(() -> Json.createFormat(Bookings.class).toByteArray(bookings))
-        .isInstanceOf(IllegalArgumentException.class)
-        .hasMessageContainingAll("would be read back as 2026-03-01T10:20", "@JsonFormat");
+  @Test
+  void keepsOrderOfPatchedSet() {
+    var stops = new StopSet(new HashSet<>(createStops()));
+    Format<StopSet> format = Json.createFormat(StopSet.class);
+    StopSet restored = storeAndRead(format, stops, Revision.LATEST);
+
+    assertThat(restored.stops()).containsExactlyElementsOf(stops.stops());
+    assertThat(writeStored(format, restored)).isEqualTo(writeStored(format, stops));
+  }
+
+  @Test
+  void patchesSetWhoseElementsDeployHasChanged() {
+    record NewStop(Annotated arrival, int count) {}
+    record NewStopSet(Set<NewStop> stops) {}
+    List<Stop> stops = createStops();
+    byte[] stored = Json.createFormat(StopSet.class).toByteArray(new StopSet(Set.copyOf(stops)));
+
+    assertThat(Json.createFormat(NewStopSet.class).fromByteArray(stored).stops())
+        .containsExactlyInAnyOrderElementsOf(
+            stops.stream().map(stop -> new NewStop(stop.arrival(), 0)).toList());
+  }
+
+  @Test
+  void patchesMutableElementsWithIgnoredField() {
+    var slots = new LinkedHashSet<CountedSlot>();
+    for (int index = 1; index <= 3; index++) {
+      var slot = new CountedSlot();
+      slot.arrival = new Annotated(TIME.plusSeconds(index));
+      slot.readCount = index;
+      slots.add(slot);
+    }
+    Format<CountedSlots> format = Json.createFormat(CountedSlots.class);
+
+    assertThat(storeAndRead(format, new CountedSlots(slots), Revision.LATEST).slots())
+        .extracting(slot -> slot.arrival.time())
+        .containsExactly(TIME.plusSeconds(1), TIME.plusSeconds(2), TIME.plusSeconds(3));
+  }
+
+  @Test
+  void storesPatternIfNoFieldHoldsTime() {
+    assertThat(storeAndRead(Json.createFormat(Derived.class), new Derived(90), Revision.LATEST))
+        .extracting(derived -> derived.seconds() / 60)
+        .isEqualTo(1L);
+  }
+
+  @Test
+  @ExpectedToFail(value = "No field holds the time", withExceptions = AssertionError.class)
+  void storesWholeTimeThatGetterComputes() {
+    assertThat(storeAndRead(Json.createFormat(Derived.class), new Derived(90), Revision.LATEST))
+        .isEqualTo(new Derived(90));
+  }
+
+  private static List<Stop> createStops() {
+    return IntStream.range(0, 40)
+        .mapToObj(index -> new Stop("s" + index % 7, new Annotated(TIME.plusSeconds(5L * index))))
+        .toList();
   }
 }
