@@ -9,3 +9,5 @@ The reported pause ends when the source learns that the task runs, so it include
 Whether that explains the pauses on VMs is not known. In [the demo's runs](k25-late-ramps.md), no pause exceeded 271 ms.
 
 **Not tried.** A task that has just moved does not know its cost per record, so until its first report a batch has 160 records, and holds the loop that long.
+
+In [a run on three shared CPUs](k22-late-windows.md), the longest of 34 pauses took 668 ms, off a saturated source. In [four runs with a failure](k15-stall-after-failover.md#second-attempt), the longest of 126 took 354 ms.

@@ -17,4 +17,6 @@ In the synthetic cluster, it repeated the overload every 100 s. It also released
 - A key with 1.5 cores of work appeared beside 0.3 cores of others. The count went from one to two of at most eight, and the hot task had its worker to itself after 15 s.
   Between its large batches, the rate dips, and `ebb plan` then names the worker's CPU as the bottleneck instead of that task.
 
+In [a later run](k22-late-windows.md) on shared CPUs, a falling load took the count from three to two to one, with no late window and no reversal.
+
 **Cost.** An unrelated saturation soon after a scale-in keeps half of its workers for five minutes.

@@ -50,6 +50,16 @@ class ScalingTest {
     assertThat(runDay(Platform.LOW_OVERHEAD).getFinalWorkerCount()).isEqualTo(3);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "slow seconds of a shared VM make windows late",
+      withExceptions = AssertionError.class)
+  void holdsTheLatencyLimitOnSharedVmsWithOtherSeeds() {
+    for (int seed = 2; seed <= 8; seed++) {
+      assertThat(runDay(Platform.LOW_OVERHEAD, seed).countLateWindows()).isZero();
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {5, 30})
   void settlesFromTooFewOrTooManyWorkers(int initialCount) {
@@ -217,8 +227,12 @@ class ScalingTest {
   }
 
   private static Run runDay(Platform platform) {
+    return runDay(platform, 1);
+  }
+
+  private static Run runDay(Platform platform, int seed) {
     var day = new Day(60, 2_000_000);
-    return SyntheticCluster.createSettled(LIGHT, platform, 3, 150_000, 90, 1)
+    return SyntheticCluster.createSettled(LIGHT, platform, 3, 150_000, 90, seed)
         .runProfile(day.getDurationSeconds(), day::getRate);
   }
 
