@@ -6,7 +6,7 @@
 and a stage's wait for idle partitions ran out. `startNewChain` and a second input topic have the same effect.
 
 **Fix.** Each answer to a heartbeat lists the source chains of which a task is not known to run (`InputAvailability`). `StallTracker` counts that time as a stall if the chain tracks event time,
-and also any time without a current answer. After a second of it, the idle time starts again.
+and also any time without a current answer. Its first 2 s count twice, since it is noticed late ([why not more](slow-calls-keep-windows-open.md)).
 
 Probes as empty handoffs were rejected: they would add channels against the direction of the pipeline, and producers' acknowledgements would wait for them.
 

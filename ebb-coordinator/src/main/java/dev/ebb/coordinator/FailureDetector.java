@@ -64,6 +64,10 @@ final class FailureDetector implements AutoCloseable {
     boolean hasSentMessage;
     String blockingCall = "";
     long blockedUntilMs;
+
+    /** When the blocking call counts as finished, unless its watchdog reports it again. */
+    long callEndMs;
+
     final List<Cancellable> probes = new ArrayList<>();
 
     Liveness(long warmUpEndMs, long deadlineMs) {
@@ -120,7 +124,7 @@ final class FailureDetector implements AutoCloseable {
     Liveness node = nodes.get(incarnation);
     return node != null
         && !node.isDisconnected
-        && clockMs >= node.blockedUntilMs
+        && clockMs >= node.callEndMs
         && clockMs - node.lastMessageMs <= ControlMessage.HEARTBEAT_INTERVAL.toMillis() * 3 / 2;
   }
 
@@ -141,6 +145,7 @@ final class FailureDetector implements AutoCloseable {
     Liveness node = getLiveness(incarnation);
     node.blockingCall = call;
     node.blockedUntilMs = clockMs + BLOCKED_REPORT_TIMEOUT_MS;
+    node.callEndMs = clockMs + ControlMessage.HEARTBEAT_INTERVAL.toMillis();
   }
 
   void recordDisconnection(Incarnation incarnation) {

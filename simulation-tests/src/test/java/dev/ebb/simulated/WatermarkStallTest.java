@@ -45,6 +45,8 @@ class WatermarkStallTest {
   private SimulatedCluster cluster;
   private NumberClient consumer;
   private TopicDescriptor input;
+  private Duration idleTimeout = Duration.ofSeconds(2);
+  private Duration nextCallDuration = Duration.ZERO;
 
   // The producer has one batch in flight, and writes to its partitions in turn.
   private int partitionCount = SHARD_COUNT;
@@ -117,6 +119,25 @@ class WatermarkStallTest {
     assertThat(consumer.listReceived("results", 0)).hasSizeGreaterThan(resultCount);
   }
 
+  @ParameterizedTest(name = "calls of {0} ms")
+  @ValueSource(longs = {600, 3000})
+  void closesWindowsAlthoughSlowCallsRecurWithinTheIdleTimeout(long callMs) {
+    idleTimeout = Duration.ofSeconds(15);
+    startCluster(1, /* startsNewChain= */ false);
+    partitionCount = SHARD_COUNT - 1;
+    Duration callDuration = Duration.ofMillis(callMs);
+    cluster
+        .getLoop()
+        .schedulePeriodically(callDuration.multipliedBy(4), () -> nextCallDuration = callDuration);
+    simulation.runFor(idleTimeout.multipliedBy(3));
+
+    int resultCount = consumer.listReceived("results", 0).size();
+    simulation.runFor(idleTimeout);
+
+    assertThat(consumer.listReceived("results", 0)).hasSizeGreaterThan(resultCount);
+    assertThat(consumer.listReceived("late", 0)).isEmpty();
+  }
+
   @Test
   void closesWindowsAfterLossOfIdleReports() throws IOException {
     startCluster(1, /* startsNewChain= */ true);
@@ -160,8 +181,8 @@ class WatermarkStallTest {
     Stream<Long> times =
         pipeline
             .readFrom("times")
-            .map("parse", NumberClient::toNumber, Codecs.LONG)
-            .trackEventTime("time", timeMs -> timeMs, Duration.ofSeconds(1), Duration.ofSeconds(2));
+            .map("parse", this::parseMessage, Codecs.LONG)
+            .trackEventTime("time", timeMs -> timeMs, Duration.ofSeconds(1), idleTimeout);
     var counts =
         (startsNewChain ? times.startNewChain() : times)
             .keyBy(timeMs -> timeMs / 10 % KEY_COUNT, KeyType.LONG)
@@ -181,6 +202,15 @@ class WatermarkStallTest {
     createNextBatch();
     cluster.getLoop().schedulePeriodically(Duration.ofMillis(50), this::sendBatch);
     simulation.runFor(Duration.ofSeconds(10));
+  }
+
+  private long parseMessage(Message message) {
+    Duration duration = nextCallDuration;
+    nextCallDuration = Duration.ZERO;
+    if (duration.isPositive()) {
+      cluster.blockRunningWorker(duration);
+    }
+    return NumberClient.toNumber(message);
   }
 
   private List<SimulatedNode> listWorkers() {

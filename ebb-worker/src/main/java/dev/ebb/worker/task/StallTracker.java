@@ -19,8 +19,11 @@ final class StallTracker {
   /** A repetition costs a slice for each reading task, and routes change in bursts. */
   private static final long MIN_REPEAT_INTERVAL_MS = 5000;
 
-  /** A shorter outage of an input may be a late heartbeat, which a large cluster always has. */
-  private static final long MIN_INPUT_OUTAGE_MS = 1000;
+  /**
+   * The outage of an input is noticed late, so up to this much of it counts twice. A restart of the
+   * idle time would instead let recurring outages keep all windows open.
+   */
+  private static final long MAX_DETECTION_DELAY_MS = 2000;
 
   private final Outbox outbox;
   private final ExecutorBinding binding;
@@ -38,6 +41,7 @@ final class StallTracker {
   /** When all inputs with event times were last known to take records. */
   private long inputTimeMs;
 
+  private long outageEndMs;
   private boolean isInputDown;
   private long stalledMs;
   private long repeatTimeMs;
@@ -53,12 +57,14 @@ final class StallTracker {
   }
 
   void recordTick(long timeMs, boolean hasCapacity, boolean hasBlockedProducer) {
-    isInputDown = !binding.getEventTimeChains().stream().allMatch(isInputAvailable::test);
-    advanceTime(timeMs);
-    if (!isInputDown) {
+    if (binding.getEventTimeChains().stream().allMatch(isInputAvailable::test)) {
       inputTimeMs = timeMs;
+    } else {
+      outageEndMs = timeMs + Math.clamp(timeMs - inputTimeMs, 1, MAX_DETECTION_DELAY_MS);
     }
-    restartsIdleTime |= hasBlockedProducer || timeMs - inputTimeMs > MIN_INPUT_OUTAGE_MS;
+    isInputDown = timeMs < outageEndMs;
+    advanceTime(timeMs);
+    restartsIdleTime |= hasBlockedProducer;
     if (hasCapacity) {
       capacityTimeMs = timeMs;
     }
