@@ -9,3 +9,18 @@
 **Test.** `OverloadedBackupTest`.
 
 **Cost.** A task amid a long block admits nothing until it ends. The `topics` protocol has version 5.
+
+## With calls of 40 ms
+
+An independent test of upgrades and restores found that the command still failed. There were four causes.
+
+| Cause | Fix |
+|---|---|
+| The command's first request was not retried. | It is retried for two minutes, also if the URL is wrong. |
+| A stage read the clock every 32 calls, so each turn of the loop took 1.3 s, and the 500 ms of suspension always ended too early. | After a yield, a stage reads the clock after each call, until 32 have passed without one. |
+| An ordinary checkpoint held the lock until its block ended. With blocks of minutes, the locks were never all free together. | The cut cancels that capture, and takes the lock. |
+| The commits had a timeout of one minute. | It starts again while an awaited task executes. |
+
+**Tests.** `OverloadedBackupTest` and `HttpSourceClusterTest`.
+
+**Cost.** Up to 32 more clock reads for each time slice of 2 ms. Speed was not measured. Single calls near 500 ms can still defeat the suspension, and the command then names the task.

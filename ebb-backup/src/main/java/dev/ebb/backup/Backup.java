@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 public final class Backup {
   private static final Logger LOG = LoggerFactory.getLogger(Backup.class);
 
-  /** Starts again after an attempt that has copied a run. */
+  /** Starts again after an attempt that has copied a run, or has made progress for this long. */
   private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(2);
 
   private static final int MAX_COPY_ATTEMPTS = 10;
@@ -54,10 +54,14 @@ public final class Backup {
     int copyAttemptCount = 0;
     while (true) {
       int runCount = copiedRuns.size();
+      long startNanos = cluster.getNanoTime();
       try {
         return copyNewCut();
       } catch (IOException failure) {
-        if (copiedRuns.size() > runCount && ++copyAttemptCount < MAX_COPY_ATTEMPTS) {
+        boolean hasProgressed =
+            copiedRuns.size() > runCount
+                || cluster.getNanoTime() - startNanos > RETRY_TIMEOUT.toNanos();
+        if (hasProgressed && ++copyAttemptCount < MAX_COPY_ATTEMPTS) {
           deadlineNanos = cluster.getNanoTime() + RETRY_TIMEOUT.toNanos();
         }
         if (cluster.getNanoTime() - deadlineNanos > 0) {

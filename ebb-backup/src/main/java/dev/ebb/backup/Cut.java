@@ -20,9 +20,10 @@ final class Cut {
   /** A locked task neither checkpoints nor migrates, so it must not wait long for the others. */
   private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(10);
 
-  /** Applies while all tasks run. Under overload, a checkpoint holds its lock for a long block. */
+  /** Applies while all tasks run. A checkpoint holds its lock until its upload has ended. */
   private static final Duration BUSY_LOCK_TIMEOUT = Duration.ofMinutes(1);
 
+  /** Starts again at each progress, since a block of slow calls can take minutes. */
   private static final Duration COMMIT_TIMEOUT = Duration.ofMinutes(1);
 
   private final SourceCluster cluster;
@@ -80,10 +81,16 @@ final class Cut {
   private SortedMap<TaskId, String> awaitCommits() throws IOException, InterruptedException {
     long deadlineNanos = cluster.getNanoTime() + COMMIT_TIMEOUT.toNanos();
     var checkpoints = new TreeMap<TaskId, String>();
+    Set<TaskProgress> previousAnswers = Set.of();
     while (checkpoints.size() < tasks.size() && cluster.getNanoTime() - deadlineNanos < 0) {
       cluster.sleep(POLL_INTERVAL);
       var remaining = new HashSet<>(checkpoints.keySet());
-      for (TaskProgress progress : cluster.runSteps(id, List.of(Step.CAPTURE))) {
+      List<TaskProgress> answers = cluster.runSteps(id, List.of(Step.CAPTURE));
+      if (!previousAnswers.containsAll(answers)) {
+        deadlineNanos = cluster.getNanoTime() + COMMIT_TIMEOUT.toNanos();
+      }
+      previousAnswers = Set.copyOf(answers);
+      for (TaskProgress progress : answers) {
         if (progress.pipelineVersion() > pipelineVersion) {
           throw new IOException(
               "version " + progress.pipelineVersion() + " was deployed meanwhile");

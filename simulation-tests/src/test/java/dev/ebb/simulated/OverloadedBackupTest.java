@@ -20,7 +20,7 @@ import java.time.Duration;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class OverloadedBackupTest {
   private static final int SHARD_COUNT = 6;
@@ -28,9 +28,10 @@ class OverloadedBackupTest {
   private SimulatedCluster cluster;
   private long batchCount;
 
-  @ParameterizedTest(name = "batches of {0} records")
-  @ValueSource(ints = {1000, 9000})
-  void completesWhileBlocksTakeSeconds(int recordCount, @TempDir Path directory) throws Exception {
+  @ParameterizedTest(name = "batches of {0} records, calls of {1} ms")
+  @CsvSource({"1000, 5", "9000, 5", "100, 40", "9000, 40"})
+  void completesWhileBlocksTakeSeconds(int recordCount, int callMs, @TempDir Path directory)
+      throws Exception {
     var pipeline = new Pipeline();
     pipeline
         .readFrom("input")
@@ -39,7 +40,7 @@ class OverloadedBackupTest {
         .map(
             "work",
             number -> {
-              cluster.blockRunningWorker(Duration.ofMillis(5));
+              cluster.blockRunningWorker(Duration.ofMillis(callMs));
               return number;
             },
             Codecs.LONG)

@@ -4,6 +4,7 @@ import dev.ebb.admin.http.Json;
 import dev.ebb.admin.topics.BackupRoutes;
 import dev.ebb.backup.SourceCluster;
 import dev.ebb.cli.client.AdminClient;
+import dev.ebb.cli.client.RetryingClient;
 import dev.ebb.cluster.metadata.ClusterDescription;
 import dev.ebb.worker.ownership.CutService;
 import java.io.IOException;
@@ -18,7 +19,7 @@ record HttpSourceCluster(AdminClient client) implements SourceCluster {
   @Override
   public ClusterDescription describeCluster() throws IOException, InterruptedException {
     return ClusterDescription.FORMAT.decode(
-        client.getJson(BackupRoutes.CLUSTER_PATH).binaryValue());
+        new RetryingClient(client).getJson(BackupRoutes.CLUSTER_PATH).binaryValue());
   }
 
   @Override

@@ -16,6 +16,10 @@ public final class RetryingClient implements AutoCloseable {
   private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
+  private interface Request {
+    JsonNode send() throws IOException, InterruptedException;
+  }
+
   private final AdminClient client;
   private volatile boolean isFirstAttempt = true;
 
@@ -33,10 +37,18 @@ public final class RetryingClient implements AutoCloseable {
 
   public JsonNode post(String target, String contentType, byte[] body)
       throws IOException, InterruptedException {
+    return sendWithRetries(() -> client.postBytes(target, contentType, body));
+  }
+
+  public JsonNode getJson(String target) throws IOException, InterruptedException {
+    return sendWithRetries(() -> client.getJson(target));
+  }
+
+  private JsonNode sendWithRetries(Request request) throws IOException, InterruptedException {
     long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
     for (boolean isRetry = false; ; isRetry = true) {
       try {
-        JsonNode response = client.postBytes(target, contentType, body);
+        JsonNode response = request.send();
         isFirstAttempt = false;
         return response;
       } catch (IOException failure) {

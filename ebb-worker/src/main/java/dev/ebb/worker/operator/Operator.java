@@ -50,6 +50,7 @@ abstract class Operator implements Context<Object>, CallSite {
   private @Nullable RecordBatch inputs;
   private int inputCapacity;
   private int nextInputIndex;
+  private int remainingCheckedCalls;
   private int keyIndex = BatchKeys.NO_KEY;
   private long callPosition;
   private int callOutputCount;
@@ -164,7 +165,7 @@ abstract class Operator implements Context<Object>, CallSite {
       if (++nextInputIndex < batch.size() && routeIfLarge()) {
         return true;
       }
-      if (nextInputIndex % RECORDS_PER_CLOCK_READ == 0 && shouldYield.getAsBoolean()) {
+      if (checkYield(shouldYield)) {
         return false;
       }
     }
@@ -173,6 +174,23 @@ abstract class Operator implements Context<Object>, CallSite {
     nextInputIndex = 0;
     routeOutputs();
     return true;
+  }
+
+  /**
+   * A yield may be due to slow calls, of which {@link #RECORDS_PER_CLOCK_READ} would block the loop
+   * for seconds. So each of the next calls is checked, until that many have passed without a yield.
+   */
+  private boolean checkYield(BooleanSupplier shouldYield) {
+    if (remainingCheckedCalls > 0) {
+      remainingCheckedCalls--;
+    } else if (nextInputIndex % RECORDS_PER_CLOCK_READ != 0) {
+      return false;
+    }
+    boolean isYielding = shouldYield.getAsBoolean();
+    if (isYielding) {
+      remainingCheckedCalls = RECORDS_PER_CLOCK_READ;
+    }
+    return isYielding;
   }
 
   /** Starts a call whose outputs carry the key at {@code newKeyIndex}. */

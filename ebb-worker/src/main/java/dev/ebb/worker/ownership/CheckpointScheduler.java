@@ -29,6 +29,10 @@ final class CheckpointScheduler {
   private final BundleCollector collector;
   private final List<TaskCheckpointer> checkpointers = new ArrayList<>();
   private final Set<TaskCheckpointer> awaitedTasks = new HashSet<>();
+
+  /** The tasks that a round has locked, and captures at the end of their blocks. */
+  private final Set<TaskCheckpointer> pendingCaptures = new HashSet<>();
+
   private final List<CheckpointRound> closedRounds = new ArrayList<>();
   private @Nullable CheckpointRound openRound;
   private long roundCount;
@@ -58,7 +62,16 @@ final class CheckpointScheduler {
     openRound.captureTask(checkpointer);
   }
 
+  /** Unlocks a task whose capture awaits the end of a block. The caller will capture it instead. */
+  void cancelPendingCapture(TaskCheckpointer checkpointer) {
+    if (pendingCaptures.remove(checkpointer)) {
+      stopAwaitingTask(checkpointer);
+      checkpointer.getOwnedTask().unlock();
+    }
+  }
+
   void tick(long nowNanos) {
+    pendingCaptures.removeIf(checkpointer -> checkpointer.getOwnedTask().isClosed());
     checkpointers.removeIf(checkpointer -> checkpointer.getOwnedTask().isClosed());
     if (nowNanos - startNanos > BLOCK_END_TIMEOUT_NANOS) {
       awaitedTasks.clear();
@@ -116,15 +129,18 @@ final class CheckpointScheduler {
     OwnedTask owned = checkpointer.getOwnedTask();
     if (checkpointer.canStart()) {
       owned.lock(
-          () ->
-              owned
-                  .getTask()
-                  .runBetweenBlocks(
-                      () -> {
-                        captureTask(checkpointer);
-                        stopAwaitingTask(checkpointer);
-                      }));
+          () -> {
+            pendingCaptures.add(checkpointer);
+            owned.getTask().runBetweenBlocks(() -> runPendingCapture(checkpointer));
+          });
     } else {
+      stopAwaitingTask(checkpointer);
+    }
+  }
+
+  private void runPendingCapture(TaskCheckpointer checkpointer) {
+    if (pendingCaptures.remove(checkpointer)) {
+      captureTask(checkpointer);
       stopAwaitingTask(checkpointer);
     }
   }

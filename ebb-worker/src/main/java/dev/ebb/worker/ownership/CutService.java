@@ -39,9 +39,16 @@ public final class CutService {
    * A task that takes part in the cut, and its manifest once that is committed. The manifest has
    * nothing from a later version than {@code pipelineVersion}. Only {@link Step#LOCK} also lists
    * those that await their lock.
+   *
+   * @param executionNanos rises while the task executes the block that delays its capture, and is 0
+   *     in every other phase
    */
   public record TaskProgress(
-      TaskId task, @Nullable String checkpoint, int pipelineVersion, boolean isAwaitingLock) {}
+      TaskId task,
+      @Nullable String checkpoint,
+      int pipelineVersion,
+      boolean isAwaitingLock,
+      long executionNanos) {}
 
   private enum Phase {
     AWAITING_LOCK,
@@ -98,7 +105,10 @@ public final class CutService {
                     participant.task.getId(),
                     participant.checkpoint,
                     version,
-                    participant.isAwaitingLock()))
+                    participant.isAwaitingLock(),
+                    participant.phase == Phase.AWAITING_BLOCK_END
+                        ? participant.task.getTotalExecutionNanos()
+                        : 0))
         .toList();
   }
 
@@ -134,6 +144,7 @@ public final class CutService {
       owned = checkpointer.getOwnedTask();
       task = owned.getTask();
       owned.lock(this::onLocked);
+      table.getCheckpoints().cancelPendingCapture(checkpointer);
     }
 
     boolean holdsLock() {
