@@ -13,3 +13,6 @@ Probes as empty handoffs were rejected: they would add channels against the dire
 **Test.** `WatermarkStallTest.makesNoRecordLateWhileOnlyAnInputTaskIsDown`, whose two cases failed before. The tester's script has no late record in either mode.
 
 **Cost.** No further message. No partition turns idle while the coordinators are unreachable, or while a task of any input with event times is stopped, so a silent partition then delays windows.
+
+**The simulation's check** still required every window to close during an outage of the coordinators, as seed 1000000002 of `DeployTest` showed once its schedule had changed.
+It now requires the windows up to the earliest partition's watermark during the outage, and all of them after it.
