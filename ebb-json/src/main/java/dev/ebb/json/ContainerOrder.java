@@ -1,6 +1,7 @@
 package dev.ebb.json;
 
 import dev.ebb.api.codec.KeyEncoding;
+import dev.ebb.api.codec.SinkEncoding;
 import java.math.BigDecimal;
 import java.util.AbstractSet;
 import java.util.Collection;
@@ -42,8 +43,8 @@ import tools.jackson.databind.util.ClassUtil;
 
 /**
  * Gives sets and maps the same order in every process, when they are read and when they are
- * written. In a key, the order depends only on the content. Elsewhere, a hash order that is already
- * reproducible must stay: a key's text, and so its shard, may show it.
+ * written. In a key, the order depends only on the content, as does that of a hash table in a sink.
+ * Elsewhere, an order of content hashes must stay: a key's text, and so its shard, may show it.
  */
 final class ContainerOrder {
   /** Iterates in the order of the input, but is written like any set without an order. */
@@ -114,6 +115,13 @@ final class ContainerOrder {
         : new SetWriter(standard, type);
   }
 
+  /** An unmodifiable view hides the class of its set, but not that of the spliterator. */
+  private static boolean isHashTable(Set<?> set) {
+    return ClassUtil.isJDKClass(set.getClass())
+        && (HASH_TABLES.contains(set.spliterator().getClass().getNestHost())
+            || HASH_TABLES.contains(set.iterator().getClass().getNestHost()));
+  }
+
   private static boolean isImmutableCollection(Object container) {
     return container.getClass().getNestHost() == Set.of().getClass().getNestHost();
   }
@@ -158,7 +166,13 @@ final class ContainerOrder {
 
     @Override
     Object orderElements(Object container, SerializationContext context) {
-      return container instanceof Set<?> set ? orderSet(set) : container;
+      if (!(container instanceof Set<?> set)) {
+        return container;
+      }
+      Set<?> ordered = orderSet(set);
+      return SinkEncoding.isActive() && isHashTable(ordered)
+          ? new LinkedHashSet<>(ElementOrder.sortWithinBuckets(ordered))
+          : ordered;
     }
 
     private static boolean needsSorting(Set<?> set) {
@@ -169,13 +183,6 @@ final class ContainerOrder {
           || set instanceof CopyOnWriteArraySet
           || ElementOrder.hasEncounterOrder(set)
           || !ClassUtil.isJDKClass(set.getClass()));
-    }
-
-    /** An unmodifiable view hides the class of its set, but not that of the spliterator. */
-    private static boolean isHashTable(Set<?> set) {
-      return ClassUtil.isJDKClass(set.getClass())
-          && (HASH_TABLES.contains(set.spliterator().getClass().getNestHost())
-              || HASH_TABLES.contains(set.iterator().getClass().getNestHost()));
     }
   }
 
@@ -244,7 +251,15 @@ final class ContainerOrder {
               || ElementOrder.hasEncounterOrder(map.entrySet())
               || !ClassUtil.isJDKClass(map.getClass())
               || !(isImmutableCollection(map) || ElementOrder.hasIdentityHash(map.keySet()));
-      return isReproducible ? map : copyInOrder(map, ElementOrder.sortElements(map.keySet()));
+      if (!isReproducible) {
+        return copyInOrder(map, ElementOrder.sortElements(map.keySet()));
+      }
+      return !isSortedByJackson
+              && SinkEncoding.isActive()
+              && ClassUtil.isJDKClass(map.getClass())
+              && isHashTable(map.keySet())
+          ? copyInOrder(map, ElementOrder.sortWithinBuckets(map.keySet()))
+          : map;
     }
 
     /** Jackson sorts every map but a sorted one. */

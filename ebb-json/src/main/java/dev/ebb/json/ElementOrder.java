@@ -14,9 +14,11 @@ import java.util.HexFormat;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.Spliterator;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,6 +31,9 @@ import tools.jackson.databind.util.ClassUtil;
 final class ElementOrder {
   /** Bounds the traversal of a cyclic value. */
   private static final int MAX_DEPTH = 8;
+
+  private static final int DEFAULT_HASH_CAPACITY = 16;
+  private static final double DEFAULT_LOAD_FACTOR = 0.75;
 
   private static final ClassValue<List<Field>> FIELDS =
       new ClassValue<>() {
@@ -68,6 +73,30 @@ final class ElementOrder {
                             entry.element, Collections.newSetFromMap(new IdentityHashMap<>()))))
         .map(SortEntry::element)
         .toList();
+  }
+
+  /**
+   * Returns {@code elements} in the order of the buckets of a default {@link HashSet}, and sorted
+   * within each. A real bucket has the order of insertion, which is random for a copy of {@code
+   * Set.of}.
+   */
+  static <E extends @Nullable Object> List<E> sortWithinBuckets(Collection<E> elements) {
+    long capacity = DEFAULT_HASH_CAPACITY;
+    while (elements.size() > capacity * DEFAULT_LOAD_FACTOR) {
+      capacity *= 2;
+    }
+    var buckets = new TreeMap<Long, List<E>>();
+    for (E element : elements) {
+      int hash = Objects.hashCode(element);
+      buckets
+          .computeIfAbsent((hash ^ (hash >>> 16)) & (capacity - 1), _ -> new ArrayList<>())
+          .add(element);
+    }
+    var sorted = new ArrayList<E>(elements.size());
+    buckets
+        .values()
+        .forEach(bucket -> sorted.addAll(bucket.size() == 1 ? bucket : sortElements(bucket)));
+    return sorted;
   }
 
   static boolean hasEncounterOrder(Collection<?> collection) {

@@ -1,12 +1,17 @@
 package dev.ebb.json;
 
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.ebb.api.codec.SinkEncoding;
+import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.type.WritableTypeId;
 import tools.jackson.databind.BeanProperty;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.jsontype.TypeIdResolver;
 import tools.jackson.databind.jsontype.TypeSerializer;
 import tools.jackson.databind.ser.std.StdContainerSerializer;
 
@@ -42,7 +47,12 @@ abstract class OrderingWriter extends StdContainerSerializer<Object> {
       SerializationContext context,
       TypeSerializer typeSerializer) {
     standard.serializeWithType(
-        orderElements(container, context), generator, context, typeSerializer);
+        orderElements(container, context),
+        generator,
+        context,
+        SinkEncoding.isActive()
+            ? new OriginalTypeWriter(typeSerializer, container)
+            : typeSerializer);
   }
 
   @Override
@@ -95,5 +105,49 @@ abstract class OrderingWriter extends StdContainerSerializer<Object> {
     return standard instanceof StdContainerSerializer<?> elements
         ? elements.getContentSerializer()
         : null;
+  }
+
+  /** Gives a reordered copy the type ID of its original. */
+  private static final class OriginalTypeWriter extends TypeSerializer {
+    private final TypeSerializer standard;
+    private final Object original;
+
+    OriginalTypeWriter(TypeSerializer standard, Object original) {
+      this.standard = standard;
+      this.original = original instanceof ContainerOrder.ParsedSet ? new HashSet<>() : original;
+    }
+
+    @Override
+    public WritableTypeId writeTypePrefix(
+        JsonGenerator generator, SerializationContext context, WritableTypeId typeId) {
+      typeId.forValue = original;
+      return standard.writeTypePrefix(generator, context, typeId);
+    }
+
+    @Override
+    public WritableTypeId writeTypeSuffix(
+        JsonGenerator generator, SerializationContext context, WritableTypeId typeId) {
+      return standard.writeTypeSuffix(generator, context, typeId);
+    }
+
+    @Override
+    public TypeSerializer forProperty(SerializationContext context, BeanProperty property) {
+      return new OriginalTypeWriter(standard.forProperty(context, property), original);
+    }
+
+    @Override
+    public JsonTypeInfo.As getTypeInclusion() {
+      return standard.getTypeInclusion();
+    }
+
+    @Override
+    public String getPropertyName() {
+      return standard.getPropertyName();
+    }
+
+    @Override
+    public TypeIdResolver getTypeIdResolver() {
+      return standard.getTypeIdResolver();
+    }
   }
 }

@@ -12,6 +12,7 @@ import dev.ebb.api.Format;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.KeyEncoding;
 import dev.ebb.api.codec.Revision;
+import dev.ebb.api.codec.SinkEncoding;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Collections;
@@ -207,6 +208,57 @@ class ContainerOrderTest {
   }
 
   @Test
+  void sortsCollidingElementsInSink() {
+    List<String> names = List.of("z", "BB", "q", "a", "Aa");
+    Format<Prices> prices = Json.createFormat(Prices.class, new JsonMapper());
+    for (List<String> order : List.of(names, names.reversed())) {
+      for (int capacity : List.of(1, 16, 256)) {
+        var map = new HashMap<String, Integer>(capacity);
+        order.forEach(name -> map.put(name, 1));
+
+        assertThat(writeInSink(TAGS, new Tags(map.keySet())))
+            .isEqualTo("{\"names\":[\"Aa\",\"BB\",\"a\",\"q\",\"z\"]}");
+        assertThat(writeInSink(prices, new Prices(Collections.unmodifiableMap(map))))
+            .isEqualTo("{\"byName\":{\"Aa\":1,\"BB\":1,\"a\":1,\"q\":1,\"z\":1}}");
+      }
+    }
+  }
+
+  @Test
+  void keepsOrderOfBucketsAndOfOrderedSetsInSink() {
+    for (int size = 0; size <= NAMES.size(); size++) {
+      List<String> names = NAMES.subList(0, size);
+      for (Set<String> set : List.of(new HashSet<>(names), new LinkedHashSet<>(names.reversed()))) {
+        assertThat(writeInSink(TAGS, new Tags(set)))
+            .isEqualTo(Revision.V2.call(() -> writeMessage(TAGS, new Tags(set))));
+      }
+    }
+  }
+
+  @Test
+  void keepsTypeIdOfHashTableInSink() {
+    record Typed(@JsonTypeInfo(use = JsonTypeInfo.Id.CLASS) Object value) {}
+    Format<Typed> format = Json.createFormat(Typed.class, new JsonMapper());
+    for (Object table :
+        List.of(new HashSet<>(Set.of("a", "b")), new HashMap<>(Map.of("a", 1, "b", 2)))) {
+      assertThat(writeInSink(format, new Typed(table)))
+          .contains(table.getClass().getName())
+          .isEqualTo(Revision.V2.call(() -> writeMessage(format, new Typed(table))));
+    }
+  }
+
+  @Test
+  void keepsOrderOfCollidingElementsInKeyTextsAndReplays() {
+    var tags = new Tags(new HashSet<>(List.of("BB", "Aa")));
+
+    assertSameTextAsEarlierReleases(TAGS, tags);
+    for (Revision revision : List.of(Revision.V1, Revision.V2)) {
+      assertThat(revision.call(() -> writeInSink(TAGS, tags)))
+          .isEqualTo("{\"names\":[\"BB\",\"Aa\"]}");
+    }
+  }
+
+  @Test
   void writesEqualKeysAsEqualBytes() {
     List<Object> values =
         List.of(
@@ -279,6 +331,10 @@ class ContainerOrderTest {
     assertThat(texts.get())
         .isEqualTo(Revision.V1.call(texts::get))
         .isEqualTo(Revision.V2.call(texts::get));
+  }
+
+  private static <T> String writeInSink(Format<T> format, T value) {
+    return SinkEncoding.formatRecord(record -> writeMessage(format, record), value);
   }
 
   private static String formatOrder(List<Item> items) {

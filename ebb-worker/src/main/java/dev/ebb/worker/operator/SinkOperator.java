@@ -2,6 +2,7 @@ package dev.ebb.worker.operator;
 
 import dev.ebb.api.Message;
 import dev.ebb.api.Stage;
+import dev.ebb.api.codec.SinkEncoding;
 import java.util.function.Function;
 
 /** Formats records as the messages of an output topic. */
@@ -15,6 +16,7 @@ final class SinkOperator extends Operator {
 
   @Override
   void process(Object record, int keyIndex) {
-    chain.sendMessage(stage, chain.findKey(keyIndex), formatter.apply(record), checksum);
+    chain.sendMessage(
+        stage, chain.findKey(keyIndex), SinkEncoding.formatRecord(formatter, record), checksum);
   }
 }

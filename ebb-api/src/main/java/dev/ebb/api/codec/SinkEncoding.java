@@ -1,0 +1,24 @@
+package dev.ebb.api.codec;
+
+import java.util.function.Function;
+
+/**
+ * Marks the call of a sink's formatter. Its result is no key of any state, so a format may then
+ * normalize an order that must otherwise be that of earlier releases. Pipelines have no use for
+ * this class.
+ */
+public final class SinkEncoding {
+  private static final ScopedValue<Boolean> ACTIVE = ScopedValue.newInstance();
+  private static final ScopedValue.Carrier ACTIVE_BINDING = ScopedValue.where(ACTIVE, true);
+
+  private SinkEncoding() {}
+
+  public static boolean isActive() {
+    return ACTIVE.isBound();
+  }
+
+  /** Applies {@code formatter} to {@code record}, during which {@link #isActive} is true. */
+  public static <T, R> R formatRecord(Function<T, R> formatter, T record) {
+    return ACTIVE_BINDING.call(() -> formatter.apply(record));
+  }
+}
