@@ -6,13 +6,10 @@
 and a stage's wait for idle partitions ran out. `startNewChain` and a second input topic have the same effect.
 
 **Fix.** Each answer to a heartbeat lists the source chains of which a task is not known to run (`InputAvailability`). `StallTracker` counts that time as a stall if the chain tracks event time,
-and also any time without a current answer. Its first 2 s count twice, since it is noticed late ([why not more](slow-calls-keep-windows-open.md)).
+and also any time without a current answer from the leader [or the owners](idle-without-coordinators.md). Its first 2 s count twice, since it is noticed late ([why not more](slow-calls-keep-windows-open.md)).
 
 Probes as empty handoffs were rejected: they would add channels against the direction of the pipeline, and producers' acknowledgements would wait for them.
 
 **Test.** `WatermarkStallTest.makesNoRecordLateWhileOnlyAnInputTaskIsDown`, whose two cases failed before. The tester's script has no late record in either mode.
 
-**Cost.** No further message. No partition turns idle while the coordinators are unreachable, or while a task of any input with event times is stopped, so a silent partition then delays windows.
-
-**The simulation's check** still required every window to close during an outage of the coordinators, as seed 1000000002 of `DeployTest` showed once its schedule had changed.
-It now requires the windows up to the earliest partition's watermark during the outage, and all of them after it.
+**Cost.** No further message. No partition turns idle while a task of any input with event times is stopped, so a silent partition then delays windows.

@@ -60,6 +60,7 @@ public final class Worker implements AutoCloseable {
   private final MonitoredObjectStore monitoredStore;
   private final CountingObjectStore objectStore;
   private final CrossZoneMeter crossZoneMeter;
+  private final InputSurvey inputSurvey;
   private final WorkerServices services;
   private final GroupCommit groupCommit;
   private final Handoffs handoffs;
@@ -92,6 +93,7 @@ public final class Worker implements AutoCloseable {
     monitoredStore = new MonitoredObjectStore(environment.objectStore());
     objectStore = new CountingObjectStore(monitoredStore);
     crossZoneMeter = new CrossZoneMeter(network, control);
+    inputSurvey = new InputSurvey(loop, network, control, this::listRunningTasks);
     services = createServices(environment, versions);
     TaskServices taskServices = services.taskServices();
     groupCommit = taskServices.groupCommit();
@@ -150,6 +152,7 @@ public final class Worker implements AutoCloseable {
     reporting.cancel();
     isolationCheck.cancel();
     watchdog.close();
+    inputSurvey.close();
     rollout.close();
     topicService.close();
     table.close();
@@ -206,7 +209,7 @@ public final class Worker implements AutoCloseable {
                 control.getSelf().getNodeId(),
                 environment.stallsMs(),
                 groupCommit::getSlowestReplica),
-            control::isInputAvailable,
+            inputSurvey::isInputAvailable,
             this::addReadyChannel);
     return new WorkerServices(
         taskServices,
@@ -215,6 +218,10 @@ public final class Worker implements AutoCloseable {
         background,
         stateEngine,
         new CheckpointStore(loop, objectStore));
+  }
+
+  private List<TaskId> listRunningTasks() {
+    return table.listTasks().stream().filter(Task::isRunning).map(Task::getId).toList();
   }
 
   /** A standby has no tasks, and an incarnation never becomes one again. */

@@ -80,17 +80,7 @@ class WatermarkStallTest {
   @ParameterizedTest(name = "all partitions are idle before: {0}")
   @ValueSource(booleans = {false, true})
   void makesNoRecordLateWhileOnlyAnInputTaskIsDown(boolean areAllIdle) {
-    partitionCount = 3;
-    startCluster(1, /* startsNewChain= */ true, new ClusterConfig(1, false, 6, 3, true, 1 << 20));
-    cluster.scale(6);
-    simulation.runFor(Duration.ofSeconds(30));
-    SimulatedNode victim =
-        cluster
-            .listNodes(
-                node ->
-                    List.of(List.of(new TaskId(0, 1)), List.of(new TaskId(0, 2)))
-                        .contains(listTasks(node)))
-            .getFirst();
+    SimulatedNode victim = startClusterWithInputOnlyWorker();
     if (areAllIdle) {
       partitionCount = 0;
       simulation.runFor(Duration.ofSeconds(LAG_MS / 1000 + 5));
@@ -114,6 +104,25 @@ class WatermarkStallTest {
     cluster.waitForStatus("all tasks run", ClusterStatus::isReady);
     int resultCount = consumer.listReceived("results", 0).size();
     simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(consumer.listReceived("late", 0)).isEmpty();
+    assertThat(consumer.listReceived("results", 0)).hasSizeGreaterThan(resultCount);
+  }
+
+  @Test
+  void tellsASilentPartitionFromAnOutageWithoutCoordinators() {
+    SimulatedNode victim = startClusterWithInputOnlyWorker();
+    cluster.listNodes(node -> !node.isWorker()).forEach(node -> node.stop(Machine::crash));
+    simulation.runFor(Duration.ofSeconds(10));
+
+    victim.getMachine().pause();
+    simulation.runFor(Duration.ofSeconds(8));
+    victim.getMachine().resume();
+    simulation.runFor(Duration.ofSeconds(10));
+    partitionCount = 1;
+    simulation.runFor(Duration.ofMillis(LAG_MS).plusSeconds(10));
+    int resultCount = consumer.listReceived("results", 0).size();
+    simulation.runFor(Duration.ofSeconds(10));
 
     assertThat(consumer.listReceived("late", 0)).isEmpty();
     assertThat(consumer.listReceived("results", 0)).hasSizeGreaterThan(resultCount);
@@ -170,6 +179,19 @@ class WatermarkStallTest {
     simulation.runFor(Duration.ofSeconds(20));
     List<Long> keys = consumer.listReceived("results", 0);
     assertThat(keys.stream().skip(resultCount).distinct()).hasSize(KEY_COUNT);
+  }
+
+  private SimulatedNode startClusterWithInputOnlyWorker() {
+    partitionCount = 3;
+    startCluster(1, /* startsNewChain= */ true, new ClusterConfig(1, false, 6, 3, true, 1 << 20));
+    cluster.scale(6);
+    simulation.runFor(Duration.ofSeconds(30));
+    return cluster
+        .listNodes(
+            node ->
+                List.of(List.of(new TaskId(0, 1)), List.of(new TaskId(0, 2)))
+                    .contains(listTasks(node)))
+        .getFirst();
   }
 
   private void startCluster(long seed, boolean startsNewChain) {

@@ -84,8 +84,8 @@ record PrivateControlPlane(
   }
 
   @Override
-  public boolean isInputAvailable(int chain) {
-    return true;
+  public List<Integer> findUnavailableInputChains() {
+    return List.of();
   }
 
   @Override

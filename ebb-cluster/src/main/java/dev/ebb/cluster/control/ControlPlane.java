@@ -42,8 +42,8 @@ public interface ControlPlane extends MetadataClient, CatalogClient {
 
   TickSchedule getTickSchedule();
 
-  /** Returns whether the leader has just confirmed that all tasks of a source chain run. */
-  boolean isInputAvailable(int chain);
+  /** Returns the source chains that have a task down, or null unless a leader has just answered. */
+  @Nullable List<Integer> findUnavailableInputChains();
 
   /** Reads an ownership record that is no older than the task's route. The future never fails. */
   CompletableFuture<Ownership> describeTask(TaskId task);

@@ -169,10 +169,11 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
   }
 
   @Override
-  public boolean isInputAvailable(int chain) {
+  public @Nullable List<Integer> findUnavailableInputChains() {
     long ageMs = loop.getNanoTime() / 1_000_000 - updateTimeMs;
     return ageMs <= 2 * ControlMessage.HEARTBEAT_INTERVAL.toMillis()
-        && !unavailableInputChains.contains(chain);
+        ? unavailableInputChains
+        : null;
   }
 
   @Override

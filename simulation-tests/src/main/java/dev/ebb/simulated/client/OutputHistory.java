@@ -6,7 +6,6 @@ import dev.ebb.api.Message;
 import dev.ebb.worker.format.Discontinuity;
 import dev.ebb.worker.topic.FetchResult;
 import dev.ebb.worker.topic.TopicService;
-import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -33,10 +32,6 @@ final class OutputHistory {
 
   void forEachRecord(BiConsumer<Long, Message> consumer) {
     messages.forEach(consumer);
-  }
-
-  List<Message> listMessages() {
-    return List.copyOf(messages.values());
   }
 
   long getEndOffset() {

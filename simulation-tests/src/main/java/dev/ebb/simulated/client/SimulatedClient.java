@@ -76,18 +76,6 @@ public final class SimulatedClient {
     return isFullyAcknowledged() && workload.isComplete(sentCounts);
   }
 
-  /** See {@link Workload#isCompleteWithoutIdlePartitions}. */
-  public boolean isCompleteWithoutIdlePartitions() {
-    return isFullyAcknowledged()
-        && workload.isCompleteWithoutIdlePartitions(
-            sentCounts,
-            topic ->
-                histories.stream()
-                    .filter(history -> history.topic.name().equals(topic))
-                    .map(OutputHistory::listMessages)
-                    .toList());
-  }
-
   /** Starts a consumer of each output partition, and returns whether all have caught up. */
   public BooleanSupplier startConsumers() {
     List<PartitionConsumer> consumers =

@@ -84,11 +84,8 @@ final class ProgressChecks {
     }
     // A failover needs a quorum, so a worker that halts now, or just did, stops its tasks.
     Duration failoverStart = cluster.getSimulation().getElapsedTime().minusSeconds(1);
-    // No partition turns idle meanwhile, so the last windows also need a quorum.
     verifyOutputsArrive(
-        "without the coordinators",
-        () ->
-            damage.hasHaltedWorkerSince(failoverStart) || client.isCompleteWithoutIdlePartitions());
+        "without the coordinators", () -> damage.hasHaltedWorkerSince(failoverStart));
   }
 
   private void verifyOutputsArrive(String faultDescription, BooleanSupplier needsQuorum) {

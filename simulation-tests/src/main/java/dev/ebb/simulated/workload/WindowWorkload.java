@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -104,27 +103,6 @@ public final class WindowWorkload implements Workload {
     long watermarkMs = stamped.stream().mapToLong(Event::witness).max().orElse(0) - MAX_DISORDER_MS;
     return IntStream.range(0, KINDS.size())
         .allMatch(kind -> getOutputs("results-" + kind).equals(computeResults(kind, watermarkMs)));
-  }
-
-  /** Every window must close that ends by the earliest partition's watermark. */
-  @Override
-  public boolean isCompleteWithoutIdlePartitions(
-      int[] sentCounts, Function<String, List<List<Message>>> partitionsByTopic) {
-    long watermarkMs =
-        partitionsByTopic.apply("stamped").stream()
-                .mapToLong(WindowWorkload::findLatestTimeMs)
-                .min()
-                .orElseThrow()
-            - MAX_DISORDER_MS;
-    return getOutputs("stamped").size() == Arrays.stream(sentCounts).sum()
-        && IntStream.range(0, KINDS.size())
-            .allMatch(
-                kind ->
-                    getOutputs("results-" + kind).containsAll(computeResults(kind, watermarkMs)));
-  }
-
-  private static long findLatestTimeMs(List<Message> messages) {
-    return messages.stream().map(Event::fromMessage).mapToLong(Event::witness).max().orElse(0);
   }
 
   /** Compares a list that has a time to live with one that this function expires itself. */

@@ -3,8 +3,6 @@ package dev.ebb.simulated.workload;
 import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.Stream;
-import java.util.List;
-import java.util.function.Function;
 
 /** A pipeline over {@link Event}s, and the checks of its outputs. An instance serves one run. */
 public interface Workload {
@@ -16,16 +14,6 @@ public interface Workload {
 
   /** Returns whether all outputs have arrived, given the number of events sent for each key. */
   boolean isComplete(int[] sentCounts);
-
-  /**
-   * Like {@link #isComplete}, without the outputs that are due only once a partition turns idle.
-   *
-   * @param partitionsByTopic gives the records of each partition of an output topic
-   */
-  default boolean isCompleteWithoutIdlePartitions(
-      int[] sentCounts, Function<String, List<List<Message>>> partitionsByTopic) {
-    return isComplete(sentCounts);
-  }
 
   /** Returns the stages, after a source that decodes the events. */
   default Pipeline createPipeline() {
