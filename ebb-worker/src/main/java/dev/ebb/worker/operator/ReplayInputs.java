@@ -1,5 +1,6 @@
 package dev.ebb.worker.operator;
 
+import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Revision;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.worker.deploy.Edge;
@@ -40,17 +41,7 @@ final class ReplayInputs {
     if (inputs.isEmpty()) {
       throw chain.deadLetters.createOrphanError();
     }
-    if (header.key() == null && !chain.revision.isBefore(Revision.V3)) {
-      inputs = inputs.stream().flatMap(this::streamSelectingEdges).distinct().toList();
-    }
-    List<Edge> sameNamed =
-        inputs.stream()
-            // Earlier releases wrote the name of the output.
-            .filter(
-                edge ->
-                    header.input().equals(describeInput(edge))
-                        || header.input().equals(edge.getOutputName()))
-            .toList();
+    List<Edge> sameNamed = selectSameNamed(inputs, header);
     if (!sameNamed.isEmpty()) {
       return sameNamed;
     }
@@ -59,6 +50,35 @@ final class ReplayInputs {
         || inputs.getFirst().getKeyType() == null
         || chain.revision.isBefore(Revision.V3)) {
       return List.of(inputs.getFirst());
+    }
+    List<Edge> selectingEdges =
+        inputs.stream()
+            .flatMap(edge -> streamSelectingEdges(edge, edge.target()))
+            .distinct()
+            .toList();
+    List<Edge> successors = listSuccessors(selectingEdges, header);
+    if (successors.stream().anyMatch(ReplayInputs::inheritsKey)
+        || successors.stream().map(edge -> edge.target().index()).distinct().count() > 1) {
+      throw createMissingInputError(header);
+    }
+    return successors;
+  }
+
+  private static List<Edge> selectSameNamed(List<Edge> inputs, ReplayHeader header) {
+    return inputs.stream()
+        // Earlier releases wrote the name of the output.
+        .filter(
+            edge ->
+                header.input().equals(describeInput(edge))
+                    || header.input().equals(edge.getOutputName()))
+        .toList();
+  }
+
+  /** Returns those of {@code inputs} that may have replaced the input of {@code header}. */
+  private List<Edge> listSuccessors(List<Edge> inputs, ReplayHeader header) {
+    List<Edge> sameNamed = selectSameNamed(inputs, header);
+    if (!sameNamed.isEmpty()) {
+      return sameNamed;
     }
     Layout.Link removed = findRemovedLink(header, inputs.getFirst());
     List<Edge> extended =
@@ -70,11 +90,15 @@ final class ReplayInputs {
       return extended;
     }
     if (removed != null) {
-      throw new IllegalStateException(
-          "stage '%s' has no input from %s, whose keyBy must select this record's key"
-              .formatted(header.stage(), header.input()));
+      throw createMissingInputError(header);
     }
     return inputs;
+  }
+
+  private static IllegalStateException createMissingInputError(ReplayHeader header) {
+    return new IllegalStateException(
+        "stage '%s' has no input from %s, whose keyBy must select this record's key"
+            .formatted(header.stage(), header.input()));
   }
 
   /** Throws unless all of {@code candidates} give {@code record} the same key. */
@@ -94,17 +118,25 @@ final class ReplayInputs {
 
   /**
    * Returns the edges that select the keys of {@code edge}'s records. A deploy may have added
-   * stages after the keyBy, which a record without a key has yet to pass.
+   * stages after the keyBy, which a record without a key has yet to pass. A stage that is older
+   * than {@code failedStage} had its own call of the keyBy.
    */
-  private Stream<Edge> streamSelectingEdges(Edge edge) {
-    if (!inheritsKey(edge) || hasSiblingInOtherChain(edge)) {
+  private Stream<Edge> streamSelectingEdges(Edge edge, Stage failedStage) {
+    if (!inheritsKey(edge)
+        || getLayoutIndex(edge.upstream()) < getLayoutIndex(failedStage)
+        || hasSiblingInOtherChain(edge)) {
       return Stream.of(edge);
     }
     return edges.stream()
         .filter(
             earlier ->
                 earlier.target().index() == edge.upstream().index() && !earlier.isBroadcast())
-        .flatMap(this::streamSelectingEdges);
+        .flatMap(earlier -> streamSelectingEdges(earlier, failedStage));
+  }
+
+  /** Each deploy appends its new stages to the layout. */
+  private int getLayoutIndex(Stage stage) {
+    return StageGraph.findStage(stage, chain.topology.layout()).orElseThrow();
   }
 
   /** Such a branch may have had its own call of the keyBy, and thus its own dead letter. */

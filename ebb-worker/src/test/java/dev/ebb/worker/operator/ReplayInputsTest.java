@@ -88,6 +88,32 @@ class ReplayInputsTest {
   }
 
   @Test
+  void prefersTheDirectInputToAnotherBranchOfTheSameKeyBy() {
+    Message deadLetter = failDirectBranch();
+    Topology repaired = defineOneInput(1, payees -> addFeeStage(payees).union(payees));
+
+    assertThat(replayAtBookStage(deadLetter, repaired).outputs).containsExactly("bob");
+  }
+
+  @Test
+  void skipsABranchThatHadItsOwnDeadLetter() {
+    Message deadLetter = failDirectBranch();
+    Topology withoutDirectBranch = defineOneInput(1, payees -> addFeeStage(payees).startNewChain());
+
+    verifyStillReplayable(replayDeadLetter(deadLetter, withoutDirectBranch));
+  }
+
+  @Test
+  void keepsTheDeadLetterIfSeveralAddedStagesAreEquallyLikely() {
+    defineOneInput(1, KeyedStream::startNewChain);
+    Message deadLetter = failDirectBranch();
+    Topology extended =
+        defineOneInput(1, payees -> addFeeStage(payees).union(payees.filter("all", _ -> true)));
+
+    verifyStillReplayable(replayDeadLetter(deadLetter, extended));
+  }
+
+  @Test
   void keepsTheDeadLetterIfSeveralKeysAreEquallyLikely() {
     Message deadLetter = failPayeeSelector(credits -> credits.filter("all", _ -> true));
 
@@ -149,6 +175,27 @@ class ReplayInputsTest {
     return credits.keyBy(transfer -> transfer.split(">")[1], KeyType.STRING);
   }
 
+  private static KeyedStream<String, String> addFeeStage(KeyedStream<String, String> payees) {
+    return payees.map("fee", transfer -> transfer + ">fee", Codecs.STRING);
+  }
+
+  /** Returns the dead letter of stage 'book'. Stage 'fee' has another one of the same record. */
+  private Message failDirectBranch() {
+    var task =
+        new SingleTask(
+            defineOneInput(2, payees -> addFeeStage(payees).union(payees)), 0, List.of());
+    task.runWords(1, "alice>bob");
+    assertThat(task.deadLetters)
+        .map(letter -> SingleTask.getHeader(letter, "stage"))
+        .containsExactly("fee", "book");
+    return task.deadLetters.getLast();
+  }
+
+  private static SingleTask replayAtBookStage(Message deadLetter, Topology topology) {
+    int chain = topology.graph().getChainIndex(topology.graph().getStages().getLast());
+    return replayDeadLetter(deadLetter, topology, chain);
+  }
+
   private Message failPayeeSelector(UnaryOperator<Stream<String>> extension) {
     Topology topology =
         defineVersion(
@@ -161,7 +208,11 @@ class ReplayInputsTest {
   }
 
   private static SingleTask replayDeadLetter(Message deadLetter, Topology topology) {
-    var task = new SingleTask(topology, 0, List.of());
+    return replayDeadLetter(deadLetter, topology, 0);
+  }
+
+  private static SingleTask replayDeadLetter(Message deadLetter, Topology topology, int chain) {
+    var task = new SingleTask(topology, chain, List.of());
     task.executor.offerDeadLetters(List.of(deadLetter));
     task.runBlock(2);
     return task;
