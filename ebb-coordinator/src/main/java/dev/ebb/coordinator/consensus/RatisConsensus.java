@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -25,6 +26,7 @@ import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
@@ -223,15 +225,11 @@ public final class RatisConsensus implements Consensus {
     if (floor == null) {
       return null;
     }
-    try {
-      RaftLog log = failed.division().getRaftLog();
-      TermIndex syncedEntry = log.getTermIndex(log.getFlushIndex());
-      RaftPosition last = readPosition(failed);
-      return new FailedPosition(
-          floor, syncedEntry == null ? last : new RaftPosition(last.term(), syncedEntry));
-    } catch (IllegalStateException _) {
-      return null; // Ratis has closed its log.
-    }
+    RaftLog log = failed.division().getRaftLog();
+    TermIndex syncedEntry = readEntry(failed, () -> log.getTermIndex(log.getFlushIndex()));
+    RaftPosition last = readPosition(failed);
+    return new FailedPosition(
+        floor, syncedEntry == null ? last : new RaftPosition(last.term(), syncedEntry));
   }
 
   private void scheduleLaunch(Replica replica) {
@@ -330,6 +328,10 @@ public final class RatisConsensus implements Consensus {
     RaftPosition position =
         readPosition(running)
             .mergeWith(Objects.requireNonNullElse(floorPosition, RaftPosition.INITIAL));
+    if (running.stateMachine().getLogFailure() != null) {
+      connection.close(); // The position may be an upper bound that no log reaches.
+      return;
+    }
     connection.send(
         new SurveyMessage.Answer(
             config.self(),
@@ -341,12 +343,31 @@ public final class RatisConsensus implements Consensus {
 
   /** Derives the last entry as Ratis does for a candidate, which it is later compared with. */
   private static RaftPosition readPosition(Server running) {
-    TermIndex lastEntry = running.division().getRaftLog().getLastEntryTermIndex();
+    TermIndex lastEntry =
+        readEntry(running, running.division().getRaftLog()::getLastEntryTermIndex);
     if (lastEntry == null) {
       SnapshotInfo snapshot = running.stateMachine().getLatestSnapshot();
       lastEntry = snapshot == null ? TermIndex.INITIAL_VALUE : snapshot.getTermIndex();
     }
     return new RaftPosition(running.division().getInfo().getCurrentTerm(), lastEntry);
+  }
+
+  /**
+   * Ratis closes its log on its own threads, as when a leader's write fails. The result is then an
+   * upper bound of the last synced entry, which is exact on a leader.
+   */
+  private static @Nullable TermIndex readEntry(
+      Server running, Supplier<@Nullable TermIndex> logReader) {
+    try {
+      TermIndex entry = logReader.get();
+      // A close during the read has emptied the log's cache.
+      ((RaftLogBase) running.division().getRaftLog()).checkLogState();
+      return entry;
+    } catch (IllegalStateException logClosed) {
+      running.stateMachine().notifyLogFailed(logClosed, null);
+      long flushIndex = running.division().getRaftLog().getFlushIndex();
+      return TermIndex.valueOf(running.division().getInfo().getCurrentTerm(), flushIndex);
+    }
   }
 
   private byte[] extractResult(RaftClientReply reply) {

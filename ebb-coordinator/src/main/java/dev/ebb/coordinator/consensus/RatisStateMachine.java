@@ -139,11 +139,15 @@ final class RatisStateMachine extends BaseStateMachine {
     try {
       snapshotWrites.runWrite(() -> writeSnapshot(file, position, snapshot.get()));
     } catch (IOException e) {
+      boolean isRepeated = snapshotFailure != null;
       snapshotFailure = e;
       // Each retry has another name, so the remains would fill the disk.
       Files.deleteIfExists(Path.of(file + ".tmp"));
       Files.deleteIfExists(file.toPath());
       Files.deleteIfExists(MD5FileUtil.getDigestFileForFile(file).toPath());
+      if (isRepeated) {
+        return RaftLog.INVALID_LOG_INDEX; // Ratis would log an error after each entry.
+      }
       throw e;
     }
     snapshotFailure = null;

@@ -63,14 +63,7 @@ class RatisDiskFaultTest {
 
   @Test
   void followerStoresEntriesAgainAfterAFailedWrite() throws IOException {
-    Path logDirectory = listFiles(follower, "log_inprogress_").getFirst().getParent();
-    var links = new ArrayList<Path>();
-    for (int index = 7; index < 20; index++) {
-      // Ratis cannot create a segment through a link into a missing directory.
-      links.add(
-          Files.createSymbolicLink(
-              logDirectory.resolve("log_inprogress_" + index), directory.resolve("missing/file")));
-    }
+    List<Path> links = blockNewSegments(follower);
     group.commitThrough(12, LARGE_ENTRY_BYTES);
     waitForReason(group.peers.get(follower), "cannot write its Raft log");
 
@@ -82,6 +75,27 @@ class RatisDiskFaultTest {
         group.listFollowers().stream().filter(node -> !node.equals(follower)).toList().getFirst());
     group.commitThrough(13, 8);
     group.waitForAllPeers(13);
+  }
+
+  /** Ratis closes a leader's failed log. One follower stays down, so no survey could end. */
+  @Test
+  void leaderStoresEntriesAgainAfterAFailedWrite() throws IOException {
+    group.stopPeer(follower);
+    RatisGroup.Peer leader = group.waitForLeader();
+    List<Path> links = blockNewSegments(leader.node);
+
+    RatisGroup.createWait()
+        .until(
+            () -> {
+              var _ = leader.consensus.propose(new byte[LARGE_ENTRY_BYTES]);
+              return leader.describeWait().orElse("").contains("cannot write its Raft log");
+            });
+    for (Path link : links) {
+      Files.deleteIfExists(link);
+    }
+
+    group.commitThrough(6, 8);
+    group.waitForAllPeers(6);
   }
 
   /** The former leader stays down, so no survey could end. */
@@ -145,6 +159,19 @@ class RatisDiskFaultTest {
 
     group.waitForAllPeers(40);
     assertThat(listFiles(follower, "snapshot-")).isEmpty();
+  }
+
+  /** Returns the links that make each new log segment of {@code node} fail. */
+  private List<Path> blockNewSegments(NodeId node) throws IOException {
+    Path logDirectory = listFiles(node, "log_inprogress_").getFirst().getParent();
+    var links = new ArrayList<Path>();
+    for (int index = 7; index < 20; index++) {
+      // Ratis cannot create a segment through a link into a missing directory.
+      links.add(
+          Files.createSymbolicLink(
+              logDirectory.resolve("log_inprogress_" + index), directory.resolve("missing/file")));
+    }
+    return links;
   }
 
   private static void waitForReason(RatisGroup.Peer peer, String reason) {
