@@ -12,7 +12,7 @@ Rising leader epochs were rejected: librdkafka 2.0.2 and HTTP have none. So was 
 **Another shard count.** The restored records were numbered from 0, so an old offset among them was taken for a new one. They are numbered from
 the time instead. Each partition stores that base, and refuses lower offsets. Offset 0 stays the beginning, since tools start there, and a reader at 0 has seen nothing of the partition.
 HTTP gets 409, and Kafka clients get `POLICY_VIOLATION`, which they pass to the application. A group's member fetches at its old offsets until its
-next heartbeat, and a fetch does not name the group. So a connection first gets a retriable error for 15 s.
+next heartbeat, and a fetch does not name the group. So a connection first gets a retriable error, [for 60 s](librdkafka-coordinator-address.md).
 Translating an old offset is impossible: the unread records of an old partition are spread over the new ones.
 
 An independent test of upgrades and restores found two more bugs:

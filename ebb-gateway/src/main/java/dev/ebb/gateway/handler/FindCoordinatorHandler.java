@@ -1,5 +1,6 @@
 package dev.ebb.gateway.handler;
 
+import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.gateway.group.GroupCoordinator;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
@@ -9,21 +10,24 @@ import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 /** Names the worker that coordinates a consumer group, and rejects transactions. */
 public final class FindCoordinatorHandler {
   private final GroupCoordinator coordinator;
+  private final CoordinatorLookups lookups;
 
-  public FindCoordinatorHandler(GroupCoordinator coordinator) {
+  public FindCoordinatorHandler(EventLoop loop, GroupCoordinator coordinator) {
     this.coordinator = coordinator;
+    lookups = new CoordinatorLookups(loop);
   }
 
   public void handleRequest(FindCoordinatorRequestData request, Exchange exchange) {
-    exchange.sendCurrentResponse(() -> createResponse(request, exchange.getVersion()));
+    exchange.sendCurrentResponse(() -> createResponse(request, exchange));
   }
 
   private FindCoordinatorResponseData createResponse(
-      FindCoordinatorRequestData request, short version) {
+      FindCoordinatorRequestData request, Exchange exchange) {
     var response = new FindCoordinatorResponseData().setNodeId(-1).setPort(-1);
     if (request.keyType() == CoordinatorType.GROUP.id()) {
       coordinator
           .findCoordinator(request.key())
+          .filter(broker -> !lookups.trackLookup(exchange, request.key(), broker))
           .ifPresentOrElse(
               broker ->
                   response
@@ -35,7 +39,9 @@ public final class FindCoordinatorHandler {
       // Java, which alone uses version 3, drops the message of an authorization error. librdkafka
       // retries every other error until it times out.
       Errors error =
-          version >= 3 ? Errors.UNSUPPORTED_VERSION : Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED;
+          exchange.getVersion() >= 3
+              ? Errors.UNSUPPORTED_VERSION
+              : Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED;
       response
           .setErrorCode(error.code())
           .setErrorMessage("Ebb does not support transactions: unset transactional.id");

@@ -13,8 +13,8 @@ import org.slf4j.LoggerFactory;
 final class ForeignOffsets {
   private static final Logger LOG = LoggerFactory.getLogger(ForeignOffsets.class);
 
-  /** Five of the clients' default heartbeat intervals. */
-  private static final Duration GRACE_PERIOD = Duration.ofSeconds(15);
+  /** Exceeds the default session timeout, for which a member fetches without a coordinator. */
+  private static final Duration GRACE_PERIOD = Duration.ofSeconds(60);
 
   private static final int MAX_CONNECTION_COUNT = 10_000;
 

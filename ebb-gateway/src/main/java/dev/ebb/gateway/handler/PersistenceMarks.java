@@ -27,10 +27,12 @@ final class PersistenceMarks {
   /** The consecutive batches of each sender that have been marked. */
   private final LinkedHashMap<Sender, BatchRange> markedRanges = new LinkedHashMap<>();
 
+  static boolean isLibrdkafka(String softwareName) {
+    return softwareName.contains("rdkafka") || softwareName.startsWith("confluent-kafka");
+  }
+
   short chooseRedirectCode(String softwareName, Sender sender, BatchRange batch) {
-    boolean isLibrdkafka =
-        softwareName.contains("rdkafka") || softwareName.startsWith("confluent-kafka");
-    if (!isLibrdkafka || batch.producerId() == ProducerBatch.NO_PRODUCER_ID) {
+    if (!isLibrdkafka(softwareName) || batch.producerId() == ProducerBatch.NO_PRODUCER_ID) {
       return Errors.NOT_LEADER_OR_FOLLOWER.code();
     }
     BatchRange marked = markedRanges.get(sender);

@@ -81,7 +81,7 @@ final class RequestParser {
     var fetch = new FetchHandler(loop, service, outputs, directory, budget);
     var listOffsets = new ListOffsetsHandler(outputs, directory);
     var groups = new GroupCoordinator(loop, service, localNode);
-    var findCoordinator = new FindCoordinatorHandler(groups);
+    var findCoordinator = new FindCoordinatorHandler(loop, groups);
 
     // librdkafka enables a feature only if the ranges include certain old versions: compression
     // needs Produce 0 and FindCoordinator 0, idempotence InitProducerId 0, and batches Fetch 4.
