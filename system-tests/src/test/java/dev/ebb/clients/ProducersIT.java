@@ -103,6 +103,22 @@ class ProducersIT {
   }
 
   @Test
+  void failsTheSendOfAKafkaJsProducerThatHasOverwrittenItsLeaderId() throws Exception {
+    String arguments =
+        "%s telemetry rejects %s race-omitted"
+            .formatted(cluster.getBootstrapAddress(), createValue("race"));
+    try (var kafkaJs =
+        new Program(
+            Client.append(Client.createNodeCommand("kafkajs-seed-race.js"), arguments),
+            directory)) {
+      assertThat(kafkaJs.awaitExit(0).readLines())
+          .containsExactly(
+              "first acknowledged", "empty acknowledged acknowledged", "second UNKNOWN");
+    }
+    verifyStored("race-");
+  }
+
+  @Test
   void countsDiscardedRecordsWithoutAcknowledgements() {
     try (KafkaProducer<String, String> java = createProducerWithoutAcknowledgements()) {
       java.send(new ProducerRecord<>("telemetry", "x".repeat(5 << 20)));
