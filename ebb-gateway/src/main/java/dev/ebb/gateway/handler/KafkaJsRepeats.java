@@ -23,26 +23,15 @@ final class KafkaJsRepeats {
   /** Replaces a sequence number once a copy has failed, as later equal requests are new calls. */
   private static final int REPORTED = -1;
 
-  private record Connection(long startNanos, boolean isReconnect, long requestCount) {
-    Connection countRequest() {
-      return new Connection(startNanos, isReconnect, requestCount + 1);
-    }
-  }
+  private record Connection(long startNanos, boolean isReconnect) {}
 
-  private record Call(long producerId, long hash) {}
-
-  private record Content(long connectionId, Call call) {}
-
-  /** The error for a copy, which answered request number {@code requestCount} of a connection. */
-  private record Report(long connectionId, long requestCount, long timeNanos) {}
+  private record Content(long connectionId, long hash) {}
 
   private final EventLoop loop;
   private final LinkedHashMap<Long, Connection> connections = new LinkedHashMap<>();
 
   /** The base sequence under which a request's first batch was acknowledged. */
   private final LinkedHashMap<Content, Integer> sequences = new LinkedHashMap<>();
-
-  private final LinkedHashMap<Call, Report> reports = new LinkedHashMap<>();
 
   KafkaJsRepeats(EventLoop loop) {
     this.loop = loop;
@@ -54,11 +43,12 @@ final class KafkaJsRepeats {
       return writes;
     }
     Write first = writes.getFirst();
-    long connectionId = first.sender().connectionId();
-    if (connections.computeIfPresent(connectionId, (_, known) -> known.countRequest()) == null) {
+    if (!connections.containsKey(first.sender().connectionId())) {
       boolean isReconnect = writes.stream().anyMatch(write -> write.getBaseSequence() > 0);
       KafkaJsWriter.putBounded(
-          connections, connectionId, new Connection(loop.getNanoTime(), isReconnect, 1));
+          connections,
+          first.sender().connectionId(),
+          new Connection(loop.getNanoTime(), isReconnect));
     }
     if (!mayBeSentTwice(writes)) {
       return writes;
@@ -86,35 +76,16 @@ final class KafkaJsRepeats {
     }
     Content content = describeContent(writes);
     Integer sequence = sequences.get(content);
-    boolean isReportUnconfirmed = hasUnconfirmedReport(content.call());
     boolean isCopy =
         sequence == null
-            ? followsEqualBatches || isReportUnconfirmed
+            ? followsEqualBatches
             : sequence != REPORTED
                 && sequence != writes.getFirst().getBaseSequence()
                 && getConnection(writes).isReconnect();
-    if (!isCopy) {
-      reports.remove(content.call());
-      return false;
+    if (isCopy) {
+      KafkaJsWriter.putBounded(sequences, content, REPORTED);
     }
-    KafkaJsWriter.putBounded(sequences, content, REPORTED);
-    // KafkaJS ignores the error of a further copy if one of the same attempt has already failed.
-    if (!(isReportUnconfirmed && followsEqualBatches)) {
-      long requestCount = getConnection(writes).requestCount();
-      var report = new Report(content.connectionId(), requestCount, loop.getNanoTime());
-      KafkaJsWriter.putBounded(reports, content.call(), report);
-    }
-    return true;
-  }
-
-  /** KafkaJS has one request in flight, so a connection's next request confirms a response. */
-  private boolean hasUnconfirmedReport(Call call) {
-    Report report = reports.get(call);
-    if (report == null || loop.getNanoTime() - report.timeNanos() >= WINDOW.toNanos()) {
-      return false;
-    }
-    Connection connection = connections.get(report.connectionId());
-    return connection == null || connection.requestCount() == report.requestCount();
+    return isCopy;
   }
 
   /** Returns whether {@code write} is next, and equals the batch before it. */
@@ -135,17 +106,14 @@ final class KafkaJsRepeats {
 
   private Connection getConnection(List<Write> writes) {
     return connections.getOrDefault(
-        writes.getFirst().sender().connectionId(), new Connection(loop.getNanoTime(), true, 0));
+        writes.getFirst().sender().connectionId(), new Connection(loop.getNanoTime(), true));
   }
 
   private static Content describeContent(List<Write> writes) {
     long hash = 0;
     for (Write write : writes) {
-      hash = 31 * (31 * hash + write.sender().topic().hashCode()) + write.sender().partition();
-      hash = 31 * hash + write.identity().getContentHash();
+      hash = 31 * (31 * hash + write.sender().hashCode()) + write.identity().getContentHash();
     }
-    Write first = writes.getFirst();
-    return new Content(
-        first.sender().connectionId(), new Call(first.batch().logged().producerId(), hash));
+    return new Content(writes.getFirst().sender().connectionId(), hash);
   }
 }

@@ -49,51 +49,6 @@ final class KafkaJsRepeatsTest {
   }
 
   @Test
-  void failsTheRetriesOfACopyWhoseErrorWasLost() {
-    sendBatch(1, 0, 'a');
-    sendBatch(2, 1, 'a'); // Each connection is reset before its last response.
-    sendBatch(3, 1, 'b');
-    sendBatch(3, 2, 'a');
-    sendBatch(4, 2, 'c');
-
-    assertThat(sendBatch(4, 3, 'a')).containsExactly(OUTCOME_UNKNOWN, OUTCOME_UNKNOWN);
-    assertStoredCount(3);
-  }
-
-  @Test
-  void storesAnEqualCallOnceTheClientHasReadTheError() {
-    sendBatch(1, 0, 'a');
-    sendBatch(2, 1, 'a');
-    sendBatch(2, 1, 'b');
-
-    assertThat(sendBatch(3, 2, 'a')).containsOnly(ACKNOWLEDGEMENT);
-    assertStoredCount(3);
-  }
-
-  @Test
-  void failsOnlyOneOfManyEqualCallsAfterALostError() {
-    sendBatch(1, 0, 'a');
-    sendBatch(2, 1, 'a');
-    sendBatch(3, 1, 'a');
-
-    assertThat(sendBatch(3, 1, 'a')).containsOnly(ACKNOWLEDGEMENT);
-    sendBatch(4, 2, 'b');
-    assertThat(sendBatch(4, 3, 'a')).containsOnly(ACKNOWLEDGEMENT);
-    assertStoredCount(4);
-  }
-
-  @Test
-  void storesAnEqualCallLongAfterALostError() {
-    sendBatch(1, 0, 'a');
-    sendBatch(2, 1, 'a');
-    simulation.runFor(KafkaJsRepeats.WINDOW);
-    sendBatch(3, 1, 'b');
-
-    assertThat(sendBatch(3, 2, 'a')).containsOnly(ACKNOWLEDGEMENT);
-    assertStoredCount(3);
-  }
-
-  @Test
   void acknowledgesARetryAfterAReconnect() {
     sendBatch(1, 0, 'a');
     sendBatch(1, 1, 'a');
@@ -153,6 +108,19 @@ final class KafkaJsRepeatsTest {
     sendBatch(1, 0, 'a');
     sendBatch(2, 1, 'b');
     sendBatch(2, 2, 'a');
+
+    assertStoredCount(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "After a lost error, a copy's retry has the bytes of a new equal call",
+      withExceptions = AssertionError.class)
+  void storesNoCopyWhoseErrorWasLost() {
+    sendBatch(1, 0, 'a');
+    sendBatch(2, 1, 'a'); // The connection is reset before the response.
+    sendBatch(3, 1, 'b');
+    sendBatch(3, 2, 'a');
 
     assertStoredCount(2);
   }
