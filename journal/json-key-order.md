@@ -17,3 +17,8 @@ It lists them again when it starts. `StoredKeysTest.findsStateThatReplayHasJustC
 **Lost timers.** A review found that only one half of a split key fired its timers if the decoded set lost its stored order, as a `LinkedHashSet` or a `Set.of` does: 1 of 3 after an upgrade from the second release.
 `WakeupKeys` now keeps the bytes of a wakeup's key, for timers and for expiry, and a restore with another shard count copies them.
 `StoredKeysTest.firesTimersOfBothHalvesIfDecodedKeyLosesItsOrder` fails without that. Only a task with a non-empty index pays for it, with one copy of each such key.
+
+**New timers and TTLs.** An independent test of that fix found values that never expired, under a split key of 0.1.0 that also has a `Long` declared as `Object`. New timers were lost in the same way.
+A record found its half by its inexact encoding, but its wakeup held the exact one, whose decoded set selected another half. A wakeup now also holds the encoding of its entries, if that differs.
+Storing only that encoding was rejected, since `onTimer` would get 7 for the key's 7L. `StoredKeysTest.firesNewTimersOfSplitKeyWithUntypedLong` and `expiresNewValuesOfSplitKeyWithUntypedLong` fail without the fix.
+In a task with a non-empty index, a new wakeup encodes its key once more and may be twice as large. Any other task checks one more byte per wakeup. Not measured.

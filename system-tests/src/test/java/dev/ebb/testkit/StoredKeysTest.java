@@ -16,6 +16,7 @@ import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.MapState;
 import dev.ebb.api.state.ValueState;
 import dev.ebb.json.Json;
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -42,6 +43,8 @@ class StoredKeysTest {
   record Tags(Set<String> names) {}
 
   record UntypedTags(Set<Object> names) {}
+
+  record NumberedTags(Set<Object> names, Object number) {}
 
   record Stamp(java.sql.Timestamp time) {}
 
@@ -123,6 +126,35 @@ class StoredKeysTest {
 
       assertThat(task.getTexts("reminders"))
           .containsExactly("a,b,c", "c,b,a", "b,a,c", "a,b,c", "c,b,a", "b,a,c");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"V1", "V2"})
+  void firesNewTimersOfSplitKeyWithUntypedLong(Revision revision) {
+    for (int seed = 0; seed < 10; seed++) {
+      SingleTask task = createSplitKeyTask(revision);
+      task.faults = new Random(seed);
+      task.runBlock(Revision.V3, "abc timer", "cba timer", "bac timer");
+      task.advanceTime(1500);
+      task.advanceTime(1500);
+
+      assertThat(task.getTexts("results"))
+          .containsExactly("abc Long", "cba Long", "bac Long", "abc Long", "cba Long", "bac Long");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"V1", "V2"})
+  void expiresNewValuesOfSplitKeyWithUntypedLong(Revision revision) {
+    for (int seed = 0; seed < 10; seed++) {
+      SingleTask task = createSplitKeyTask(revision);
+      task.faults = new Random(seed);
+      task.runBlock(Revision.V3, "abc count", "cba count", "bac count", "cba count");
+      task.advanceTime(5000);
+      task.runBlock(Revision.V3, "abc count", "cba count", "bac count");
+
+      assertThat(task.getTexts("results")).containsExactly("1", "1", "1", "2", "1", "1", "1");
     }
   }
 
@@ -237,6 +269,56 @@ class StoredKeysTest {
                     KeyType.of(keyCodec, key -> key instanceof Local ? key.toString() : ""))
                 .process("count", new Counter<>(keyCodec), Codecs.STRING)
                 .sinkTo("counts", Format.TEXT::toMessage));
+  }
+
+  /** Returns a task in which {@code revision} has stored one key under three orders of its set. */
+  private static SingleTask createSplitKeyTask(Revision revision) {
+    Function<String, NumberedTags> selector =
+        text -> new NumberedTags(new LinkedHashSet<>(List.of(text.split(" ", 2)[0].split(""))), 7L);
+    var task =
+        new SingleTask(
+            1,
+            List.of(),
+            pipeline ->
+                pipeline
+                    .readFrom("keys")
+                    .map("parse", Format.TEXT::readValue, Codecs.STRING)
+                    .keyBy(selector, KeyType.of(Json.createFormat(NumberedTags.class), _ -> ""))
+                    .process("execute", new CommandExecutor(), Codecs.STRING)
+                    .sinkTo("results", Format.TEXT::toMessage));
+    task.runBlock(revision, "abc store", "cba store", "bac store");
+    return task;
+  }
+
+  /** Each record is the order of its key's set, a space, and a command. */
+  private record CommandExecutor() implements KeyedProcessFunction<NumberedTags, String, String> {
+    static final ValueState.Descriptor<String> ORDER =
+        new ValueState.Descriptor<>("order", Codecs.STRING, "");
+    static final ValueState.Descriptor<Integer> COUNT =
+        new ValueState.Descriptor<>("count", Codecs.INT, 0).withTtl(Duration.ofSeconds(2));
+
+    @Override
+    public void process(String text, KeyedContext<NumberedTags, String> context) {
+      String[] tokens = text.split(" ", 2);
+      switch (tokens[1]) {
+        case "store" -> context.getState(ORDER).set(tokens[0]);
+        case "timer" -> context.setTimer(SingleTask.START_MS + 1000);
+        default -> {
+          ValueState<Integer> count = context.getState(COUNT);
+          count.set(count.get() + 1);
+          context.emit(count.get().toString());
+        }
+      }
+    }
+
+    @Override
+    public void onTimer(long timeMs, KeyedContext<NumberedTags, String> context) {
+      String numberClass = context.getKey().number().getClass().getSimpleName();
+      context.emit(context.getState(ORDER).get() + " " + numberClass);
+      if (timeMs == SingleTask.START_MS + 1000) {
+        context.setTimer(timeMs + 1000);
+      }
+    }
   }
 
   /** Emits a key's last record from a timer, and from that timer's successor. */

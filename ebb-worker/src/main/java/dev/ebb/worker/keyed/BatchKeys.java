@@ -56,7 +56,7 @@ public final class BatchKeys {
         UnreadableKey.extendCodec(
             state,
             keyCodec.getSchema(),
-            LegacyKeyCodec.wrapCodec(state, keyCodec, legacyKeys, wakeupKeys::findEncoding));
+            LegacyKeyCodec.wrapCodec(state, keyCodec, legacyKeys, wakeupKeys::findDecoded));
     rowTable = state.openTable("values");
     rows = new ValueRows(state);
   }
@@ -144,6 +144,11 @@ public final class BatchKeys {
 
   void appendCurrentKey(Encoder storeKey) {
     storedKeyCodec.encode(getCurrent(), storeKey);
+  }
+
+  /** Appends the current key in the form that {@link WakeupKeys#decodeKey} reads. */
+  void appendWakeupKey(Codec<Object> codec, Encoder wakeup) {
+    wakeupKeys.encodeKey(codec, storedKeyCodec, getCurrent(), wakeup);
   }
 
   /** Call it when the current key has put a blob in {@code blobTable}. */

@@ -155,7 +155,7 @@ public final class EntryResharder {
       WakeupKeys.Decoded decoded = WakeupKeys.decodeWithEncoding(keyCodec, decoder);
       Object key = decoded.key();
       encoded.clear();
-      StateExpiry.REMAINING_BYTES.encode(decoded.encoding(), encoded);
+      decoded.writeTo(encoded);
       if (queueName.equals(StateExpiry.QUEUE_NAME)) {
         StateExpiry.copyWakeupEntry(decoder, encoded, newTableNumbers);
       } else {

@@ -52,14 +52,14 @@ public final class LegacyKeyCodec<K> implements Codec<K> {
   private final Codec<K> valueCodec;
   private final Codec<K> codec;
   private final Selector selector;
-  private final Function<K, @Nullable Bytes> decodedEncodings;
+  private final Function<K, WakeupKeys.@Nullable Decoded> decodedEncodings;
   private final boolean mayUseFormat;
 
   private LegacyKeyCodec(
       TaskState state,
       Codec<K> codec,
       Selector selector,
-      Function<K, @Nullable Bytes> decodedEncodings) {
+      Function<K, WakeupKeys.@Nullable Decoded> decodedEncodings) {
     schemas = state.getSchemas();
     variants = new KeyVariants(state);
     valueCodec = codec;
@@ -82,13 +82,13 @@ public final class LegacyKeyCodec<K> implements Codec<K> {
   /**
    * Returns the codec of the keys in {@code state} that the pipeline encodes with {@code codec}.
    *
-   * @param decodedEncodings returns the bytes that a key was decoded from, or null
+   * @param decodedEncodings returns the bytes in the wakeup that a key was decoded from, or null
    */
   static <K> Codec<K> wrapCodec(
       TaskState state,
       Codec<K> codec,
       Selector selector,
-      Function<K, @Nullable Bytes> decodedEncodings) {
+      Function<K, WakeupKeys.@Nullable Decoded> decodedEncodings) {
     return KeyCodecs.mayUseFormat(codec)
             || Schemas.listParts(codec.getSchema()).anyMatch(Schema.Scalar.STRING::equals)
         ? new LegacyKeyCodec<>(state, codec, selector, decodedEncodings)
@@ -125,9 +125,11 @@ public final class LegacyKeyCodec<K> implements Codec<K> {
     var indexed = new ArrayList<>(listVariants(canonical, canonical));
     var encodings = new LinkedHashSet<Bytes>();
     // State that an earlier release has split cannot be merged, so each order keeps its own.
-    if (!indexed.isEmpty()) {
-      Bytes decoded = decodedEncodings.apply(key);
-      encodings.add(decoded != null ? decoded : Bytes.wrap(valueCodec.toByteArray(key)));
+    WakeupKeys.Decoded decoded = decodedEncodings.apply(key);
+    if (decoded != null && decoded.entryEncoding() != null) {
+      encodings.add(decoded.entryEncoding());
+    } else if (!indexed.isEmpty()) {
+      encodings.add(decoded != null ? decoded.encoding() : Bytes.wrap(valueCodec.toByteArray(key)));
       encodings.retainAll(indexed);
     }
     encodings.add(canonical);

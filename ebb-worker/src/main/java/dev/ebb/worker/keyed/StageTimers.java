@@ -200,7 +200,7 @@ public final class StageTimers {
 
   private void addWakeup(WakeupQueue target, long dueTimeMs, @Nullable Long overflowTimeMs) {
     encodedWakeup.clear();
-    keys.getWakeupKeys().encodeKey(keyCodec, keys.getCurrent(), encodedWakeup);
+    keys.appendWakeupKey(keyCodec, encodedWakeup);
     OVERFLOW_TIME_CODEC.encode(overflowTimeMs, encodedWakeup);
     target.add(dueTimeMs, encodedWakeup);
   }

@@ -270,7 +270,7 @@ public final class StateExpiry {
 
   private void addWakeup(long dueTimeMs, Entry entry) {
     wakeup.clear();
-    keys.getWakeupKeys().encodeKey(keys.getCodec(), keys.getCurrent(), wakeup);
+    keys.appendWakeupKey(keys.getCodec(), wakeup);
     ENTRY_CODEC.encode(entry, wakeup);
     Objects.requireNonNull(queue).add(dueTimeMs, wakeup);
   }
