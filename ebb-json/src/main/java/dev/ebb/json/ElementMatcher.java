@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.util.ClassUtil;
 
@@ -22,14 +23,30 @@ import tools.jackson.databind.util.ClassUtil;
 final class ElementMatcher {
   private ElementMatcher() {}
 
-  /** Describes {@code element} without {@code omittedTimes} and references to {@code ancestors}. */
+  /**
+   * Describes the paths of {@code element} that {@code pathFilter} accepts, without {@code
+   * omittedTimes} and references to {@code ancestors}.
+   */
   static Map<String, String> describeElement(
-      @Nullable Object element, Set<Object> omittedTimes, Set<Object> ancestors) {
+      @Nullable Object element,
+      Set<Object> omittedTimes,
+      Set<Object> ancestors,
+      Predicate<String> pathFilter) {
     var scalars = new HashMap<String, Set<String>>();
-    collectScalars(element, "", omittedTimes, ancestors, scalars);
+    collectScalars(element, "", omittedTimes, ancestors, pathFilter, scalars);
     var description = new TreeMap<String, String>();
     scalars.forEach((path, texts) -> description.put(path, String.join("\0", texts)));
     return description;
+  }
+
+  /** Returns a filter that accepts the prefixes of the paths in {@code descriptions}. */
+  static Predicate<String> createPathFilter(List<Map<String, String>> descriptions) {
+    var paths = new TreeSet<String>();
+    descriptions.forEach(description -> paths.addAll(description.keySet()));
+    return prefix -> {
+      String path = paths.ceiling(prefix);
+      return path != null && path.startsWith(prefix);
+    };
   }
 
   /**
@@ -53,15 +70,17 @@ final class ElementMatcher {
     commonPaths.retainAll(groupValuesByPath(parsed).keySet());
     long distinctCount =
         parsed.stream().map(element -> selectPaths(element, commonPaths)).distinct().count();
-    return distinctCount == new HashSet<>(parsed).size()
-        ? matchElements(stored, parsed, commonPaths)
+    int[] matches = matchElements(stored, parsed, commonPaths);
+    return matches != null
+            && distinctCount == new HashSet<>(parsed).size()
+            && Arrays.stream(matches).distinct().count() == parsed.size()
+        ? matches
         : null;
   }
 
   /**
-   * Returns an index in {@code candidates} for each of {@code expected}, or null if a description
-   * on either side has no match. An index repeats only if too few candidates match, as when a set
-   * has merged elements.
+   * Returns an index in {@code candidates} for each of {@code expected}, or null if one has no
+   * match. An index repeats only if too few candidates match, as when a set has merged elements.
    */
   private static int @Nullable [] matchElements(
       List<? extends Map<?, ?>> expected,
@@ -82,7 +101,7 @@ final class ElementMatcher {
       matches[index] = group.remove();
       group.add(matches[index]);
     }
-    return Arrays.stream(matches).distinct().count() == candidates.size() ? matches : null;
+    return matches;
   }
 
   private static void collectScalars(
@@ -90,8 +109,13 @@ final class ElementMatcher {
       String path,
       Set<Object> omittedTimes,
       Set<Object> ancestors,
+      Predicate<String> pathFilter,
       Map<String, Set<String>> scalars) {
-    if (value == null || !ancestors.add(value)) {
+    // The name of a hidden class, such as a lambda's, differs between processes.
+    if (value == null
+        || value.getClass().isHidden()
+        || !pathFilter.test(path)
+        || !ancestors.add(value)) {
       return;
     }
     Map<String, @Nullable Object> parts =
@@ -110,7 +134,7 @@ final class ElementMatcher {
     parts.forEach(
         (name, part) -> {
           String partPath = path + '/' + (value instanceof Set ? "*" : name);
-          collectScalars(part, partPath, omittedTimes, ancestors, scalars);
+          collectScalars(part, partPath, omittedTimes, ancestors, pathFilter, scalars);
         });
     ancestors.remove(value);
   }

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.time.temporal.Temporal;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * parsed element, and its patch or null.
  */
 final class TimePatches {
+  /** The patch of a surplus element, in a nested set that is matched with a smaller one. */
+  private static final Boolean REMOVAL = false;
+
   private final Set<Object> ancestors = Collections.newSetFromMap(new IdentityHashMap<>());
 
   private TimePatches() {}
@@ -97,14 +102,17 @@ final class TimePatches {
   private @Nullable Object compareElements(
       List<?> originals, List<?> parsed, Set<Object> writtenTimes) {
     List<Map<String, String>> descriptions = describeElements(parsed, Set.of());
+    // A field that is not stored may refer to a graph with exponentially many paths.
+    Predicate<String> pathFilter = ElementMatcher.createPathFilter(descriptions);
     if (originals.size() == parsed.size()
-        && new HashSet<>(describeElements(originals, Set.of()))
+        && new HashSet<>(describeElements(originals, Set.of(), pathFilter))
             .equals(new HashSet<>(descriptions))) {
       return null;
     }
+    List<Map<String, String>> withoutTimes = describeElements(parsed, writtenTimes);
     int[] matches =
         ElementMatcher.matchOriginals(
-            describeElements(originals, writtenTimes), describeElements(parsed, writtenTimes));
+            describeElements(originals, writtenTimes, pathFilter), withoutTimes);
     if (matches == null) {
       return null;
     }
@@ -112,6 +120,18 @@ final class TimePatches {
     for (int index = 0; index < matches.length; index++) {
       Object patch = compareValues(originals.get(index), parsed.get(matches[index]), writtenTimes);
       pairs.add(Arrays.asList(descriptions.get(matches[index]), patch));
+    }
+    var unmatched = new BitSet();
+    unmatched.set(0, parsed.size());
+    Arrays.stream(matches).forEach(unmatched::clear);
+    var matched = new HashSet<>(Arrays.stream(matches).mapToObj(withoutTimes::get).toList());
+    for (int index : unmatched.stream().toArray()) {
+      // Only an element that differs from a matched one in nothing but its times is a surplus.
+      if (!matched.contains(withoutTimes.get(index))
+          || withoutTimes.get(index).equals(descriptions.get(index))) {
+        return null;
+      }
+      pairs.add(Arrays.asList(descriptions.get(index), REMOVAL));
     }
     boolean isUnchanged =
         pairs.size() == parsed.size() && pairs.stream().allMatch(pair -> pair.getLast() == null);
@@ -175,13 +195,16 @@ final class TimePatches {
     var useCounts = new int[elements.size()];
     var patched = new ArrayList<@Nullable Object>();
     for (int index = 0; index < matches.length; index++) {
+      Object patch = patches.get(index);
+      if (REMOVAL.equals(patch)) {
+        continue;
+      }
       int match = matches[index];
       int copyIndex = isImmutable(elements.get(match)) ? 0 : useCounts[match]++;
       if (copyIndex == copies.size()) {
         copies.add(parser.get());
       }
       Object element = copies.get(copyIndex).get(match);
-      Object patch = patches.get(index);
       patched.add(
           element == null || patch == null
               ? element
@@ -191,8 +214,14 @@ final class TimePatches {
   }
 
   private List<Map<String, String>> describeElements(List<?> elements, Set<Object> omittedTimes) {
+    return describeElements(elements, omittedTimes, _ -> true);
+  }
+
+  private List<Map<String, String>> describeElements(
+      List<?> elements, Set<Object> omittedTimes, Predicate<String> pathFilter) {
     return elements.stream()
-        .map(element -> ElementMatcher.describeElement(element, omittedTimes, ancestors))
+        .map(
+            element -> ElementMatcher.describeElement(element, omittedTimes, ancestors, pathFilter))
         .toList();
   }
 

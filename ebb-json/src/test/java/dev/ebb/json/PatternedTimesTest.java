@@ -15,6 +15,7 @@ import dev.ebb.api.Format;
 import dev.ebb.api.codec.Revision;
 import java.time.Duration;
 import java.time.LocalDateTime;
+import java.util.AbstractList;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashSet;
@@ -25,7 +26,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -149,6 +152,27 @@ class PatternedTimesTest {
   }
 
   record CountedSlots(Set<CountedSlot> slots) {}
+
+  static final class LinkedSlot {
+    public Annotated arrival = new Annotated(TIME);
+    @JsonIgnore public List<LinkedSlot> neighbors = List.of();
+  }
+
+  record LinkedSlots(Set<LinkedSlot> slots) {}
+
+  static final class LabeledSlot {
+    public Annotated arrival = new Annotated(TIME);
+    @JsonIgnore public Supplier<String> label = () -> "slot";
+  }
+
+  record LabeledSlots(Set<LabeledSlot> slots) {}
+
+  record TimeGroups(Set<Set<Annotated>> groups) {}
+
+  static final class TaggedSlot {
+    public Annotated arrival = new Annotated(TIME);
+    @JsonIgnore public Set<String> tags = Set.of("a", "b");
+  }
 
   record Derived(@JsonIgnore long seconds) {
     @JsonCreator
@@ -274,6 +298,71 @@ class PatternedTimesTest {
     assertThat(storeAndRead(format, new CountedSlots(slots), Revision.LATEST).slots())
         .extracting(slot -> slot.arrival.time())
         .containsExactly(TIME.plusSeconds(1), TIME.plusSeconds(2), TIME.plusSeconds(3));
+  }
+
+  @Test
+  void patchesNestedSetsThatDifferOnlyInTimesAndSize() {
+    Format<TimeGroups> format = Json.createFormat(TimeGroups.class);
+    var groups = new HashSet<Set<Annotated>>();
+    var times = new HashSet<Annotated>();
+    for (int index = 0; index < 8; index++) {
+      times.add(new Annotated(TIME.plusSeconds(40L * index)));
+      groups.add(new HashSet<>(times));
+
+      assertThat(storeAndRead(format, new TimeGroups(groups), Revision.LATEST).groups())
+          .isEqualTo(groups);
+    }
+  }
+
+  @Test
+  void keepsDefaultOfIgnoredSet() {
+    var slot = new TaggedSlot();
+    slot.tags = Set.of("a");
+    TaggedSlot restored = storeAndRead(Json.createFormat(TaggedSlot.class), slot, Revision.LATEST);
+
+    assertThat(restored.arrival.time()).isEqualTo(TIME);
+    assertThat(restored.tags).containsExactlyInAnyOrder("a", "b");
+  }
+
+  @Test
+  void readsIgnoredReferencesInPolynomialTime() {
+    List<LinkedSlot> slots = Stream.generate(LinkedSlot::new).limit(6).toList();
+    var readCount = new AtomicInteger();
+    for (LinkedSlot slot : slots) {
+      slot.neighbors =
+          new AbstractList<>() {
+            @Override
+            public LinkedSlot get(int index) {
+              readCount.incrementAndGet();
+              return slots.get(index);
+            }
+
+            @Override
+            public int size() {
+              return slots.size();
+            }
+          };
+    }
+    Format<LinkedSlots> format = Json.createFormat(LinkedSlots.class);
+
+    assertThat(
+            storeAndRead(format, new LinkedSlots(new LinkedHashSet<>(slots)), Revision.LATEST)
+                .slots())
+        .extracting(slot -> slot.arrival.time())
+        .hasSameSizeAs(slots)
+        .containsOnly(TIME);
+    assertThat(readCount).hasValueLessThan(10 * slots.size() * slots.size());
+  }
+
+  /** That name has an address, which differs in the process of a replay. */
+  @Test
+  void omitsClassNameOfLambda() {
+    Format<LabeledSlots> format = Json.createFormat(LabeledSlots.class);
+    var slot = new LabeledSlot();
+
+    assertThat(writeStored(format, new LabeledSlots(Set.of(slot))))
+        .contains(TIME.toString())
+        .doesNotContain(slot.label.getClass().getSimpleName());
   }
 
   @Test
