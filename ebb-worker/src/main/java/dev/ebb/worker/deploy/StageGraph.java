@@ -124,7 +124,7 @@ public final class StageGraph {
    * Returns the index of the stage of {@code layout} that has the name and the kind of {@code
    * stage}.
    */
-  public static OptionalInt findStage(Stage stage, Layout layout) {
+  static OptionalInt findStage(Stage stage, Layout layout) {
     return findIndex(
         layout.stages(),
         known -> known.name().equals(stage.name()) && known.kind() == getKind(stage));

@@ -142,7 +142,8 @@ final class DeadLetters {
         ReplayInputs.describeInput(edge),
         encodedKey,
         record instanceof Message ? null : edge.input().codec().getSchema(),
-        record instanceof Message message ? message.headers().size() : 0);
+        record instanceof Message message ? message.headers().size() : 0,
+        key == null ? new ReplayInputs(chain).listExcludedStages(edge) : null);
   }
 
   private ReplayHeader.Id createId() {

@@ -34,6 +34,21 @@ final class ReplayInputs {
     return edge.getOutputName() + (useCount > 1 ? ", of " + useCount + " uses" : "");
   }
 
+  /** Returns the stage before {@code edge}'s keyBy, and all stages that read its output. */
+  @Nullable List<String> listExcludedStages(Edge edge) {
+    if (edge.input().keySelector() == null || chain.revision.isBefore(Revision.V3)) {
+      return null;
+    }
+    Stream<Stage> readers =
+        edges.stream()
+            .filter(other -> other.upstream().index() == edge.upstream().index())
+            .map(Edge::target);
+    return Stream.concat(Stream.of(edge.upstream()), readers)
+        .filter(stage -> !stage.isTopic())
+        .map(Stage::name)
+        .toList();
+  }
+
   /** Returns the inputs that may be the original one, of which there is at least one. */
   List<Edge> listCandidates(ReplayHeader header) {
     List<Edge> inputs =
@@ -52,10 +67,7 @@ final class ReplayInputs {
       return List.of(inputs.getFirst());
     }
     List<Edge> selectingEdges =
-        inputs.stream()
-            .flatMap(edge -> streamSelectingEdges(edge, edge.target()))
-            .distinct()
-            .toList();
+        inputs.stream().flatMap(edge -> streamSelectingEdges(edge, header)).distinct().toList();
     List<Edge> successors = listSuccessors(selectingEdges, header);
     if (successors.stream().anyMatch(ReplayInputs::inheritsKey)
         || successors.stream().map(edge -> edge.target().index()).distinct().count() > 1) {
@@ -118,25 +130,30 @@ final class ReplayInputs {
 
   /**
    * Returns the edges that select the keys of {@code edge}'s records. A deploy may have added
-   * stages after the keyBy, which a record without a key has yet to pass. A stage that is older
-   * than {@code failedStage} had its own call of the keyBy.
+   * stages after the keyBy, which a record without a key has yet to pass.
    */
-  private Stream<Edge> streamSelectingEdges(Edge edge, Stage failedStage) {
-    if (!inheritsKey(edge)
-        || getLayoutIndex(edge.upstream()) < getLayoutIndex(failedStage)
-        || hasSiblingInOtherChain(edge)) {
+  private Stream<Edge> streamSelectingEdges(Edge edge, ReplayHeader header) {
+    if (!inheritsKey(edge) || hasExcludedUpstream(edge, header) || hasSiblingInOtherChain(edge)) {
       return Stream.of(edge);
     }
     return edges.stream()
         .filter(
             earlier ->
                 earlier.target().index() == edge.upstream().index() && !earlier.isBroadcast())
-        .flatMap(earlier -> streamSelectingEdges(earlier, failedStage));
+        .flatMap(earlier -> streamSelectingEdges(earlier, header));
   }
 
-  /** Each deploy appends its new stages to the layout. */
-  private int getLayoutIndex(Stage stage) {
-    return StageGraph.findStage(stage, chain.topology.layout()).orElseThrow();
+  private boolean hasExcludedUpstream(Edge edge, ReplayHeader header) {
+    Stage upstream = edge.upstream();
+    if (header.excludedStages() != null) {
+      return header.excludedStages().contains(upstream.name());
+    }
+    // A deploy appends its new stages, and a stage with its own keyBy call has its own chain.
+    StageGraph graph = chain.topology.graph();
+    List<String> names =
+        chain.topology.layout().stages().stream().map(Layout.StageDescriptor::name).toList();
+    return names.indexOf(upstream.name()) < names.lastIndexOf(header.stage())
+        || graph.getChainIndex(upstream) != graph.getChainIndex(edge.target());
   }
 
   /** Such a branch may have had its own call of the keyBy, and thus its own dead letter. */

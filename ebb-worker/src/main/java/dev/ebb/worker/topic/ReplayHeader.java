@@ -5,9 +5,11 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.cluster.io.VersionedCodec;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param key in the form of the stage's key codec, or null if the record had none yet
  * @param schema that of the dead letter's value, or null if the record is the message itself
  * @param headerCount the number of the record's own headers, which come first
+ * @param excludedStages the stages that a replay must not give the record to again. Null unless a
+ *     keyBy failed, and in the dead letters of earlier releases.
  */
 public record ReplayHeader(
     Id id,
@@ -25,11 +29,26 @@ public record ReplayHeader(
     String input,
     @Nullable Bytes key,
     @Nullable Schema schema,
-    int headerCount) {
+    int headerCount,
+    @Nullable List<String> excludedStages) {
   public static final String NAME = "replay";
 
-  private static final Codec<ReplayHeader> CODEC =
-      new VersionedCodec<>("a replay header", 1, Codecs.ofRecord(ReplayHeader.class));
+  private static final Codec<Prefix> PREFIX_CODEC =
+      new VersionedCodec<>("a replay header", 1, Codecs.ofRecord(Prefix.class));
+  private static final Codec<List<String>> STAGES_CODEC = Codecs.ofList(Codecs.STRING);
+
+  /** The fields that every release reads. Earlier releases ignore the bytes after them. */
+  private record Prefix(
+      Id id,
+      String stage,
+      String input,
+      @Nullable Bytes key,
+      @Nullable Schema schema,
+      int headerCount) {
+    ReplayHeader toHeader(@Nullable List<String> excludedStages) {
+      return new ReplayHeader(id, stage, input, key, schema, headerCount, excludedStages);
+    }
+  }
 
   /** Unique within a chain. Unlike an offset, it is the same after a restore. */
   public record Id(int shard, long blockNumber, long timeMs, int index) {
@@ -43,12 +62,22 @@ public record ReplayHeader(
         .filter(header -> header.name().equals(NAME))
         .findAny()
         .map(Message.Header::value)
-        .map(value -> CODEC.decode(new Decoder(value)));
+        .map(value -> decodeHeader(new Decoder(value)));
+  }
+
+  private static ReplayHeader decodeHeader(Decoder decoder) {
+    Prefix prefix = PREFIX_CODEC.decode(decoder);
+    return prefix.toHeader(decoder.getRemaining() == 0 ? null : STAGES_CODEC.decode(decoder));
   }
 
   public Message appendTo(Message deadLetter) {
+    var encoder = new Encoder();
+    PREFIX_CODEC.encode(new Prefix(id, stage, input, key, schema, headerCount), encoder);
+    if (excludedStages != null) {
+      STAGES_CODEC.encode(excludedStages, encoder);
+    }
     var headers = new ArrayList<>(deadLetter.headers());
-    headers.add(new Message.Header(NAME, Bytes.wrap(CODEC.toByteArray(this))));
+    headers.add(new Message.Header(NAME, Bytes.wrap(encoder.toByteArray())));
     return new Message(deadLetter.key(), deadLetter.value(), headers, deadLetter.timestampMs());
   }
 
@@ -62,6 +91,6 @@ public record ReplayHeader(
   }
 
   public ReplayHeader withId(Id newId) {
-    return new ReplayHeader(newId, stage, input, key, schema, headerCount);
+    return new ReplayHeader(newId, stage, input, key, schema, headerCount, excludedStages);
   }
 }

@@ -9,6 +9,7 @@ import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.Stream;
 import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.codec.Revision;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.metadata.ShardCounts;
 import dev.ebb.worker.deploy.Topology;
@@ -92,7 +93,7 @@ class ReplayInputsTest {
     Message deadLetter = failDirectBranch();
     Topology repaired = defineOneInput(1, payees -> addFeeStage(payees).union(payees));
 
-    assertThat(replayAtBookStage(deadLetter, repaired).outputs).containsExactly("bob");
+    assertThat(replayAtStage(deadLetter, repaired, "book").outputs).containsExactly("bob");
   }
 
   @Test
@@ -104,9 +105,60 @@ class ReplayInputsTest {
   }
 
   @Test
-  void keepsTheDeadLetterIfSeveralAddedStagesAreEquallyLikely() {
+  void skipsAnotherBranchForADeadLetterOfAnEarlierRelease() {
+    defineOneInput(1, KeyedStream::startNewChain);
+    var task =
+        new SingleTask(
+            defineOneInput(2, payees -> addFeeStage(payees).union(payees)), 0, List.of());
+    task.executor.setRevision(Revision.V2);
+    task.runWords(1, "alice>bob");
+    Message deadLetter = task.deadLetters.getLast();
+    Topology withoutDirectBranch = defineOneInput(1, payees -> addFeeStage(payees).startNewChain());
+
+    assertThat(ReplayHeader.find(deadLetter).orElseThrow().excludedStages()).isNull();
+    verifyStillReplayable(replayDeadLetter(deadLetter, withoutDirectBranch));
+  }
+
+  @Test
+  void skipsABranchThatWasAddedBeforeTheFailure() {
     defineOneInput(1, KeyedStream::startNewChain);
     Message deadLetter = failDirectBranch();
+    Topology withoutDirectBranch = defineOneInput(1, payees -> addFeeStage(payees).startNewChain());
+
+    verifyStillReplayable(replayDeadLetter(deadLetter, withoutDirectBranch));
+  }
+
+  @Test
+  void findsTheKeyByBeforeAStageThatARollbackRestores() {
+    UnaryOperator<KeyedStream<String, String>> addFilter =
+        payees -> payees.filter("all", _ -> true);
+    defineOneInput(1, addFilter);
+    var task = new SingleTask(defineOneInput(2, payees -> payees), 0, List.of());
+    task.runWords(1, "alice>bob");
+
+    assertThat(replayDeadLetter(task.deadLetters.getFirst(), defineOneInput(1, addFilter)).outputs)
+        .containsExactly("bob");
+  }
+
+  @Test
+  void findsTheStageThatIsAddedToItsOwnBranch() {
+    defineOneInput(1, KeyedStream::startNewChain);
+    Message deadLetter = failDirectBranch();
+    Topology extended =
+        defineOneInput(1, payees -> addFeeStage(payees).union(payees.filter("all", _ -> true)));
+
+    SingleTask replayed = replayAtStage(deadLetter, extended, "all");
+
+    assertThat(replayed.deadLetters).isEmpty();
+    assertThat(replayed.handoffs).hasSize(1);
+    assertThat(replayed.handoffs.getFirst().decodeUtf8()).endsWith("alice>bob");
+  }
+
+  @Test
+  void keepsTheDeadLetterIfSeveralAddedStagesAreEquallyLikely() {
+    var task = new SingleTask(defineOneInput(2, KeyedStream::startNewChain), 0, List.of());
+    task.runWords(1, "alice>bob");
+    Message deadLetter = task.deadLetters.getFirst();
     Topology extended =
         defineOneInput(1, payees -> addFeeStage(payees).union(payees.filter("all", _ -> true)));
 
@@ -191,8 +243,13 @@ class ReplayInputsTest {
     return task.deadLetters.getLast();
   }
 
-  private static SingleTask replayAtBookStage(Message deadLetter, Topology topology) {
-    int chain = topology.graph().getChainIndex(topology.graph().getStages().getLast());
+  private static SingleTask replayAtStage(Message deadLetter, Topology topology, String name) {
+    int chain =
+        topology.layout().stages().stream()
+            .filter(stage -> stage.name().equals(name))
+            .findAny()
+            .orElseThrow()
+            .chain();
     return replayDeadLetter(deadLetter, topology, chain);
   }
 
