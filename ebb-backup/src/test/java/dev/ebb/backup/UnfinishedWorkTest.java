@@ -3,6 +3,8 @@ package dev.ebb.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.KeyType;
+import dev.ebb.api.KeyedContext;
+import dev.ebb.api.KeyedProcessFunction;
 import dev.ebb.api.KeyedStream;
 import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
@@ -25,10 +27,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A new shard count must not find outputs or due timers that a block has left to later ones. */
 class UnfinishedWorkTest {
@@ -107,6 +111,42 @@ class UnfinishedWorkTest {
         .isEqualTo(1);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Postponed event-time timers cannot be resharded, so all of them fire first",
+      withExceptions = AssertionError.class)
+  void leavesFarOverduePeriodicTimerToTheCluster(@TempDir Path directory) throws IOException {
+    var pipeline = new Pipeline();
+    pipeline
+        .readFrom("in")
+        .trackEventTime("time", Message::timestampMs, Duration.ZERO, Duration.ofHours(1))
+        .keyBy(Message::timestampMs, KeyType.LONG)
+        .process("periodic", new PeriodicTimer(), Codecs.LONG)
+        .sinkTo("out", _ -> LARGE_MESSAGE);
+    Topology topology =
+        Topology.createFirst(pipeline.getStages(), /* isChainingEnabled= */ true, 1);
+    var store = new OfflineTaskStore(new DirectoryObjectStore(directory), List.of());
+    var state = new TaskState(store, List.of(), Map.of());
+    var executor = new ChainExecutor(TASK, topology, state, new CountingOutput(), List.of());
+    long watermarkMs = Duration.ofDays(20_000).toMillis();
+    executor.limitEventTimeCalls(1);
+    executor.beginBlock(0, watermarkMs);
+    executor.offerMessage(new Message(null, null, List.of(), watermarkMs));
+    executor.drain(() -> false);
+    executor.finishBlock();
+    var blockCount = new AtomicInteger();
+
+    new OfflineTask(
+            TASK,
+            new OfflineVersions(topology, _ -> topology),
+            _ -> List.of(),
+            store,
+            takeSnapshot(state),
+            watermarkMs,
+            _ -> assertThat(blockCount.incrementAndGet()).as("blocks of timer calls").isOne())
+        .processPendingRecords(new SliceQueues(directory));
+  }
+
   private static Topology defineTopology(boolean hasWindow) {
     return Topology.createFirst(defineStages(hasWindow), /* isChainingEnabled= */ true, 1);
   }
@@ -141,6 +181,24 @@ class UnfinishedWorkTest {
         state.getTableNames(),
         state.getSchemas().takeSnapshot(),
         List.of());
+  }
+
+  /** Fires for each millisecond of event time since 1970. */
+  private static final class PeriodicTimer implements KeyedProcessFunction<Long, Message, Long> {
+    @Override
+    public boolean usesEventTime() {
+      return true;
+    }
+
+    @Override
+    public void process(Message message, KeyedContext<Long, Long> context) {
+      context.setTimer(1);
+    }
+
+    @Override
+    public void onTimer(long timeMs, KeyedContext<Long, Long> context) {
+      context.setTimer(timeMs + 1);
+    }
   }
 
   private final class CountingOutput implements ChainOutput {
