@@ -23,4 +23,22 @@ An independent test of upgrades and restores found that the command still failed
 
 **Tests.** `OverloadedBackupTest` and `HttpSourceClusterTest`.
 
-**Cost.** Up to 32 more clock reads for each time slice of 2 ms. Speed was not measured. Single calls near 500 ms can still defeat the suspension, and the command then names the task.
+**Cost.** Up to 32 more clock reads for each time slice of 2 ms. Speed was not measured.
+
+## With calls of 900 ms
+
+A review of that fix suspected longer calls. With evenly spread keys, backups succeeded at 500 ms (in 182 s) and at 900 ms.
+With one hot key and 900 ms, all nine attempts failed.
+
+**Cause.** The capture starts once every worker has confirmed the suspension. Before the busy worker had, the idle ones had resumed after their 500 ms.
+
+**Fix.** Once these two steps have taken 500 ms, the command's further attempts suspend for up to 5 s. Doing so from the start was rejected, since a worker's failure during any cut would then stop admission for seconds.
+The same case then succeeded twice: at the fifth attempt, and at the second.
+
+**Test.** `OverloadedBackupTest.completesWhileCallsExceedTheSuspensionTimeout`, whose case of 900 ms failed before.
+
+**Cost.** In those attempts, the whole cluster admits nothing until its slowest worker has answered.
+
+**Open.** A cut omits a worker that has not answered within 3 s. With calls of 2 s, all seven attempts failed.
+The timeouts of relayed requests, of the locks and of the HTTP client would have to rise together, which was not tried.
+`completesWhileCallsExceedTheRequestTimeout` is expected to fail.

@@ -15,6 +15,7 @@ import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +38,7 @@ public final class Backup {
   private final ObjectStore destination;
   private final Transfers transfers;
   private final Set<String> copiedRuns = ConcurrentHashMap.newKeySet();
+  private @Nullable Cut previousCut;
 
   /** Prepares a copy from the cluster's object {@code store} to the empty {@code destination}. */
   public Backup(
@@ -77,7 +79,8 @@ public final class Backup {
   private long copyNewCut() throws IOException, InterruptedException {
     // Before the cut, so that no group has committed an offset beyond it.
     ClusterDescription description = cluster.describeCluster();
-    var cut = new Cut(cluster, description.deployment());
+    var cut = new Cut(cluster, description.deployment(), previousCut);
+    previousCut = cut;
     SortedMap<TaskId, String> manifestNames = cut.takeCheckpoints();
     var manifests = new ConcurrentSkipListMap<TaskId, Manifest>();
     var manifestHashes = new ConcurrentSkipListMap<TaskId, String>();

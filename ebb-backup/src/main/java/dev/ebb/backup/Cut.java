@@ -2,6 +2,7 @@ package dev.ebb.backup;
 
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.Deployment;
+import dev.ebb.worker.ownership.CutService;
 import dev.ebb.worker.ownership.CutService.Step;
 import dev.ebb.worker.ownership.CutService.TaskProgress;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** One attempt to checkpoint all tasks consistently. It drives the workers' {@link CutService}s. */
 final class Cut {
@@ -30,9 +32,17 @@ final class Cut {
   private final List<TaskId> tasks;
   private final int pipelineVersion;
   private final long id;
+  private final Step suspendStep;
+  private boolean hasExceededSuspensionTimeout;
 
-  Cut(SourceCluster cluster, Deployment deployment) {
+  /**
+   * A slow call delays its worker's answers. If that may have ended the suspension of the {@code
+   * previous} attempt, this one extends its own.
+   */
+  Cut(SourceCluster cluster, Deployment deployment, @Nullable Cut previous) {
     this.cluster = cluster;
+    hasExceededSuspensionTimeout = previous != null && previous.hasExceededSuspensionTimeout;
+    suspendStep = hasExceededSuspensionTimeout ? Step.SUSPEND_EXTENDED : Step.SUSPEND;
     tasks = deployment.listTasks();
     pipelineVersion = deployment.getVersion();
     id = cluster.getRandom().nextLong();
@@ -42,10 +52,7 @@ final class Cut {
   SortedMap<TaskId, String> takeCheckpoints() throws IOException, InterruptedException {
     try {
       lockTasks();
-      // One call, since the tasks admit nothing between these steps.
-      requireAllTasks(
-          listTasks(cluster.runSteps(id, List.of(Step.SUSPEND, Step.CAPTURE))),
-          "could not be suspended");
+      startCaptures();
       return awaitCommits();
     } finally {
       deferDeletions();
@@ -76,6 +83,16 @@ final class Cut {
       }
       cluster.sleep(POLL_INTERVAL);
     }
+  }
+
+  private void startCaptures() throws IOException, InterruptedException {
+    long startNanos = cluster.getNanoTime();
+    // One call, since the tasks admit nothing between these steps.
+    requireAllTasks(
+        listTasks(cluster.runSteps(id, List.of(suspendStep, Step.CAPTURE))),
+        "could not be suspended");
+    hasExceededSuspensionTimeout |=
+        cluster.getNanoTime() - startNanos >= CutService.SUSPENSION_TIMEOUT.toNanos();
   }
 
   private SortedMap<TaskId, String> awaitCommits() throws IOException, InterruptedException {

@@ -1,6 +1,7 @@
 package dev.ebb.simulated;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.ebb.api.KeyType;
 import dev.ebb.api.Pipeline;
@@ -18,12 +19,16 @@ import dev.ebb.worker.topic.ProducerBatch;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OverloadedBackupTest {
   private static final int SHARD_COUNT = 6;
+  private static final Duration RELAY_REQUEST_TIMEOUT = Duration.ofSeconds(3);
 
   private SimulatedCluster cluster;
   private long batchCount;
@@ -32,6 +37,36 @@ class OverloadedBackupTest {
   @CsvSource({"1000, 5", "9000, 5", "100, 40", "9000, 40"})
   void completesWhileBlocksTakeSeconds(int recordCount, int callMs, @TempDir Path directory)
       throws Exception {
+    startOverloadedCluster(recordCount, callMs);
+    long startMs = cluster.getLoop().getWallTimeMs();
+
+    // Each attempt describes the cluster first, so the first one has succeeded.
+    assertThat(writeBackup(new SimulatedSourceCluster(cluster), directory)).isEqualTo(startMs);
+  }
+
+  @ParameterizedTest(name = "calls of {0} ms")
+  @ValueSource(ints = {500, 900})
+  void completesWhileCallsExceedTheSuspensionTimeout(int callMs, @TempDir Path directory)
+      throws Exception {
+    startOverloadedCluster(100, callMs);
+    long startMs = cluster.getLoop().getWallTimeMs();
+    var source = new SimulatedSourceCluster(cluster, RELAY_REQUEST_TIMEOUT);
+
+    assertThat(writeBackup(source, directory)).isBetween(startMs, startMs + 30_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A cut omits the tasks of a worker that has not answered within 3 s",
+      withExceptions = AssertionError.class)
+  void completesWhileCallsExceedTheRequestTimeout(@TempDir Path directory) {
+    startOverloadedCluster(10, 4000);
+    var source = new SimulatedSourceCluster(cluster, RELAY_REQUEST_TIMEOUT);
+
+    assertThatCode(() -> writeBackup(source, directory)).doesNotThrowAnyException();
+  }
+
+  private void startOverloadedCluster(int recordCount, int callMs) {
     var pipeline = new Pipeline();
     pipeline
         .readFrom("input")
@@ -58,22 +93,20 @@ class OverloadedBackupTest {
         .getLoop()
         .schedulePeriodically(Duration.ofMillis(300), () -> sendBatch(payload, recordCount));
     cluster.getSimulation().runFor(Duration.ofSeconds(20));
-    SimulatedObjectStore backup = new Simulation(0).getObjectStore();
-    long startMs = cluster.getLoop().getWallTimeMs();
+  }
 
+  /** Returns the start time of the attempt that has succeeded. */
+  private long writeBackup(SimulatedSourceCluster source, Path directory) throws Exception {
+    SimulatedObjectStore backup = new Simulation(0).getObjectStore();
     new Backup(
-            new SimulatedSourceCluster(cluster),
+            source,
             cluster.getSimulation().getObjectStore(),
             backup,
             new Transfers(Runnable::run, directory))
         .writeBackup();
-
-    // Each attempt describes the cluster first, so the first one has succeeded.
-    assertThat(
-            new Restore(backup, backup, new Transfers(Runnable::run, directory))
-                .getSource()
-                .timeMs())
-        .isEqualTo(startMs);
+    return new Restore(backup, backup, new Transfers(Runnable::run, directory))
+        .getSource()
+        .timeMs();
   }
 
   private void sendBatch(Bytes payload, int recordCount) {

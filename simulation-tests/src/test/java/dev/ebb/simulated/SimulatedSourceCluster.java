@@ -12,9 +12,14 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 
 /** Runs the simulation while a backup waits. Each worker gets a step after a delay of its own. */
-record SimulatedSourceCluster(SimulatedCluster cluster) implements SourceCluster {
+record SimulatedSourceCluster(SimulatedCluster cluster, Duration answerTimeout)
+    implements SourceCluster {
   private static final int MAX_STEP_DELAY_MS = 150;
   private static final Duration ANSWER_TIMEOUT = Duration.ofMillis(300);
+
+  SimulatedSourceCluster(SimulatedCluster cluster) {
+    this(cluster, ANSWER_TIMEOUT);
+  }
 
   @Override
   public ClusterDescription describeCluster() {
@@ -58,7 +63,7 @@ record SimulatedSourceCluster(SimulatedCluster cluster) implements SourceCluster
                   node.callWorker(
                       worker -> answers.add(worker.getCutService().runStep(cutId, step))));
     }
-    cluster.getSimulation().tryRunUntil(() -> answers.size() == workers.size(), ANSWER_TIMEOUT);
+    cluster.getSimulation().tryRunUntil(() -> answers.size() == workers.size(), answerTimeout);
     return answers.stream().flatMap(List::stream).toList();
   }
 }

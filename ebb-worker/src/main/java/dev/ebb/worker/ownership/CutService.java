@@ -17,8 +17,10 @@ import org.jspecify.annotations.Nullable;
  * drops out of the answers, after which the caller starts another cut.
  */
 public final class CutService {
+  /** The time within which {@link Step#CAPTURE} must follow {@link Step#SUSPEND}. */
+  public static final Duration SUSPENSION_TIMEOUT = Duration.ofMillis(500);
+
   private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration SUSPENSION_TIMEOUT = Duration.ofMillis(500);
   private static final Duration DELETION_DELAY = Duration.ofSeconds(30);
 
   /** The steps of a cut, in order. Each also defers the deletion of objects. */
@@ -32,7 +34,9 @@ public final class CutService {
     /** Checkpoints and resumes the suspended tasks. Repeat it until all have committed. */
     CAPTURE,
     /** Ends the cut. Repeat it for as long as its objects are needed. */
-    RELEASE
+    RELEASE,
+    /** Replaces {@link #SUSPEND} if workers answer too slowly for it. It has the lock's timeout. */
+    SUSPEND_EXTENDED
   }
 
   /**
@@ -85,9 +89,9 @@ public final class CutService {
     }
     switch (step) {
       case LOCK -> lockTasks();
-      case SUSPEND -> {
+      case SUSPEND, SUSPEND_EXTENDED -> {
         participants.values().forEach(Participant::suspendTask);
-        releaseTasksAfter(SUSPENSION_TIMEOUT);
+        releaseTasksAfter(step == Step.SUSPEND ? SUSPENSION_TIMEOUT : LOCK_TIMEOUT);
       }
       case CAPTURE -> {
         participants.values().forEach(Participant::startCapture);
