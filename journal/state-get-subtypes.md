@@ -7,3 +7,9 @@
 - **Rejected.** Rendering the stored bytes by their schema, as for dead letters: a custom codec has none.
 - **Test.** `StateJsonTest`, and the command on three workers.
 - **Cost.** A record's derived getters are no longer shown. Each getter is called twice.
+
+**Regressions.** An independent test of this fix found two, in no release. Each has a test in `StateJsonTest` that failed without its fix.
+
+- A component that `@JsonNaming` renames and that also has a getter was omitted. Components are now also matched by Jackson's internal name.
+- `@JsonUnwrapped` between sealed types failed, because both had `@subtype`. The inner one now has its property as a prefix.
+  Jackson drops the outer prefix of a nested unwrapped record, so nested properties of one name repeat that key.

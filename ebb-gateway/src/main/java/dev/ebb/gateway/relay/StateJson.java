@@ -23,6 +23,7 @@ import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.ser.BeanPropertyWriter;
 import tools.jackson.databind.ser.ValueSerializerModifier;
 import tools.jackson.databind.ser.VirtualBeanPropertyWriter;
+import tools.jackson.databind.util.NameTransformer;
 import tools.jackson.databind.util.SimpleBeanPropertyDefinition;
 
 /** Writes a key's states as JSON for an operator, although their classes were not made for it. */
@@ -53,19 +54,48 @@ final class StateJson extends ValueSerializerModifier {
           new SubtypeWriter(config, bean.getClassInfo(), config.constructType(String.class)));
     }
     for (BeanPropertyWriter writer : standard) {
-      if (!type.isRecord() || isComponent(type, writer)) {
-        writers.add(writer.isUnwrapping() ? writer : new GuardedWriter(writer));
+      if (!type.isRecord() || isComponent(bean.get(), writer)) {
+        writers.add(
+            writer.isUnwrapping() ? qualifySubtypes(config, writer) : new GuardedWriter(writer));
       }
     }
     return writers;
   }
 
   /** A record's other getters show nothing that is stored, and may return such records forever. */
-  private static boolean isComponent(Class<?> type, BeanPropertyWriter writer) {
-    return Arrays.stream(type.getRecordComponents())
+  private static boolean isComponent(BeanDescription bean, BeanPropertyWriter writer) {
+    var names = new ArrayList<>(List.of(writer.getName(), writer.getMember().getName()));
+    bean.findProperties().stream()
+        .filter(property -> property.getName().equals(writer.getName()))
+        .forEach(property -> names.add(property.getInternalName()));
+    return Arrays.stream(bean.getBeanClass().getRecordComponents())
         .map(RecordComponent::getName)
-        .anyMatch(
-            name -> name.equals(writer.getName()) || name.equals(writer.getMember().getName()));
+        .anyMatch(names::contains);
+  }
+
+  /**
+   * Prefixes the subtype of an unwrapped value with its property, since its parent may have one.
+   */
+  private static BeanPropertyWriter qualifySubtypes(
+      SerializationConfig config, BeanPropertyWriter writer) {
+    NameTransformer standard =
+        config
+            .getAnnotationIntrospector()
+            .findUnwrappingNameTransformer(config, writer.getMember());
+    return writer.unwrappingWriter(
+        new NameTransformer() {
+          @Override
+          public String transform(String name) {
+            return name.endsWith(SUBTYPE_PROPERTY)
+                ? writer.getName() + '.' + name
+                : standard.transform(name);
+          }
+
+          @Override
+          public @Nullable String reverse(String transformed) {
+            return standard.reverse(transformed);
+          }
+        });
   }
 
   /** Returns the simple name of {@code type}, or the full one if another subtype shares that. */
@@ -101,6 +131,16 @@ final class StateJson extends ValueSerializerModifier {
           type.getAnnotations(),
           stringType);
       subtypeName = getSubtypeName(type.getRawType());
+    }
+
+    private SubtypeWriter(SubtypeWriter original, PropertyName name) {
+      super(original, name);
+      subtypeName = original.subtypeName;
+    }
+
+    @Override
+    protected BeanPropertyWriter _new(PropertyName name) {
+      return new SubtypeWriter(this, name);
     }
 
     @Override

@@ -7,6 +7,8 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.annotation.JsonNaming;
 
 class StateJsonTest {
   sealed interface Event {}
@@ -37,6 +39,21 @@ class StateJsonTest {
 
   record Flat(@JsonUnwrapped(prefix = "mean_") Mean mean) {}
 
+  @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
+  record Account(String userName, int visitCount) {
+    public String getUserName() {
+      return userName;
+    }
+  }
+
+  record Refunded(@JsonUnwrapped Paid paid) implements Event {}
+
+  record Retried(@JsonUnwrapped(prefix = "first_") Event first) implements Event {}
+
+  record Envelope(@JsonUnwrapped Event event) {}
+
+  record Pair(@JsonUnwrapped Paid paid, @JsonUnwrapped Order order) {}
+
   static final class Basket {
     public List<String> getItems() {
       return List.of();
@@ -66,6 +83,34 @@ class StateJsonTest {
   void writesOnlyComponentsOfRecord() {
     assertThat(formatValue(new Mean(3, 0))).isEqualTo("{'sum':3,'n':0}");
     assertThat(formatValue(new Flat(new Mean(3, 0)))).isEqualTo("{'mean_sum':3,'mean_n':0}");
+  }
+
+  @Test
+  void writesRenamedComponentThatHasGetter() {
+    assertThat(formatValue(new Account("a", 2))).isEqualTo("{'user_name':'a','visit_count':2}");
+  }
+
+  @Test
+  void writesUnwrappedSubtypeInSubtype() {
+    assertThat(formatValue(new Refunded(new Paid(7))))
+        .isEqualTo("{'@subtype':'Refunded','paid.@subtype':'Paid','cents':7}");
+  }
+
+  @Test
+  void writesUnwrappedSubtypeWithPrefix() {
+    assertThat(formatValue(new Retried(new Retried(new Paid(7)))))
+        .isEqualTo(
+            "{'@subtype':'Retried','first.@subtype':'Retried',"
+                + "'first.first.@subtype':'Paid','first_first_cents':7}");
+  }
+
+  @Test
+  void namesEachUnwrappedSubtype() {
+    assertThat(formatValue(new Envelope(new Closed()))).isEqualTo("{'event.@subtype':'Closed'}");
+    assertThat(formatValue(new Pair(new Paid(7), new Order.Created(1))))
+        .isEqualTo(
+            "{'paid.@subtype':'Paid','cents':7,'order.@subtype':'%s','id':1}",
+            Order.Created.class.getName());
   }
 
   @Test
