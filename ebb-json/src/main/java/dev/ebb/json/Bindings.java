@@ -54,7 +54,7 @@ final class Bindings<T> {
     Function<Bytes, T> plainReader = json -> getCurrent().readValue(json, StaleFields.NONE);
     return Format.ofSlices(
         value -> times.appendPatch(writer.apply(value), value, serializer, plainReader),
-        stored -> PatternedTimes.readValue(stored, reader));
+        stored -> times.readValue(stored, reader));
   }
 
   private Binding<T> getKeyBinding() {

@@ -1,5 +1,6 @@
 package dev.ebb.json;
 
+import java.lang.reflect.Field;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collection;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.util.ClassUtil;
@@ -31,9 +33,10 @@ final class ElementMatcher {
       @Nullable Object element,
       Set<Object> omittedTimes,
       Set<Object> ancestors,
+      Function<Class<?>, List<Field>> fieldSelector,
       Predicate<String> pathFilter) {
     var scalars = new HashMap<String, Set<String>>();
-    collectScalars(element, "", omittedTimes, ancestors, pathFilter, scalars);
+    collectScalars(element, "", omittedTimes, ancestors, fieldSelector, pathFilter, scalars);
     var description = new TreeMap<String, String>();
     scalars.forEach((path, texts) -> description.put(path, String.join("\0", texts)));
     return description;
@@ -109,6 +112,7 @@ final class ElementMatcher {
       String path,
       Set<Object> omittedTimes,
       Set<Object> ancestors,
+      Function<Class<?>, List<Field>> fieldSelector,
       Predicate<String> pathFilter,
       Map<String, Set<String>> scalars) {
     // The name of a hidden class, such as a lambda's, differs between processes.
@@ -119,7 +123,9 @@ final class ElementMatcher {
       return;
     }
     Map<String, @Nullable Object> parts =
-        value instanceof Enum ? Map.of() : ValueParts.listParts(value);
+        value instanceof Enum
+            ? Map.of()
+            : ValueParts.listParts(value, fieldSelector.apply(value.getClass()));
     // A class name is in the path, so that it is ignored once a deploy has renamed the class.
     boolean isPipelineObject =
         !(ClassUtil.isJDKClass(value.getClass())
@@ -134,7 +140,8 @@ final class ElementMatcher {
     parts.forEach(
         (name, part) -> {
           String partPath = path + '/' + (value instanceof Set ? "*" : name);
-          collectScalars(part, partPath, omittedTimes, ancestors, pathFilter, scalars);
+          collectScalars(
+              part, partPath, omittedTimes, ancestors, fieldSelector, pathFilter, scalars);
         });
     ancestors.remove(value);
   }

@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JavaType;
+import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.type.TypeFactory;
 import tools.jackson.databind.util.ClassUtil;
 
@@ -35,19 +36,34 @@ final class ElementOrder {
   private static final int DEFAULT_HASH_CAPACITY = 16;
   private static final double DEFAULT_LOAD_FACTOR = 0.75;
 
-  private static final ClassValue<List<Field>> FIELDS =
+  private static final ClassValue<List<Field>> INSTANCE_FIELDS =
       new ClassValue<>() {
         @Override
         protected List<Field> computeValue(Class<?> type) {
           return Stream.<Class<?>>iterate(
                   type, each -> each != null && !ClassUtil.isJDKClass(each), Class::getSuperclass)
               .flatMap(each -> Arrays.stream(each.getDeclaredFields()))
-              .filter(field -> (field.getModifiers() & (Modifier.STATIC | Modifier.TRANSIENT)) == 0)
+              .filter(field -> !Modifier.isStatic(field.getModifiers()))
               .filter(field -> !field.isSynthetic() && field.trySetAccessible())
               .sorted(Comparator.comparing(Field::getName))
               .toList();
         }
       };
+
+  private static final ClassValue<List<Field>> FIELDS =
+      new ClassValue<>() {
+        @Override
+        protected List<Field> computeValue(Class<?> type) {
+          return listInstanceFields(type).stream()
+              .filter(field -> !Modifier.isTransient(field.getModifiers()))
+              .toList();
+        }
+      };
+
+  /**
+   * Other fields only break ties: they may differ in a replay, or a custom mapper may show them.
+   */
+  private static final SerializedFields SORT_FIELDS = new SerializedFields(JsonMapper::new);
 
   private static final ClassValue<Method> HASH_CODE_METHODS =
       new ClassValue<>() {
@@ -233,10 +249,14 @@ final class ElementOrder {
   }
 
   private static Stream<String> createSortKeys(Object value, int depth) {
-    return listParts(value).map(part -> createSortKey(part, depth - 1));
+    return listParts(value, SORT_FIELDS).map(part -> createSortKey(part, depth - 1));
   }
 
   private static Stream<?> listParts(Object value) {
+    return listParts(value, FIELDS);
+  }
+
+  private static Stream<?> listParts(Object value, ClassValue<List<Field>> fieldsByClass) {
     return switch (value) {
       case Collection<?> collection -> collection.stream();
       case Map<?, ?> map ->
@@ -247,7 +267,7 @@ final class ElementOrder {
           value.getClass().isArray()
               ? IntStream.range(0, Array.getLength(value))
                   .mapToObj(index -> Array.get(value, index))
-              : readFields(value).stream();
+              : readFields(value, fieldsByClass.get(value.getClass())).stream();
     };
   }
 
@@ -258,9 +278,14 @@ final class ElementOrder {
     return FIELDS.get(type);
   }
 
-  static List<@Nullable Object> readFields(Object value) {
+  /** Like {@link #listFields}, with the transient fields. */
+  static List<Field> listInstanceFields(Class<?> type) {
+    return INSTANCE_FIELDS.get(type);
+  }
+
+  static List<@Nullable Object> readFields(Object value, List<Field> fields) {
     var values = new ArrayList<@Nullable Object>();
-    for (Field field : FIELDS.get(value.getClass())) {
+    for (Field field : fields) {
       try {
         values.add(field.get(value));
       } catch (IllegalAccessException e) {

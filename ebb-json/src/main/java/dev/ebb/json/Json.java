@@ -118,7 +118,7 @@ public final class Json {
             type,
             _ ->
                 Binding.forMessages(type, createMessageMapper(type, messageMapper), messageMapper));
-    var times = new PatternedTimes();
+    var times = new PatternedTimes(lenientMapper);
     var stored =
         new Bindings<>(
             type,

@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.ObjectMapper;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.json.JsonMapper;
@@ -27,6 +28,12 @@ final class PatternedTimes {
 
   /** It is set before the first such time is written, so it affects only the cost. */
   private volatile boolean mayHaveTimes;
+
+  private final SerializedFields fields;
+
+  PatternedTimes(ObjectMapper mapper) {
+    fields = new SerializedFields(() -> mapper);
+  }
 
   /** Returns a serializer whose times {@link #appendPatch} verifies. */
   ValueSerializer<Object> recordTimes(ValueSerializer<?> standard) {
@@ -55,7 +62,7 @@ final class PatternedTimes {
       }
       var writtenTimes = new HashSet<>(original.times);
       writtenTimes.addAll(unpatched.times);
-      Object patch = TimePatches.createPatch(value, parsed, writtenTimes);
+      Object patch = new TimePatches(fields).createPatch(value, parsed, writtenTimes);
       if (patch == null) {
         return json;
       }
@@ -78,7 +85,7 @@ final class PatternedTimes {
 
   /** Reads JSON text that may have a patch. */
   @SuppressWarnings("unchecked") // A patch keeps the class.
-  static <T> T readValue(Bytes stored, Function<Bytes, T> reader) {
+  <T> T readValue(Bytes stored, Function<Bytes, T> reader) {
     byte[] array = stored.array();
     int end = stored.offset() + stored.length() - 1;
     if (stored.length() == 0 || array[end] != 0) {
@@ -95,7 +102,7 @@ final class PatternedTimes {
               .readValue(array, start + 1, Math.max(0, end - start - 1), Object.class);
       return patch == null
           ? reader.apply(json)
-          : (T) TimePatches.applyPatch(() -> reader.apply(json), patch);
+          : (T) new TimePatches(fields).applyPatch(() -> reader.apply(json), patch);
     } catch (JacksonException e) {
       throw new DecodingException("malformed patch of times: " + e.getMessage());
     }

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -33,17 +34,23 @@ final class TimePatches {
   /** The patch of a surplus element, in a nested set that is matched with a smaller one. */
   private static final Boolean REMOVAL = false;
 
+  private static final String OCCURRENCE_PATH = "#";
+
   private final Set<Object> ancestors = Collections.newSetFromMap(new IdentityHashMap<>());
 
-  private TimePatches() {}
+  private final SerializedFields fields;
+
+  TimePatches(SerializedFields fields) {
+    this.fields = fields;
+  }
 
   /**
    * Returns null if {@code parsed} has altered no time that a patch reaches.
    *
    * @param writtenTimes the patterned times of both values
    */
-  static @Nullable Object createPatch(Object original, Object parsed, Set<Object> writtenTimes) {
-    return new TimePatches().compareValues(original, parsed, writtenTimes);
+  @Nullable Object createPatch(Object original, Object parsed, Set<Object> writtenTimes) {
+    return compareValues(original, parsed, writtenTimes);
   }
 
   /**
@@ -51,8 +58,8 @@ final class TimePatches {
    *
    * @param parser returns a new unpatched value at each call
    */
-  static Object applyPatch(Supplier<?> parser, Object patch) {
-    return new TimePatches().patchValue(parser.get(), patch, parser);
+  Object applyPatch(Supplier<?> parser, Object patch) {
+    return patchValue(parser.get(), patch, parser);
   }
 
   private @Nullable Object compareValues(
@@ -109,29 +116,34 @@ final class TimePatches {
             .equals(new HashSet<>(descriptions))) {
       return null;
     }
-    List<Map<String, String>> withoutTimes = describeElements(parsed, writtenTimes);
     int[] matches =
         ElementMatcher.matchOriginals(
-            describeElements(originals, writtenTimes, pathFilter), withoutTimes);
+            describeElements(originals, writtenTimes, pathFilter),
+            describeElements(parsed, writtenTimes));
     if (matches == null) {
       return null;
     }
+    List<Map<String, String>> identifiers = identifyElements(parsed);
     var pairs = new ArrayList<List<@Nullable Object>>();
     for (int index = 0; index < matches.length; index++) {
       Object patch = compareValues(originals.get(index), parsed.get(matches[index]), writtenTimes);
-      pairs.add(Arrays.asList(descriptions.get(matches[index]), patch));
+      pairs.add(Arrays.asList(identifiers.get(matches[index]), patch));
     }
     var unmatched = new BitSet();
     unmatched.set(0, parsed.size());
     Arrays.stream(matches).forEach(unmatched::clear);
+    List<Map<String, String>> withoutTimes =
+        parsed.stream().map(element -> describeSerializedFields(element, writtenTimes)).toList();
     var matched = new HashSet<>(Arrays.stream(matches).mapToObj(withoutTimes::get).toList());
     for (int index : unmatched.stream().toArray()) {
       // Only an element that differs from a matched one in nothing but its times is a surplus.
       if (!matched.contains(withoutTimes.get(index))
-          || withoutTimes.get(index).equals(descriptions.get(index))) {
+          || withoutTimes
+              .get(index)
+              .equals(describeSerializedFields(parsed.get(index), Set.of()))) {
         return null;
       }
-      pairs.add(Arrays.asList(descriptions.get(index), REMOVAL));
+      pairs.add(Arrays.asList(identifiers.get(index), REMOVAL));
     }
     boolean isUnchanged =
         pairs.size() == parsed.size() && pairs.stream().allMatch(pair -> pair.getLast() == null);
@@ -154,6 +166,18 @@ final class TimePatches {
   }
 
   private Object patchParts(Object value, Map<?, ?> patches, Supplier<?> parser) {
+    try {
+      return HashCaches.tryResetCaches(value, fields)
+          ? replacePatchedParts(value, patches, parser)
+          : value;
+    } catch (ReflectiveOperationException e) {
+      throw new DecodingException(
+          "cannot restore the times of " + value.getClass().getName() + ": " + e);
+    }
+  }
+
+  private Object replacePatchedParts(Object value, Map<?, ?> patches, Supplier<?> parser)
+      throws ReflectiveOperationException {
     var changes = new LinkedHashMap<String, Object>();
     ValueParts.listParts(value)
         .forEach(
@@ -165,12 +189,7 @@ final class TimePatches {
                 changes.put(name, patchValue(part, patch, partParser));
               }
             });
-    try {
-      return changes.isEmpty() ? value : ValueParts.replaceParts(value, changes);
-    } catch (ReflectiveOperationException e) {
-      throw new DecodingException(
-          "cannot restore the times of " + value.getClass().getName() + ": " + e);
-    }
+    return changes.isEmpty() ? value : ValueParts.replaceParts(value, changes);
   }
 
   private Object patchElements(Collection<?> collection, List<?> pairs, Supplier<List<?>> parser) {
@@ -186,7 +205,7 @@ final class TimePatches {
       patches.add(pair.getLast());
     }
     List<?> elements = listElements(collection);
-    int[] matches = ElementMatcher.matchStored(descriptions, describeElements(elements, Set.of()));
+    int[] matches = ElementMatcher.matchStored(descriptions, identifyElements(elements));
     if (matches == null) {
       return collection;
     }
@@ -213,6 +232,30 @@ final class TimePatches {
     return ValueParts.refillCollection(collection, patched);
   }
 
+  /**
+   * Returns the descriptions that a patch stores. They omit the fields that JSON ignores, which may
+   * differ in a replay. Equal ones are numbered, since a getter may still show such a field.
+   */
+  private List<Map<String, String>> identifyElements(List<?> elements) {
+    var occurrenceCounts = new HashMap<Map<String, String>, Integer>();
+    var identifiers = new ArrayList<Map<String, String>>();
+    for (Object element : elements) {
+      Map<String, String> description = describeSerializedFields(element, Set.of());
+      int occurrenceCount = occurrenceCounts.merge(description, 1, Integer::sum);
+      var identifier = new TreeMap<>(description);
+      if (occurrenceCount > 1) {
+        identifier.put(OCCURRENCE_PATH, Integer.toString(occurrenceCount));
+      }
+      identifiers.add(identifier);
+    }
+    return identifiers;
+  }
+
+  private Map<String, String> describeSerializedFields(
+      @Nullable Object element, Set<Object> omittedTimes) {
+    return ElementMatcher.describeElement(element, omittedTimes, ancestors, fields::get, _ -> true);
+  }
+
   private List<Map<String, String>> describeElements(List<?> elements, Set<Object> omittedTimes) {
     return describeElements(elements, omittedTimes, _ -> true);
   }
@@ -221,7 +264,9 @@ final class TimePatches {
       List<?> elements, Set<Object> omittedTimes, Predicate<String> pathFilter) {
     return elements.stream()
         .map(
-            element -> ElementMatcher.describeElement(element, omittedTimes, ancestors, pathFilter))
+            element ->
+                ElementMatcher.describeElement(
+                    element, omittedTimes, ancestors, ElementOrder::listFields, pathFilter))
         .toList();
   }
 

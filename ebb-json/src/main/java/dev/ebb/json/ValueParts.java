@@ -25,6 +25,11 @@ final class ValueParts {
   private ValueParts() {}
 
   static Map<String, @Nullable Object> listParts(Object value) {
+    return listParts(value, ElementOrder.listFields(value.getClass()));
+  }
+
+  /** Returns the elements of a container, or else the values of {@code fields}. */
+  static Map<String, @Nullable Object> listParts(Object value, List<Field> fields) {
     var parts = new LinkedHashMap<String, @Nullable Object>();
     switch (value) {
       case Collection<?> elements ->
@@ -34,8 +39,7 @@ final class ValueParts {
       case AtomicReference<?> reference -> parts.put("0", reference.get());
       case Map<?, ?> map -> map.forEach((key, part) -> parts.put(String.valueOf(key), part));
       default -> {
-        List<@Nullable Object> values = ElementOrder.readFields(value);
-        List<Field> fields = ElementOrder.listFields(value.getClass());
+        List<@Nullable Object> values = ElementOrder.readFields(value, fields);
         for (int index = 0; index < fields.size(); index++) {
           parts.putIfAbsent(fields.get(index).getName(), values.get(index));
         }

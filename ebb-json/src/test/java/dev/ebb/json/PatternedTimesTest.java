@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.ebb.api.Format;
@@ -172,6 +173,112 @@ class PatternedTimesTest {
   static final class TaggedSlot {
     public Annotated arrival = new Annotated(TIME);
     @JsonIgnore public Set<String> tags = Set.of("a", "b");
+  }
+
+  enum Kind {
+    CLICK
+  }
+
+  /** Each instance has other values in the fields that JSON ignores. */
+  @JsonIgnoreProperties("listedId")
+  static final class NumberedSlot {
+    private static final AtomicInteger INSTANCE_COUNT = new AtomicInteger();
+
+    @JsonIgnore public final int annotatedId = Integer.reverse(INSTANCE_COUNT.incrementAndGet());
+    public final int listedId = annotatedId;
+    final int invisibleId = annotatedId;
+    public Kind kind = Kind.CLICK;
+    public Annotated visit = new Annotated(TIME);
+  }
+
+  record NumberedSlots(Set<NumberedSlot> slots) {}
+
+  static final class PrefixedSlot {
+    private String storedName = "";
+    private Annotated storedArrival = new Annotated(MINUTE);
+
+    public String getName() {
+      return storedName;
+    }
+
+    public void setName(String name) {
+      storedName = name;
+    }
+
+    public Annotated getArrival() {
+      return storedArrival;
+    }
+
+    public void setArrival(Annotated arrival) {
+      storedArrival = arrival;
+    }
+  }
+
+  record PrefixedSlots(Set<PrefixedSlot> slots) {}
+
+  record CodedStop(@JsonIgnore int number, Annotated arrival) {
+    @JsonCreator
+    static CodedStop parseCode(
+        @JsonProperty("code") String code, @JsonProperty("arrival") Annotated arrival) {
+      return new CodedStop(Integer.parseInt(code), arrival);
+    }
+
+    @JsonProperty("code")
+    String getCode() {
+      return Integer.toString(number);
+    }
+  }
+
+  record CodedStops(Set<CodedStop> stops) {}
+
+  static final class LazyHashSlot {
+    public final Annotated arrival;
+    private transient int hash;
+
+    @JsonCreator
+    LazyHashSlot(@JsonProperty("arrival") Annotated arrival) {
+      this.arrival = arrival;
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof LazyHashSlot slot && arrival.equals(slot.arrival);
+    }
+
+    @Override
+    public int hashCode() {
+      if (hash == 0) {
+        hash = arrival.hashCode();
+      }
+      return hash;
+    }
+  }
+
+  record LazyHashSlots(Set<LazyHashSlot> slots) {}
+
+  static final class EagerHashSlot {
+    public final Annotated arrival;
+    private final int hash;
+
+    @JsonCreator
+    EagerHashSlot(@JsonProperty("arrival") Annotated arrival) {
+      this.arrival = arrival;
+      hash = arrival.hashCode();
+    }
+
+    public int getHour() {
+      return arrival.time().getHour();
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof EagerHashSlot slot && arrival.equals(slot.arrival);
+    }
+
+    @Override
+    public int hashCode() {
+      return hash;
+    }
   }
 
   record Derived(@JsonIgnore long seconds) {
@@ -366,6 +473,77 @@ class PatternedTimesTest {
   }
 
   @Test
+  void storesSameBytesForAnyValuesOfIgnoredFields() {
+    Format<NumberedSlots> format = Json.createFormat(NumberedSlots.class);
+    List<LocalDateTime> times = List.of(TIME, TIME.plusHours(1), TIME.plusSeconds(1));
+    var storedTexts = new HashSet<String>();
+    for (int runIndex = 0; runIndex < 8; runIndex++) {
+      var slots = new HashSet<NumberedSlot>();
+      for (LocalDateTime time : times) {
+        var slot = new NumberedSlot();
+        slot.visit = new Annotated(time);
+        slots.add(slot);
+      }
+      storedTexts.add(writeStored(format, new NumberedSlots(slots)));
+
+      assertThat(storedTexts).hasSize(1);
+      assertThat(storeAndRead(format, new NumberedSlots(slots), Revision.LATEST).slots())
+          .extracting(slot -> slot.visit.time())
+          .containsExactlyInAnyOrderElementsOf(times);
+    }
+  }
+
+  @Test
+  void patchesFieldsWhoseGettersHaveOtherNames() {
+    var slots = new HashSet<PrefixedSlot>();
+    for (Stop stop : createStops()) {
+      var slot = new PrefixedSlot();
+      slot.setName(stop.name());
+      slot.setArrival(stop.arrival());
+      slots.add(slot);
+    }
+    Format<PrefixedSlots> format = Json.createFormat(PrefixedSlots.class);
+
+    assertThat(storeAndRead(format, new PrefixedSlots(slots), Revision.LATEST).slots())
+        .extracting(slot -> new Stop(slot.getName(), slot.getArrival()))
+        .containsExactlyInAnyOrderElementsOf(createStops());
+  }
+
+  @Test
+  void patchesElementsThatDifferOnlyInComputedProperty() {
+    var stops = new HashSet<CodedStop>();
+    for (int index = 0; index < 20; index++) {
+      stops.add(new CodedStop(index % 7, new Annotated(TIME.plusSeconds(index))));
+    }
+    Format<CodedStops> format = Json.createFormat(CodedStops.class);
+
+    assertThat(storeAndRead(format, new CodedStops(stops), Revision.LATEST).stops())
+        .isEqualTo(stops);
+  }
+
+  @Test
+  void resetsCachedHashCodeOfPatchedElement() {
+    var slot = new LazyHashSlot(new Annotated(TIME));
+    Format<LazyHashSlots> format = Json.createFormat(LazyHashSlots.class);
+    LazyHashSlots restored = storeAndRead(format, new LazyHashSlots(Set.of(slot)), Revision.LATEST);
+
+    assertThat(restored.slots().contains(slot)).isTrue();
+  }
+
+  @Test
+  void keepsPrecomputedHashCodeConsistent() {
+    EagerHashSlot restored = restoreEagerHashSlot();
+
+    assertThat(restored).hasSameHashCodeAs(new EagerHashSlot(restored.arrival));
+  }
+
+  @Test
+  @ExpectedToFail(value = "Only the constructor hashes", withExceptions = AssertionError.class)
+  void storesWholeTimeWithPrecomputedHashCode() {
+    assertThat(restoreEagerHashSlot().arrival.time()).isEqualTo(TIME);
+  }
+
+  @Test
   void storesPatternIfNoFieldHoldsTime() {
     assertThat(storeAndRead(Json.createFormat(Derived.class), new Derived(90), Revision.LATEST))
         .extracting(derived -> derived.seconds() / 60)
@@ -377,6 +555,11 @@ class PatternedTimesTest {
   void storesWholeTimeThatGetterComputes() {
     assertThat(storeAndRead(Json.createFormat(Derived.class), new Derived(90), Revision.LATEST))
         .isEqualTo(new Derived(90));
+  }
+
+  private static EagerHashSlot restoreEagerHashSlot() {
+    var slot = new EagerHashSlot(new Annotated(TIME));
+    return storeAndRead(Json.createFormat(EagerHashSlot.class), slot, Revision.LATEST);
   }
 
   private static List<Stop> createStops() {
