@@ -39,10 +39,7 @@ final class ReplayInputs {
     if (edge.input().keySelector() == null || chain.revision.isBefore(Revision.V3)) {
       return null;
     }
-    Stream<Stage> readers =
-        edges.stream()
-            .filter(other -> other.upstream().index() == edge.upstream().index())
-            .map(Edge::target);
+    Stream<Stage> readers = streamOutputEdges(edge.upstream()).map(Edge::target);
     return Stream.concat(Stream.of(edge.upstream()), readers)
         .filter(stage -> !stage.isTopic())
         .map(Stage::name)
@@ -133,7 +130,9 @@ final class ReplayInputs {
    * stages after the keyBy, which a record without a key has yet to pass.
    */
   private Stream<Edge> streamSelectingEdges(Edge edge, ReplayHeader header) {
-    if (!inheritsKey(edge) || hasExcludedUpstream(edge, header) || hasSiblingInOtherChain(edge)) {
+    if (!inheritsKey(edge)
+        || hasExcludedUpstream(edge, header)
+        || hasSiblingInOtherChain(edge, header)) {
       return Stream.of(edge);
     }
     return edges.stream()
@@ -156,13 +155,24 @@ final class ReplayInputs {
         || graph.getChainIndex(upstream) != graph.getChainIndex(edge.target());
   }
 
-  /** Such a branch may have had its own call of the keyBy, and thus its own dead letter. */
-  private boolean hasSiblingInOtherChain(Edge edge) {
-    StageGraph graph = chain.topology.graph();
-    return edges.stream()
-        .filter(other -> other.upstream().index() == edge.upstream().index() && inheritsKey(other))
-        .anyMatch(
-            other -> graph.getChainIndex(other.target()) != graph.getChainIndex(edge.target()));
+  /** Such a branch may have had its own keyBy, and thus the record or its own dead letter. */
+  private boolean hasSiblingInOtherChain(Edge edge, ReplayHeader header) {
+    int chainIndex = chain.topology.graph().getChainIndex(edge.target());
+    return streamOutputEdges(edge.upstream())
+        .filter(other -> other.target().index() != edge.target().index())
+        .anyMatch(other -> leavesChain(other.target(), chainIndex, header));
+  }
+
+  /** The stages after the dead letter's own have yet to get the record, so they do not count. */
+  private boolean leavesChain(Stage stage, int chainIndex, ReplayHeader header) {
+    return chain.topology.graph().getChainIndex(stage) != chainIndex
+        || (!stage.name().equals(header.stage())
+            && streamOutputEdges(stage)
+                .anyMatch(next -> leavesChain(next.target(), chainIndex, header)));
+  }
+
+  private Stream<Edge> streamOutputEdges(Stage stage) {
+    return edges.stream().filter(edge -> edge.upstream().index() == stage.index());
   }
 
   private static boolean inheritsKey(Edge edge) {

@@ -166,6 +166,16 @@ class ReplayInputsTest {
   }
 
   @Test
+  void keepsTheDeadLetterIfAnAddedStageFeedsAnotherKeyBy() {
+    verifyStillReplayable(replayThroughSharedFilter(valid -> valid));
+  }
+
+  @Test
+  void keepsTheDeadLetterIfAnAddedStageLeadsToAnotherKeyBy() {
+    verifyStillReplayable(replayThroughSharedFilter(valid -> valid.filter("large", _ -> true)));
+  }
+
+  @Test
   void keepsTheDeadLetterIfSeveralKeysAreEquallyLikely() {
     Message deadLetter = failPayeeSelector(credits -> credits.filter("all", _ -> true));
 
@@ -241,6 +251,33 @@ class ReplayInputsTest {
         .map(letter -> SingleTask.getHeader(letter, "stage"))
         .containsExactly("fee", "book");
     return task.deadLetters.getLast();
+  }
+
+  /** Stage 'total' has processed the record before both branches get a shared filter. */
+  private SingleTask replayThroughSharedFilter(UnaryOperator<Stream<String>> totalStages) {
+    var pipeline = new Pipeline();
+    Stream<String> transfers = SingleTask.readWords(pipeline);
+    addTotalStage(transfers);
+    Topology failing =
+        finishVersion(pipeline, transfers.keyBy(each -> each.split(">")[2], KeyType.STRING));
+    var task = new SingleTask(failing, 0, List.of());
+    task.runWords(1, "alice>bob");
+    Topology extended =
+        defineOneInput(
+            1,
+            payees -> {
+              KeyedStream<String, String> valid = payees.startNewChain().filter("valid", _ -> true);
+              addTotalStage(totalStages.apply(valid));
+              return valid;
+            });
+    return replayAtStage(task.deadLetters.getFirst(), extended, "valid");
+  }
+
+  private static void addTotalStage(Stream<String> transfers) {
+    transfers
+        .keyBy(transfer -> transfer.split(">")[0], KeyType.STRING)
+        .<String>process("total", (_, context) -> context.emit(context.getKey()), Codecs.STRING)
+        .sinkTo("totals", Format.TEXT::toMessage);
   }
 
   private static SingleTask replayAtStage(Message deadLetter, Topology topology, String name) {
