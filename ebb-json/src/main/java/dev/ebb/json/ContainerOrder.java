@@ -1,5 +1,8 @@
 package dev.ebb.json;
 
+import java.util.Objects;
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import dev.ebb.api.codec.KeyEncoding;
 import dev.ebb.api.codec.SinkEncoding;
 import java.math.BigDecimal;
@@ -86,7 +89,7 @@ final class ContainerOrder {
               MapType type,
               BeanDescription.Supplier description,
               ValueSerializer<?> standard) {
-            return new MapWriter(standard, type, isStored ? rootType : null, false);
+            return new MapWriter(standard, type, isStored ? rootType : null, false, false);
           }
         };
     return new SimpleModule(ContainerOrder.class.getName()) {
@@ -191,20 +194,22 @@ final class ContainerOrder {
     private final @Nullable Class<?> storedRootType;
 
     private final boolean isDeclaredSequenced;
+    private final boolean isDeclaredSorted;
 
     MapWriter(
         ValueSerializer<?> standard,
         JavaType type,
         @Nullable Class<?> storedRootType,
-        boolean isDeclaredSequenced) {
+        boolean isDeclaredSequenced, boolean isDeclaredSorted) {
       super(standard, type);
       this.storedRootType = storedRootType;
       this.isDeclaredSequenced = isDeclaredSequenced;
+ this.isDeclaredSorted = isDeclaredSorted;
     }
 
     @Override
     OrderingWriter withStandard(ValueSerializer<?> newStandard) {
-      return new MapWriter(newStandard, type, storedRootType, isDeclaredSequenced);
+      return new MapWriter(newStandard, type, storedRootType, isDeclaredSequenced, isDeclaredSorted);
     }
 
     @Override
@@ -224,7 +229,15 @@ final class ContainerOrder {
           context.handleSecondaryContextualization(standard, property),
           type,
           storedRootType,
-          isSequenced);
+          isSequenced, property != null && hasSortingAnnotation(property, context));
+    }
+
+    private static boolean hasSortingAnnotation(BeanProperty property, SerializationContext context) {
+      JsonPropertyOrder order = property.getAnnotation(JsonPropertyOrder.class);
+      JsonFormat.Value format = property.findPropertyFormat(context.getConfig(), Map.class);
+      return Objects.requireNonNullElse(
+          format.getFeature(JsonFormat.Feature.WRITE_SORTED_MAP_ENTRIES),
+          order != null && order.alphabetic());
     }
 
     @Override
@@ -244,7 +257,7 @@ final class ContainerOrder {
       }
       boolean isSortedByJackson =
           type.getKeyType().hasRawClass(BigDecimal.class)
-              || (context.isEnabled(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
+              || ((isDeclaredSorted || context.isEnabled(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS))
                   && map.keySet().iterator().next() instanceof Comparable);
       boolean isReproducible =
           isSortedByJackson

@@ -1,5 +1,7 @@
 package dev.ebb.json;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import static dev.ebb.json.JsonTexts.readMessage;
 import static dev.ebb.json.JsonTexts.storeAndRead;
 import static dev.ebb.json.JsonTexts.writeKey;
@@ -331,6 +333,19 @@ class ContainerOrderTest {
     assertThat(texts.get())
         .isEqualTo(Revision.V1.call(texts::get))
         .isEqualTo(Revision.V2.call(texts::get));
+  }
+
+  @Test
+  void keepsTheSortingThatAPropertyRequestsInASink() {
+    record Report(
+        @JsonPropertyOrder(alphabetic = true) Map<String, Integer> first,
+        @JsonFormat(with = JsonFormat.Feature.WRITE_SORTED_MAP_ENTRIES) Map<String, Integer> second) {}
+    // "p" has an earlier bucket than "a".
+    var totals = new HashMap<>(Map.of("a", 1, "p", 2));
+    Format<Report> format = Json.createFormat(Report.class, JsonMapper.builder().build());
+
+    assertThat(writeInSink(format, new Report(totals, totals)))
+        .isEqualTo("{\"first\":{\"a\":1,\"p\":2},\"second\":{\"a\":1,\"p\":2}}");
   }
 
   private static <T> String writeInSink(Format<T> format, T value) {
