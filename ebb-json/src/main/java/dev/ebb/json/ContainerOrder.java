@@ -1,6 +1,5 @@
 package dev.ebb.json;
 
-import java.util.Objects;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import dev.ebb.api.codec.KeyEncoding;
@@ -17,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.SortedMap;
@@ -200,16 +200,18 @@ final class ContainerOrder {
         ValueSerializer<?> standard,
         JavaType type,
         @Nullable Class<?> storedRootType,
-        boolean isDeclaredSequenced, boolean isDeclaredSorted) {
+        boolean isDeclaredSequenced,
+        boolean isDeclaredSorted) {
       super(standard, type);
       this.storedRootType = storedRootType;
       this.isDeclaredSequenced = isDeclaredSequenced;
- this.isDeclaredSorted = isDeclaredSorted;
+      this.isDeclaredSorted = isDeclaredSorted;
     }
 
     @Override
     OrderingWriter withStandard(ValueSerializer<?> newStandard) {
-      return new MapWriter(newStandard, type, storedRootType, isDeclaredSequenced, isDeclaredSorted);
+      return new MapWriter(
+          newStandard, type, storedRootType, isDeclaredSequenced, isDeclaredSorted);
     }
 
     @Override
@@ -229,10 +231,12 @@ final class ContainerOrder {
           context.handleSecondaryContextualization(standard, property),
           type,
           storedRootType,
-          isSequenced, property != null && hasSortingAnnotation(property, context));
+          isSequenced,
+          property != null && hasSortingAnnotation(property, context));
     }
 
-    private static boolean hasSortingAnnotation(BeanProperty property, SerializationContext context) {
+    private static boolean hasSortingAnnotation(
+        BeanProperty property, SerializationContext context) {
       JsonPropertyOrder order = property.getAnnotation(JsonPropertyOrder.class);
       JsonFormat.Value format = property.findPropertyFormat(context.getConfig(), Map.class);
       return Objects.requireNonNullElse(
@@ -257,7 +261,8 @@ final class ContainerOrder {
       }
       boolean isSortedByJackson =
           type.getKeyType().hasRawClass(BigDecimal.class)
-              || ((isDeclaredSorted || context.isEnabled(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS))
+              || ((isDeclaredSorted
+                      || context.isEnabled(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS))
                   && map.keySet().iterator().next() instanceof Comparable);
       boolean isReproducible =
           isSortedByJackson

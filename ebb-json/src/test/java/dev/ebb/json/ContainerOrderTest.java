@@ -1,7 +1,5 @@
 package dev.ebb.json;
 
-import com.fasterxml.jackson.annotation.JsonFormat;
-import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import static dev.ebb.json.JsonTexts.readMessage;
 import static dev.ebb.json.JsonTexts.storeAndRead;
 import static dev.ebb.json.JsonTexts.writeKey;
@@ -9,6 +7,8 @@ import static dev.ebb.json.JsonTexts.writeMessage;
 import static dev.ebb.json.JsonTexts.writeStored;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.ebb.api.Format;
 import dev.ebb.api.codec.Encoder;
@@ -339,7 +339,8 @@ class ContainerOrderTest {
   void keepsTheSortingThatAPropertyRequestsInASink() {
     record Report(
         @JsonPropertyOrder(alphabetic = true) Map<String, Integer> first,
-        @JsonFormat(with = JsonFormat.Feature.WRITE_SORTED_MAP_ENTRIES) Map<String, Integer> second) {}
+        @JsonFormat(with = JsonFormat.Feature.WRITE_SORTED_MAP_ENTRIES)
+            Map<String, Integer> second) {}
     // "p" has an earlier bucket than "a".
     var totals = new HashMap<>(Map.of("a", 1, "p", 2));
     Format<Report> format = Json.createFormat(Report.class, JsonMapper.builder().build());

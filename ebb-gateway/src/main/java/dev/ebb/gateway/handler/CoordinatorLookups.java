@@ -31,7 +31,9 @@ final class CoordinatorLookups {
 
   /** Returns whether the lookup must fail, which is once per connection and {@code coordinator}. */
   boolean trackLookup(Exchange exchange, String group, Broker coordinator) {
-    if (!PersistenceMarks.isLibrdkafka(exchange.getSoftwareName())) {
+    // librdkafka always sends a name, but an application can choose it.
+    String softwareName = exchange.getSoftwareName();
+    if (softwareName.isEmpty() || softwareName.equals("apache-kafka-java")) {
       return false;
     }
     var member = new Member(exchange.getConnectionId(), group.hashCode());

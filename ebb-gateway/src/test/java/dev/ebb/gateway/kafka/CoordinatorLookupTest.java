@@ -20,7 +20,9 @@ class CoordinatorLookupTest {
   @Test
   void invalidatesTheCoordinatorAddressOnceAndOnlyForLibrdkafka() throws IOException {
     try (RawClient java = connectClient("apache-kafka-java");
+        RawClient renamed = connectClient("application");
         RawClient librdkafka = connectClient("librdkafka")) {
+      assertThat(findCoordinator(renamed)).isEqualTo(Errors.NONE);
       assertThat(findCoordinator(java)).isEqualTo(Errors.NONE);
       assertThat(findCoordinator(librdkafka)).isEqualTo(Errors.NONE);
 
@@ -28,6 +30,7 @@ class CoordinatorLookupTest {
           .atMost(Duration.ofSeconds(30))
           .until(() -> findCoordinator(librdkafka) == Errors.COORDINATOR_NOT_AVAILABLE);
 
+      assertThat(findCoordinator(renamed)).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
       assertThat(findCoordinator(librdkafka)).isEqualTo(Errors.NONE);
       assertThat(findCoordinator(java)).isEqualTo(Errors.NONE);
     }
