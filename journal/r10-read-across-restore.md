@@ -18,8 +18,7 @@ Translating an old offset is impossible: the unread records of an old partition 
 An independent test of upgrades and restores found two more bugs:
 
 - The refusal also hit `kcat -o -100`, which subtracts from the end. The million offsets below the base now read from the first record, and the base lies at least that far above all offsets in the backup.
-- A consumer with `assign()` could commit its old offsets over its group's restored ones. `CommitValidator` asks the partition's owner about a commit below the stored offset.
-  The client retries meanwhile, since later commits would overtake a waiting one.
+- A consumer with `assign()` could commit its old offsets over its group's restored ones. Such a commit [is refused](r10-commit-after-restore.md).
 
 **Test.** `ForeignCommitTest`, `TopicReaderTest`, `RestoredClientsIT`, `ReshardingTimeTest`.
 

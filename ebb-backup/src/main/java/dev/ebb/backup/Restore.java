@@ -2,7 +2,9 @@ package dev.ebb.backup;
 
 import dev.ebb.api.Pipeline;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.catalog.CatalogChange;
 import dev.ebb.cluster.catalog.CommittedOffset;
+import dev.ebb.cluster.catalog.Renumbering;
 import dev.ebb.cluster.io.DiskFile;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.metadata.ClusterDescription;
@@ -78,8 +80,10 @@ public final class Restore {
   /** Restores every task as it was. {@code nowMs} selects the offsets of new records. */
   public void copyTasks(long nowMs) throws IOException {
     beginRestore();
-    transfers.runAll(checkpoints.manifests().keySet(), task -> copyTask(task, nowMs));
-    finishRestore(getSource().deployment(), catalog.getOffsetsByGroup());
+    Deployment deployment = getSource().deployment();
+    var renumbering = new RenumberingBuilder(deployment.layout().listShardCounts());
+    transfers.runAll(checkpoints.manifests().keySet(), task -> copyTask(task, nowMs, renumbering));
+    finishRestore(deployment, catalog.getOffsetsByGroup(), renumbering.buildRenumbering());
   }
 
   /**
@@ -131,7 +135,14 @@ public final class Restore {
     } catch (IllegalArgumentException e) {
       throw new IOException(e.getMessage(), e);
     }
-    finishRestore(old.withLayout(newTopology.layout()), offsets.getOffsetsByGroup());
+    Deployment deployment = old.withLayout(newTopology.layout());
+    var renumbering = new RenumberingBuilder(deployment.layout().listShardCounts());
+    for (TaskId task : deployment.listTasks()) {
+      for (String topic : listOutputTopics(deployment.layout(), task.chain())) {
+        renumbering.addPartition(topic, task, offsets.getBaseOffset());
+      }
+    }
+    finishRestore(deployment, offsets.getOffsetsByGroup(), renumbering.buildRenumbering());
     return offsets.getRepeatedRecordCounts();
   }
 
@@ -161,7 +172,8 @@ public final class Restore {
     Transfers.awaitAll(transfers.startContentCopy(backup, index.contentHashes(), destination));
   }
 
-  private void copyTask(TaskId task, long nowMs) throws IOException {
+  private void copyTask(TaskId task, long nowMs, RenumberingBuilder renumbering)
+      throws IOException {
     Manifest manifest = checkpoints.getManifest(task);
     var copies = new ArrayList<RunFile>();
     for (RunFile run : manifest.runs()) {
@@ -170,11 +182,14 @@ public final class Restore {
       copies.add(new RunFile(name, run.sizeBytes(), run.indexBytes(), run.indexChecksum()));
     }
     var store = new OfflineTaskStore(backup, manifest.runs());
+    var state = new TaskState(store, manifest.snapshot().tableNames(), Map.of());
+    for (TaskSnapshot.OutputPosition output : manifest.snapshot().outputs()) {
+      renumbering.addPartition(
+          output.topic(), task, new OutputPartition(state, output).readBaseOffset());
+    }
     TaskSnapshot snapshot =
         new OffsetJump(listOutputTopics(getSource().deployment().layout(), task.chain()), nowMs)
-            .applyTo(
-                manifest.snapshot(),
-                new TaskState(store, manifest.snapshot().tableNames(), Map.of()));
+            .applyTo(manifest.snapshot(), state);
     String name = getRunName(task, copies.size());
     try (var directory = TemporaryDirectory.createIn(transfers.temporaryDirectory());
         DiskFile file = Transfers.openFile(directory.path().resolve(name))) {
@@ -205,8 +220,14 @@ public final class Restore {
   }
 
   private void finishRestore(
-      Deployment deployment, Map<String, List<CommittedOffset>> offsetsByGroup) throws IOException {
-    new RestoredStore(destination)
-        .finishRestore(new ClusterSeed(deployment, true, catalog.createChanges(offsetsByGroup)));
+      Deployment deployment,
+      Map<String, List<CommittedOffset>> offsetsByGroup,
+      Renumbering renumbering)
+      throws IOException {
+    var changes = new ArrayList<>(catalog.createChanges(offsetsByGroup));
+    if (!renumbering.equals(Renumbering.NONE)) {
+      changes.add(new CatalogChange.SetRenumbering(renumbering));
+    }
+    new RestoredStore(destination).finishRestore(new ClusterSeed(deployment, true, changes));
   }
 }

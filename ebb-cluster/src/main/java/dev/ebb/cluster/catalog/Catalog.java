@@ -23,7 +23,7 @@ public final class Catalog {
   private static final Comparator<CommittedOffset> PARTITION_ORDER =
       Comparator.comparing(CommittedOffset::topic).thenComparingInt(CommittedOffset::partition);
 
-  /** The whole catalog, with the least recently updated group first. */
+  /** The groups and settings, with the least recently updated group first. */
   public record Snapshot(List<GroupRecord> groups, List<TopicSettings> topics) {
     public static final Snapshot EMPTY = new Snapshot(List.of(), List.of());
   }
@@ -33,14 +33,24 @@ public final class Catalog {
 
   private final Map<String, TopicSettings> topics = new TreeMap<>();
   private long groupBytes;
+  private Renumbering renumbering;
 
   public Catalog(Snapshot snapshot) {
+    this(snapshot, Renumbering.NONE);
+  }
+
+  public Catalog(Snapshot snapshot, Renumbering renumbering) {
+    this.renumbering = renumbering;
     snapshot.groups().forEach(this::addGroup);
     snapshot.topics().forEach(settings -> topics.put(settings.topic(), settings));
   }
 
   public Snapshot createSnapshot() {
     return new Snapshot(List.copyOf(groups.values()), List.copyOf(topics.values()));
+  }
+
+  public Renumbering getRenumbering() {
+    return renumbering;
   }
 
   public Outcome apply(CatalogChange change) {
@@ -60,12 +70,17 @@ public final class Catalog {
         topics.put(configure.topic(), configure.applyTo(previous));
         yield ACCEPTED;
       }
+      case CatalogChange.SetRenumbering update -> {
+        renumbering = update.renumbering();
+        yield ACCEPTED;
+      }
     };
   }
 
   public CatalogAnswer answer(CatalogQuery query) {
     return switch (query) {
-      case CatalogQuery.DescribeGroup(String groupId) -> new CatalogAnswer.Group(getGroup(groupId));
+      case CatalogQuery.DescribeGroup(String groupId) ->
+          new CatalogAnswer.Group(getGroup(groupId), renumbering);
       case CatalogQuery.ListGroups() ->
           new CatalogAnswer.Groups(groups.values().stream().map(Catalog::summarizeGroup).toList());
       case CatalogQuery.ListSettings() -> new CatalogAnswer.Settings(List.copyOf(topics.values()));

@@ -4,7 +4,8 @@ import java.util.List;
 
 /** The answer to a {@link CatalogQuery}. */
 public sealed interface CatalogAnswer {
-  record Group(GroupRecord group) implements CatalogAnswer {}
+  /** Has {@code renumbering} too, so that a loaded group can validate commits without delay. */
+  record Group(GroupRecord group, Renumbering renumbering) implements CatalogAnswer {}
 
   record Groups(List<GroupSummary> groups) implements CatalogAnswer {}
 

@@ -44,4 +44,7 @@ public sealed interface CatalogChange {
           Objects.requireNonNullElse(deletesUnread, previous.deletesUnread()));
     }
   }
+
+  /** Stores which offsets the groups of a restored cluster must not commit. */
+  record SetRenumbering(Renumbering renumbering) implements CatalogChange {}
 }

@@ -17,8 +17,12 @@ public interface CatalogClient {
   CompletableFuture<Outcome> changeCatalog(CatalogChange change);
 
   default CompletableFuture<GroupRecord> describeGroup(String groupId) {
+    return loadGroup(groupId).thenApply(CatalogAnswer.Group::group);
+  }
+
+  default CompletableFuture<CatalogAnswer.Group> loadGroup(String groupId) {
     return queryCatalog(new CatalogQuery.DescribeGroup(groupId))
-        .thenApply(answer -> ((CatalogAnswer.Group) answer).group());
+        .thenApply(CatalogAnswer.Group.class::cast);
   }
 
   default CompletableFuture<List<CatalogAnswer.GroupSummary>> listGroups() {

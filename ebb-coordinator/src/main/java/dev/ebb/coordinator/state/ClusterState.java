@@ -9,6 +9,7 @@ import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.Outcome;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.catalog.Catalog;
+import dev.ebb.cluster.catalog.Renumbering;
 import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.io.VersionedCodec;
 import dev.ebb.cluster.metadata.Candidate;
@@ -72,7 +73,8 @@ public final class ClusterState {
       RecordUsage usage,
       RateHistory rateHistory,
       Command.RecordCosts costs,
-      RetentionClock retentionClock) {}
+      RetentionClock retentionClock,
+      Renumbering renumbering) {}
 
   /** Creates the state of a new cluster. */
   public ClusterState() {
@@ -90,7 +92,8 @@ public final class ClusterState {
             new RecordUsage(0, 0),
             RateHistory.EMPTY,
             new Command.RecordCosts(Map.of()),
-            RetentionClock.EMPTY));
+            RetentionClock.EMPTY,
+            Renumbering.NONE));
   }
 
   private ClusterState(Snapshot snapshot) {
@@ -100,7 +103,7 @@ public final class ClusterState {
     membership = new Membership(snapshot.membership());
     logs = new LogDirectory(snapshot.logs());
     ownerships = new OwnershipTable(snapshot.ownerships(), membership, logs);
-    catalog = new Catalog(snapshot.catalog());
+    catalog = new Catalog(snapshot.catalog(), snapshot.renumbering());
     deployments = new DeploymentState(snapshot.deployments(), membership, ownerships);
     fixedWorkerCount = snapshot.fixedWorkerCount();
     usage = snapshot.usage();
@@ -129,7 +132,8 @@ public final class ClusterState {
             usage,
             rateHistory,
             costs,
-            retentionClock));
+            retentionClock,
+            catalog.getRenumbering()));
   }
 
   public Outcome apply(Command command) {

@@ -4,6 +4,7 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.cluster.catalog.Renumbering;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.TaskFaults;
 import dev.ebb.cluster.metadata.Waiver;
@@ -14,9 +15,13 @@ import java.util.function.Function;
 final class EarlierSnapshots {
   private static final Codec<RetentionClock> ABSENT_CLOCK =
       new ReadOnlyCodec<>(_ -> RetentionClock.EMPTY);
+  private static final Codec<Renumbering> ABSENT_RENUMBERING =
+      new ReadOnlyCodec<>(_ -> Renumbering.NONE);
 
   static final Codec<ClusterState.Snapshot> VERSION_8 =
-      Codecs.ofRecord(ClusterState.Snapshot.class, Map.of(RetentionClock.class, ABSENT_CLOCK));
+      Codecs.ofRecord(
+          ClusterState.Snapshot.class,
+          Map.of(RetentionClock.class, ABSENT_CLOCK, Renumbering.class, ABSENT_RENUMBERING));
 
   static final Codec<ClusterState.Snapshot> VERSION_7 =
       Codecs.ofRecord(
@@ -24,6 +29,8 @@ final class EarlierSnapshots {
           Map.of(
               RetentionClock.class,
               ABSENT_CLOCK,
+              Renumbering.class,
+              ABSENT_RENUMBERING,
               TaskFaults.class,
               new ReadOnlyCodec<>(EarlierSnapshots::decodeFaults),
               Command.RecordCosts.class,

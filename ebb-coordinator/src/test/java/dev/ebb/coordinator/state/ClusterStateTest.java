@@ -11,6 +11,8 @@ import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.Outcome;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.catalog.CatalogChange;
+import dev.ebb.cluster.catalog.Renumbering;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Command.AllocateWorker;
 import dev.ebb.cluster.metadata.Command.AssignTask;
@@ -244,9 +246,18 @@ class ClusterStateTest {
   }
 
   @Test
+  void snapshotKeepsTheRenumbering() {
+    var expected = new Renumbering(List.of(new Renumbering.Topic("output", 3, 1L << 50)));
+    assertAccepted(new Command.ChangeCatalog(new CatalogChange.SetRenumbering(expected)));
+
+    assertThat(ClusterState.fromSnapshot(state.createSnapshot()).getCatalog().getRenumbering())
+        .isEqualTo(expected);
+  }
+
+  @Test
   void readsASnapshotWithoutTheRetentionClock() {
     byte[] expected = state.createSnapshot();
-    byte[] version8 = Arrays.copyOf(expected, expected.length - 1);
+    byte[] version8 = Arrays.copyOf(expected, expected.length - 2); // Two empty lists.
     version8[0] = 8;
     assertThat(ClusterState.fromSnapshot(version8).createSnapshot()).isEqualTo(expected);
   }

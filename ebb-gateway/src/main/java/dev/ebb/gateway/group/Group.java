@@ -6,16 +6,14 @@ import dev.ebb.cluster.catalog.CatalogClient;
 import dev.ebb.cluster.catalog.CommittedOffset;
 import dev.ebb.cluster.catalog.Generation;
 import dev.ebb.cluster.catalog.GroupRecord;
+import dev.ebb.cluster.catalog.Renumbering;
 import dev.ebb.cluster.io.EventLoop;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -49,7 +47,7 @@ public final class Group {
   private final EventLoop loop;
   private final CatalogClient catalog;
   private final GroupWriter writer;
-  private final Map<TopicPartition, Long> loadedOffsets = new HashMap<>();
+  private final Renumbering renumbering;
   private final GroupMembers members = new GroupMembers();
   private State state;
   private long stateStartNanos;
@@ -64,7 +62,8 @@ public final class Group {
   private boolean isStoringSuccessor;
   private boolean isClosed;
 
-  Group(EventLoop loop, CatalogClient catalog, GroupRecord stored) {
+  Group(EventLoop loop, CatalogClient catalog, GroupRecord stored, Renumbering renumbering) {
+    this.renumbering = renumbering;
     this.loop = loop;
     this.catalog = catalog;
     writer = new GroupWriter(loop, catalog, stored, this::close);
@@ -76,14 +75,6 @@ public final class Group {
     protocolName = generation.protocolName();
     refreshTimeMs = stored.updateTimeMs();
     storedGeneration = generation;
-    for (CommittedOffset each : stored.offsets()) {
-      loadedOffsets.put(new TopicPartition(each.topic(), each.partition()), each.offset());
-    }
-  }
-
-  /** Returns a partition's offset from when this worker loaded the group, or 0. */
-  public long getLoadedOffset(String topic, int partition) {
-    return loadedOffsets.getOrDefault(new TopicPartition(topic, partition), 0L);
   }
 
   public State getState() {
@@ -178,15 +169,15 @@ public final class Group {
       MemberIdentity identity,
       int generation,
       List<CommittedOffset> offsets,
-      Supplier<Errors> validation,
       Consumer<Errors> callback) {
     Errors error =
         generation < 0 && state == State.EMPTY ? Errors.NONE : renewSession(identity, generation);
     if (error == Errors.NONE && state == State.SYNCING) {
       error = Errors.REBALANCE_IN_PROGRESS;
     }
-    if (error == Errors.NONE) {
-      error = validation.get();
+    // A consumer that has outlived a change of the shard count would replace the restored offsets.
+    if (error == Errors.NONE && offsets.stream().anyMatch(renumbering::isForeignOffset)) {
+      error = Errors.POLICY_VIOLATION;
     }
     if (error == Errors.NONE && !offsets.isEmpty()) {
       writer.storeOffsets(offsets, callback);

@@ -1,6 +1,7 @@
 package dev.ebb.gateway.group;
 
 import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.catalog.CatalogAnswer;
 import dev.ebb.cluster.catalog.CatalogChange;
 import dev.ebb.cluster.catalog.CommittedOffset;
 import dev.ebb.cluster.catalog.GroupRecord;
@@ -60,7 +61,7 @@ public final class GroupCoordinator {
       onError.accept(Errors.COORDINATOR_NOT_AVAILABLE);
     } else if (checkReadable(groupId, onError)) {
       actionsAwaitingLoad.put(groupId, new ArrayList<>(List.of(action)));
-      loop.whenSucceeded(service.getCatalog().describeGroup(groupId), this::addGroup);
+      loop.whenSucceeded(service.getCatalog().loadGroup(groupId), this::addGroup);
     }
   }
 
@@ -131,8 +132,9 @@ public final class GroupCoordinator {
     return !groupId.isEmpty() && groupId.length() <= MAX_GROUP_ID_LENGTH;
   }
 
-  private void addGroup(GroupRecord stored) {
-    var group = new Group(loop, service.getCatalog(), stored);
+  private void addGroup(CatalogAnswer.Group answer) {
+    GroupRecord stored = answer.group();
+    var group = new Group(loop, service.getCatalog(), stored, answer.renumbering());
     groups.put(stored.id(), group);
     Objects.requireNonNull(actionsAwaitingLoad.remove(stored.id()))
         .forEach(action -> action.accept(group));

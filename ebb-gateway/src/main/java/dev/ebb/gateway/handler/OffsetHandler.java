@@ -35,11 +35,8 @@ public final class OffsetHandler {
 
   private final GroupCoordinator coordinator;
   private final TopicDirectory directory;
-  private final CommitValidator commits;
 
-  public OffsetHandler(
-      GroupCoordinator coordinator, TopicDirectory directory, CommitValidator commits) {
-    this.commits = commits;
+  public OffsetHandler(GroupCoordinator coordinator, TopicDirectory directory) {
     this.coordinator = coordinator;
     this.directory = directory;
   }
@@ -92,12 +89,7 @@ public final class OffsetHandler {
         request.groupId(),
         respond,
         group ->
-            group.commitOffsets(
-                identity,
-                request.generationIdOrMemberEpoch(),
-                offsets,
-                () -> commits.checkOffsets(group, offsets),
-                respond));
+            group.commitOffsets(identity, request.generationIdOrMemberEpoch(), offsets, respond));
   }
 
   public void handleFetch(OffsetFetchRequestData request, Exchange exchange) {

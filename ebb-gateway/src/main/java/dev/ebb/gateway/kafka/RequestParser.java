@@ -9,7 +9,6 @@ import dev.ebb.gateway.batch.PendingBatches;
 import dev.ebb.gateway.group.GroupCoordinator;
 import dev.ebb.gateway.handler.AdminHandler;
 import dev.ebb.gateway.handler.ApiVersionsHandler;
-import dev.ebb.gateway.handler.CommitValidator;
 import dev.ebb.gateway.handler.Exchange;
 import dev.ebb.gateway.handler.FetchHandler;
 import dev.ebb.gateway.handler.FindCoordinatorHandler;
@@ -118,10 +117,7 @@ final class RequestParser {
         3,
         FindCoordinatorRequestData::new,
         findCoordinator::handleRequest);
-    addGroupApis(
-        new MembershipHandler(loop, groups),
-        new OffsetHandler(
-            groups, directory, new CommitValidator(service, directory, remotePartitions)));
+    addGroupApis(new MembershipHandler(loop, groups), new OffsetHandler(groups, directory));
     addAdminApis(new AdminHandler(loop, service.getCatalog(), groups, directory));
   }
 

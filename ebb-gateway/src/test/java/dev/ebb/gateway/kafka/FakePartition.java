@@ -30,10 +30,6 @@ final class FakePartition {
   int leaderEpoch;
   int startOffset;
   int gapEndOffset;
-
-  /** If positive, the partition has been renumbered from here, and serves no records. */
-  long renumberedBaseOffset;
-
   int remainingRefusalCount;
   int readCount;
   boolean withholdsAcknowledgements;
@@ -90,11 +86,6 @@ final class FakePartition {
 
   FetchResult fetch(int node, long offset, int maxBytes) {
     readCount++;
-    if (isServedBy(node) && renumberedBaseOffset > 0) {
-      return offset < renumberedBaseOffset
-          ? new FetchResult.ForeignOffset()
-          : new FetchResult.Records(offset, List.of(), 0, offset);
-    }
     if (!isServedBy(node) || offset > messages.size()) {
       return new FetchResult.NotLeader();
     }

@@ -166,13 +166,22 @@ public final class OutputPartition {
    * @throws dev.ebb.state.StateUnavailableException if the base offset must be fetched first
    */
   public boolean isForeignOffset(long offset) {
-    if (offset <= 0 || !Discontinuity.hasSkipped(readableEndOffset)) {
-      return false;
+    return offset > 0 && offset < readBaseOffset() - BASE_OFFSET_MARGIN;
+  }
+
+  /**
+   * Returns the argument of {@link #numberFrom}, or 0 without one.
+   *
+   * @throws dev.ebb.state.StateUnavailableException if it must be fetched first
+   */
+  public long readBaseOffset() {
+    if (!Discontinuity.hasSkipped(readableEndOffset)) {
+      return 0;
     }
     if (baseOffset == null) {
       baseOffset = selectChunk(BASE_OFFSET_KEY).getOrDefault(Codecs.LONG, 0L);
     }
-    return offset < baseOffset - BASE_OFFSET_MARGIN;
+    return baseOffset;
   }
 
   /**
