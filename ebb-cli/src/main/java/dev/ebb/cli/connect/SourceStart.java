@@ -65,6 +65,7 @@ record SourceStart(
       offset = 0;
     }
     consumer.seek(partition, offset);
-    return new SeekResult(offset, first == null ? OptionalLong.of(timeMs) : OptionalLong.empty());
+    // Kafka also matches transaction markers and aborted records, which earlier records may follow.
+    return new SeekResult(offset, OptionalLong.of(timeMs));
   }
 }

@@ -20,6 +20,7 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -29,6 +30,7 @@ import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.header.internals.RecordHeaders;
@@ -39,6 +41,7 @@ import org.junit.jupiter.api.Test;
 /** Each record's timestamp is its offset, unless a test gives another. */
 class PartitionCopierTest {
   private static final int LEADER_EPOCH = 3;
+  private static final long MARKER_OFFSET = 1;
 
   private final AtomicLong storedOffset = new AtomicLong();
   private final List<Long> storedTimestamps = new CopyOnWriteArrayList<>();
@@ -128,6 +131,17 @@ class PartitionCopierTest {
   }
 
   @Test
+  void skipsEarlierRecordsAfterATransactionMarkerOfTheStartTime() throws Exception {
+    long startTimeMs = 1000;
+    resumeWithStartTime(startTimeMs);
+
+    copyRecords(MARKER_OFFSET + 1, 4);
+    copier.appendRecords(List.of(createRecord(4, startTimeMs), createRecord(5, 5)));
+
+    assertThat(storedTimestamps).containsExactly(startTimeMs, 5L);
+  }
+
+  @Test
   void resumesWithTheLeaderEpochThatLetsKafkaDetectATruncation() throws Exception {
     var partition = new TopicPartition("events", 0);
     seekToStoredOffset(OptionalLong.empty());
@@ -181,8 +195,16 @@ class PartitionCopierTest {
   private void resumeWithStartTime(long startTimeMs) throws Exception {
     var partition = new TopicPartition("events", 0);
     copier.loadOffset();
-    try (var consumer = new MockConsumer<byte[], byte[]>("none")) {
+    try (var consumer =
+        new MockConsumer<byte[], byte[]>("none") {
+          @Override
+          public synchronized Map<TopicPartition, OffsetAndTimestamp> offsetsForTimes(
+              Map<TopicPartition, Long> timesMs) {
+            return Map.of(partition, new OffsetAndTimestamp(MARKER_OFFSET, startTimeMs));
+          }
+        }) {
       consumer.assign(List.of(partition));
+      consumer.updateEndOffsets(Map.of(partition, 6L));
       SourceStart.SeekResult result =
           new SourceStart(
                   consumer,
