@@ -98,7 +98,9 @@ final class ReplayInputs {
     if (!extended.isEmpty()) {
       return extended;
     }
-    if (removed != null) {
+    // The stage that wrote the record is gone, and an added one may have taken over its work.
+    if (removed != null
+        || inputs.stream().anyMatch(edge -> !edge.target().name().equals(header.stage()))) {
       throw createMissingInputError(header);
     }
     return inputs;

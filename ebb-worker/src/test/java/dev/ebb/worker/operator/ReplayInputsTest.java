@@ -176,6 +176,20 @@ class ReplayInputsTest {
   }
 
   @Test
+  void keepsTheDeadLetterIfAnAddedStageMayReplaceOneThatItHasPassed() {
+    var pipeline = new Pipeline();
+    KeyedStream<String, String> charged =
+        SingleTask.readWords(pipeline)
+            .map("charge", transfer -> transfer + ">fee", Codecs.STRING)
+            .keyBy(transfer -> transfer.split(">")[3], KeyType.STRING);
+    var task = new SingleTask(finishVersion(pipeline, charged), 0, List.of());
+    task.runWords(1, "alice>bob");
+    Topology moved = defineOneInput(1, ReplayInputsTest::addFeeStage);
+
+    verifyStillReplayable(replayDeadLetter(task.deadLetters.getFirst(), moved));
+  }
+
+  @Test
   void keepsTheDeadLetterIfSeveralKeysAreEquallyLikely() {
     Message deadLetter = failPayeeSelector(credits -> credits.filter("all", _ -> true));
 
