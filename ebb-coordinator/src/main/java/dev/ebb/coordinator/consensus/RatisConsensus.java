@@ -222,14 +222,14 @@ public final class RatisConsensus implements Consensus {
 
   private static @Nullable FailedPosition revokeFloor(Server failed) {
     RaftPosition floor = failed.floor().revokePosition();
-    if (floor == null) {
-      return null;
-    }
-    RaftLog log = failed.division().getRaftLog();
-    TermIndex syncedEntry = readEntry(failed, () -> log.getTermIndex(log.getFlushIndex()));
-    RaftPosition last = readPosition(failed);
-    return new FailedPosition(
-        floor, syncedEntry == null ? last : new RaftPosition(last.term(), syncedEntry));
+    return floor == null ? null : new FailedPosition(floor, readSyncedPosition(failed));
+  }
+
+  private static RaftPosition readSyncedPosition(Server running) {
+    RaftLog log = running.division().getRaftLog();
+    TermIndex syncedEntry = readEntry(running, () -> log.getTermIndex(log.getFlushIndex()));
+    RaftPosition last = readPosition(running);
+    return syncedEntry == null ? last : new RaftPosition(last.term(), syncedEntry);
   }
 
   private void scheduleLaunch(Replica replica) {
@@ -296,7 +296,9 @@ public final class RatisConsensus implements Consensus {
     failure = null;
     surveyListener =
         network.listen(
-            SurveyMessage.PROTOCOL, loop, (connection, _) -> answerQuery(connection, running));
+            SurveyMessage.PROTOCOL,
+            loop,
+            (connection, _) -> answerQuery(connection, running, readPosition(running)));
     if (failedPosition != null && !readPosition(running).isLogBehind(failedPosition.synced())) {
       // A survey would wait for members that are down, although this one has forgotten nothing.
       running.floor().setPosition(failedPosition.floor().mergeWith(failedPosition.synced()));
@@ -319,15 +321,24 @@ public final class RatisConsensus implements Consensus {
     }
   }
 
-  private void answerQuery(Connection<SurveyMessage> connection, Server running) {
+  /** Reports only synced entries, since a floor that no log reaches would block all elections. */
+  private void answerQuery(
+      Connection<SurveyMessage> connection, Server running, RaftPosition queried) {
     if (isClosed || !running.equals(server) || !running.division().getInfo().isAlive()) {
       connection.close();
       return;
     }
+    // Read first, since a leader may commit further entries until it steps down.
+    boolean isLeader = running.division().getInfo().isLeader();
+    RaftPosition synced = readSyncedPosition(running);
+    if (isLeader && synced.isLogBehind(queried)) {
+      // It may yet commit these entries with an acknowledgement from before the asker's restart.
+      loop.schedule(ROLE_POLL_INTERVAL, () -> answerQuery(connection, running, queried));
+      return;
+    }
     RaftPosition floorPosition = running.floor().getPosition();
     RaftPosition position =
-        readPosition(running)
-            .mergeWith(Objects.requireNonNullElse(floorPosition, RaftPosition.INITIAL));
+        synced.mergeWith(Objects.requireNonNullElse(floorPosition, RaftPosition.INITIAL));
     if (running.stateMachine().getLogFailure() != null) {
       connection.close(); // The position may be an upper bound that no log reaches.
       return;
