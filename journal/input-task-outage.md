@@ -10,6 +10,6 @@ and also any time without a current answer from the leader [or the owners](idle-
 
 Probes as empty handoffs were rejected: they would add channels against the direction of the pipeline, and producers' acknowledgements would wait for them.
 
-**Test.** `WatermarkStallTest.makesNoRecordLateWhileOnlyAnInputTaskIsDown`, whose two cases failed before. The tester's script has no late record in either mode.
+**Test.** `WatermarkStallTest.makesNoRecordLateWhileOnlyAnInputTaskIsDown`, whose two cases failed before. The script that found it has no late record in either mode.
 
 **Cost.** No further message. No partition turns idle while a task of any input with event times is stopped, so a silent partition then delays windows.
