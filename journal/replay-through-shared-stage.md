@@ -6,6 +6,6 @@
 
 **Fix.** It follows every other path from that stage. If one reaches another chain, the replay writes a new dead letter, as in the second release, which stays replayable.
 
-**Test.** `ReplayInputsTest.keepsTheDeadLetterIfAnAddedStageFeedsAnotherKeyBy`, and its variant with a further stage. Both failed before. The tester's case has no duplicate.
+**Test.** `ReplayInputsTest.keepsTheDeadLetterIfAnAddedStageFeedsAnotherKeyBy`, and its variant with a further stage. Both failed before. The case that found it has no duplicate.
 
 **Cost.** Such a record is replayed only while its branch has no shared stage.
