@@ -16,6 +16,8 @@ import dev.ebb.worker.keyed.EntryResharder;
 import dev.ebb.worker.keyed.KeyVariants;
 import dev.ebb.worker.keyed.TaskState;
 import dev.ebb.worker.operator.EventTimeTables;
+import dev.ebb.worker.operator.HeldRecordResharder;
+import dev.ebb.worker.operator.HeldRecords;
 import dev.ebb.worker.operator.ReplicatedTables;
 import dev.ebb.worker.output.OutputPartition;
 import dev.ebb.worker.ownership.Manifest;
@@ -72,6 +74,11 @@ final class ChainResharder {
       spillEntries(old);
       producers.addSnapshot(old.id().shard(), old.snapshot().producers());
     }
+    KeyType<Object> keyType = chain.findKeyType();
+    if (keyType != null) {
+      new HeldRecordResharder(tableNames, keyType, shardCount, spill)
+          .moveRecords(tasks.stream().map(old -> old.task().getState()).toList());
+    }
     for (String topic : topics) {
       offsets.moveRecords(topic, tasks, spill);
     }
@@ -109,6 +116,7 @@ final class ChainResharder {
             (key, value) -> {
               String tableName = oldTableNames.get((int) new Decoder(key).readVarLong());
               if (tableName.startsWith(OutputPartition.TABLE_PREFIX)
+                  || HeldRecords.containsTable(tableName)
                   || KeyVariants.containsTable(tableName)) {
                 return;
               }

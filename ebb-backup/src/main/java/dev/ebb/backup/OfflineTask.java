@@ -119,6 +119,7 @@ final class OfflineTask {
             .toList();
     var executor = new ChainExecutor(id, versions.getCurrent(), state, new Output(), dueBuffers);
     executor.setCallGuard(guard);
+    executor.retainPostponedTimers();
     executor.setSenderVersions(versions::findSender);
     while (!blocks.isEmpty()) {
       runBlock(executor, blocks.remove());

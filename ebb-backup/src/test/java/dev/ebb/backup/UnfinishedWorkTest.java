@@ -112,17 +112,35 @@ class UnfinishedWorkTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Postponed event-time timers cannot be resharded, so all of them fire first",
-      withExceptions = AssertionError.class)
   void leavesFarOverduePeriodicTimerToTheCluster(@TempDir Path directory) throws IOException {
+    assertOneBlockWithFarOverdueTimer(/* hasWindow= */ false, directory);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No single watermark of the window suits the keys of all old shards",
+      withExceptions = AssertionError.class)
+  void leavesFarOverduePeriodicTimerBeforeWindowToTheCluster(@TempDir Path directory)
+      throws IOException {
+    assertOneBlockWithFarOverdueTimer(/* hasWindow= */ true, directory);
+  }
+
+  private void assertOneBlockWithFarOverdueTimer(boolean hasWindow, Path directory)
+      throws IOException {
     var pipeline = new Pipeline();
-    pipeline
-        .readFrom("in")
-        .trackEventTime("time", Message::timestampMs, Duration.ZERO, Duration.ofHours(1))
-        .keyBy(Message::timestampMs, KeyType.LONG)
-        .process("periodic", new PeriodicTimer(), Codecs.LONG)
-        .sinkTo("out", _ -> LARGE_MESSAGE);
+    KeyedStream<Long, Long> times =
+        pipeline
+            .readFrom("in")
+            .trackEventTime("time", Message::timestampMs, Duration.ZERO, Duration.ofHours(1))
+            .keyBy(Message::timestampMs, KeyType.LONG)
+            .process("periodic", new PeriodicTimer(), Codecs.LONG);
+    KeyedStream<Long, ?> results =
+        hasWindow
+            ? times
+                .window(Windows.tumbling(Duration.ofMinutes(1)), timeMs -> timeMs)
+                .aggregate("count", _ -> 1, Integer::sum, Codecs.INT)
+            : times;
+    results.sinkTo("out", _ -> LARGE_MESSAGE);
     Topology topology =
         Topology.createFirst(pipeline.getStages(), /* isChainingEnabled= */ true, 1);
     var store = new OfflineTaskStore(new DirectoryObjectStore(directory), List.of());
@@ -168,7 +186,7 @@ class UnfinishedWorkTest {
     return pipeline.getStages();
   }
 
-  private static TaskSnapshot takeSnapshot(TaskState state) {
+  static TaskSnapshot takeSnapshot(TaskState state) {
     return new TaskSnapshot(
         1,
         NOW_MS,

@@ -194,6 +194,19 @@ public final class ChainExecutor {
     chain.maxEventTimeCalls = maxCallCount;
   }
 
+  /**
+   * Leaves postponed event-time timers, which may be billions, to the tasks of a new shard count.
+   * Those that hold back another watermark of the chain still fire: a new shard takes the latest of
+   * the old watermarks, which would make their outputs late.
+   */
+  public void retainPostponedTimers() {
+    for (Operator operator : operators) {
+      if (operator instanceof EventTimeKeyedOperator keyed) {
+        keyed.retainPostponedTimers();
+      }
+    }
+  }
+
   /** Lets the block that has just begun send queued outputs. It must get no inputs. */
   public void releaseQueuedOutputs() {
     chain.output.getQueues().forEach(OutputQueue::requestRelease);
@@ -411,7 +424,7 @@ public final class ChainExecutor {
   /** Returns whether the last block has left outputs or due timers to blocks without inputs. */
   public boolean hasUnfinishedWork() {
     for (Operator operator : operators) {
-      if (operator.getPostponedTimeMs() != Long.MAX_VALUE) {
+      if (operator instanceof EventTimeKeyedOperator keyed && keyed.hasTimersForNextBlock()) {
         return true;
       }
     }

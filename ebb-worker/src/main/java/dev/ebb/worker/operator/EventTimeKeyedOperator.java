@@ -2,6 +2,7 @@ package dev.ebb.worker.operator;
 
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Revision;
+import java.util.BitSet;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ final class EventTimeKeyedOperator extends KeyedOperator {
 
   private final HeldRecords heldRecords;
   private long postponedTimeMs = Long.MAX_VALUE;
+  private boolean retainsPostponedTimers;
 
   /** The watermark at which the next held record has arrived, or the largest long. */
   private long heldWatermarkMs = Long.MAX_VALUE;
@@ -26,6 +28,15 @@ final class EventTimeKeyedOperator extends KeyedOperator {
   EventTimeKeyedOperator(ChainContext chain, Stage stage, Stage.KeyedProcess process) {
     super(chain, stage, process);
     heldRecords = new HeldRecords(chain, stage.name());
+  }
+
+  /** See {@link ChainExecutor#retainPostponedTimers}. */
+  void retainPostponedTimers() {
+    retainsPostponedTimers = !precedesEventTimeStageInChain();
+  }
+
+  boolean hasTimersForNextBlock() {
+    return postponedTimeMs != Long.MAX_VALUE && !retainsPostponedTimers;
   }
 
   @Override
@@ -64,7 +75,7 @@ final class EventTimeKeyedOperator extends KeyedOperator {
     releasedBatch = null;
     HeldRecords.Entry next = heldRecords.findFirstEntry();
     heldWatermarkMs = next == null ? Long.MAX_VALUE : next.watermarkMs();
-    if (chain.revision.isBefore(Revision.V3) || getCallNumber() < chain.maxEventTimeCalls) {
+    if (chain.revision.isBefore(Revision.V3) || !mustPostponeTimers()) {
       if (releaseDeferredTimers() || super.fireTimers(shouldYield)) {
         return true;
       }
@@ -112,5 +123,24 @@ final class EventTimeKeyedOperator extends KeyedOperator {
   @Override
   long getWakeupTimeMs() {
     return Long.MAX_VALUE;
+  }
+
+  private boolean mustPostponeTimers() {
+    return getCallNumber() >= chain.maxEventTimeCalls
+        || (retainsPostponedTimers && heldRecords.isActive());
+  }
+
+  private boolean precedesEventTimeStageInChain() {
+    var reachedIndexes = new BitSet();
+    reachedIndexes.set(stage.index());
+    for (Stage later : chain.topology.getChain(chain.task).stages()) {
+      if (later.inputs().stream().anyMatch(input -> reachedIndexes.get(input.upstreamIndex()))) {
+        if (later.usesEventTime() || later.operation() instanceof Stage.EventTime) {
+          return true;
+        }
+        reachedIndexes.set(later.index());
+      }
+    }
+    return false;
   }
 }

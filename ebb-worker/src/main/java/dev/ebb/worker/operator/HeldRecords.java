@@ -19,10 +19,14 @@ public final class HeldRecords {
   /** {@code watermarkMs} is the stage's watermark at the record's arrival. */
   record Entry(long watermarkMs, byte[] message) {}
 
-  private record Bounds(long firstIndex, long endIndex) {}
+  record Bounds(long firstIndex, long endIndex) {
+    Bounds skipFirst() {
+      return new Bounds(firstIndex + 1, endIndex);
+    }
+  }
 
-  private static final Codec<Entry> ENTRY_CODEC = Codecs.ofRecord(Entry.class);
-  private static final Codec<Bounds> BOUNDS_CODEC = Codecs.ofRecord(Bounds.class);
+  static final Codec<Entry> ENTRY_CODEC = Codecs.ofRecord(Entry.class);
+  static final Codec<Bounds> BOUNDS_CODEC = Codecs.ofRecord(Bounds.class);
 
   private final ChainContext chain;
   private final TaskState state;
@@ -38,22 +42,34 @@ public final class HeldRecords {
 
   /** Returns whether a task with {@code tableNames} may hold records. */
   public static boolean hasQueueTable(List<String> tableNames) {
-    return tableNames.stream().anyMatch(name -> name.startsWith(TABLE_PREFIX));
+    return tableNames.stream().anyMatch(HeldRecords::containsTable);
+  }
+
+  public static boolean containsTable(String tableName) {
+    return tableName.startsWith(TABLE_PREFIX);
   }
 
   /** Returns the names of the stages that have ever had an active queue in {@code state}. */
   static List<String> listStageNames(TaskState state) {
     return state.getTableNames().stream()
-        .filter(name -> name.startsWith(TABLE_PREFIX))
+        .filter(HeldRecords::containsTable)
         .map(name -> name.substring(TABLE_PREFIX.length()))
         .toList();
   }
 
+  static @Nullable Bounds findBounds(TaskState state, String tableName) {
+    return state.getTableNames().contains(tableName)
+        ? selectBounds(state, tableName).get(BOUNDS_CODEC)
+        : null;
+  }
+
+  static Entry readEntry(TaskState state, String tableName, long index) {
+    return selectEntry(state, tableName, index).getExisting(ENTRY_CODEC);
+  }
+
   /** Reads what an earlier executor has left. */
   void loadBounds() {
-    if (state.getTableNames().contains(tableName)) {
-      bounds = selectBounds().get(BOUNDS_CODEC);
-    }
+    bounds = findBounds(state, tableName);
   }
 
   /** Returns whether the stage's records must be added, instead of being processed. */
@@ -70,7 +86,7 @@ public final class HeldRecords {
   /** The queue must be empty. */
   void deactivateQueue() {
     if (bounds != null) {
-      selectBounds().remove();
+      selectBounds(state, tableName).remove();
       state.getStore().commit();
       bounds = null;
     }
@@ -78,14 +94,14 @@ public final class HeldRecords {
 
   void addRecord(Message replayable, long watermarkMs) {
     Bounds old = Objects.requireNonNull(bounds);
-    selectEntry(old.endIndex)
+    selectEntry(state, tableName, old.endIndex)
         .put(ENTRY_CODEC, new Entry(watermarkMs, Message.CODEC.toByteArray(replayable)));
     commitBounds(new Bounds(old.firstIndex, old.endIndex + 1));
   }
 
   @Nullable Entry findFirstEntry() {
     if (first == null && bounds != null && bounds.firstIndex < bounds.endIndex) {
-      first = selectEntry(bounds.firstIndex).getExisting(ENTRY_CODEC);
+      first = readEntry(state, tableName, bounds.firstIndex);
     }
     return first;
   }
@@ -101,25 +117,25 @@ public final class HeldRecords {
     }
     chain.clearKeys();
     Bounds old = Objects.requireNonNull(bounds);
-    selectEntry(old.firstIndex).remove();
-    commitBounds(new Bounds(old.firstIndex + 1, old.endIndex));
+    selectEntry(state, tableName, old.firstIndex).remove();
+    commitBounds(old.skipFirst());
     first = null;
     chain.heldRecordReceiver.accept(Message.CODEC.fromByteArray(entry.message));
     return true;
   }
 
   private void commitBounds(Bounds newBounds) {
-    selectBounds().put(BOUNDS_CODEC, newBounds);
+    selectBounds(state, tableName).put(BOUNDS_CODEC, newBounds);
     state.getStore().commit();
     bounds = newBounds;
   }
 
-  private TaskState selectBounds() {
+  private static TaskState selectBounds(TaskState state, String tableName) {
     state.beginKey(state.openTable(tableName));
     return state;
   }
 
-  private TaskState selectEntry(long index) {
+  private static TaskState selectEntry(TaskState state, String tableName, long index) {
     state.beginKey(state.openTable(tableName)).writeVarLong(index);
     return state;
   }
