@@ -200,6 +200,7 @@ class PartitionCopierTest {
           @Override
           public synchronized Map<TopicPartition, OffsetAndTimestamp> offsetsForTimes(
               Map<TopicPartition, Long> timesMs) {
+            assertThat(storedOffset).as("the stored offset at a search by time").hasValue(0);
             return Map.of(partition, new OffsetAndTimestamp(MARKER_OFFSET, startTimeMs));
           }
         }) {
