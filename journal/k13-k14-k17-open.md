@@ -1,6 +1,6 @@
 # K13, K14 and K17: open
 
-**Found by** reading the documents and the code. None has a fix. `OutageAvailabilityTest` shows K14, and `ProducerTableTest` K17.
+**Found by** reading the documents and the code. None has a fix. `MetadataLossTest.resumesAfterTheCoordinatorsHaveLostTheirDisks` shows K13, `OutageAvailabilityTest` K14, and `ProducerTableTest` K17.
 
 - **K13.** Metadata that a majority has lost names the checkpoints and log ranges, and may be its only record of committed offsets, so no exact recovery exists. `MetadataLossTest` shows that the loss is [detected](lost-metadata.md), and that no leader serves. A command that accepts the loss is possible, and was not built. A task that was handed over must pause without a quorum, since neither worker can know whether the transfer was committed.
 - **K14.** During a store outage, an evicted block has no reachable copy, so its task can only wait. One worker without coordinators has no second log replica, and an acknowledgement needs two.

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The coordinators return with a Raft log that lacks committed entries. */
 class MetadataLossTest {
@@ -51,6 +52,16 @@ class MetadataLossTest {
     assertNotServing("the object store belongs to cluster");
     assertThat(cluster.simulation.await(cluster.getCoordinator(0).getStatus()).pipeline().version())
         .isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The object store has only a position in the metadata's history, and no copy of it",
+      withExceptions = AssertionError.class)
+  void resumesAfterTheCoordinatorsHaveLostTheirDisks() {
+    restartCoordinators(0);
+
+    cluster.waitForStatus(90, status -> status.isLeader() && status.isReady());
   }
 
   @Test
