@@ -7,3 +7,5 @@
 **Fix.** `tools/run-tests` reserves the ports of all archives before its first job. `mvn verify` runs those tests one at a time.
 
 **Test.** None of its own. The reservations were seen with `ss` during a run.
+
+**Cost.** None in the product: only the test runner changed.

@@ -50,6 +50,8 @@ These later runs did alternate, in this order, again on ten CPUs of a host with 
 In each round, the fix has no more late windows than either release. Its worst window is 39 and 19 ms above that of 97b80f1 in two rounds.
 The host's load evidently reaches these CPUs, so only the last round is near a quiet machine.
 
+**Cost.** In the alternating runs, the fix took 891 to 896 worker-seconds, and 312eaa11 871 to 899. A new worker gets its tasks later; that was not measured by itself.
+
 **Open.** 0.1.0 has a lower p99 at the peak too, where no task moves. Its shorter flush interval and its placement are the likely reasons.
 
 **Tests.** `PlacementTest.sendsOneTaskToAWorkerWhoseReportsAreEmptyDuringItsWarmUp`, `ScaleInTest.releasesNoWorkerInTheFirstSecondsOfARamp` and `FailuresTest`.

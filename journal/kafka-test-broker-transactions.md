@@ -7,3 +7,5 @@
 **Fix.** The test's producer waits until its previous transaction is complete. Its records and the assertions are unchanged.
 
 **Failed attempt.** Transaction version 1 without verification would also avoid the race, but an independent review noted that the sink would then not be tested against Kafka 4's defaults.
+
+**Cost.** None in the product: only the test changed.

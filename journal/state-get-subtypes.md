@@ -5,7 +5,7 @@
 - **Cause.** Jackson's defaults wrote classes that were not made for JSON.
 - **Fix.** `StateJson` adds `@subtype`, writes only a record's components, and shows the exception of another class's getter as its value.
 - **Rejected.** Rendering the stored bytes by their schema, as for dead letters: a custom codec has none.
-- **Test.** `StateJsonTest`, and the command on three workers.
+- **Test.** `StateJsonTest`, and the command on three workers. Its four original tests fail with Jackson's default mapper restored.
 - **Cost.** A record's derived getters are no longer shown. Each getter is called twice.
 
 **Regressions.** An independent test of this fix found two, in no release. Each has a test in `StateJsonTest` that failed without its fix.

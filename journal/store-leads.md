@@ -8,6 +8,8 @@
 | A worker that started while a directory store was not mounted exited with code 2. | Every `IOException` of the start counted as a wrong option. | It waits, and logs why every 10 s. A mistyped directory now waits too. | `ObjectStoreIT` |
 | In an outage, each fetch of cold records polled every 5 ms without end, also after its client had left. | The retry had no timeout. | After 20 s it gives an error that clients retry. | `ColdFetchTest` |
 
+**Cost.** A worker with a mistyped `--store` directory waits instead of exiting, and a cold fetch reads the clock. Speed was not measured.
+
 ## A test that depended on the schedule
 
 The timeout's clock read changed the simulation's schedule, `OutputQueueTest` failed, and these fixes were reverted once.
