@@ -24,3 +24,5 @@ The doubled rate in `ScalingTest` stays at half the noise. At the full noise, 11
 | `ForecasterTest` | 19 false ramps of 100 | 9, as measured |
 
 `PlacementTest`, `MergeTest` and `SelectablePlannerTest` needed no change.
+
+**Cost.** None in the product.

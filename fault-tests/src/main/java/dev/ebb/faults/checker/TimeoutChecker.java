@@ -2,7 +2,9 @@ package dev.ebb.faults.checker;
 
 import dev.ebb.faults.history.Entry;
 import dev.ebb.faults.pipeline.EventId;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 
 /** Checks that each failed send is one of the client's timeouts, and that it had elapsed. */
@@ -28,16 +30,21 @@ final class TimeoutChecker {
    */
   private static final String UNKNOWN_OUTCOME_ERROR = "UnknownServerException";
 
+  /** The only timeout after which the client can keep its epoch, and so leave a sequence gap. */
+  private static final String EXPIRY_ERROR = "TimeoutException";
+
   private record Batch(int partition, long startMs) {}
 
   private final Report report;
 
-  /** The partitions whose last answered batch timed out. */
+  /** The partitions whose next batch may follow a sequence gap. */
   private final Set<Integer> partitionsWithGap = new HashSet<>();
 
   private final Set<Batch> batchesAfterGap = new HashSet<>();
   private final Set<EventId> eventsAfterGap = new HashSet<>();
-  private long lastTimeoutMs = Long.MIN_VALUE;
+
+  /** A timeout makes the client renumber the batches in flight only for its own partition. */
+  private final Map<Integer, Long> lastTimeoutMsByPartition = new HashMap<>();
 
   TimeoutChecker(Report report) {
     this.report = report;
@@ -77,15 +84,19 @@ final class TimeoutChecker {
             && TIMEOUT_ERRORS.contains(failure.error())
             && elapsedMs >= Entry.Send.SHORT_TIMEOUT_MS;
     if (isTimeout) {
-      lastTimeoutMs = failure.timeMs();
-      partitionsWithGap.add(failure.partition());
+      lastTimeoutMsByPartition.put(failure.partition(), failure.timeMs());
+      if (failure.error().equals(EXPIRY_ERROR)) {
+        partitionsWithGap.add(failure.partition());
+      }
     }
     return isTimeout;
   }
 
   private boolean followsTimeout(Entry.Failure failure) {
     boolean followsGap = followsGap(failure);
-    boolean wasInFlight = failure.batchStartMs() <= lastTimeoutMs;
+    boolean wasInFlight =
+        failure.batchStartMs()
+            <= lastTimeoutMsByPartition.getOrDefault(failure.partition(), Long.MIN_VALUE);
     if (followsGap && !wasInFlight) {
       eventsAfterGap.add(failure.event());
     }

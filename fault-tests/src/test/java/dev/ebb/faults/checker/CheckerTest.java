@@ -189,15 +189,23 @@ class CheckerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3500, true", "3501, false"})
-  void acceptsUnknownOutcomeOnlyForABatchFromBeforeATimeout(long batchStartMs, boolean isAccepted)
+  @CsvSource({
+    "NetworkException, 0, 3500, true",
+    "NetworkException, 0, 3501, false",
+    "TimeoutException, 0, 3500, true",
+    "TimeoutException, 1, 3500, false",
+    "TimeoutException, 1, 3501, false"
+  })
+  void acceptsUnknownOutcomeOnlyForABatchFromBeforeATimeout(
+      String timeoutError, int partition, long batchStartMs, boolean isAccepted)
       throws IOException {
     addAcknowledged(FIRST);
     addOutputs(FIRST);
     entries.add(new Entry.Send(0, SECOND, true));
-    entries.add(new Entry.Failure(3500, 0, 0, SECOND, false, "TimeoutException"));
+    entries.add(new Entry.Failure(3500, 0, 0, SECOND, false, timeoutError));
     entries.add(new Entry.Send(batchStartMs, OTHER, true));
-    entries.add(new Entry.Failure(4000, batchStartMs, 1, OTHER, false, "UnknownServerException"));
+    entries.add(
+        new Entry.Failure(4000, batchStartMs, partition, OTHER, false, "UnknownServerException"));
     if (isAccepted) {
       assertViolations();
     } else {
