@@ -7,6 +7,16 @@
   A table of default capacity without collisions keeps its text, and every table its type ID. Keys, state, handoffs and replays of earlier revisions are unchanged.
 - **Rejected.** Doing so in every message: its text may be a key or select a shard, so an upgrade would hide state. Doing so in stored values: a decoded set would iterate in another order than the original,
   which [once lost timers and state](s9-json-set-order.md). A table does not show whether its order of insertion was random, so neither can be limited to such copies.
-- **Remains.** Such a copy still diverges in a handoff, or if a stage before the sink formats it, as does a list that is copied from `Set.of`.
+- **Remains.** Such a copy still diverges if it is formatted in or before a stage with state, where its text may be a stored key. So does a list that is copied from `Set.of`.
 - **Test.** `JsonSinkOrderTest` and `ContainerOrderTest`. On three workers, all 600 messages had one order, and all six tasks ran after a kill.
 - **Cost.** A scoped value for each record of any sink, and a copy of each hash set that a sink writes as JSON; not measured.
+
+## Handoffs, earlier stages and any-getters
+
+- **Handoffs.** Their bytes must keep the order, but need not repeat: a target logs what it gets, and drops a repeated slice by its number. `Router` therefore encodes a record with a hash table
+  a second time, in the sink's order, and only the checksum gets that form. The checksum of a link with a format or a custom codec now also covers the shard and the size, since an order that shows in a key's text could
+  otherwise move a record to another slice unnoticed. A checksum that ignores the order of all JSON elements was rejected: it would hide a list that differs.
+- **Earlier stages.** A stateless stage formats as a sink does if no path leads from it to a key selector, a table or state.
+- **`@JsonAnyGetter`.** An independent test found that its map kept any order under the user's own mapper, also in a key. Jackson builds its serializer without asking a modifier. `AnyGetterOrder` orders it like any map.
+- **Test.** Three cases of `JsonSinkOrderTest` and one of `ContainerOrderTest` failed before. A cluster with all three forms replayed 100 records after a kill; with the second release, one of its two tasks stopped.
+- **Cost.** A second encoding of each handoff with a hash table of several elements, two thread-local reads for any other on such a link, and a scoped value per call of such a stage. Not measured.

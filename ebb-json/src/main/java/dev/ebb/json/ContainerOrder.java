@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import dev.ebb.api.codec.KeyEncoding;
 import dev.ebb.api.codec.SinkEncoding;
+import dev.ebb.api.codec.UnorderedContainer;
 import java.math.BigDecimal;
 import java.util.AbstractSet;
 import java.util.Collection;
@@ -24,6 +25,7 @@ import java.util.TreeMap;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.AbstractTypeResolver;
 import tools.jackson.databind.BeanDescription;
@@ -97,18 +99,45 @@ final class ContainerOrder {
       public void setupModule(SetupContext context) {
         context
             .addSerializerModifier(modifier)
+            .addSerializerModifier(new AnyGetterOrder())
             .addDeserializerModifier(new HashOrderRestorer())
             .addAbstractTypeResolver(new TypeSelector());
       }
     };
   }
 
-  /** Returns {@code set}, or a copy in the order in which it is stored. */
+  /** Returns {@code set}, or a copy in the order in which it is written. */
   static Set<?> orderSet(Set<?> set) {
     if (KeyEncoding.isActive() || SetWriter.needsSorting(set)) {
+      countWrite(UnorderedContainer.RANDOMIZED, set);
       return new LinkedHashSet<>(ElementOrder.sortElements(set));
     }
-    return set instanceof ParsedSet ? HashOrderRestorer.copyToHashSet(set) : set;
+    Set<?> ordered = set instanceof ParsedSet ? HashOrderRestorer.copyToHashSet(set) : set;
+    if (!isHashTable(ordered)) {
+      return ordered;
+    }
+    countWrite(UnorderedContainer.HASHED, set);
+    return SinkEncoding.isActive()
+        ? new LinkedHashSet<>(ElementOrder.sortWithinBuckets(ordered))
+        : ordered;
+  }
+
+  /** Returns a function that orders the maps of {@code property} for {@code standard}. */
+  static UnaryOperator<Map<?, ?>> createMapOrderer(
+      ValueSerializer<?> standard,
+      JavaType type,
+      BeanProperty property,
+      SerializationConfig config) {
+    var writer =
+        new MapWriter(
+            standard, type, null, false, MapWriter.hasSortingAnnotation(property, config));
+    return map -> writer.orderEntries(map, config);
+  }
+
+  private static void countWrite(UnorderedContainer kind, Set<?> elements) {
+    if (elements.size() > 1 && !KeyEncoding.isActive()) {
+      kind.countWrite();
+    }
   }
 
   private static ValueSerializer<?> wrapCollectionSerializer(
@@ -169,13 +198,7 @@ final class ContainerOrder {
 
     @Override
     Object orderElements(Object container, SerializationContext context) {
-      if (!(container instanceof Set<?> set)) {
-        return container;
-      }
-      Set<?> ordered = orderSet(set);
-      return SinkEncoding.isActive() && isHashTable(ordered)
-          ? new LinkedHashSet<>(ElementOrder.sortWithinBuckets(ordered))
-          : ordered;
+      return container instanceof Set<?> set ? orderSet(set) : container;
     }
 
     private static boolean needsSorting(Set<?> set) {
@@ -232,13 +255,12 @@ final class ContainerOrder {
           type,
           storedRootType,
           isSequenced,
-          property != null && hasSortingAnnotation(property, context));
+          property != null && hasSortingAnnotation(property, context.getConfig()));
     }
 
-    private static boolean hasSortingAnnotation(
-        BeanProperty property, SerializationContext context) {
+    private static boolean hasSortingAnnotation(BeanProperty property, SerializationConfig config) {
       JsonPropertyOrder order = property.getAnnotation(JsonPropertyOrder.class);
-      JsonFormat.Value format = property.findPropertyFormat(context.getConfig(), Map.class);
+      JsonFormat.Value format = property.findPropertyFormat(config, Map.class);
       return Objects.requireNonNullElse(
           format.getFeature(JsonFormat.Feature.WRITE_SORTED_MAP_ENTRIES),
           order != null && order.alphabetic());
@@ -246,7 +268,10 @@ final class ContainerOrder {
 
     @Override
     Object orderElements(Object container, SerializationContext context) {
-      Map<?, ?> map = (Map<?, ?>) container;
+      return orderEntries((Map<?, ?>) container, context.getConfig());
+    }
+
+    private Map<?, ?> orderEntries(Map<?, ?> map, SerializationConfig config) {
       if (map.size() > 1
           && KeyEncoding.isActive()
           && (ClassUtil.isJDKClass(type.getRawClass())
@@ -262,7 +287,7 @@ final class ContainerOrder {
       boolean isSortedByJackson =
           type.getKeyType().hasRawClass(BigDecimal.class)
               || ((isDeclaredSorted
-                      || context.isEnabled(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS))
+                      || config.isEnabled(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS))
                   && map.keySet().iterator().next() instanceof Comparable);
       boolean isReproducible =
           isSortedByJackson
@@ -270,12 +295,16 @@ final class ContainerOrder {
               || !ClassUtil.isJDKClass(map.getClass())
               || !(isImmutableCollection(map) || ElementOrder.hasIdentityHash(map.keySet()));
       if (!isReproducible) {
+        countWrite(UnorderedContainer.RANDOMIZED, map.keySet());
         return copyInOrder(map, ElementOrder.sortElements(map.keySet()));
       }
-      return !isSortedByJackson
-              && SinkEncoding.isActive()
-              && ClassUtil.isJDKClass(map.getClass())
-              && isHashTable(map.keySet())
+      if (isSortedByJackson
+          || !ClassUtil.isJDKClass(map.getClass())
+          || !isHashTable(map.keySet())) {
+        return map;
+      }
+      countWrite(UnorderedContainer.HASHED, map.keySet());
+      return SinkEncoding.isActive()
           ? copyInOrder(map, ElementOrder.sortWithinBuckets(map.keySet()))
           : map;
     }

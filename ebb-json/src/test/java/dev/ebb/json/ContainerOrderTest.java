@@ -7,6 +7,7 @@ import static dev.ebb.json.JsonTexts.writeMessage;
 import static dev.ebb.json.JsonTexts.writeStored;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.annotation.JsonAnyGetter;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
@@ -347,6 +348,40 @@ class ContainerOrderTest {
 
     assertThat(writeInSink(format, new Report(totals, totals)))
         .isEqualTo("{\"first\":{\"a\":1,\"p\":2},\"second\":{\"a\":1,\"p\":2}}");
+  }
+
+  @Test
+  void ordersEntriesOfAnyGetterLikeThoseOfMap() {
+    record Extras(@JsonAnyGetter Map<String, Integer> byName) {}
+    Format<Extras> format = Json.createFormat(Extras.class, new JsonMapper());
+    var colliding = new Extras(new HashMap<>());
+    List.of("BB", "Aa").forEach(name -> colliding.byName.put(name, 1));
+    var immutable =
+        new Extras(NAMES.stream().collect(Collectors.toUnmodifiableMap(name -> name, _ -> 1)));
+
+    assertThat(writeInSink(format, colliding)).isEqualTo("{\"Aa\":1,\"BB\":1}");
+    assertThat(writeKey(format, colliding)).isEqualTo("{\"Aa\":1,\"BB\":1}");
+    assertThat(writeMessage(format, colliding)).isEqualTo("{\"BB\":1,\"Aa\":1}");
+    assertThat(writeMessage(format, immutable))
+        .isEqualTo("{" + joinFormatted(NAMES, "\"%s\":1") + "}");
+  }
+
+  /** The checksum of a handoff covers this form. */
+  @Test
+  void normalizesStoredFormOfUntypedAndNestedHashTables() {
+    record Holder(Object value, @JsonTypeInfo(use = JsonTypeInfo.Id.CLASS) Set<String> typed) {}
+    Format<Holder> format = Json.createFormat(Holder.class, new JsonMapper());
+    var texts = new HashSet<String>();
+    for (List<String> order : List.of(List.of("Aa", "BB"), List.of("BB", "Aa"))) {
+      var map = new HashMap<String, Object>();
+      order.forEach(name -> map.put(name, new HashSet<>(order)));
+      var holder = new Holder(map, new HashSet<>(order));
+      String text = SinkEncoding.formatRecord(value -> writeStored(format, value), holder);
+
+      assertThat(text).hasSameSizeAs(writeStored(format, holder));
+      texts.add(text);
+    }
+    assertThat(texts).hasSize(1);
   }
 
   private static <T> String writeInSink(Format<T> format, T value) {

@@ -1,10 +1,14 @@
 package dev.ebb.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ebb.api.Format;
+import dev.ebb.api.KeyType;
+import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.Stream;
+import dev.ebb.api.codec.Codecs;
 import dev.ebb.json.Json;
 import java.util.HashSet;
 import java.util.List;
@@ -28,11 +32,89 @@ class JsonSinkOrderTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A handoff keeps the order of iteration",
-      withExceptions = AssertionError.class)
   void replaysHandoff() {
     assertReplayRepeats(Stream::startNewChain);
+  }
+
+  @Test
+  void replaysHandoffOfKey() {
+    assertReplayRepeats(
+        stream ->
+            stream
+                .keyBy(_ -> new Tags(new HashSet<>(names)), KeyType.of(TAGS, _ -> ""))
+                .<Tags>process("forward", (tags, context) -> context.emit(tags), TAGS)
+                .startNewChain());
+  }
+
+  @Test
+  void replaysMessageThatStatelessStageFormats() {
+    try (TestDriver driver =
+        TestDriver.startStages(
+            pipeline ->
+                readTags(pipeline)
+                    .map("format", TAGS::toMessage, Message.CODEC)
+                    .startNewChain()
+                    .sinkTo("out", message -> message))) {
+      driver.sendText("in", "a");
+      assertThat(driver.takeTexts("out")).containsExactly("{\"names\":[\"Aa\",\"BB\"]}");
+      names = names.reversed();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A keyed stage may have stored the text as a key, so it keeps its order",
+      withExceptions = AssertionError.class)
+  void replaysMessageThatKeyedStageFormats() {
+    try (TestDriver driver =
+        TestDriver.startStages(
+            pipeline ->
+                readTags(pipeline)
+                    .keyBy(_ -> "", KeyType.STRING)
+                    .<Message>process(
+                        "format",
+                        (tags, context) -> context.emit(TAGS.toMessage(tags)),
+                        Message.CODEC)
+                    .sinkTo("out", message -> message))) {
+      driver.sendText("in", "a");
+      assertThat(driver.takeTexts("out")).containsExactly("{\"names\":[\"Aa\",\"BB\"]}");
+      names = names.reversed();
+    }
+  }
+
+  @Test
+  void keepsIterationOrderInHandoffAndInTextThatBecomesKey() {
+    names = names.reversed();
+    try (TestDriver driver =
+        TestDriver.startStages(
+            pipeline ->
+                readTags(pipeline)
+                    .startNewChain()
+                    .map("format", TAGS::toMessage, Message.CODEC)
+                    .map("decode", Format.TEXT::readValue, Codecs.STRING)
+                    .keyBy(text -> text, KeyType.STRING)
+                    .<String>process("echo", (text, context) -> context.emit(text), Codecs.STRING)
+                    .sinkTo("out", Format.TEXT::toMessage))) {
+      driver.sendText("in", "a");
+      assertThat(driver.takeTexts("out")).containsExactly("{\"names\":[\"BB\",\"Aa\"]}");
+    }
+  }
+
+  @Test
+  void detectsOtherListOrderBesideHashSetInHandoff() {
+    record Ranking(Tags tags, List<String> order) {}
+    Format<Ranking> format = Json.createFormat(Ranking.class);
+    TestDriver driver =
+        TestDriver.startStages(
+            pipeline ->
+                readTags(pipeline)
+                    .map("rank", tags -> new Ranking(tags, names), format)
+                    .startNewChain()
+                    .sinkTo("out", ranking -> TAGS.toMessage(ranking.tags())));
+    driver.sendText("in", "a");
+    names = names.reversed();
+
+    assertThatThrownBy(driver::close).hasMessageContaining("'rank'");
   }
 
   private void assertReplayRepeats(UnaryOperator<Stream<Tags>> route) {

@@ -3,7 +3,7 @@ package dev.ebb.api.codec;
 import java.util.function.Function;
 
 /**
- * Marks the call of a sink's formatter. Its result is no key of any state, so a format may then
+ * Marks an encoding that only a sink or a checksum gets. It is no key of any state, so a format may
  * normalize an order that must otherwise be that of earlier releases. Pipelines have no use for
  * this class.
  */
@@ -20,5 +20,10 @@ public final class SinkEncoding {
   /** Applies {@code formatter} to {@code record}, during which {@link #isActive} is true. */
   public static <T, R> R formatRecord(Function<T, R> formatter, T record) {
     return ACTIVE_BINDING.call(() -> formatter.apply(record));
+  }
+
+  /** Runs {@code step}, during which {@link #isActive} is true. */
+  public static void runStep(Runnable step) {
+    ACTIVE_BINDING.run(step);
   }
 }

@@ -37,7 +37,7 @@ public final class KeyCodecs {
   }
 
   /** Returns whether {@code codec} contains a format, or a custom codec that could call one. */
-  static boolean mayUseFormat(Codec<?> codec) {
+  public static boolean mayUseFormat(Codec<?> codec) {
     return Schemas.listParts(codec.getSchema())
         .anyMatch(part -> part instanceof Schema.Document || part instanceof Schema.Opaque);
   }

@@ -232,13 +232,18 @@ final class ChainContext {
   }
 
   void sendHandoff(int targetChain, int targetShard, CRC32C checksum) {
-    acceptScratch(checksum);
+    sendHandoff(targetChain, targetShard, checksum, scratch);
+  }
+
+  /** {@code checksum} gets {@code checkedForm} in place of the record's bytes. */
+  void sendHandoff(int targetChain, int targetShard, CRC32C checksum, Encoder checkedForm) {
+    acceptScratch(checksum, checkedForm);
     output.appendHandoff(targetChain, targetShard, scratch);
   }
 
   void sendMessage(Stage sink, @Nullable Object key, Message message, CRC32C checksum) {
     long timestampMs = encodeMessage(message, sink.keyType(), key);
-    acceptScratch(checksum);
+    acceptScratch(checksum, scratch);
     output.appendMessage(sink.name(), timestampMs, scratch);
   }
 
@@ -273,11 +278,11 @@ final class ChainContext {
     return timestampMs;
   }
 
-  private void acceptScratch(CRC32C checksum) {
+  private void acceptScratch(CRC32C checksum, Encoder checkedForm) {
     if (scratch.getSize() > MAX_RECORD_BYTES) {
       throw new IllegalArgumentException(
           "record of " + scratch.getSize() + " bytes exceeds the limit of " + MAX_RECORD_BYTES);
     }
-    checksum.update(scratch.getArray(), 0, scratch.getSize());
+    checksum.update(checkedForm.getArray(), 0, checkedForm.getSize());
   }
 }

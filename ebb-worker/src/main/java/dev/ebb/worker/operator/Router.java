@@ -3,7 +3,11 @@ package dev.ebb.worker.operator;
 import dev.ebb.api.KeyType;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.codec.Revision;
+import dev.ebb.api.codec.SinkEncoding;
+import dev.ebb.api.codec.UnorderedContainer;
 import dev.ebb.worker.deploy.Edge;
+import dev.ebb.worker.keyed.KeyCodecs;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.zip.CRC32C;
@@ -18,6 +22,7 @@ final class Router implements CallSite {
   private final @Nullable Function<Object, Object> keySelector;
   private final @Nullable KeyType<Object> keyType;
   private final Codec<Object> codec;
+  private final boolean mayUseFormat;
   private final int header;
   private final int targetChain;
   private final int shardCount;
@@ -35,6 +40,9 @@ final class Router implements CallSite {
     keySelector = edge.input().keySelector();
     keyType = edge.getKeyType();
     codec = edge.input().codec();
+    mayUseFormat =
+        KeyCodecs.mayUseFormat(codec)
+            || (keyType != null && keySelector == null && KeyCodecs.mayUseFormat(keyType.codec()));
     header = HandoffHeader.ofRecord(chain.topology.getLinkIndex(edge));
     targetChain = chain.topology.graph().getChainIndex(edge.target());
     shardCount = chain.topology.getShardCount(targetChain);
@@ -127,33 +135,54 @@ final class Router implements CallSite {
     if (localTarget != null && shard == chain.task.shard()) {
       localTarget.getInputs().add(record, chain.getKeys().add(key), position, edge);
     } else {
-      Encoder handoff = beginHandoff();
-      if (keySelector == null) {
-        keyType.codec().encode(key, handoff);
-      }
-      sendHandoff(handoff, record, shard);
+      sendHandoff(keySelector == null ? key : null, record, shard, shard + 1);
     }
   }
 
   private void routeUnkeyedRecord(Object record) {
-    if (!edge.isBroadcast()) {
-      sendHandoff(beginHandoff(), record, chain.task.shard() % shardCount);
-      return;
-    }
-    codec.encode(record, beginHandoff());
-    for (int shard = 0; shard < shardCount; shard++) {
-      chain.sendHandoff(targetChain, shard, checksum);
+    if (edge.isBroadcast()) {
+      sendHandoff(null, record, 0, shardCount);
+    } else {
+      int shard = chain.task.shard() % shardCount;
+      sendHandoff(null, record, shard, shard + 1);
     }
   }
 
-  private Encoder beginHandoff() {
+  private void sendHandoff(@Nullable Object sentKey, Object record, int firstShard, int endShard) {
+    boolean mayNormalize = mayUseFormat && !chain.revision.isBefore(Revision.V3);
+    long hashTableCount = mayNormalize ? UnorderedContainer.HASHED.getWriteCount() : 0;
     Encoder handoff = chain.beginRecord();
-    handoff.writeVarLong(header);
-    return handoff;
+    encodeHandoff(sentKey, record, handoff);
+    Encoder checkedForm =
+        mayNormalize && UnorderedContainer.HASHED.getWriteCount() != hashTableCount
+            ? encodeNormalizedHandoff(sentKey, record)
+            : handoff;
+    for (int shard = firstShard; shard < endShard; shard++) {
+      chain.sendHandoff(targetChain, shard, checksum, checkedForm);
+      if (mayNormalize) {
+        // An order may change a key's text or a record's size, and thus the slice that has it.
+        checksum.update(shard);
+        checksum.update(shard >>> Byte.SIZE);
+        checksum.update(handoff.getSize());
+      }
+    }
   }
 
-  private void sendHandoff(Encoder handoff, Object record, int shard) {
+  /**
+   * A replay may fill a hash table in another order. Either order serves the target, which logs the
+   * one that it gets. Sending the normalized order would change the keys that show it.
+   */
+  private Encoder encodeNormalizedHandoff(@Nullable Object sentKey, Object record) {
+    var normalized = new Encoder();
+    SinkEncoding.runStep(() -> encodeHandoff(sentKey, record, normalized));
+    return normalized;
+  }
+
+  private void encodeHandoff(@Nullable Object sentKey, Object record, Encoder handoff) {
+    handoff.writeVarLong(header);
+    if (sentKey != null) {
+      Objects.requireNonNull(keyType).codec().encode(sentKey, handoff);
+    }
     codec.encode(record, handoff);
-    chain.sendHandoff(targetChain, shard, checksum);
   }
 }
