@@ -142,7 +142,7 @@ class FaultyCodeTest {
   }
 
   @Test
-  void stopsOnlyTheTaskWhoseTimerHasAnUndecodableKey() {
+  void stopsNoTaskWhoseTimerHasAnUndecodableKey() {
     var keyCodec =
         new Codec<Long>() {
           @Override
@@ -166,13 +166,10 @@ class FaultyCodeTest {
             "remind", (_, context) -> context.setTimer(context.getTimeMs() + 500), Codecs.LONG);
     startCluster(pipeline);
 
-    cluster.waitForStatus(
-        "one task stops",
-        status ->
-            status.tasks().stopped() == 1
-                && status.tasks().running() == status.tasks().total() - 1);
+    cluster.waitForStatus("the timer is a dead letter", status -> status.deadLetters() == 1);
 
-    assertThat(cluster.findStatus().orElseThrow().toString()).contains("cannot decode 150");
+    var tasks = cluster.findStatus().orElseThrow().tasks();
+    assertThat(tasks.running()).isEqualTo(tasks.total());
     assertThat(exits).isEmpty();
   }
 

@@ -1,6 +1,7 @@
 package dev.ebb.simulated;
 
 import dev.ebb.api.Message;
+import dev.ebb.api.Pipeline;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
@@ -105,7 +106,12 @@ final class NumberClient {
         result -> {
           if (result instanceof FetchResult.Records records
               && records.baseOffset() >= nextOffset[0]) {
-            records.messages().forEach(message -> received.add(toNumber(message)));
+            // A timer's dead letter has no value.
+            records.messages().stream()
+                .filter(
+                    message ->
+                        message.value() != null || !topic.name().equals(Pipeline.DEAD_LETTER_TOPIC))
+                .forEach(message -> received.add(toNumber(message)));
             nextOffset[0] = records.baseOffset() + records.messages().size();
           }
         };

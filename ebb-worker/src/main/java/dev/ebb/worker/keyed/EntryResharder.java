@@ -67,7 +67,7 @@ public final class EntryResharder {
       Output output) {
     this.state = state;
     this.keyType = keyType;
-    keyCodec = UnreadableKey.extendCodec(state, keyType.codec().getSchema(), keyType.codec());
+    keyCodec = UnreadableKey.extendToRemovedVariants(state, keyType.codec());
     this.shardCount = shardCount;
     this.output = output;
     mayHaveInexactKeys =
@@ -132,6 +132,7 @@ public final class EntryResharder {
             .readBucket(dueTimeMs, chunk -> moveWakeups(queueName, dueTimeMs, chunk));
       }
       case "timer-chunks", "timer-times" -> {} // A queue is rebuilt from its buckets.
+      case KeyLengthProbe.TABLE_NAME -> {} // No wakeup of such a key is moved.
       default ->
           throw new IllegalStateException(
               "table '" + tableNames.get(table) + "' has an unknown kind");

@@ -71,7 +71,7 @@ final class LegacyKeySelector implements LegacyKeyCodec.Selector {
     presence.clear();
   }
 
-  private boolean hasState(Bytes encoding) {
+  boolean hasState(Bytes encoding) {
     return Stream.concat(TABLE_PREFIXES.stream(), Stream.of(BLOB_TABLE_PREFIX))
         .flatMapToInt(this::findTables)
         .anyMatch(

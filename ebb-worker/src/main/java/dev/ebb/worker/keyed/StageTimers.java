@@ -132,6 +132,9 @@ public final class StageTimers {
    * #takeTimer} within the same block. It must begin a transaction.
    */
   public List<Wakeup> takeDueWakeups(long nowMs) {
+    if (queue.getEarliestDueTimeMs() <= nowMs) {
+      keys.storeRows(); // KeyLengthProbe reads them from the store.
+    }
     return decodeWakeups(queue.takeDueChunk(nowMs));
   }
 

@@ -4,6 +4,7 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.Revision;
 import dev.ebb.api.state.BlobState;
@@ -187,6 +188,22 @@ public final class StateExpiry {
   static void copyWakeupEntry(Decoder source, Encoder target, int[] tableNumbers) {
     Entry entry = ENTRY_CODEC.decode(source);
     writeWakeupEntry(tableNumbers[entry.deadlineTable], entry.encodedName, target);
+  }
+
+  /** Returns whether {@code suffix}, as the rest of a wakeup, names a deadline of {@code key}. */
+  static boolean hasDeadline(TaskState state, Bytes key, Bytes suffix) {
+    try {
+      Entry entry = ENTRY_CODEC.decode(new Decoder(suffix));
+      if (!state.getTableNames().get(entry.deadlineTable).startsWith(TABLE_PREFIX)) {
+        return false;
+      }
+      Encoder storeKey = state.beginKey(entry.deadlineTable);
+      REMAINING_BYTES.encode(key, storeKey);
+      storeKey.writeBytes(entry.encodedName);
+      return state.containsEntry(storeKey);
+    } catch (DecodingException | IndexOutOfBoundsException _) {
+      return false;
+    }
   }
 
   /** Writes what follows the key in a wakeup. */

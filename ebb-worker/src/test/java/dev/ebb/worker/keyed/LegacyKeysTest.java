@@ -1,6 +1,7 @@
 package dev.ebb.worker.keyed;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ebb.api.Format;
 import dev.ebb.api.KeyType;
@@ -178,6 +179,25 @@ class LegacyKeysTest {
       assertThat(resharder.canMoveEntry(storeKey.asBytes(), shard, 1000))
           .isEqualTo(key.equals("a"));
     }
+  }
+
+  @Test
+  void refusesToReshardKeyThatItsFormatCannotDecode() {
+    Codec<Object> writeOnly =
+        Format.of(
+            key -> Bytes.encodeUtf8(key.toString()).array(),
+            _ -> {
+              throw new IllegalStateException("no creator");
+            });
+    TaskState state = states.getState();
+    var resharder =
+        new EntryResharder(
+            state, state.getTableNames(), KeyType.of(writeOnly, Object::toString), 2, null);
+    var storeKey = state.beginKey(state.openTable("values"));
+    writeOnly.encode("a", storeKey);
+
+    assertThatThrownBy(() -> resharder.moveEntry(storeKey.asBytes(), Bytes.EMPTY))
+        .hasMessage("no creator");
   }
 
   @Test
