@@ -42,7 +42,7 @@ record KafkaJsIdentity(long fingerprint, long byteFingerprint, long minAgeMs) {
         minAgeMs);
   }
 
-  long getContentHash() {
+  static long getContentHash(long fingerprint) {
     return fingerprint & ~TIMESTAMP_MASK;
   }
 

@@ -75,6 +75,7 @@ final class KafkaJsWriter {
 
   void writeRequest(List<Write> request, BatchSink sink) {
     List<Write> writes = repeats.trackRequest(request);
+    boolean mayBeSentTwice = repeats.mayBeSentTwice(writes);
     var unverified = new ArrayList<Write>();
     var next = new ArrayList<Write>();
     for (Write write : writes) {
@@ -82,17 +83,16 @@ final class KafkaJsWriter {
       boolean isNext =
           write.batch().logged().producerId() == ProducerBatch.NO_PRODUCER_ID
               || (nextSequence != null && nextSequence == write.getBaseSequence());
-      (isNext || write.allowsDuplicates() || writes.size() == 1 ? next : unverified).add(write);
+      boolean needsQuery =
+          !(isNext || write.allowsDuplicates() || writes.size() == 1)
+              || (mayBeSentTwice && repeats.needsPosition(write));
+      (needsQuery ? unverified : next).add(write);
     }
-    // A batch that follows one of this connection follows no original from another address.
-    boolean mayFollowOriginal =
-        !unverified.isEmpty() && next.stream().allMatch(Write::allowsDuplicates);
     collectResults(
         unverified,
         (write, callback) -> queryPosition(write, sink, callback),
         positions -> {
           var conflicting = new ArrayList<Write>();
-          boolean followsEqualBatches = mayFollowOriginal;
           for (int index = 0; index < positions.size(); index++) {
             ProduceResult result = positions.get(index);
             if (!(result instanceof ProduceResult.Position position)) {
@@ -101,9 +101,9 @@ final class KafkaJsWriter {
             }
             Write write = unverified.get(index);
             (position.nextSequence() == write.getBaseSequence() ? next : conflicting).add(write);
-            followsEqualBatches &= KafkaJsRepeats.followsEqualBatch(write, position);
+            repeats.addPosition(write, position);
           }
-          if (conflicting.isEmpty() && repeats.reportCopy(writes, followsEqualBatches)) {
+          if (conflicting.isEmpty() && repeats.reportCopy(writes)) {
             writes.forEach(each -> each.callback().accept(new ProduceResult.OutcomeUnknown()));
           } else {
             writeConflictingFirst(conflicting, next, sink);
@@ -151,7 +151,7 @@ final class KafkaJsWriter {
   /** Repeats the write under the stored batch's fingerprint, if it is a retry of that. */
   private void resolveConflict(
       Write write, ProduceResult queryResult, BatchSink sink, Consumer<ProduceResult> callback) {
-    if (!(queryResult instanceof ProduceResult.Position(_, long storedFingerprint, _))) {
+    if (!(queryResult instanceof ProduceResult.Position(_, long storedFingerprint, _, _))) {
       callback.accept(queryResult);
     } else if (storedFingerprint == write.identity().byteFingerprint()
         || (write.identity().hasSameContent(storedFingerprint) && hasRenewedTimestamp(write))) {

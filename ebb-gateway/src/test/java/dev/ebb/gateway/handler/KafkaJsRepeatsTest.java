@@ -19,12 +19,13 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sends the requests of a {@code sendBatch()} with one record for each of two topics. */
 final class KafkaJsRepeatsTest {
+  private static final int LISTED_BATCH_COUNT = 5;
   private static final List<String> TOPICS = List.of("first", "second");
   private static final ProduceResult ACKNOWLEDGEMENT = new ProduceResult.Acknowledged(0);
   private static final ProduceResult OUTCOME_UNKNOWN = new ProduceResult.OutcomeUnknown();
 
   private final Simulation simulation = new Simulation(1);
-  private final KafkaJsWriter writer = new KafkaJsWriter(simulation.addMachine("worker").getLoop());
+  private KafkaJsWriter writer = new KafkaJsWriter(simulation.addMachine("worker").getLoop());
   private final Map<String, List<ProducerBatch>> batchesByTopic = new HashMap<>();
   private long timestampMs = 1;
 
@@ -101,9 +102,6 @@ final class KafkaJsRepeatsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "On another connection, a copy is compared only with each partition's last batch",
-      withExceptions = AssertionError.class)
   void storesNoCopyThatFollowsAnotherCallOnAnotherConnection() {
     sendBatch(1, 0, 'a');
     sendBatch(2, 1, 'b');
@@ -113,15 +111,32 @@ final class KafkaJsRepeatsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "After a lost error, a copy's retry has the bytes of a new equal call",
-      withExceptions = AssertionError.class)
   void storesNoCopyWhoseErrorWasLost() {
     sendBatch(1, 0, 'a');
     sendBatch(2, 1, 'a'); // The connection is reset before the response.
     sendBatch(3, 1, 'b');
     sendBatch(3, 2, 'a');
 
+    assertStoredCount(2);
+  }
+
+  @Test
+  void failsACopyWhoseOriginalIsNoLongerListed() {
+    for (int sequence = 0; sequence < 10; sequence++) {
+      sendBatch(1, sequence, (char) ('a' + sequence));
+    }
+
+    assertThat(sendBatch(2, 10, 'a')).containsExactly(OUTCOME_UNKNOWN, OUTCOME_UNKNOWN);
+    assertStoredCount(10);
+  }
+
+  @Test
+  void failsACopyThatFollowsSingleBatchesAtAnotherWorker() {
+    sendBatch(1, 0, 'a');
+    writer = new KafkaJsWriter(simulation.addMachine("substitute").getLoop());
+    TOPICS.forEach(topic -> sendRequest(2, List.of(new Batch(topic, 1, 'b'))));
+
+    assertThat(sendBatch(2, 2, 'a')).containsExactly(OUTCOME_UNKNOWN, OUTCOME_UNKNOWN);
     assertStoredCount(2);
   }
 
@@ -137,11 +152,12 @@ final class KafkaJsRepeatsTest {
   private List<ProduceResult> sendRequest(long connectionId, List<Batch> batches) {
     var results = new ArrayList<ProduceResult>();
     var writes = new ArrayList<KafkaJsWriter.Write>();
+    int checksum = batches.stream().mapToInt(Batch::content).sum();
     for (Batch each : batches) {
       long fingerprint = (long) each.content << Integer.SIZE;
       ProducerBatch batch =
           new ProducerBatch(1, 0, each.sequence, 1, fingerprint, Bytes.EMPTY)
-              .withSession(connectionId, RecordFingerprint.ofRequest(timestampMs, each.content));
+              .withSession(connectionId, RecordFingerprint.ofRequest(timestampMs, checksum));
       writes.add(
           new KafkaJsWriter.Write(
               new TopicDescriptor(each.topic, true, 1),
@@ -157,13 +173,26 @@ final class KafkaJsRepeatsTest {
     return results;
   }
 
+  private static List<ProduceResult.KafkaJsBatch> listRecentBatches(List<ProducerBatch> stored) {
+    return stored.stream()
+        .skip(Math.max(0, stored.size() - LISTED_BATCH_COUNT))
+        .map(
+            each ->
+                new ProduceResult.KafkaJsBatch(
+                    each.baseSequence(), each.fingerprint(), each.sessionId(), each.lastRecord()))
+        .toList();
+  }
+
   private ProduceResult answerBatch(String topic, ProducerBatch batch) {
     List<ProducerBatch> stored = batchesByTopic.computeIfAbsent(topic, _ -> new ArrayList<>());
     if (batch.recordCount() == 0) {
       return stored.isEmpty()
           ? new ProduceResult.Position(0, 0)
           : new ProduceResult.Position(
-              stored.size(), stored.getLast().fingerprint(), stored.getLast().lastRecord());
+              stored.size(),
+              stored.getLast().fingerprint(),
+              stored.getLast().lastRecord(),
+              listRecentBatches(stored));
     }
     if (batch.baseSequence() == stored.size()) {
       stored.add(batch);

@@ -195,9 +195,20 @@ public final class ProducerTable {
     if (position == null) {
       return new ProduceResult.Position(0, 0);
     }
+    List<ProduceResult.KafkaJsBatch> recentBatches =
+        position.unconfirmed().stream()
+            .filter(batch -> !batch.isForeign() && batch.lastRecord().isKafkaJsRequest())
+            .map(
+                batch ->
+                    new ProduceResult.KafkaJsBatch(
+                        batch.baseSequence(),
+                        batch.fingerprint(),
+                        batch.sessionId(),
+                        batch.lastRecord()))
+            .toList();
     ProducerPosition.AdmittedBatch last = position.unconfirmed().getLast();
     return new ProduceResult.Position(
-        position.nextSequence(), last.fingerprint(), last.lastRecord());
+        position.nextSequence(), last.fingerprint(), last.lastRecord(), recentBatches);
   }
 
   /** Starts a {@link Discontinuity}. */

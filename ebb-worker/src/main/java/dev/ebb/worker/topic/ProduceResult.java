@@ -10,12 +10,20 @@ public sealed interface ProduceResult {
   /**
    * Answers a batch without records, once the producer's earlier ones are durable. Both start at 0.
    */
-  record Position(int nextSequence, long lastFingerprint, RecordFingerprint lastRecord)
+  record Position(
+      int nextSequence,
+      long lastFingerprint,
+      RecordFingerprint lastRecord,
+      List<KafkaJsBatch> recentBatches)
       implements ProduceResult {
     public Position(int nextSequence, long lastFingerprint) {
-      this(nextSequence, lastFingerprint, RecordFingerprint.NONE);
+      this(nextSequence, lastFingerprint, RecordFingerprint.NONE, List.of());
     }
   }
+
+  /** An admitted batch of KafkaJS, with the fingerprint of its whole {@code request}. */
+  record KafkaJsBatch(
+      int baseSequence, long fingerprint, long sessionId, RecordFingerprint request) {}
 
   /** This worker does not serve the partition now. A retry at the leader is safe. */
   record NotLeader() implements ProduceResult {}

@@ -73,7 +73,7 @@ public record ProducerBatch(
 
   /** Returns whether the batch is part of a KafkaJS request. */
   public boolean isFromKafkaJs() {
-    return lastRecord.isRequest() && !lastRecord.equals(RecordFingerprint.NONE);
+    return lastRecord.isKafkaJsRequest();
   }
 
   /**

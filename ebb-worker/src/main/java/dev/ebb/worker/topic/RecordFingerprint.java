@@ -32,6 +32,10 @@ public record RecordFingerprint(long timestampMs, int checksum) {
     return timestampMs < Long.MIN_VALUE / 2;
   }
 
+  public boolean isKafkaJsRequest() {
+    return isRequest() && !equals(NONE);
+  }
+
   /** Compares two requests without their timestamps, which KafkaJS renews in a retry. */
   public boolean mayBeSameRequest(RecordFingerprint other) {
     return equals(NONE) || checksum == other.checksum;

@@ -232,7 +232,8 @@ class ProducerTableTest {
     producerId = Long.MIN_VALUE;
     assertThat(table.describePosition(createBatch(0, 0, "a")))
         .isEqualTo(
-            new ProduceResult.Position(2, "ab".hashCode(), createBatch(0, 0, "ab").lastRecord()));
+            new ProduceResult.Position(
+                2, "ab".hashCode(), createBatch(0, 0, "ab").lastRecord(), List.of()));
     producerId++;
     admit(0, 0, "a");
   }
@@ -269,6 +270,18 @@ class ProducerTableTest {
         createBatch(0, -5 & Integer.MAX_VALUE, "bcdef").withSession(2, last.lastRecord());
     assertThat(table.classify(retry, DECODER)).isEqualTo(Verdict.DUPLICATE);
     assertThat(classify(0, 0, "g")).isEqualTo(Verdict.NEXT);
+  }
+
+  @Test
+  void listsRecentKafkaJsBatchesInAPosition() {
+    var request = RecordFingerprint.ofRequest(1, 7);
+    table.advance(new Input.Produced(createBatch(0, 0, "a").withSession(3, request), 0));
+    table.advance(new Input.Produced(createBatch(0, 1, "b").withSession(4, request), 0));
+
+    assertThat(table.describePosition(createBatch(0, 0, "a")).recentBatches())
+        .containsExactly(
+            new ProduceResult.KafkaJsBatch(0, "a".hashCode(), 3, request),
+            new ProduceResult.KafkaJsBatch(1, "b".hashCode(), 4, request));
   }
 
   @Test
