@@ -13,5 +13,4 @@ Cost: up to five small entries per reconnect or migration, which are never delet
 
 - A restore with another shard count reduces those fingerprints to their latest timestamp.
 - A record that equals an unconfirmed one, timestamp included, is the same on the wire as its retry. No server can accept it safely.
-- After a sequence gap, one batch fails. `UNKNOWN_PRODUCER_ID` would make the Java client renumber without a failure, but a producer that has
-  outlived a restore has the same gap, and must learn that acknowledged records are missing.
+- In a restored cluster, one batch fails [after a sequence gap](k26-sequence-gap.md).

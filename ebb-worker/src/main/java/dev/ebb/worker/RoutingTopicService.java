@@ -140,6 +140,11 @@ public sealed class RoutingTopicService implements TopicService permits WorkerTo
   }
 
   @Override
+  public boolean mayHaveLostBatches(TopicDescriptor topic, int partition) {
+    return true;
+  }
+
+  @Override
   public void produce(
       TopicDescriptor topic, int partition, ProducerBatch batch, Consumer<ProduceResult> callback) {
     callback.accept(new ProduceResult.NotLeader());

@@ -1,11 +1,13 @@
 package dev.ebb.worker;
 
 import dev.ebb.api.Message;
+import dev.ebb.api.Pipeline;
 import dev.ebb.cluster.catalog.TopicSettings;
 import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.state.StateUnavailableException;
+import dev.ebb.worker.format.Discontinuity;
 import dev.ebb.worker.output.OutputPartition;
 import dev.ebb.worker.ownership.TaskTable;
 import dev.ebb.worker.task.Task;
@@ -80,6 +82,15 @@ final class WorkerTopicService extends RoutingTopicService implements AutoClosea
   @Override
   public boolean isRecovering(TopicDescriptor topic, int partition) {
     return table.isRecovering(getTaskId(topic, partition));
+  }
+
+  @Override
+  public boolean mayHaveLostBatches(TopicDescriptor topic, int partition) {
+    // Both causes make all output offsets of a task jump, and every task has dead letters.
+    Task task = findServingTask(topic, partition);
+    return task == null
+        || Discontinuity.hasSkipped(
+            task.getOutputPartition(Pipeline.DEAD_LETTER_TOPIC).getEndOffset());
   }
 
   @Override

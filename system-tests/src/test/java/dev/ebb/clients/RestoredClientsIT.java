@@ -95,7 +95,10 @@ class RestoredClientsIT {
     List<String> linesAtCut = List.copyOf(expectedLines);
 
     List<String> repeatedLines = sendLines(upstream, "in", "source after");
-    List<String> lostLines = writeLines(runningProduce, "running after");
+    KafkaProducer<String, String> lateProducer = createProducer(ebb.getBootstrapAddress());
+    var lostLines = new ArrayList<>(sendLines(lateProducer, "lines", "java after"));
+    expectedLines.removeAll(lostLines);
+    lostLines.addAll(writeLines(runningProduce, "running after"));
     downstream.pollUntilComplete(lostLines);
     downstream.pollUntilComplete(expectedLines);
     javaConsumer.pollUntilComplete(lostLines);
@@ -114,6 +117,8 @@ class RestoredClientsIT {
     expectedLines.addAll(writeLines(pausedProduce, "paused restored"));
     pausedProduce.awaitExit(0);
     sendLines(javaProducer, "lines", "java restored");
+    assertThatThrownBy(() -> sendLines(lateProducer, "lines", "java beyond the cut"))
+        .hasMessageContaining("outcome unknown");
     assertThat(startEbb(sinkCommand).awaitExit(2).readErrors()).contains("--allow-duplicates");
     startEbb(sinkCommand + " --allow-duplicates");
 

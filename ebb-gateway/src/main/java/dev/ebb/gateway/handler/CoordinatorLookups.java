@@ -32,8 +32,7 @@ final class CoordinatorLookups {
   /** Returns whether the lookup must fail, which is once per connection and {@code coordinator}. */
   boolean trackLookup(Exchange exchange, String group, Broker coordinator) {
     // librdkafka always sends a name, but an application can choose it.
-    String softwareName = exchange.getSoftwareName();
-    if (softwareName.isEmpty() || softwareName.equals("apache-kafka-java")) {
+    if (exchange.getSoftwareName().isEmpty() || exchange.isJavaClient()) {
       return false;
     }
     var member = new Member(exchange.getConnectionId(), group.hashCode());

@@ -22,6 +22,10 @@ public interface Exchange {
 
   void setSoftwareName(String name);
 
+  default boolean isJavaClient() {
+    return getSoftwareName().equals("apache-kafka-java");
+  }
+
   /** Describes the client, for log messages. */
   String describeClient();
 

@@ -80,11 +80,13 @@ final class KafkaJsRequest {
    * leader epoch -1. Both keep a record's partition in a retry.
    */
   static boolean matchesRequest(ProduceRequestData request, Exchange exchange) {
-    return matchesClient(exchange)
-        && !isKafkaPython(exchange)
-        && request.topicData().stream()
-            .flatMap(topic -> topic.partitionData().stream())
-            .anyMatch(data -> BatchHeader.peekLeaderEpoch(data.records()) == 0);
+    return matchesClient(exchange) && !isKafkaPython(exchange) && hasLeaderEpochZero(request);
+  }
+
+  static boolean hasLeaderEpochZero(ProduceRequestData request) {
+    return request.topicData().stream()
+        .flatMap(topic -> topic.partitionData().stream())
+        .anyMatch(data -> BatchHeader.peekLeaderEpoch(data.records()) == 0);
   }
 
   /** It names its software only on some of its connections. */

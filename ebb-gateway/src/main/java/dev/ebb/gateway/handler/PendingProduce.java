@@ -31,6 +31,7 @@ final class PendingProduce {
   private final TopicDirectory directory;
   private final SequenceGaps gaps;
   private final PersistenceMarks marks;
+  private final short markCode;
   private final Exchange exchange;
   private final Consumer<ProduceResponseData> onComplete;
   private final ProduceResponseData response = new ProduceResponseData();
@@ -46,12 +47,14 @@ final class PendingProduce {
       TopicDirectory directory,
       SequenceGaps gaps,
       PersistenceMarks marks,
+      short markCode,
       Exchange exchange,
       Consumer<ProduceResponseData> onComplete) {
     this.loop = loop;
     this.directory = directory;
     this.gaps = gaps;
     this.marks = marks;
+    this.markCode = markCode;
     this.exchange = exchange;
     this.onComplete = onComplete;
   }
@@ -79,13 +82,28 @@ final class PendingProduce {
       if (!(result instanceof ProduceResult.Acknowledged) || !hasOfferedAll) {
         exchange.releaseResponses();
       }
-      switch (gaps.translateResult(sender, result)) {
+      boolean mustRenumber =
+          result instanceof ProduceResult.AfterGap position
+              && batch != null
+              && exchange.isJavaClient()
+              && !directory.mayHaveLostBatches(topic, partition.index())
+              && gaps.tryRequestRenumbering(sender, position, batch);
+      if (mustRenumber) {
+        // The client raises its epoch only if the log start offset is known.
+        partition
+            .setErrorCode(Errors.UNKNOWN_PRODUCER_ID.code())
+            .setLogStartOffset(0)
+            .setErrorMessage("the producer has given up an earlier batch, and needs a new epoch");
+        completeStep();
+        return;
+      }
+      switch (gaps.translateResult(sender, result, batch)) {
         case ProduceResult.Acknowledged(long baseOffset) -> partition.setBaseOffset(baseOffset);
         case ProduceResult.NotLeader() -> {
           partition.setErrorCode(
               batch == null
                   ? Errors.NOT_LEADER_OR_FOLLOWER.code()
-                  : marks.chooseRedirectCode(exchange.getSoftwareName(), sender, batch));
+                  : marks.chooseRedirectCode(markCode, sender, batch));
           // The Java client's sender thread spins for as long as a retry is in flight.
           if (!directory.isRecovering(topic, partition.index())) {
             unresolvedRedirects.add(new Redirect(topic, partition));

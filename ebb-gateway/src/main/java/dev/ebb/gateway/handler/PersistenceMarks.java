@@ -4,6 +4,7 @@ import dev.ebb.gateway.handler.SequenceGaps.Sender;
 import dev.ebb.worker.format.ProducerPosition;
 import dev.ebb.worker.topic.ProducerBatch;
 import java.util.LinkedHashMap;
+import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
@@ -27,12 +28,25 @@ final class PersistenceMarks {
   /** The consecutive batches of each sender that have been marked. */
   private final LinkedHashMap<Sender, BatchRange> markedRanges = new LinkedHashMap<>();
 
-  static boolean isLibrdkafka(String softwareName) {
-    return softwareName.contains("rdkafka") || softwareName.startsWith("confluent-kafka");
+  /** Returns the error code of a batch's first redirect. */
+  static short chooseMarkCode(ProduceRequestData request, Exchange exchange) {
+    String softwareName = exchange.getSoftwareName();
+    if (softwareName.contains("rdkafka") || softwareName.startsWith("confluent-kafka")) {
+      return LIBRDKAFKA_TRANSPORT_ERROR;
+    }
+    // An application can rename librdkafka, which always writes leader epoch 0. Another such client
+    // would fail at an unknown code, so this one marks the batch, and its retry is redirected.
+    return !softwareName.isEmpty()
+            && !exchange.isJavaClient()
+            && !KafkaJsRequest.isKafkaPython(exchange)
+            && KafkaJsRequest.hasLeaderEpochZero(request)
+        ? Errors.NOT_ENOUGH_REPLICAS_AFTER_APPEND.code()
+        : Errors.NOT_LEADER_OR_FOLLOWER.code();
   }
 
-  short chooseRedirectCode(String softwareName, Sender sender, BatchRange batch) {
-    if (!isLibrdkafka(softwareName) || batch.producerId() == ProducerBatch.NO_PRODUCER_ID) {
+  short chooseRedirectCode(short markCode, Sender sender, BatchRange batch) {
+    if (markCode == Errors.NOT_LEADER_OR_FOLLOWER.code()
+        || batch.producerId() == ProducerBatch.NO_PRODUCER_ID) {
       return Errors.NOT_LEADER_OR_FOLLOWER.code();
     }
     BatchRange marked = markedRanges.get(sender);
@@ -56,6 +70,6 @@ final class PersistenceMarks {
     if (markedRanges.size() > MAX_SENDER_COUNT) {
       markedRanges.pollFirstEntry();
     }
-    return LIBRDKAFKA_TRANSPORT_ERROR;
+    return markCode;
   }
 }

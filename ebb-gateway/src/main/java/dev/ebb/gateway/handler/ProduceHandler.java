@@ -86,6 +86,7 @@ public final class ProduceHandler {
             directory,
             gaps,
             marks,
+            PersistenceMarks.chooseMarkCode(request, exchange),
             exchange,
             isAcknowledged ? exchange::sendResponse : createDiscardCounter(request, exchange));
     KafkaJsRequest kafkaJsRequest =
@@ -236,7 +237,7 @@ public final class ProduceHandler {
    * After its last epoch, the Java client sends its unacknowledged batches without a producer id.
    */
   private static void checkProducerId(@Nullable BaseRecords records, Exchange exchange) {
-    if (exchange.getSoftwareName().equals("apache-kafka-java")
+    if (exchange.isJavaClient()
         && records instanceof MemoryRecords batch
         && AnonymousBatches.isAnonymous(batch)
         && AnonymousBatches.hasSequence(batch)) {

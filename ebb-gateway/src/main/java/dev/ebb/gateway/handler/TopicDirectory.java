@@ -87,6 +87,10 @@ public final class TopicDirectory {
     return service.findSettings(topic.name());
   }
 
+  boolean mayHaveLostBatches(TopicDescriptor topic, int partition) {
+    return service.mayHaveLostBatches(topic, partition);
+  }
+
   boolean isRecovering(TopicDescriptor topic, int partition) {
     return service.isRecovering(topic, partition);
   }

@@ -13,17 +13,17 @@ class SequenceGapsTest {
   @Test
   void failsOnlyTheSixthBatchInARowAfterTheSameGap() {
     assertFiveBatchesAreRetriable(new ProduceResult.AfterGap(10));
-    gaps.translateResult(SENDER, new ProduceResult.Refused());
+    gaps.translateResult(SENDER, new ProduceResult.Refused(), null);
     assertFiveBatchesAreRetriable(new ProduceResult.AfterGap(10));
 
     var laterGap = new ProduceResult.AfterGap(20);
     assertFiveBatchesAreRetriable(laterGap);
-    assertThat(gaps.translateResult(SENDER, laterGap)).isEqualTo(laterGap);
+    assertThat(gaps.translateResult(SENDER, laterGap, null)).isEqualTo(laterGap);
   }
 
   private void assertFiveBatchesAreRetriable(ProduceResult.AfterGap result) {
     for (int index = 0; index < 5; index++) {
-      assertThat(gaps.translateResult(SENDER, result)).isEqualTo(new ProduceResult.Refused());
+      assertThat(gaps.translateResult(SENDER, result, null)).isEqualTo(new ProduceResult.Refused());
     }
   }
 }

@@ -299,6 +299,11 @@ public final class FakeCluster implements AfterEachCallback {
     }
 
     @Override
+    public boolean mayHaveLostBatches(TopicDescriptor topic, int index) {
+      return partitions.get(index).isRestored;
+    }
+
+    @Override
     public long allocateProducerId() {
       return nextProducerId++;
     }

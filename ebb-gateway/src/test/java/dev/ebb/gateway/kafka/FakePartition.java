@@ -34,6 +34,7 @@ final class FakePartition {
   int readCount;
   boolean withholdsAcknowledgements;
   boolean isRecovering;
+  boolean isRestored;
   int leaderLookupCount;
 
   private final EventLoop loop;

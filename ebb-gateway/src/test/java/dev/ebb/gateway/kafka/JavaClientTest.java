@@ -312,13 +312,39 @@ class JavaClientTest {
       }
     }
     assertThat(cluster.getValues(0)).isEqualTo(acknowledged).contains("5", "6", "7", "8", "9");
-    assertThat(permanentFailures)
-        .isNotEmpty()
-        .allMatch(failure -> String.valueOf(failure.getMessage()).startsWith("outcome unknown"));
+    if (retryCount > 1) { // One retry shows the gap, and the next has new sequence numbers.
+      assertThat(acknowledged).isEqualTo(createValues(10).subList(1, 10));
+      assertThat(permanentFailures).isEmpty();
+    } else {
+      assertThat(acknowledged).isEqualTo(createValues(10).subList(2, 10));
+      assertThat(permanentFailures).hasSize(1);
+    }
   }
 
   @Test
-  void failsOneLaterBatchAfterADeliveryTimeoutInTheFirstAttempt() throws Exception {
+  void storesTheBatchesInFlightBehindOneThatHasUsedUpItsRetries() throws Exception {
+    cluster.updatePartition(0, partition -> partition.remainingRefusalCount = 11);
+    List<String> values = createValues(50);
+    try (var producer =
+        cluster.createProducer(
+            Map.of(
+                "retries",
+                10,
+                "batch.size",
+                1,
+                "retry.backoff.ms",
+                1,
+                "retry.backoff.max.ms",
+                1))) {
+      values.forEach(
+          value -> producer.send(new ProducerRecord<>(INPUT, 0, null, value.repeat(50))));
+    }
+    assertThat(cluster.getValues(0))
+        .isEqualTo(values.stream().skip(1).map(value -> value.repeat(50)).toList());
+  }
+
+  @Test
+  void failsNoLaterBatchAfterADeliveryTimeoutInTheFirstAttempt() throws Exception {
     int timeoutMs = 3000;
     var settings =
         Map.of("linger.ms", 0, "request.timeout.ms", timeoutMs, "delivery.timeout.ms", timeoutMs);
@@ -334,11 +360,10 @@ class JavaClientTest {
           });
       assertThatThrownBy(expiredSend.get()::get).hasCauseInstanceOf(TimeoutException.class);
 
-      assertThatThrownBy(producer.send(new ProducerRecord<>(INPUT, 0, null, "after gap"))::get)
-          .hasMessageContaining("outcome unknown");
+      producer.send(new ProducerRecord<>(INPUT, 0, null, "after gap")).get();
       producer.send(new ProducerRecord<>(INPUT, 0, null, "next epoch")).get();
     }
-    assertThat(cluster.getValues(0)).containsExactly("first", "next epoch");
+    assertThat(cluster.getValues(0)).containsExactly("first", "after gap", "next epoch");
   }
 
   private static List<String> createValues(int count) {

@@ -220,14 +220,18 @@ class ProduceProtocolTest {
   @ExpectedToFail(
       value = "A producer that gave up a batch has the same gap as one that outlived a restore",
       withExceptions = AssertionError.class)
-  void failsNoBatchAfterOneThatItsProducerGaveUp() throws IOException {
-    produceBatch(0, encodeValue(0, "first"));
-    var errors = new ArrayList<Errors>();
-    for (int attempt = 0; attempt < 10; attempt++) {
-      errors.add(getError(encodeValue(2, "after the gap")));
-    }
+  void failsNoBatchAfterOneThatItsProducerGaveUpInARestoredCluster() throws IOException {
+    cluster.updatePartition(0, partition -> partition.isRestored = true);
 
-    assertThat(errors).doesNotContain(Errors.UNKNOWN_SERVER_ERROR);
+    assertThat(retryAfterGapAsJavaClient()).contains(Errors.UNKNOWN_PRODUCER_ID);
+  }
+
+  @Test
+  void failsABatchAfterAGapIfItsProducerDoesNotRenumber() throws IOException {
+    assertThat(retryAfterGapAsJavaClient())
+        .startsWith(Errors.NOT_ENOUGH_REPLICAS, Errors.UNKNOWN_PRODUCER_ID)
+        .containsOnlyOnce(Errors.UNKNOWN_PRODUCER_ID)
+        .endsWith(Errors.UNKNOWN_SERVER_ERROR);
   }
 
   @Test
@@ -279,6 +283,19 @@ class ProduceProtocolTest {
     cluster.updateCatalog(catalog -> catalog.changeCatalog(change).join());
     assertThat(produceAsKafkaJs(encodeValue(0, "keyless"))).containsExactly(Errors.NONE);
     assertThat(cluster.getValues(0)).containsExactly("keyless");
+  }
+
+  private List<Errors> retryAfterGapAsJavaClient() throws IOException {
+    client.call(
+        new ApiVersionsRequestData().setClientSoftwareName("apache-kafka-java"),
+        3,
+        ApiVersionsResponseData.class);
+    produceBatch(0, encodeValue(0, "first"));
+    var errors = new ArrayList<Errors>();
+    for (int attempt = 0; attempt < 10; attempt++) {
+      errors.add(getError(encodeValue(2, "after the gap")));
+    }
+    return errors;
   }
 
   /** Sends {@code batches[i]} to partition i, with leader epoch 0, in one request of version 7. */

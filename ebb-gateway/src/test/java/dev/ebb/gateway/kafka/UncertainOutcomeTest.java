@@ -52,6 +52,18 @@ class UncertainOutcomeTest {
     assertThat(cluster.getValues(0)).containsExactly("first", "second");
   }
 
+  @Test
+  void marksARedirectedBatchOfARenamedLibrdkafkaAsPossiblyPersisted() throws IOException {
+    cluster.updatePartition(0, partition -> partition.resumeOn(1));
+    byte[] batch = editBatch(encodeValue(0, "value"), buffer -> buffer.putInt(12, 0));
+    try (var client = connectClient("billing")) {
+      assertThat(produceBatch(client, batch))
+          .isEqualTo(Errors.NOT_ENOUGH_REPLICAS_AFTER_APPEND.code());
+      assertThat(produceBatch(client, batch)).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+    }
+    assertThat(cluster.getValues(0)).containsExactly("value");
+  }
+
   private RawClient connectClient(String softwareName) throws IOException {
     var client = new RawClient(cluster.getPort(0));
     var request = new ApiVersionsRequestData().setClientSoftwareName(softwareName);

@@ -45,6 +45,12 @@ public interface TopicService extends OutputReader {
   /** Returns whether this worker leads a partition, and has yet to recover its task. */
   boolean isRecovering(TopicDescriptor topic, int partition);
 
+  /**
+   * Returns false if this worker serves an input partition that has had no restore and no accepted
+   * loss, which discard acknowledged batches.
+   */
+  boolean mayHaveLostBatches(TopicDescriptor topic, int partition);
+
   /** Returns an id that the cluster has never given out. */
   long allocateProducerId();
 
