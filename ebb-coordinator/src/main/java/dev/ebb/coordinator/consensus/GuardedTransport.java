@@ -1,5 +1,6 @@
 package dev.ebb.coordinator.consensus;
 
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -99,6 +100,11 @@ final class GuardedTransport implements RpcType {
       if (result instanceof AppendEntriesReplyProto reply) {
         RaftPeerId sender = RaftPeerId.valueOf(reply.getServerReply().getReplyId());
         return correctReply(reply, Objects.requireNonNull(followers.get(sender)));
+      }
+      if (result instanceof RequestVoteReplyProto reply) {
+        // Ratis ignores a vote that reports an empty log, so a majority of empty disks would elect
+        // nobody. The voter's floor has already compared the candidate with every other member.
+        return reply.toBuilder().clearLastEntry().build();
       }
       return result;
     }

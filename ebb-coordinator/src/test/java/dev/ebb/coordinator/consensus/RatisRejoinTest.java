@@ -1,5 +1,6 @@
 package dev.ebb.coordinator.consensus;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -94,6 +95,27 @@ class RatisRejoinTest {
     group.stopPeer(leader);
     group.commitThrough(10, 8);
     group.waitForAllPeers(10);
+  }
+
+  /** The higher count is beyond the first snapshot. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 40})
+  void electsTheOnlyMemberThatHasKeptItsDisk(int entryCount) throws IOException {
+    group.commitThrough(entryCount, 8);
+    group.waitForAllPeers(entryCount);
+    List<NodeId> followers = group.listFollowers();
+    for (NodeId follower : followers) {
+      group.stopPeer(follower);
+      FileUtils.deleteFully(group.getDirectory(follower));
+    }
+    RatisGroup.createWait()
+        .until(() -> group.peers.values().stream().noneMatch(peer -> peer.isLeader));
+
+    group.startStoppedPeers();
+
+    assertThat(group.waitForLeader().node).isNotIn(followers);
+    group.commitThrough(entryCount + 1, 8);
+    group.waitForAllPeers(entryCount + 1);
   }
 
   private void restoreBackup(NodeId node) throws IOException {
