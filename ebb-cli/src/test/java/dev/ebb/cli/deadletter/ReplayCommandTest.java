@@ -31,7 +31,7 @@ class ReplayCommandTest {
 
   private static DeadLetter createDeadLetter(int sizeBytes) {
     var header =
-        new ReplayHeader(new ReplayHeader.Id(0, 0, 0, 0), "check", "in", null, null, 0, null);
+        new ReplayHeader(new ReplayHeader.Id(0, 0, 0, 0), "check", "in", null, null, 0, null, null);
     Message failed =
         new Message(null, Bytes.wrap(new byte[sizeBytes])).withHeader("stack", "x".repeat(2000));
     return new DeadLetter(0, 0, header.appendTo(failed));

@@ -4,6 +4,7 @@ import dev.ebb.api.Message;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Revision;
 import dev.ebb.worker.deploy.Edge;
 import dev.ebb.worker.topic.ReplayHeader;
 import java.util.Arrays;
@@ -143,7 +144,8 @@ final class DeadLetters {
         encodedKey,
         record instanceof Message ? null : edge.input().codec().getSchema(),
         record instanceof Message message ? message.headers().size() : 0,
-        key == null ? new ReplayInputs(chain).listExcludedStages(edge) : null);
+        key == null ? new ReplayInputs(chain).listExcludedStages(edge) : null,
+        chain.revision.isBefore(Revision.V3) ? null : stage.isTopic());
   }
 
   private ReplayHeader.Id createId() {

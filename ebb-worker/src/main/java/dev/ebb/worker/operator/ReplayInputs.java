@@ -48,8 +48,7 @@ final class ReplayInputs {
 
   /** Returns the inputs that may be the original one, of which there is at least one. */
   List<Edge> listCandidates(ReplayHeader header) {
-    List<Edge> inputs =
-        edges.stream().filter(edge -> edge.target().name().equals(header.stage())).toList();
+    List<Edge> inputs = listInputs(header);
     if (inputs.isEmpty()) {
       throw chain.deadLetters.createOrphanError();
     }
@@ -63,14 +62,54 @@ final class ReplayInputs {
         || chain.revision.isBefore(Revision.V3)) {
       return List.of(inputs.getFirst());
     }
+    Stage failed = inputs.getFirst().target();
     List<Edge> selectingEdges =
-        inputs.stream().flatMap(edge -> streamSelectingEdges(edge, header)).distinct().toList();
-    List<Edge> successors = listSuccessors(selectingEdges, header);
+        inputs.stream()
+            .flatMap(edge -> streamSelectingEdges(edge, header, failed))
+            .distinct()
+            .toList();
+    List<Edge> successors = listSuccessors(selectingEdges, header, failed);
     if (successors.stream().anyMatch(ReplayInputs::inheritsKey)
         || successors.stream().map(edge -> edge.target().index()).distinct().count() > 1) {
       throw createMissingInputError(header);
     }
     return successors;
+  }
+
+  /** Returns the inputs of the stage or output topic in which the record failed. */
+  private List<Edge> listInputs(ReplayHeader header) {
+    List<Edge> inputs =
+        edges.stream().filter(edge -> edge.target().name().equals(header.stage())).toList();
+    if (inputs.isEmpty() || chain.revision.isBefore(Revision.V3)) {
+      return inputs;
+    }
+    boolean isTopic =
+        Objects.requireNonNullElseGet(header.isTopic(), () -> inferIsTopic(inputs, header));
+    return inputs.stream().filter(edge -> edge.target().isTopic() == isTopic).toList();
+  }
+
+  /** Earlier releases stored only the name, so the key and the input must identify the kind. */
+  private boolean inferIsTopic(List<Edge> inputs, ReplayHeader header) {
+    List<Edge> candidates =
+        inputs.stream().filter(edge -> header.key() == null || edge.getKeyType() != null).toList();
+    List<Edge> sameNamed = selectSameNamed(candidates, header);
+    List<Edge> extended =
+        candidates.stream().filter(edge -> descendsFrom(edge, header.input())).toList();
+    // A record from before the stage has yet to pass it on its way to the topic.
+    List<Edge> beforeStage =
+        extended.stream()
+            .filter(edge -> !descendsFrom(edge, "stage '" + header.stage() + "'"))
+            .toList();
+    return Stream.of(inputs, candidates, sameNamed, extended, beforeStage)
+        .map(subset -> subset.stream().map(edge -> edge.target().isTopic()).distinct().toList())
+        .filter(kinds -> kinds.size() == 1)
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalStateException(
+                    "an earlier release did not record whether stage '%1$s' or topic '%1$s' failed"
+                        .formatted(header.stage())))
+        .getFirst();
   }
 
   private static List<Edge> selectSameNamed(List<Edge> inputs, ReplayHeader header) {
@@ -84,7 +123,7 @@ final class ReplayInputs {
   }
 
   /** Returns those of {@code inputs} that may have replaced the input of {@code header}. */
-  private List<Edge> listSuccessors(List<Edge> inputs, ReplayHeader header) {
+  private List<Edge> listSuccessors(List<Edge> inputs, ReplayHeader header, Stage failed) {
     List<Edge> sameNamed = selectSameNamed(inputs, header);
     if (!sameNamed.isEmpty()) {
       return sameNamed;
@@ -100,7 +139,7 @@ final class ReplayInputs {
     }
     // The stage that wrote the record is gone, and an added one may have taken over its work.
     if (removed != null
-        || inputs.stream().anyMatch(edge -> !edge.target().name().equals(header.stage()))) {
+        || inputs.stream().anyMatch(edge -> edge.target().index() != failed.index())) {
       throw createMissingInputError(header);
     }
     return inputs;
@@ -131,46 +170,52 @@ final class ReplayInputs {
    * Returns the edges that select the keys of {@code edge}'s records. A deploy may have added
    * stages after the keyBy, which a record without a key has yet to pass.
    */
-  private Stream<Edge> streamSelectingEdges(Edge edge, ReplayHeader header) {
+  private Stream<Edge> streamSelectingEdges(Edge edge, ReplayHeader header, Stage failed) {
     if (!inheritsKey(edge)
-        || hasExcludedUpstream(edge, header)
-        || hasSiblingInOtherChain(edge, header)) {
+        || hasExcludedUpstream(edge, header, failed)
+        || hasSiblingInOtherChain(edge, failed)) {
       return Stream.of(edge);
     }
     return edges.stream()
         .filter(
             earlier ->
                 earlier.target().index() == edge.upstream().index() && !earlier.isBroadcast())
-        .flatMap(earlier -> streamSelectingEdges(earlier, header));
+        .flatMap(earlier -> streamSelectingEdges(earlier, header, failed));
   }
 
-  private boolean hasExcludedUpstream(Edge edge, ReplayHeader header) {
+  private boolean hasExcludedUpstream(Edge edge, ReplayHeader header, Stage failed) {
     Stage upstream = edge.upstream();
     if (header.excludedStages() != null) {
       return header.excludedStages().contains(upstream.name());
     }
     // A deploy appends its new stages, and a stage with its own keyBy call has its own chain.
     StageGraph graph = chain.topology.graph();
-    List<String> names =
-        chain.topology.layout().stages().stream().map(Layout.StageDescriptor::name).toList();
-    return names.indexOf(upstream.name()) < names.lastIndexOf(header.stage())
+    return getLayoutIndex(upstream) < getLayoutIndex(failed)
         || graph.getChainIndex(upstream) != graph.getChainIndex(edge.target());
   }
 
+  private long getLayoutIndex(Stage stage) {
+    return chain.topology.layout().stages().stream()
+        .takeWhile(
+            other ->
+                !other.name().equals(stage.name()) || other.kind().isTopic() != stage.isTopic())
+        .count();
+  }
+
   /** Such a branch may have had its own keyBy, and thus the record or its own dead letter. */
-  private boolean hasSiblingInOtherChain(Edge edge, ReplayHeader header) {
+  private boolean hasSiblingInOtherChain(Edge edge, Stage failed) {
     int chainIndex = chain.topology.graph().getChainIndex(edge.target());
     return streamOutputEdges(edge.upstream())
         .filter(other -> other.target().index() != edge.target().index())
-        .anyMatch(other -> leavesChain(other.target(), chainIndex, header));
+        .anyMatch(other -> leavesChain(other.target(), chainIndex, failed));
   }
 
   /** The stages after the dead letter's own have yet to get the record, so they do not count. */
-  private boolean leavesChain(Stage stage, int chainIndex, ReplayHeader header) {
+  private boolean leavesChain(Stage stage, int chainIndex, Stage failed) {
     return chain.topology.graph().getChainIndex(stage) != chainIndex
-        || (!stage.name().equals(header.stage())
+        || (stage.index() != failed.index()
             && streamOutputEdges(stage)
-                .anyMatch(next -> leavesChain(next.target(), chainIndex, header)));
+                .anyMatch(next -> leavesChain(next.target(), chainIndex, failed)));
   }
 
   private Stream<Edge> streamOutputEdges(Stage stage) {

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param headerCount the number of the record's own headers, which come first
  * @param excludedStages the stages that a replay must not give the record to again. Null unless a
  *     keyBy failed, and in the dead letters of earlier releases.
+ * @param isTopic whether {@code stage} names an output topic, since a stage may have the same name.
+ *     Null in the dead letters of earlier releases.
  */
 public record ReplayHeader(
     Id id,
@@ -30,12 +32,13 @@ public record ReplayHeader(
     @Nullable Bytes key,
     @Nullable Schema schema,
     int headerCount,
-    @Nullable List<String> excludedStages) {
+    @Nullable List<String> excludedStages,
+    @Nullable Boolean isTopic) {
   public static final String NAME = "replay";
 
   private static final Codec<Prefix> PREFIX_CODEC =
       new VersionedCodec<>("a replay header", 1, Codecs.ofRecord(Prefix.class));
-  private static final Codec<List<String>> STAGES_CODEC = Codecs.ofList(Codecs.STRING);
+  private static final Codec<Suffix> SUFFIX_CODEC = Codecs.ofRecord(Suffix.class);
 
   /** The fields that every release reads. Earlier releases ignore the bytes after them. */
   private record Prefix(
@@ -45,10 +48,12 @@ public record ReplayHeader(
       @Nullable Bytes key,
       @Nullable Schema schema,
       int headerCount) {
-    ReplayHeader toHeader(@Nullable List<String> excludedStages) {
-      return new ReplayHeader(id, stage, input, key, schema, headerCount, excludedStages);
+    ReplayHeader toHeader(@Nullable List<String> excludedStages, @Nullable Boolean isTopic) {
+      return new ReplayHeader(id, stage, input, key, schema, headerCount, excludedStages, isTopic);
     }
   }
+
+  private record Suffix(@Nullable List<String> excludedStages, boolean isTopic) {}
 
   /** Unique within a chain. Unlike an offset, it is the same after a restore. */
   public record Id(int shard, long blockNumber, long timeMs, int index) {
@@ -67,14 +72,18 @@ public record ReplayHeader(
 
   private static ReplayHeader decodeHeader(Decoder decoder) {
     Prefix prefix = PREFIX_CODEC.decode(decoder);
-    return prefix.toHeader(decoder.getRemaining() == 0 ? null : STAGES_CODEC.decode(decoder));
+    if (decoder.getRemaining() == 0) {
+      return prefix.toHeader(null, null);
+    }
+    Suffix suffix = SUFFIX_CODEC.decode(decoder);
+    return prefix.toHeader(suffix.excludedStages(), suffix.isTopic());
   }
 
   public Message appendTo(Message deadLetter) {
     var encoder = new Encoder();
     PREFIX_CODEC.encode(new Prefix(id, stage, input, key, schema, headerCount), encoder);
-    if (excludedStages != null) {
-      STAGES_CODEC.encode(excludedStages, encoder);
+    if (isTopic != null) {
+      SUFFIX_CODEC.encode(new Suffix(excludedStages, isTopic), encoder);
     }
     var headers = new ArrayList<>(deadLetter.headers());
     headers.add(new Message.Header(NAME, Bytes.wrap(encoder.toByteArray())));
@@ -91,6 +100,6 @@ public record ReplayHeader(
   }
 
   public ReplayHeader withId(Id newId) {
-    return new ReplayHeader(newId, stage, input, key, schema, headerCount, excludedStages);
+    return new ReplayHeader(newId, stage, input, key, schema, headerCount, excludedStages, isTopic);
   }
 }
