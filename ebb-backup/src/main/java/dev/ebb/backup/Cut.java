@@ -1,5 +1,6 @@
 package dev.ebb.backup;
 
+import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.worker.ownership.CutService;
@@ -28,21 +29,28 @@ final class Cut {
   /** Starts again at each progress, since a block of slow calls can take minutes. */
   private static final Duration COMMIT_TIMEOUT = Duration.ofMinutes(1);
 
+  /** Two such answers would exceed the suspension. */
+  private static final long SLOW_ANSWER_NANOS = CutService.SUSPENSION_TIMEOUT.toNanos() / 2;
+
+  /** A checkpoint takes many turns of a worker's loop, and a slow call delays each. */
+  private static final long MAX_COUNTED_POLL_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private static final int MAX_DEFERRAL_ROUNDS = 10;
+
   private final SourceCluster cluster;
   private final List<TaskId> tasks;
   private final int pipelineVersion;
   private final long id;
-  private final Step suspendStep;
-  private boolean hasExceededSuspensionTimeout;
+  private boolean hasSlowWorker;
+  private long lastStepNanos;
 
-  /**
-   * A slow call delays its worker's answers. If that may have ended the suspension of the {@code
-   * previous} attempt, this one extends its own.
-   */
+  /** The time that slow calls have added to the polls. It counts against no timeout. */
+  private long slowCallNanos;
+
+  /** Creates an attempt that knows whether the {@code previous} one has met a slow worker. */
   Cut(SourceCluster cluster, Deployment deployment, @Nullable Cut previous) {
     this.cluster = cluster;
-    hasExceededSuspensionTimeout = previous != null && previous.hasExceededSuspensionTimeout;
-    suspendStep = hasExceededSuspensionTimeout ? Step.SUSPEND_EXTENDED : Step.SUSPEND;
+    hasSlowWorker = previous != null && previous.hasSlowWorker;
     tasks = deployment.listTasks();
     pipelineVersion = deployment.getVersion();
     id = cluster.getRandom().nextLong();
@@ -50,11 +58,17 @@ final class Cut {
 
   /** Returns the name of each task's committed manifest. */
   SortedMap<TaskId, String> takeCheckpoints() throws IOException, InterruptedException {
+    Cancellable renewals = cluster.startRenewals(id);
     try {
       lockTasks();
-      startCaptures();
+      if (hasSlowWorker) {
+        deferSlowCalls();
+      }
+      // One call, since the tasks admit nothing between these steps.
+      requireAllTasks(listTasks(runSteps(Step.SUSPEND, Step.CAPTURE)), "could not be suspended");
       return awaitCommits();
     } finally {
+      renewals.cancel();
       deferDeletions();
     }
   }
@@ -69,14 +83,14 @@ final class Cut {
   }
 
   private void lockTasks() throws IOException, InterruptedException {
-    long startNanos = cluster.getNanoTime();
+    long startNanos = getCountedNanos();
     while (true) {
-      List<TaskProgress> answers = cluster.runSteps(id, List.of(Step.LOCK));
+      List<TaskProgress> answers = runSteps(Step.LOCK);
       Set<TaskId> running = listTasks(answers);
       Set<TaskId> locked =
           listTasks(answers.stream().filter(each -> !each.isAwaitingLock()).toList());
       Duration timeout = running.containsAll(tasks) ? BUSY_LOCK_TIMEOUT : LOCK_TIMEOUT;
-      if (locked.containsAll(tasks) || cluster.getNanoTime() - startNanos > timeout.toNanos()) {
+      if (locked.containsAll(tasks) || getCountedNanos() - startNanos > timeout.toNanos()) {
         requireAllTasks(running, "is down, stopped or still migrating");
         requireAllTasks(locked, "has not finished its checkpoint or migration");
         return;
@@ -85,26 +99,24 @@ final class Cut {
     }
   }
 
-  private void startCaptures() throws IOException, InterruptedException {
-    long startNanos = cluster.getNanoTime();
-    // One call, since the tasks admit nothing between these steps.
-    requireAllTasks(
-        listTasks(cluster.runSteps(id, List.of(suspendStep, Step.CAPTURE))),
-        "could not be suspended");
-    hasExceededSuspensionTimeout |=
-        cluster.getNanoTime() - startNanos >= CutService.SUSPENSION_TIMEOUT.toNanos();
+  /** A worker defers a task only after a slow call, so this waits until all answer quickly. */
+  private void deferSlowCalls() throws IOException, InterruptedException {
+    int roundCount = 0;
+    do {
+      requireAllTasks(listTasks(runSteps(Step.DEFER_SLOW_CALLS)), "has lost its lock");
+    } while (lastStepNanos >= SLOW_ANSWER_NANOS && ++roundCount < MAX_DEFERRAL_ROUNDS);
   }
 
   private SortedMap<TaskId, String> awaitCommits() throws IOException, InterruptedException {
-    long deadlineNanos = cluster.getNanoTime() + COMMIT_TIMEOUT.toNanos();
+    long deadlineNanos = getCountedNanos() + COMMIT_TIMEOUT.toNanos();
     var checkpoints = new TreeMap<TaskId, String>();
     Set<TaskProgress> previousAnswers = Set.of();
-    while (checkpoints.size() < tasks.size() && cluster.getNanoTime() - deadlineNanos < 0) {
+    while (checkpoints.size() < tasks.size() && getCountedNanos() - deadlineNanos < 0) {
       cluster.sleep(POLL_INTERVAL);
       var remaining = new HashSet<>(checkpoints.keySet());
-      List<TaskProgress> answers = cluster.runSteps(id, List.of(Step.CAPTURE));
+      List<TaskProgress> answers = runSteps(Step.CAPTURE);
       if (!previousAnswers.containsAll(answers)) {
-        deadlineNanos = cluster.getNanoTime() + COMMIT_TIMEOUT.toNanos();
+        deadlineNanos = getCountedNanos() + COMMIT_TIMEOUT.toNanos();
       }
       previousAnswers = Set.copyOf(answers);
       for (TaskProgress progress : answers) {
@@ -121,6 +133,21 @@ final class Cut {
     }
     requireAllTasks(checkpoints.keySet(), "has not committed its checkpoint");
     return checkpoints;
+  }
+
+  private List<TaskProgress> runSteps(Step... steps) throws IOException, InterruptedException {
+    long startNanos = cluster.getNanoTime();
+    List<TaskProgress> answers = cluster.runSteps(id, List.of(steps));
+    lastStepNanos = cluster.getNanoTime() - startNanos;
+    hasSlowWorker |= lastStepNanos >= SLOW_ANSWER_NANOS;
+    if (lastStepNanos > MAX_COUNTED_POLL_NANOS && listTasks(answers).containsAll(tasks)) {
+      slowCallNanos += lastStepNanos - MAX_COUNTED_POLL_NANOS;
+    }
+    return answers;
+  }
+
+  private long getCountedNanos() {
+    return cluster.getNanoTime() - slowCallNanos;
   }
 
   private void requireAllTasks(Set<TaskId> actual, String problem) throws IOException {

@@ -1,5 +1,6 @@
 package dev.ebb.backup;
 
+import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.metadata.ClusterDescription;
 import dev.ebb.worker.ownership.CutService;
 import java.io.IOException;
@@ -17,6 +18,9 @@ public interface SourceCluster {
    */
   List<CutService.TaskProgress> runSteps(long cutId, List<CutService.Step> steps)
       throws IOException, InterruptedException;
+
+  /** Runs {@link CutService.Step#RENEW} periodically in the background, and ignores failures. */
+  Cancellable startRenewals(long cutId);
 
   RandomGenerator getRandom();
 

@@ -205,6 +205,16 @@ class BackupTest {
   }
 
   @Test
+  void renewalDoesNotExtendTheSuspension() {
+    startSource(0);
+    new SimulatedSourceCluster(source)
+        .runSteps(1, List.of(CutService.Step.LOCK, CutService.Step.SUSPEND, CutService.Step.RENEW));
+
+    client.setActiveKeyCount(0);
+    assertThat(source.tryWaitUntil(client::isComplete, Duration.ofSeconds(2))).isTrue();
+  }
+
+  @Test
   void restoresNoBackupWithACorruptOrAbsentObject() throws Exception {
     startSource(1);
     writeBackup(Duration.ZERO);

@@ -1,5 +1,6 @@
 package dev.ebb.simulated;
 
+import dev.ebb.worker.ownership.CutService;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -55,13 +56,11 @@ class OverloadedBackupTest {
     assertThat(writeBackup(source, directory)).isBetween(startMs, startMs + 30_000);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A cut omits the tasks of a worker that has not answered within 3 s",
-      withExceptions = AssertionError.class)
-  void completesWhileCallsExceedTheRequestTimeout(@TempDir Path directory) {
-    startOverloadedCluster(10, 4000);
-    var source = new SimulatedSourceCluster(cluster, RELAY_REQUEST_TIMEOUT);
+  @ParameterizedTest(name = "calls of {0} ms")
+  @ValueSource(ints = {4000, 25_000})
+  void completesWhileCallsExceedTheRequestTimeout(int callMs, @TempDir Path directory) {
+    startOverloadedCluster(10, callMs);
+    var source = new SimulatedSourceCluster(cluster, CutService.ANSWER_TIMEOUT);
 
     assertThatCode(() -> writeBackup(source, directory)).doesNotThrowAnyException();
   }

@@ -1,5 +1,6 @@
 package dev.ebb.simulated;
 
+import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.backup.SourceCluster;
 import dev.ebb.cluster.metadata.ClusterDescription;
 import dev.ebb.coordinator.state.ClusterState;
@@ -34,6 +35,20 @@ record SimulatedSourceCluster(SimulatedCluster cluster, Duration answerTimeout)
   @Override
   public List<CutService.TaskProgress> runSteps(long cutId, List<CutService.Step> steps) {
     return steps.stream().map(step -> runStep(cutId, step)).toList().getFirst();
+  }
+
+  @Override
+  public Cancellable startRenewals(long cutId) {
+    return cluster
+        .getLoop()
+        .schedulePeriodically(
+            CutService.RENEWAL_INTERVAL,
+            () -> {
+              for (SimulatedNode node : cluster.listNodes(SimulatedNode::isWorker)) {
+                node.callWorker(
+                    worker -> worker.getCutService().runStep(cutId, CutService.Step.RENEW));
+              }
+            });
   }
 
   @Override

@@ -39,7 +39,7 @@ public final class BackupRoutes {
     if (steps == null || steps.isEmpty() || steps.size() > 2 || steps.contains(null)) {
       throw TopicRoutes.createInvalid("'steps' must list one or two steps");
     }
-    List<Address> workers = client.getLayout().workers();
+    List<Address> workers = client.listRunningWorkers();
     return Response.createJson(
         steps.stream()
             .map(step -> client.runCutStep(workers, body.cutId(), step))

@@ -1,5 +1,6 @@
 package dev.ebb.cli.backup;
 
+import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.admin.http.Json;
 import dev.ebb.admin.topics.BackupRoutes;
 import dev.ebb.backup.SourceCluster;
@@ -16,6 +17,10 @@ import tools.jackson.databind.JsonNode;
 
 /** A cluster behind its admin API. */
 record HttpSourceCluster(AdminClient client) implements SourceCluster {
+  HttpSourceCluster {
+    client.extendTimeout(CutService.ANSWER_TIMEOUT);
+  }
+
   @Override
   public ClusterDescription describeCluster() throws IOException, InterruptedException {
     return ClusterDescription.FORMAT.decode(
@@ -31,6 +36,11 @@ record HttpSourceCluster(AdminClient client) implements SourceCluster {
   }
 
   @Override
+  public Cancellable startRenewals(long cutId) {
+    return Thread.startVirtualThread(() -> renewUntilInterrupted(cutId))::interrupt;
+  }
+
+  @Override
   public RandomGenerator getRandom() {
     return ThreadLocalRandom.current();
   }
@@ -43,5 +53,18 @@ record HttpSourceCluster(AdminClient client) implements SourceCluster {
   @Override
   public void sleep(Duration duration) throws InterruptedException {
     Thread.sleep(duration);
+  }
+
+  private void renewUntilInterrupted(long cutId) {
+    while (true) {
+      try {
+        Thread.sleep(CutService.RENEWAL_INTERVAL);
+        runSteps(cutId, List.of(CutService.Step.RENEW));
+      } catch (IOException _) {
+        // The cut notices a lost lock.
+      } catch (InterruptedException _) {
+        return;
+      }
+    }
   }
 }

@@ -38,6 +38,7 @@ public final class AdminClient implements AutoCloseable {
   private final URI url;
   private final @Nullable UserCredentials credentials;
   private final HttpClient client;
+  private Duration requestTimeout = TIMEOUT;
 
   public AdminClient(URI url, @Nullable UserCredentials credentials) {
     if (!List.of("http", "https").contains(String.valueOf(url.getScheme()))
@@ -55,6 +56,11 @@ public final class AdminClient implements AutoCloseable {
       builder.sslContext(credentials.getTlsContext().get());
     }
     client = builder.build();
+  }
+
+  /** Lets each request take longer by {@code extension}. Call it before the first. */
+  public void extendTimeout(Duration extension) {
+    requestTimeout = TIMEOUT.plus(extension);
   }
 
   public ClusterStatus getStatus() throws IOException, InterruptedException {
@@ -147,7 +153,7 @@ public final class AdminClient implements AutoCloseable {
 
   /** Returns the text of that response, in which each number has all of its digits. */
   public String getJsonText(String target) throws IOException, InterruptedException {
-    return exchangeJson(HttpRequest.newBuilder(url.resolve(target)), TIMEOUT).text;
+    return exchangeJson(HttpRequest.newBuilder(url.resolve(target)), requestTimeout).text;
   }
 
   /** Returns the response to a POST to {@code target}, which is a path and a query. */
@@ -170,7 +176,7 @@ public final class AdminClient implements AutoCloseable {
   }
 
   private JsonNode send(HttpRequest.Builder request) throws IOException, InterruptedException {
-    return send(request, TIMEOUT);
+    return send(request, requestTimeout);
   }
 
   private JsonNode send(HttpRequest.Builder request, Duration timeout)

@@ -1,5 +1,6 @@
 package dev.ebb.gateway.relay;
 
+import java.util.function.Function;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.catalog.CatalogChange;
 import dev.ebb.cluster.control.CoordinatorClient;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the workers, and sends them requests. Any thread but the loop's may call it. Its methods
- * block for a few seconds at most, and throw {@link RelayException}.
+ * block for a few seconds at most, except for a backup, and throw {@link RelayException}.
  */
 public final class TopicClient {
   static final Duration RETRY_TIMEOUT = Duration.ofSeconds(2);
@@ -43,6 +44,7 @@ public final class TopicClient {
   private final Network network;
   private final List<Address> coordinators;
   private final WorkerConnections connections;
+  private final BackupRequests backupRequests;
   private volatile List<Address> workers = List.of();
   private volatile List<Address> lastKnownWorkers = List.of();
   private volatile @Nullable Address preferredWorker;
@@ -53,6 +55,7 @@ public final class TopicClient {
     this.network = network;
     this.coordinators = List.copyOf(coordinators);
     connections = new WorkerConnections(loop, network);
+    backupRequests = new BackupRequests(loop, network, () -> fetchWorkers(Member::isRunning));
   }
 
   /** Keeps the workers known without requests, so that the first needs no coordinator either. */
@@ -98,18 +101,30 @@ public final class TopicClient {
   }
 
   public ClusterDescription describeCluster() {
-    return ((RelayMessage.Description) callAnyWorker(new RelayMessage.DescribeCluster())).cluster();
+    var request = new RelayMessage.DescribeCluster();
+    Body answer =
+        callAnyWorker(worker -> backupRequests.callWorkers(List.of(worker), request).getFirst());
+    return ((RelayMessage.Description) answer).cluster();
+  }
+
+  public List<Address> listRunningWorkers() {
+    return backupRequests.listWorkers();
   }
 
   /**
    * Runs {@code step} on all {@code targets} at once, and combines the answers that arrive in time.
+   * It awaits none for the steps that must be repeated within a timeout.
    */
   public List<CutService.TaskProgress> runCutStep(
       List<Address> targets, long cutId, CutService.Step step) {
     var request = new RelayMessage.RunCutStep(cutId, step);
+    if (step == CutService.Step.RENEW || step == CutService.Step.RELEASE) {
+      backupRequests.sendRequest(targets, request);
+      return List.of();
+    }
     var tasks = new ArrayList<CutService.TaskProgress>();
-    for (var answer : targets.stream().map(worker -> connections.send(worker, request)).toList()) {
-      if (answer.join() instanceof RelayMessage.CutProgress progress) {
+    for (Body answer : backupRequests.callWorkers(targets, request)) {
+      if (answer instanceof RelayMessage.CutProgress progress) {
         tasks.addAll(progress.tasks());
       }
     }
@@ -142,12 +157,16 @@ public final class TopicClient {
   }
 
   private Body callAnyWorker(Body request) {
+    return callAnyWorker(worker -> connections.send(worker, request).join());
+  }
+
+  private Body callAnyWorker(Function<Address, Body> call) {
     long deadlineNanos = loop.getNanoTime() + RETRY_TIMEOUT.toNanos();
     do {
       Address worker = chooseWorker();
-      Body answer = connections.send(worker, request).join();
+      Body answer = worker == null ? new RelayMessage.Unavailable() : call.apply(worker);
       if (answer instanceof RelayMessage.Redirect(Address owner)) {
-        answer = connections.send(owner, request).join();
+        answer = call.apply(owner);
       }
       switch (answer) {
         case RelayMessage.Invalid(String reason) -> throw new RelayException(Kind.INVALID, reason);

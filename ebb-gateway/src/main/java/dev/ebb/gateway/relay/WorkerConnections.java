@@ -19,10 +19,16 @@ final class WorkerConnections {
 
   private final EventLoop loop;
   private final Network network;
+  private final Duration requestTimeout;
   private final Map<Address, Link> links = new HashMap<>();
   private long nextRequestId;
 
   WorkerConnections(EventLoop loop, Network network) {
+    this(loop, network, REQUEST_TIMEOUT);
+  }
+
+  WorkerConnections(EventLoop loop, Network network, Duration requestTimeout) {
+    this.requestTimeout = requestTimeout;
     this.loop = loop;
     this.network = network;
   }
@@ -35,6 +41,17 @@ final class WorkerConnections {
     var answer = new CompletableFuture<Body>();
     loop.execute(() -> links.computeIfAbsent(worker, Link::new).send(request, answer));
     return answer;
+  }
+
+  /** Fails the requests to {@code worker}, from any thread. */
+  void closeConnection(Address worker) {
+    loop.execute(
+        () -> {
+          Link link = links.get(worker);
+          if (link != null) {
+            link.onClose(link.connection);
+          }
+        });
   }
 
   private record PendingRequest(CompletableFuture<Body> answer, Cancellable timeout) {
@@ -58,7 +75,7 @@ final class WorkerConnections {
       long requestId = nextRequestId++;
       requests.put(
           requestId,
-          new PendingRequest(answer, loop.schedule(REQUEST_TIMEOUT, () -> onClose(connection))));
+          new PendingRequest(answer, loop.schedule(requestTimeout, () -> onClose(connection))));
       connection.send(new RelayMessage(requestId, request));
     }
 

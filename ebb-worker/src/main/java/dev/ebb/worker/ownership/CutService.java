@@ -20,7 +20,13 @@ public final class CutService {
   /** The time within which {@link Step#CAPTURE} must follow {@link Step#SUSPEND}. */
   public static final Duration SUSPENSION_TIMEOUT = Duration.ofMillis(500);
 
+  /** The wait for a live worker's answer, which two calls of the default timeout may delay. */
+  public static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(65);
+
+  public static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(1);
+
   private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration RENEWAL_READ_DELAY = Duration.ofMillis(100);
   private static final Duration DELETION_DELAY = Duration.ofSeconds(30);
 
   /** The steps of a cut, in order. Each also defers the deletion of objects. */
@@ -29,14 +35,16 @@ public final class CutService {
      * Locks each running task, once its checkpoint or migration has ended. Repeat it until then.
      */
     LOCK,
+    /** Starts no slow call before the capture, so that the next steps are answered at once. */
+    DEFER_SLOW_CALLS,
     /** Suspends the locked tasks. All tasks must be suspended before any is captured. */
     SUSPEND,
     /** Checkpoints and resumes the suspended tasks. Repeat it until all have committed. */
     CAPTURE,
     /** Ends the cut. Repeat it for as long as its objects are needed. */
     RELEASE,
-    /** Replaces {@link #SUSPEND} if workers answer too slowly for it. It has the lock's timeout. */
-    SUSPEND_EXTENDED
+    /** Extends the locks, but no suspension. Repeat it while other steps await a slow worker. */
+    RENEW
   }
 
   /**
@@ -89,16 +97,22 @@ public final class CutService {
     }
     switch (step) {
       case LOCK -> lockTasks();
-      case SUSPEND, SUSPEND_EXTENDED -> {
+      case DEFER_SLOW_CALLS -> {
+        setDeferringSlowCalls(true);
+        renewLocks();
+      }
+      case SUSPEND -> {
         participants.values().forEach(Participant::suspendTask);
-        releaseTasksAfter(step == Step.SUSPEND ? SUSPENSION_TIMEOUT : LOCK_TIMEOUT);
+        releaseTasksAfter(SUSPENSION_TIMEOUT);
       }
       case CAPTURE -> {
         participants.values().forEach(Participant::startCapture);
+        setDeferringSlowCalls(false);
         // Under overload a block takes seconds, and the cut fails unless its task waits for it.
-        releaseTasksAfter(LOCK_TIMEOUT);
+        renewLocks();
       }
       case RELEASE -> releaseTasks();
+      case RENEW -> renewLocks();
     }
     int version = worker.taskServices().versions().getDeployment().getVersion();
     return participants.values().stream()
@@ -124,7 +138,24 @@ public final class CutService {
         participants.computeIfAbsent(task.getId(), _ -> new Participant(checkpointer));
       }
     }
-    releaseTasksAfter(LOCK_TIMEOUT);
+    renewLocks();
+  }
+
+  /** Uses two timers, so that the renewals that arrived during a long call are read in between. */
+  private void renewLocks() {
+    if (participants.values().stream().noneMatch(each -> each.phase == Phase.SUSPENDED)) {
+      timer.cancel();
+      timer =
+          worker
+              .loop()
+              .schedule(
+                  LOCK_TIMEOUT.minus(RENEWAL_READ_DELAY),
+                  () -> releaseTasksAfter(RENEWAL_READ_DELAY));
+    }
+  }
+
+  private void setDeferringSlowCalls(boolean isDeferring) {
+    worker.taskServices().scheduler().setDeferringSlowCalls(isDeferring);
   }
 
   private void releaseTasksAfter(Duration timeout) {
@@ -134,6 +165,7 @@ public final class CutService {
 
   private void releaseTasks() {
     participants.values().forEach(Participant::releaseTask);
+    setDeferringSlowCalls(false);
   }
 
   private final class Participant {

@@ -20,6 +20,8 @@ final class TaskExecution {
   /** A sample is run many times, so it must not hold a slow record. */
   private static final long MAX_SAMPLE_NANOS = Duration.ofSeconds(1).toNanos();
 
+  private static final long SLOW_TURN_NANOS = Duration.ofMillis(50).toNanos();
+
   private final Task task;
   private final TaskScheduler scheduler;
   private final TaskState state;
@@ -33,6 +35,7 @@ final class TaskExecution {
   private @Nullable Block sampleBlock;
   private long executionNanos;
   private long blockExecutionNanos;
+  private long nanosSinceSlowTurn = SLOW_TURN_NANOS;
   private long finishedBlockCount;
 
   TaskExecution(
@@ -137,6 +140,12 @@ final class TaskExecution {
   void addExecutionNanos(long nanos) {
     executionNanos += nanos;
     blockExecutionNanos += nanos;
+    nanosSinceSlowTurn = nanos >= SLOW_TURN_NANOS ? 0 : nanosSinceSlowTurn + nanos;
+  }
+
+  /** Returns whether a call has blocked the loop, and the task has executed little since. */
+  boolean hasSlowCalls() {
+    return nanosSinceSlowTurn < SLOW_TURN_NANOS;
   }
 
   /** Returns the execution time since the turn in which the previous block was finished. */

@@ -31,6 +31,8 @@ public final class TaskScheduler {
   private final LinkedHashSet<TaskExecution> otherTasks = new LinkedHashSet<>();
   private final LinkedHashSet<TaskExecution> replayingTasks = new LinkedHashSet<>();
   private final LinkedHashSet<TaskExecution> leavingTasks = new LinkedHashSet<>();
+  private final LinkedHashSet<TaskExecution> deferredTasks = new LinkedHashSet<>();
+  private boolean isDeferringSlowCalls;
   private boolean isScheduled;
   private boolean isMigrationSlice;
   private long saturatedTurnCount;
@@ -62,6 +64,15 @@ public final class TaskScheduler {
 
   public ParallelExecutor getCores() {
     return cores;
+  }
+
+  /** While {@code isDeferring} is true, tasks with slow calls get no turn, but admit input. */
+  public void setDeferringSlowCalls(boolean isDeferring) {
+    isDeferringSlowCalls = isDeferring;
+    if (!isDeferring) {
+      deferredTasks.forEach(TaskExecution::scheduleIfRunnable);
+      deferredTasks.clear();
+    }
   }
 
   /** Gives {@code task} the next turn, unless it has a backlog, which could then starve others. */
@@ -108,7 +119,10 @@ public final class TaskScheduler {
     }
     while (hasRunnableTasks() && nowNanos - deadlineNanos < 0) {
       TaskExecution task = chooseNextTask(nowNanos);
-      if (cores.getCoreCount() > 1 && task.canRunOffLoop()) {
+      if (mustDefer(task)) {
+        dequeueTask(task);
+        deferredTasks.add(task);
+      } else if (cores.getCoreCount() > 1 && task.canRunOffLoop()) {
         runOnAllCores(shouldYield);
       } else {
         runTurn(task, shouldYield);
@@ -176,11 +190,15 @@ public final class TaskScheduler {
         Stream.of(urgentTasks, otherTasks, replayingTasks)
             .flatMap(LinkedHashSet::stream)
             .distinct()
-            .filter(TaskExecution::canRunOffLoop)
+            .filter(task -> !mustDefer(task) && task.canRunOffLoop())
             .toList();
     cores
         .executeBlocks(tasks, shouldYield, this::continueTask)
         .ifPresent(crash -> reportCrash(crash.task(), crash.error()));
+  }
+
+  private boolean mustDefer(TaskExecution task) {
+    return isDeferringSlowCalls && task.hasSlowCalls();
   }
 
   private void continueTask(TaskExecution task, BlockRunner.Outcome outcome) {
