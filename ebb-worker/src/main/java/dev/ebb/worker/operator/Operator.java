@@ -50,7 +50,8 @@ abstract class Operator implements Context<Object>, CallSite {
   private @Nullable RecordBatch inputs;
   private int inputCapacity;
   private int nextInputIndex;
-  private int remainingCheckedCalls;
+  private int remainingCheckedCalls = RECORDS_PER_CLOCK_READ;
+  private int uncheckedCallCount;
   private int keyIndex = BatchKeys.NO_KEY;
   private long callPosition;
   private int callOutputCount;
@@ -179,11 +180,12 @@ abstract class Operator implements Context<Object>, CallSite {
   /**
    * A yield may be due to slow calls, of which {@link #RECORDS_PER_CLOCK_READ} would block the loop
    * for seconds. So each of the next calls is checked, until that many have passed without a yield.
+   * So is each of the first calls. The count spans batches, since those of slow calls are small.
    */
   private boolean checkYield(BooleanSupplier shouldYield) {
     if (remainingCheckedCalls > 0) {
       remainingCheckedCalls--;
-    } else if (nextInputIndex % RECORDS_PER_CLOCK_READ != 0) {
+    } else if (++uncheckedCallCount % RECORDS_PER_CLOCK_READ != 0) {
       return false;
     }
     boolean isYielding = shouldYield.getAsBoolean();
