@@ -39,6 +39,19 @@ The same case then succeeded twice: at the fifth attempt, and at the second.
 
 **Cost.** In those attempts, the whole cluster admits nothing until its slowest worker has answered.
 
-**Open.** A cut omits a worker that has not answered within 3 s. With calls of 2 s, all seven attempts failed.
-The timeouts of relayed requests, of the locks and of the HTTP client would have to rise together, which was not tried.
-`completesWhileCallsExceedTheRequestTimeout` is expected to fail.
+## With calls of seconds
+
+That fix broke the promise of 500 ms, and with calls of 4 s every attempt still failed. It was replaced.
+
+| Cause | Fix |
+|---|---|
+| All workers must answer within the suspension. | After a slow answer, the cut first has workers defer the tasks with slow calls, until all answer quickly. The suspension of 5 s is gone. |
+| A cut omitted a worker that had not answered within 3 s. | The node waits for up to 65 s, while the coordinators confirm that the worker runs. |
+| The other workers' locks would expire meanwhile. | The command renews them every second, on another thread. |
+| A stage counted its 32 calls within each batch, so it never yielded in smaller ones. With calls of 2 s, answers took up to 60 s. | It counts across batches, and checks each of its first calls. |
+
+A cut by markers, without any suspension, was rejected. A backup could then hold a producer's request without an earlier one in another partition.
+
+**Tests.** `OverloadedBackupTest.completesWhileCallsExceedTheRequestTimeout` and `workerAnswersBetweenSlowCallsOfSmallBatches` failed before. On three workers, backups with calls of 2 s and of 4 s succeeded, and restored every acknowledged event once.
+
+**Cost.** A task with slow calls waits for the other workers' current calls. If the node cannot reach a running worker, the cut delays checkpoints for 65 s instead of about 12 s.

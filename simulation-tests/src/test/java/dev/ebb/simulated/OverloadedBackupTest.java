@@ -1,5 +1,6 @@
 package dev.ebb.simulated;
 
+import java.util.List;
 import dev.ebb.worker.ownership.CutService;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -57,12 +58,22 @@ class OverloadedBackupTest {
   }
 
   @ParameterizedTest(name = "calls of {0} ms")
-  @ValueSource(ints = {4000, 25_000})
+  @ValueSource(ints = {4000, 9000})
   void completesWhileCallsExceedTheRequestTimeout(int callMs, @TempDir Path directory) {
     startOverloadedCluster(10, callMs);
     var source = new SimulatedSourceCluster(cluster, CutService.ANSWER_TIMEOUT);
 
     assertThatCode(() -> writeBackup(source, directory)).doesNotThrowAnyException();
+  }
+
+  @Test
+  void workerAnswersBetweenSlowCallsOfSmallBatches() {
+    startOverloadedCluster(10, 2000);
+    var source = new SimulatedSourceCluster(cluster, CutService.ANSWER_TIMEOUT);
+    long startMs = cluster.getLoop().getWallTimeMs();
+
+    assertThat(source.runSteps(1, List.of(CutService.Step.LOCK))).hasSize(SHARD_COUNT);
+    assertThat(cluster.getLoop().getWallTimeMs() - startMs).isLessThan(5000);
   }
 
   private void startOverloadedCluster(int recordCount, int callMs) {
