@@ -1,7 +1,7 @@
 package dev.ebb.backup;
 
-import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.worker.ownership.CutService;
 import dev.ebb.worker.ownership.CutService.Step;

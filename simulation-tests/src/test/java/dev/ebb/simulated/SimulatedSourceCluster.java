@@ -1,7 +1,7 @@
 package dev.ebb.simulated;
 
-import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.backup.SourceCluster;
+import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.metadata.ClusterDescription;
 import dev.ebb.coordinator.state.ClusterState;
 import dev.ebb.simulated.cluster.SimulatedCluster;

@@ -1,11 +1,11 @@
 package dev.ebb.cli.backup;
 
-import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.admin.http.Json;
 import dev.ebb.admin.topics.BackupRoutes;
 import dev.ebb.backup.SourceCluster;
 import dev.ebb.cli.client.AdminClient;
 import dev.ebb.cli.client.RetryingClient;
+import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.metadata.ClusterDescription;
 import dev.ebb.worker.ownership.CutService;
 import java.io.IOException;

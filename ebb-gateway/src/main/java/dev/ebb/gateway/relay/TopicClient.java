@@ -1,6 +1,5 @@
 package dev.ebb.gateway.relay;
 
-import java.util.function.Function;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.catalog.CatalogChange;
 import dev.ebb.cluster.control.CoordinatorClient;
@@ -23,6 +22,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
