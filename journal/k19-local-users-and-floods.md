@@ -6,16 +6,17 @@
 |---|---|---|---|
 | 128 unauthenticated connections filled the HTTP port. | One limit counted all connections, and the JDK's server refuses the newest. | `RequestExecutor` limits requests before and after their authorization separately, and closes the oldest unauthorized one by an interrupt. | `AdminServerTest` |
 | 4,096 connections that sent nothing filled a Kafka port for 10 minutes. | The newest connection was refused. | The oldest silent one closes instead. | `ResourceLimitsTest` |
-| So they did the HTTP port, until their timeout. | The same, in the JDK's server. | `SilentConnections` replaces that server's private set by reflection, and closes the oldest. | `SilentConnectionsTest` |
 | `consume` could delete any group. | The deletions counted as group APIs. | They need `administer`. | `ApiRightsTest` |
 | CreateTopics was denied to every user. | It was in no list. | It changes nothing, so every user may send it. | `ApiRightsTest` |
 | `ebb drain` with only `administer` acted, and then failed. `ebb deploy` and the retiring of a source failed at once. | They read the status. | `administer` may read the status. | `AdminServerTest` |
 
 **Cost.** Each HTTP request starts a thread, so that the order of eviction is that of arrival. Not measured.
-The reflection needs an `--add-opens`, and depends on JDK 25. Without either, the node warns and serves as before. A TCP proxy in front was rejected, since it would hide the client's socket from the check of local users.
 
 ## What remains
 
+- 4,096 connections that send nothing still fill the HTTP port until they time out. The JDK's server gives no handle to close one, so this needs another server.
+  Replacing that server's private set by reflection kept a cluster responsive under 8,192 such connections. It was undone, since it needs an `--add-opens` and depends on the JDK's internal fields and locks.
+  A TCP proxy in front would hide the client's socket from the check of local users.
 - `consume` can overwrite any group's offsets. Only rights per group would prevent that.
 - Without credentials, any local user reaches the Kafka and internal ports. The HTTP port's check reads `/proc/net/tcp` for each request. On these ports it would run
   for each connection, also during a failover. It was not tried.

@@ -21,9 +21,6 @@ public final class HttpServers {
   /** A connection that has sent nothing has no thread and no buffer. */
   static final int MAX_CONNECTIONS = 4096;
 
-  /** Leaves room for the connections with a request, and for the 200 that the JDK keeps alive. */
-  private static final int MAX_SILENT_CONNECTIONS = 3072;
-
   public static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_HEADER_BYTES = 16 << 10;
 
@@ -49,7 +46,6 @@ public final class HttpServers {
               : createTlsServer(socketAddress, tls);
       server.createContext("/", handler);
       server.setExecutor(new RequestExecutor());
-      SilentConnections.installLimit(server, MAX_SILENT_CONNECTIONS);
       server.start();
       return server;
     } catch (IOException failure) {

@@ -9,9 +9,13 @@ import java.net.SocketException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SilentConnectionsTest {
   @Test
+  @ExpectedToFail(
+      value = "The JDK's server refuses the newest connection, and cannot close a silent one",
+      withExceptions = AssertionError.class)
   void answersEachClientAmongSilentConnections() throws IOException {
     var server =
         HttpServers.startServer(
