@@ -6,7 +6,7 @@ The slowest record took 1.2 to 6.6 s. The clients' debug logs and the library's 
 | Wait | Cause | State |
 | --- | --- | --- |
 | Up to 10 s | A Metadata request is pending when a released worker exits. The client retries it there for 60 s, and its reconnect backoff grows to 10 s. A new worker with the same id inherits that, although its address differs. | fixed |
-| 1,000 ms, in about half of the first moves to a new worker | The producer learns the new leader while a retry to the old one is in flight. The new leader's thread finds the partition blocked, has no connection yet, and sleeps. The retry's response does not wake it. | open |
+| 1,000 ms, in about half of the first moves to a new worker | The producer learns the new leader while a retry to the old one is in flight. The new leader's thread finds the partition blocked, has no connection yet, and sleeps. The retry's response does not wake it. | [rarer](#timed-redirects) |
 | 500 ms | `fetch.error.backoff.ms`, after the old owner's redirect | open |
 | 250 ms, for the producer and for the consumer | The client's delay before it requests metadata | open |
 
@@ -27,3 +27,27 @@ These were considered, and not built:
 | Close the connection, which refreshes the metadata at once | It interrupts the other partitions, and the reconnect backoff doubles with each move. |
 | Name the new owner as the preferred read replica | The client backs off if it does not know that worker, or the replica has changed within a minute. |
 | Never reuse an id | The client keeps a thread for every id that it has seen. |
+
+## Timed redirects
+
+By default, the client requests metadata 250 ms after the first redirect, and retries 100 ms after each. A redirect waits behind the acknowledgements of
+other partitions for 25 to 50 ms, so the second retry is in flight just when the metadata arrives. `rd_kafka_toppar_producer_serve` then waits for it to drain, and has
+disabled the wakeup by new records.
+
+**Fix.** `RedirectDelays` answers the first retry 240 ms after the first redirect. The client then backs off until 340 ms.
+
+| Load on three shared CPUs, one run each | Over 1 s before | After |
+| --- | --- | --- |
+| The original case, 14 scale-outs | 2, up to 1,567 ms | 0, up to 839 ms |
+| Eight producers and 10 scale-outs: acknowledgements of the four with default settings | 11 of 40 | 5 of 40 |
+| The same runs: two with the documented settings, which the fix does not aim at | 6 of 20 | 8 of 20 |
+| The same runs: two with a backoff of 100 ms and a metadata delay of 10 ms | 6 of 20 | 7 of 20 |
+
+The samples are small. The last row was an attempt to avoid the race by settings alone.
+
+**Test.** `RedirectDelaysTest`, against a model of the client's timers.
+
+**Cost.** That connection's acknowledgements for other partitions wait up to 140 ms, at most twice a second while partitions move.
+
+**What remains.** Other settings, metadata that takes over 90 ms, and a metadata timer that another worker's redirect has started. Closing the connection would end all requests in
+flight, but kcat exits when it loses its only one.

@@ -30,6 +30,7 @@ final class PendingProduce {
   private final EventLoop loop;
   private final TopicDirectory directory;
   private final SequenceGaps gaps;
+  private final RedirectDelays redirectDelays;
   private final PersistenceMarks marks;
   private final short markCode;
   private final Exchange exchange;
@@ -41,11 +42,13 @@ final class PendingProduce {
   private int pendingStepCount = 1;
 
   private boolean hasOfferedAll;
+  private boolean redirectsLibrdkafka;
 
   PendingProduce(
       EventLoop loop,
       TopicDirectory directory,
       SequenceGaps gaps,
+      RedirectDelays redirectDelays,
       PersistenceMarks marks,
       short markCode,
       Exchange exchange,
@@ -53,6 +56,7 @@ final class PendingProduce {
     this.loop = loop;
     this.directory = directory;
     this.gaps = gaps;
+    this.redirectDelays = redirectDelays;
     this.marks = marks;
     this.markCode = markCode;
     this.exchange = exchange;
@@ -163,13 +167,20 @@ final class PendingProduce {
         return;
       }
     }
-    onComplete.accept(response);
+    if (redirectsLibrdkafka) {
+      redirectDelays.sendRedirect(exchange, response);
+    } else {
+      onComplete.accept(response);
+    }
   }
 
   private boolean tryAddLeaderHint(Redirect redirect) {
     Leader leader = directory.findRemoteLeader(redirect.topic(), redirect.partition().index());
     if (leader != null) {
       LeaderHints.addHint(leader, redirect.partition(), response, exchange.getVersion());
+      redirectsLibrdkafka |=
+          markCode != Errors.NOT_LEADER_OR_FOLLOWER.code()
+              && redirect.partition().errorCode() != Errors.NOT_ENOUGH_REPLICAS_AFTER_APPEND.code();
     }
     return leader != null;
   }

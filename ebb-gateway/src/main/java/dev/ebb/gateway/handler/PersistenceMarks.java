@@ -30,6 +30,9 @@ final class PersistenceMarks {
 
   /** Returns the error code of a batch's first redirect. */
   static short chooseMarkCode(ProduceRequestData request, Exchange exchange) {
+    if (request.acks() == 0) {
+      return Errors.NOT_LEADER_OR_FOLLOWER.code();
+    }
     String softwareName = exchange.getSoftwareName();
     if (softwareName.contains("rdkafka") || softwareName.startsWith("confluent-kafka")) {
       return LIBRDKAFKA_TRANSPORT_ERROR;

@@ -57,6 +57,7 @@ public final class ProduceHandler {
   private final BatchValidator validator;
   private final PartitionWriter writer;
   private final KafkaJsWriter kafkaJsWriter;
+  private final RedirectDelays redirectDelays;
   private final PersistenceMarks marks = new PersistenceMarks();
   private final SequenceGaps gaps = new SequenceGaps();
   private final SequencedSet<Long> refreshedProducerIds = new LinkedHashSet<>();
@@ -72,6 +73,7 @@ public final class ProduceHandler {
     this.validator = validator;
     this.writer = writer;
     this.kafkaJsWriter = new KafkaJsWriter(loop);
+    this.redirectDelays = new RedirectDelays(loop);
     this.service = service;
     this.directory = directory;
     this.nextWarningNanos = loop.getNanoTime();
@@ -85,6 +87,7 @@ public final class ProduceHandler {
             loop,
             directory,
             gaps,
+            redirectDelays,
             marks,
             PersistenceMarks.chooseMarkCode(request, exchange),
             exchange,
