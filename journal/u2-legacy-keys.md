@@ -17,3 +17,7 @@
   Such a key has the state that it had in that release. State that it has hidden under a time in another task also stays hidden.
 - **Test.** `LegacyKeysTest`, `StoredKeysTest`, `Version4ManifestTest`, `ExactValuesIT`.
 - **Cost.** In marked tasks, a scan of each string key, a second encoding of each JSON key, and a few reads per batch for a key whose encodings differ; not measured. Snapshots of marked tasks have one more schema entry.
+
+**A second attempt at what remains.** A `Timestamp` key with state of both releases now [stops its task](json-key-order.md). For the ambiguous keys, the two releases' tables, schema histories and
+the format versions of the cluster's description and deployments were compared again, and show no origin. A later chain in which 0.1.0 stored 7L thus looks like one in which the second release stored 7, and the two need opposite answers.
+Applying `LegacyTimeCheck` after the second release was rejected too: it cannot see whether the other task has state, so it would stop intact clusters.

@@ -48,6 +48,10 @@ final class SingleTask implements ChainOutput {
     state = new TaskState(store, tableNames, Map.of());
   }
 
+  Topology getTopology() {
+    return topology;
+  }
+
   void setTopology(Topology topology) {
     this.topology = topology;
   }

@@ -16,6 +16,9 @@ import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.MapState;
 import dev.ebb.api.state.ValueState;
 import dev.ebb.json.Json;
+import dev.ebb.worker.deploy.Topology;
+import dev.ebb.worker.schema.ClassCatalog;
+import dev.ebb.worker.schema.RestoredFields;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -170,6 +173,35 @@ class StoredKeysTest {
     assertThat(task.getTexts("counts")).endsWith("3 3 3");
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"V1", "V2"})
+  void stopsUntilDeployIfSetWithoutOrderHasSeveralStates(Revision revision) {
+    SingleTask task = createUnorderedKeyTask();
+    task.runBlock(revision, FIRST_ORDER, SECOND_ORDER);
+    task.faults = new Random(0);
+
+    assertStopsUntilDeploy(task, FIRST_ORDER);
+  }
+
+  @Test
+  void continuesOnlyStateOfSetWithoutOrder() {
+    SingleTask task = createUnorderedKeyTask();
+    task.runBlock(Revision.V2, FIRST_ORDER);
+    task.runBlock(Revision.V3, SECOND_ORDER);
+    task.runBlock(Revision.V3, FIRST_ORDER);
+
+    assertThat(task.getTexts("counts")).containsExactly("1 1 1", "2 2 2", "3 3 3");
+  }
+
+  @Test
+  void stopsUntilDeployIfTimestampKeyHasStateOfBothReleases() {
+    SingleTask task = createTask(1, List.of(), Stamp.class, key -> key);
+    task.runBlock(Revision.V1, "{\"time\":1000}");
+    task.runBlock(Revision.V2, "{\"time\":1000}");
+
+    assertStopsUntilDeploy(task, "{\"time\":1000}");
+  }
+
   @Test
   void findsTimestampKeyThatSecondReleaseHasHidden() {
     Format<Stamp> format = Json.createFormat(Stamp.class);
@@ -221,6 +253,30 @@ class StoredKeysTest {
     assertThatThrownBy(() -> task.runBlock(Revision.V3, formatTime("+02:00")))
         .isInstanceOf(Error.class)
         .hasMessageContainingAll("stage 'count'", "convert the time to UTC");
+  }
+
+  private static void assertStopsUntilDeploy(SingleTask task, String key) {
+    assertThatThrownBy(() -> task.runBlock(Revision.V3, key))
+        .isInstanceOf(Error.class)
+        .hasMessageContainingAll("stage 'count'", "deploy");
+
+    Topology first = task.getTopology();
+    task.setTopology(
+        new Topology(
+            first.graph(), RestoredFields.addCatalog(first.layout(), ClassCatalog.EMPTY, "")));
+    task.runBlock(Revision.V3, key);
+    assertThat(task.getTexts("counts")).containsExactly("1 1 1", "1 1 1", "2 2 2");
+  }
+
+  /**
+   * In earlier releases, the input's order stands for the one that {@code Set.of} had by chance.
+   */
+  private static SingleTask createUnorderedKeyTask() {
+    return createTask(
+        1,
+        List.of(),
+        Tags.class,
+        key -> Revision.getCurrent() == Revision.V3 ? new Tags(Set.copyOf(key.names())) : key);
   }
 
   private static String formatTime(String offset) {

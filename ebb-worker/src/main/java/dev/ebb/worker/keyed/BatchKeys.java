@@ -23,6 +23,7 @@ public final class BatchKeys {
   private final TaskState state;
   private final Codec<Object> keyCodec;
   private final LegacyKeySelector legacyKeys;
+  private final Codec<Object> legacyKeyCodec;
   private final WakeupKeys wakeupKeys;
 
   /** Unlike {@link #keyCodec}, it may read the store to find the encoding of a key's entries. */
@@ -52,11 +53,8 @@ public final class BatchKeys {
     this.keyCodec = UnreadableKey.extendCodec(state, keyCodec.getSchema(), keyCodec);
     legacyKeys = new LegacyKeySelector(state);
     wakeupKeys = new WakeupKeys(state);
-    storedKeyCodec =
-        UnreadableKey.extendCodec(
-            state,
-            keyCodec.getSchema(),
-            LegacyKeyCodec.wrapCodec(state, keyCodec, legacyKeys, wakeupKeys::findDecoded));
+    legacyKeyCodec = LegacyKeyCodec.wrapCodec(state, keyCodec, legacyKeys, wakeupKeys::findDecoded);
+    storedKeyCodec = UnreadableKey.extendCodec(state, keyCodec.getSchema(), legacyKeyCodec);
     rowTable = state.openTable("values");
     rows = new ValueRows(state);
   }
@@ -81,6 +79,12 @@ public final class BatchKeys {
 
   public Object getCurrent() {
     return keys[currentIndex];
+  }
+
+  /** Returns whether the current key has state of an earlier release that no record can select. */
+  public boolean hasUnreachableState() {
+    return legacyKeyCodec instanceof LegacyKeyCodec<Object> codec
+        && codec.hasUnreachableState(getCurrent(), legacyKeys);
   }
 
   /** Drops the array too: a store into a new one skips most of the collector's write barrier. */

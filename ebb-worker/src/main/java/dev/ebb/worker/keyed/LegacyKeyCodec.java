@@ -6,6 +6,7 @@ import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.Revision;
 import dev.ebb.api.codec.Schema;
+import dev.ebb.api.codec.UnorderedContainer;
 import dev.ebb.worker.schema.Schemas;
 import dev.ebb.worker.schema.StateSchemas;
 import java.util.ArrayList;
@@ -119,6 +120,36 @@ public final class LegacyKeyCodec<K> implements Codec<K> {
   @Override
   public K decode(Decoder decoder) {
     return codec.decode(decoder);
+  }
+
+  /**
+   * Returns whether {@code key} has state under two encodings that its records cannot tell apart.
+   */
+  boolean hasUnreachableState(K key, LegacyKeySelector states) {
+    Bytes canonical = variants.isEmpty() ? null : KeyCodecs.tryEncodeKey(codec, () -> key);
+    if (canonical == null) {
+      return false;
+    }
+    List<Bytes> encodings = findCandidates(key, canonical).encodings;
+    List<Bytes> stored =
+        encodings.size() < 2 ? List.of() : encodings.stream().filter(states::hasState).toList();
+    if (stored.size() < 2) {
+      return false;
+    }
+    // An encoding that decodes to another key, as 7L's of release 0.1.0 does, may be that key's.
+    return countForms(stored.stream().filter(each -> canonical.equals(reencodeKey(each)))) > 1
+        || (countForms(stored.stream()) < stored.size() && hasRandomOrder(key));
+  }
+
+  /** Counts the {@code encodings} that differ beyond their order. */
+  private static long countForms(Stream<Bytes> encodings) {
+    return encodings.mapToLong(KeyVariants::computeFingerprint).distinct().count();
+  }
+
+  private boolean hasRandomOrder(K key) {
+    long writeCount = UnorderedContainer.RANDOMIZED.getWriteCount();
+    valueCodec.encode(key, new Encoder());
+    return UnorderedContainer.RANDOMIZED.getWriteCount() != writeCount;
   }
 
   private Candidates findCandidates(K key, Bytes canonical) {

@@ -14,6 +14,7 @@ import dev.ebb.api.state.ValueState;
 import dev.ebb.state.StateUnavailableException;
 import dev.ebb.state.TaskStore;
 import dev.ebb.worker.keyed.BatchKeys;
+import dev.ebb.worker.keyed.KeyCodecs;
 import dev.ebb.worker.keyed.StageState;
 import dev.ebb.worker.keyed.StageTimers;
 import dev.ebb.worker.keyed.UnreadableKey;
@@ -37,6 +38,7 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
   private final StageState state;
   private final StageTimers timers;
   private final TimerPositions timerPositions;
+  private final @Nullable SplitKeyCheck splitKeys;
   private List<StageTimers.Wakeup> wakeups = List.of();
   private int nextWakeupIndex;
   private long firingTimeMs;
@@ -52,11 +54,15 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
     state = new StageState(chain.state, stage.name(), keys, Objects.requireNonNull(chain.expiry));
     timers = new StageTimers(chain.state, stage.name(), keys, keyCodec);
     timerPositions = new TimerPositions(chain, stage);
+    splitKeys = KeyCodecs.mayUseFormat(keyCodec) ? new SplitKeyCheck(chain, stage.name()) : null;
   }
 
   @Override
   void process(Object record, int keyIndex) {
     keys.select(keyIndex);
+    if (splitKeys != null) {
+      splitKeys.checkCurrentKey();
+    }
     timerPositions.beginCall();
     chain.state.clearMiss();
     try {

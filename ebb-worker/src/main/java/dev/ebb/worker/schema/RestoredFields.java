@@ -17,6 +17,9 @@ public final class RestoredFields {
   /** Includes the version of the catalog's format. */
   private static final String CATALOG_PREFIX = "catalog-1/";
 
+  /** Marks a version that was deployed after the upgrade from the first two releases. */
+  private static final String REVISION_MARKER = "revision-3";
+
   private static final char FIELD_SEPARATOR = ';';
 
   private RestoredFields() {}
@@ -24,6 +27,7 @@ public final class RestoredFields {
   public static Layout addCatalog(Layout layout, ClassCatalog catalog, String catalogHash) {
     var entries = new HashMap<String, SchemaHistory>();
     entries.put(CATALOG_PREFIX + catalogHash, createEntry(layout.version()));
+    entries.put(REVISION_MARKER, createEntry(layout.version()));
     catalog
         .findRestoredFields()
         .forEach(
@@ -40,6 +44,11 @@ public final class RestoredFields {
         .filter(name -> name.startsWith(CATALOG_PREFIX))
         .map(name -> name.substring(CATALOG_PREFIX.length()))
         .findFirst();
+  }
+
+  /** Returns false for version 1. */
+  public static boolean isDeployedAfterSecondRelease(Layout layout) {
+    return layout.getClassHistories().containsKey(REVISION_MARKER);
   }
 
   /** Returns the current fields that a version after {@code writtenVersion} had removed. */
