@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Currency;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.IdentityHashMap;
@@ -19,6 +20,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.Spliterator;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -183,6 +187,15 @@ final class ElementOrder {
     return owner != Object.class && owner != Enum.class;
   }
 
+  /** Returns whether {@code value} is of a JDK class whose {@code toString} shows its content. */
+  private static boolean hasContentText(Object value) {
+    return ClassUtil.isJDKClass(value.getClass())
+        && switch (value) {
+          case Currency _, Class<?> _, Pattern _, Number _, AtomicBoolean _, CharSequence _ -> true;
+          default -> overridesHashCode(value.getClass());
+        };
+  }
+
   private static Method findHashCode(Class<?> type) {
     try {
       return type.getMethod("hashCode");
@@ -206,7 +219,7 @@ final class ElementOrder {
       case Collection<?> _, Map<?, ?> _, Map.Entry<?, ?> _, Optional<?> _ ->
           joinSortKeys(value, depth);
       default ->
-          ClassUtil.isJDKClass(value.getClass()) && overridesHashCode(value.getClass())
+          hasContentText(value)
               ? value.toString()
               : joinSortKeys(value, depth) + '\0' + value.getClass().getName();
     };
@@ -224,10 +237,7 @@ final class ElementOrder {
           case Collection<?> _, Map.Entry<?, ?> _, Optional<?> _ -> "list";
           default -> value.getClass().getName();
         };
-    boolean isScalar =
-        kind.equals(value.getClass().getName())
-            && ClassUtil.isJDKClass(value.getClass())
-            && overridesHashCode(value.getClass());
+    boolean isScalar = kind.equals(value.getClass().getName()) && hasContentText(value);
     Stream<String> parts =
         isScalar || value instanceof Enum
             ? Stream.of(value.toString())
@@ -263,6 +273,7 @@ final class ElementOrder {
           map.entrySet().stream().map(entry -> Arrays.asList(entry.getKey(), entry.getValue()));
       case Map.Entry<?, ?> entry -> Stream.of(entry.getKey(), entry.getValue());
       case Optional<?> optional -> optional.stream();
+      case AtomicReference<?> reference -> Stream.ofNullable(reference.get());
       default ->
           value.getClass().isArray()
               ? IntStream.range(0, Array.getLength(value))

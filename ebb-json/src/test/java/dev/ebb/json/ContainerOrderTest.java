@@ -20,6 +20,7 @@ import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Currency;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -30,7 +31,10 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -364,6 +368,25 @@ class ContainerOrderTest {
     assertThat(writeMessage(format, colliding)).isEqualTo("{\"BB\":1,\"Aa\":1}");
     assertThat(writeMessage(format, immutable))
         .isEqualTo("{" + joinFormatted(NAMES, "\"%s\":1") + "}");
+  }
+
+  @Test
+  void sortsJdkValuesThatHaveIdentityHashCodes() {
+    record Holder(Object value) {}
+    Format<Untyped> format = Json.createFormat(Untyped.class);
+    for (List<?> values :
+        List.of(
+            List.of(Currency.getInstance("EUR"), Currency.getInstance("USD")),
+            List.of(Integer.class, Long.class),
+            List.of(Pattern.compile("a"), Pattern.compile("b")),
+            List.of(new AtomicLong(1), new AtomicLong(2)),
+            List.of(new AtomicReference<>("a"), new AtomicReference<>("b")))) {
+      List<Holder> sorted = values.stream().map(Holder::new).toList();
+
+      assertThat(ElementOrder.sortElements(sorted.reversed())).isEqualTo(sorted);
+      assertThat(writeMessage(format, new Untyped(Set.copyOf(sorted))))
+          .isEqualTo(writeMessage(format, new Untyped(new LinkedHashSet<>(sorted))));
+    }
   }
 
   /** The checksum of a handoff covers this form. */
