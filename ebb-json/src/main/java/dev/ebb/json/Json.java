@@ -160,6 +160,7 @@ public final class Json {
       AnnotatedReaders.register(builder);
       PresentationRules.registerReaders(builder);
       if (!isKey) {
+        builder.addModule(NestedUnwrapping.createModule());
         PresentationRules.registerWriters(
             builder, BoundProperties.findProperties(type, base), times);
         annotatedWrapper = annotated -> PresentationRules.wrapAnnotatedWriter(annotated, times);

@@ -104,6 +104,24 @@ class StoredFormTest {
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
 
   @Test
+  void keepsRecordsWithSeveralLevelsOfUnwrapping() {
+    record Money(long cents) {}
+    record Totals(int count, @JsonUnwrapped Money sum, @JsonUnwrapped(prefix = "max_") Money max) {}
+    record Account(
+        @JsonUnwrapped(prefix = "in_") Totals credits,
+        @JsonUnwrapped(suffix = "_out") Totals debits) {}
+    record Customer(@JsonUnwrapped(prefix = "main_") Account account) {}
+    Format<Customer> format = Json.createFormat(Customer.class);
+    var customer =
+        new Customer(
+            new Account(
+                new Totals(1, new Money(2), new Money(3)),
+                new Totals(4, new Money(5), new Money(6))));
+
+    assertThat(format.fromByteArray(format.toByteArray(customer))).isEqualTo(customer);
+  }
+
+  @Test
   void distinguishesNullEmptyAndPresentOptionals() {
     for (Optionals value :
         List.of(
