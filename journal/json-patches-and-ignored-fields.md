@@ -6,7 +6,7 @@
 - **Fix.** A patch stores only the fields that the mapper writes (`SerializedFields`), and numbers the elements that agree in those. In a sort, other fields only break ties.
   `HashCaches` resets an unserialized field that holds the object's hash code. If the object does not compute it again, it is not patched.
 - **Failed attempt.** Matching originals by their serialized fields alone swapped the times of elements that differ only in a computed property.
-- **Remains.** An object with a precomputed hash code keeps only its pattern, as in both releases. Other values that a constructor or setter derives from a time are not computed again, except in a record.
+- **Remains.** Precomputed hash codes and other derived values were [fixed later](json-derived-fields.md).
   A field without `@JsonIgnore` or `transient` counts as serialized if its class has a custom serializer, or a getter of its type that has no field of that name.
 - **Test.** `PatternedTimesTest`: three cases failed without the fix. Both pipelines recovered from a kill of all nodes, with whole times and a working `contains`.
 - **Cost.** One introspection per class, and more traversals of a patched set. Not measured.

@@ -8,20 +8,20 @@ import org.jspecify.annotations.Nullable;
 final class HashCaches {
   private HashCaches() {}
 
-  /** Returns false if {@code value} has a cached hash code that it would not compute again. */
-  static boolean tryResetCaches(Object value, SerializedFields serializedFields)
+  /** Returns the field with a hash code that {@code value} would not compute again, or null. */
+  static @Nullable Field resetCaches(Object value, SerializedFields serializedFields)
       throws IllegalAccessException {
     if (value instanceof Record) {
-      return true; // A patch calls its constructor.
+      return null; // A patch calls its constructor.
     }
     for (Field field : ElementOrder.listInstanceFields(value.getClass())) {
       if ((field.getType() == int.class || field.getType() == Integer.class)
           && !serializedFields.isProperty(value.getClass(), field)
           && holdsHashCode(value, field)) {
-        return tryResetCache(value, field);
+        return tryResetCache(value, field) ? null : field;
       }
     }
-    return true;
+    return null;
   }
 
   private static boolean tryResetCache(Object value, Field field) throws IllegalAccessException {

@@ -167,9 +167,16 @@ final class TimePatches {
 
   private Object patchParts(Object value, Map<?, ?> patches, Supplier<?> parser) {
     try {
-      return HashCaches.tryResetCaches(value, fields)
-          ? replacePatchedParts(value, patches, parser)
-          : value;
+      DerivedFields derived = DerivedFields.findFields(value, patches.keySet(), fields);
+      var staleHash = HashCaches.resetCaches(value, fields);
+      if (staleHash != null && (derived == null || !derived.fields().contains(staleHash))) {
+        return value;
+      }
+      Object patched = replacePatchedParts(value, patches, parser);
+      if (derived != null && !derived.tryRecomputeFields(value) && staleHash != null) {
+        throw new DecodingException("cannot recompute the hash code in " + staleHash);
+      }
+      return patched;
     } catch (ReflectiveOperationException e) {
       throw new DecodingException(
           "cannot restore the times of " + value.getClass().getName() + ": " + e);

@@ -281,6 +281,37 @@ class PatternedTimesTest {
     }
   }
 
+  static final class Rental {
+    @JsonFormat(pattern = PATTERN)
+    public final LocalDateTime start;
+
+    private final LocalDateTime end;
+
+    Rental(LocalDateTime start) {
+      this.start = start;
+      end = start.plusHours(1);
+    }
+
+    @JsonCreator
+    static Rental parseStart(@JsonProperty("start") String start) {
+      return new Rental(LocalDateTime.parse(start));
+    }
+  }
+
+  static final class Checkpoint {
+    private Annotated arrival;
+    private transient int second;
+
+    public Annotated getArrival() {
+      return arrival;
+    }
+
+    public void setArrival(Annotated arrival) {
+      this.arrival = arrival;
+      second = arrival.time().getSecond();
+    }
+  }
+
   record Derived(@JsonIgnore long seconds) {
     @JsonCreator
     static Derived parseTime(@JsonProperty("time") String time) {
@@ -538,9 +569,27 @@ class PatternedTimesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "Only the constructor hashes", withExceptions = AssertionError.class)
   void storesWholeTimeWithPrecomputedHashCode() {
     assertThat(restoreEagerHashSlot().arrival.time()).isEqualTo(TIME);
+  }
+
+  @Test
+  void recomputesValueThatConstructorDerivesFromTime() {
+    Rental stored =
+        storeAndRead(Json.createFormat(Rental.class), new Rental(TIME), Revision.LATEST);
+
+    assertThat(stored.start).isEqualTo(TIME);
+    assertThat(stored.end).isEqualTo(TIME.plusHours(1));
+  }
+
+  @Test
+  void recomputesValueThatSetterDerivesFromTime() {
+    var checkpoint = new Checkpoint();
+    checkpoint.setArrival(new Annotated(TIME));
+
+    assertThat(
+            storeAndRead(Json.createFormat(Checkpoint.class), checkpoint, Revision.LATEST).second)
+        .isEqualTo(TIME.getSecond());
   }
 
   @Test
