@@ -55,7 +55,7 @@ final class ContainerOrder {
   /** Iterates in the order of the input, but is written like any set without an order. */
   static final class ParsedSet<E> extends LinkedHashSet<E> {}
 
-  /** Replaces a declared {@link HashMap} while it is read. */
+  /** Iterates in the order of the input, but has the type ID of a {@link HashMap}. */
   static final class ParsedMap<K, V> extends LinkedHashMap<K, V> {}
 
   /** Unlike {@link Set#of()}, they iterate in an order that has no random part. */

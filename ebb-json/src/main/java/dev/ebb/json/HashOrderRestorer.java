@@ -4,7 +4,6 @@ import dev.ebb.json.ContainerOrder.ParsedMap;
 import dev.ebb.json.ContainerOrder.ParsedSet;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +68,9 @@ final class HashOrderRestorer extends ValueDeserializerModifier {
       return switch (parsed) {
         case ParsedSet<?> set when !set.isEmpty() && ElementOrder.haveContentHashes(set) ->
             copyToHashSet(set);
-        case ParsedMap<?, ?> map -> copyMap(map);
+        case ParsedMap<?, ?> map
+            when !map.isEmpty() && ElementOrder.haveContentHashes(map.keySet()) ->
+            copyMap(map);
         case null, default -> parsed;
       };
     }
@@ -82,10 +83,7 @@ final class HashOrderRestorer extends ValueDeserializerModifier {
     }
 
     private static Map<?, ?> copyMap(Map<?, ?> map) {
-      Map<Object, Object> copy =
-          !map.isEmpty() && ElementOrder.haveContentHashes(map.keySet())
-              ? new HashMap<>()
-              : new LinkedHashMap<>();
+      var copy = new HashMap<Object, Object>();
       map.forEach(copy::put);
       return copy;
     }

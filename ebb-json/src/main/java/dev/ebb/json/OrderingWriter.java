@@ -1,7 +1,10 @@
 package dev.ebb.json;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.ebb.api.codec.KeyEncoding;
 import dev.ebb.api.codec.SinkEncoding;
+import java.lang.reflect.Modifier;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +16,7 @@ import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.jsontype.TypeIdResolver;
 import tools.jackson.databind.jsontype.TypeSerializer;
+import tools.jackson.databind.jsontype.impl.ClassNameIdResolver;
 import tools.jackson.databind.ser.std.StdContainerSerializer;
 
 /**
@@ -46,13 +50,20 @@ abstract class OrderingWriter extends StdContainerSerializer<Object> {
       JsonGenerator generator,
       SerializationContext context,
       TypeSerializer typeSerializer) {
+    Object ordered = orderElements(container, context);
+    Object typeSource = needsOwnTypeId(container, typeSerializer) ? container : ordered;
     standard.serializeWithType(
-        orderElements(container, context),
-        generator,
-        context,
-        SinkEncoding.isActive()
-            ? new OriginalTypeWriter(typeSerializer, container)
-            : typeSerializer);
+        ordered, generator, context, new OriginalTypeWriter(typeSerializer, typeSource));
+  }
+
+  /** A copy need not be an instance of the declared class, but equal keys must have equal IDs. */
+  private static boolean needsOwnTypeId(Object container, TypeSerializer typeSerializer) {
+    return SinkEncoding.isActive()
+        || (!KeyEncoding.isActive()
+            && typeSerializer.getTypeIdResolver() instanceof ClassNameIdResolver
+            && (Modifier.isPublic(container.getClass().getModifiers())
+                || container instanceof ContainerOrder.ParsedSet
+                || container instanceof ContainerOrder.ParsedMap));
   }
 
   @Override
@@ -114,7 +125,12 @@ abstract class OrderingWriter extends StdContainerSerializer<Object> {
 
     OriginalTypeWriter(TypeSerializer standard, Object original) {
       this.standard = standard;
-      this.original = original instanceof ContainerOrder.ParsedSet ? new HashSet<>() : original;
+      this.original =
+          switch (original) {
+            case ContainerOrder.ParsedSet<?> _ -> new HashSet<>();
+            case ContainerOrder.ParsedMap<?, ?> _ -> new HashMap<>();
+            default -> original;
+          };
     }
 
     @Override

@@ -38,7 +38,9 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.DefaultTyping;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.jsontype.BasicPolymorphicTypeValidator;
 
 class ContainerOrderTest {
   enum Month {
@@ -386,6 +388,43 @@ class ContainerOrderTest {
       assertThat(ElementOrder.sortElements(sorted.reversed())).isEqualTo(sorted);
       assertThat(writeMessage(format, new Untyped(Set.copyOf(sorted))))
           .isEqualTo(writeMessage(format, new Untyped(new LinkedHashSet<>(sorted))));
+    }
+  }
+
+  @Test
+  void keepsClassNameOfSortedTableInEveryMessage() {
+    var validator = BasicPolymorphicTypeValidator.builder().allowIfSubType("java.util.").build();
+    Format<Months> format =
+        Json.createFormat(
+            Months.class,
+            JsonMapper.builder().activateDefaultTyping(validator, DefaultTyping.NON_FINAL).build());
+    var months =
+        new Months(
+            new HashSet<>(Set.of(Month.JAN, Month.FEB)),
+            new HashMap<>(Map.of(Month.JAN, 1, Month.FEB, 2)));
+    String expected =
+        """
+        {"set":["java.util.HashSet",["JAN","FEB"]],\
+        "counts":["java.util.HashMap",{"JAN":1,"FEB":2}]}\
+        """;
+
+    for (Months value : List.of(months, readMessage(format, expected))) {
+      assertThat(writeMessage(format, value)).isEqualTo(expected);
+      assertThat(writeInSink(format, value)).isEqualTo(expected);
+      assertThat(storeAndRead(format, value, Revision.LATEST)).isEqualTo(months);
+    }
+  }
+
+  @Test
+  void storesParsedTablesAsUntypedValues() {
+    record Holder(Object value) {}
+    Format<Holder> format = Json.createFormat(Holder.class);
+    Counts counts = readMessage(Json.createFormat(Counts.class), "{\"byName\":{}}");
+    for (String name : List.of("b", "a")) {
+      counts.byName().put(name, 1);
+
+      assertThat(writeStored(format, new Holder(counts.byName())))
+          .isEqualTo(writeStored(format, new Holder(new LinkedHashMap<>(counts.byName()))));
     }
   }
 
