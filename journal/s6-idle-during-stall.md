@@ -14,6 +14,6 @@ Starting the idle time again at every stall was rejected: under a lasting overlo
 
 **Test.** `WatermarkStallTest.keepsPartitionActiveWhileItsProducerWaitsForAnother`.
 
-**Limit.** A partition that was idle before a stall stays idle. [The coordinators](input-task-outage.md) report a task that gets none of the partition's handoffs.
+**Limit.** A partition that was idle before a stall stays idle, which needed [another fix](idle-partition-outage.md). [The coordinators](input-task-outage.md) report a task that gets none of the partition's handoffs.
 
 **Cost.** Blocks have a new kind of input, which earlier releases cannot read. A partition sends up to nine more watermarks before it turns idle. Speed was not measured.

@@ -82,7 +82,14 @@ final class ManualCluster {
   /** Lets {@code durationMs} pass without a block, and reports that to each task's next one. */
   void stallTasks(long durationMs) {
     timeMs += durationMs;
-    tasks.values().forEach(task -> task.executor.offerStall(new Stall(durationMs, true)));
+    var stall =
+        new Stall(
+            durationMs,
+            /* restartsIdleTime= */ true,
+            /* isInputDown= */ false,
+            /* availableChains= */ List.of(),
+            /* hasLostConnections= */ false);
+    tasks.values().forEach(task -> task.executor.offerStall(stall));
   }
 
   /** Runs one block of the source {@code task}, and no other. */

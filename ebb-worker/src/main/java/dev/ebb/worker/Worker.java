@@ -72,6 +72,7 @@ public final class Worker implements AutoCloseable {
   private final Rollout rollout;
   private final Watchdog watchdog;
   private final Cancellable reporting;
+  private final IsolationDetector isolation;
   private final Cancellable isolationCheck;
   private final Ticker ticker;
   private @Nullable IllegalStateException crash;
@@ -111,7 +112,7 @@ public final class Worker implements AutoCloseable {
     warmUp = new WarmUpController(services, table, warmUpRunner);
     migrations = new Migrations(services, table, warmUp);
     cutService = new CutService(services, table);
-    var isolation =
+    isolation =
         new IsolationDetector(
             control::isLeaderResponsive, () -> !table.isEmpty(), groupCommit::probeLog);
     isolationCheck =
@@ -210,6 +211,7 @@ public final class Worker implements AutoCloseable {
                 environment.stallsMs(),
                 groupCommit::getSlowestReplica),
             inputSurvey::isInputAvailable,
+            this::isIsolated,
             this::addReadyChannel);
     return new WorkerServices(
         taskServices,
@@ -218,6 +220,10 @@ public final class Worker implements AutoCloseable {
         background,
         stateEngine,
         new CheckpointStore(loop, objectStore));
+  }
+
+  private boolean isIsolated() {
+    return isolation.isIsolated();
   }
 
   private List<TaskId> listRunningTasks() {

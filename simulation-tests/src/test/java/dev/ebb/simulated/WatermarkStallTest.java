@@ -33,6 +33,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An outage makes no record late, and keeps no window open afterwards. */
 class WatermarkStallTest {
@@ -41,11 +42,14 @@ class WatermarkStallTest {
   private static final long LAG_MS = 20_000;
   private static final OutputTag<Long> LATE = new OutputTag<>("late", Codecs.LONG);
 
+  private final CompletableFuture<ProduceResult> delayedAcknowledgement = new CompletableFuture<>();
   private Simulation simulation;
   private SimulatedCluster cluster;
   private NumberClient consumer;
   private TopicDescriptor input;
   private Duration idleTimeout = Duration.ofSeconds(2);
+  private Duration maxDisorder = Duration.ofSeconds(1);
+  private long lagMs = LAG_MS;
   private Duration nextCallDuration = Duration.ZERO;
 
   // The producer has one batch in flight, and writes to its partitions in turn.
@@ -128,6 +132,103 @@ class WatermarkStallTest {
     assertThat(consumer.listReceived("results", 0)).hasSizeGreaterThan(resultCount);
   }
 
+  @ParameterizedTest(name = "the task fails over: {0}")
+  @ValueSource(booleans = {false, true})
+  void waitsForIdlePartitionWhoseTaskIsDown(boolean failsOver) {
+    SimulatedNode victim = startClusterWithIdleInputOnlyWorker();
+    TaskId task = listTasks(victim).getFirst();
+
+    simulation.getObjectStore().setAvailable(failsOver);
+    victim.getMachine().pause();
+    simulation.runFor(Duration.ofSeconds(1));
+    long sendTimeMs = cluster.getLoop().getWallTimeMs();
+    simulation.runFor(Duration.ofSeconds(9));
+    simulation.getObjectStore().setAvailable(true);
+    victim.getMachine().resume();
+    cluster.waitForStatus("all tasks run", ClusterStatus::isReady);
+    deliverDelayedBatch(task.shard(), sendTimeMs);
+
+    assertWindowsCloseWithin(Duration.ofSeconds(15));
+    assertThat(consumer.listReceived("late", 0)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Windows pass an idle partition until its outage is detected",
+      withExceptions = AssertionError.class)
+  void waitsForIdlePartitionBeforeItsOutageIsDetected() {
+    maxDisorder = Duration.ofMillis(400);
+    SimulatedNode victim = startClusterWithIdleInputOnlyWorker();
+    TaskId task = listTasks(victim).getFirst();
+
+    victim.getMachine().pause();
+    long sendTimeMs = cluster.getLoop().getWallTimeMs();
+    simulation.runFor(Duration.ofSeconds(8));
+    victim.getMachine().resume();
+    deliverDelayedBatch(task.shard(), sendTimeMs);
+    simulation.runFor(Duration.ofSeconds(15));
+
+    assertThat(consumer.listReceived("late", 0)).isEmpty();
+  }
+
+  @Test
+  void waitsForReconnectBackoffAfterIsolation() {
+    startCluster(1, /* startsNewChain= */ true);
+    cluster.listNodes(node -> !node.isWorker()).forEach(node -> node.stop(Machine::crash));
+    simulation.runFor(Duration.ofSeconds(10));
+    partitionCount = 1;
+    List<SimulatedNode> peers =
+        listWorkers().stream().filter(node -> !ownsTask(node, new TaskId(0, 1))).toList();
+
+    peers.forEach(node -> node.getMachine().pause());
+    long sendTimeMs = cluster.getLoop().getWallTimeMs();
+    simulation.runFor(Duration.ofMillis(LAG_MS));
+    peers.forEach(node -> node.getMachine().resume());
+    simulation.runFor(Duration.ofSeconds(10));
+    deliverDelayedBatch(1, sendTimeMs);
+
+    assertWindowsCloseWithin(Duration.ofSeconds(10));
+    assertThat(consumer.listReceived("late", 0)).isEmpty();
+  }
+
+  @Test
+  void closesWindowsAlthoughIdlePartitionStaysDown() {
+    SimulatedNode victim = startClusterWithIdleInputOnlyWorker();
+    cluster.listNodes(node -> !node.isWorker()).forEach(node -> node.stop(Machine::crash));
+    victim.stop(Machine::crash);
+    simulation.runFor(Duration.ofMinutes(5).plusSeconds(10));
+
+    assertWindowsCloseWithin(Duration.ofSeconds(3));
+  }
+
+  @Test
+  void closesWindowsDuringFrequentMigrationsOfIdlePartitions() {
+    startClusterWithIdleInputOnlyWorker();
+
+    for (int step = 0; step < 10; step++) {
+      cluster.scale(step % 2 == 0 ? 3 : 6);
+      assertWindowsCloseWithin(Duration.ofSeconds(4));
+    }
+  }
+
+  @Test
+  void closesWindowsDuringRecurringFailoversOfIdlePartition() {
+    startClusterWithIdleInputOnlyWorker();
+    int resultCount = 0;
+
+    for (int step = 0; step < 8; step++) {
+      SimulatedNode owner = cluster.listNodes(node -> ownsTask(node, new TaskId(0, 1))).getFirst();
+      owner.stop(Machine::crash);
+      owner.start();
+      simulation.runFor(Duration.ofSeconds(8));
+      if (step == 0) {
+        resultCount = consumer.listReceived("results", 0).size();
+      }
+    }
+
+    assertThat(consumer.listReceived("results", 0)).hasSizeGreaterThan(resultCount + KEY_COUNT);
+  }
+
   @ParameterizedTest(name = "calls of {0} ms")
   @ValueSource(longs = {600, 3000})
   void closesWindowsAlthoughSlowCallsRecurWithinTheIdleTimeout(long callMs) {
@@ -181,6 +282,27 @@ class WatermarkStallTest {
     assertThat(keys.stream().skip(resultCount).distinct()).hasSize(KEY_COUNT);
   }
 
+  private void assertWindowsCloseWithin(Duration timeout) {
+    int resultCount = consumer.listReceived("results", 0).size();
+    simulation.runFor(timeout);
+    assertThat(consumer.listReceived("results", 0)).hasSizeGreaterThan(resultCount);
+  }
+
+  /** Sends one batch of a second producer, and waits for its acknowledgement. */
+  private void deliverDelayedBatch(int target, long timeMs) {
+    sendBatch(Long.MAX_VALUE, target, timeMs);
+    simulation.await(delayedAcknowledgement);
+  }
+
+  /** Only partition 0 stays active, with current event times. */
+  private SimulatedNode startClusterWithIdleInputOnlyWorker() {
+    lagMs = 0;
+    SimulatedNode worker = startClusterWithInputOnlyWorker();
+    partitionCount = 1;
+    simulation.runFor(Duration.ofSeconds(10));
+    return worker;
+  }
+
   private SimulatedNode startClusterWithInputOnlyWorker() {
     partitionCount = 3;
     startCluster(1, /* startsNewChain= */ true, new ClusterConfig(1, false, 6, 3, true, 1 << 20));
@@ -204,7 +326,7 @@ class WatermarkStallTest {
         pipeline
             .readFrom("times")
             .map("parse", this::parseMessage, Codecs.LONG)
-            .trackEventTime("time", timeMs -> timeMs, Duration.ofSeconds(1), idleTimeout);
+            .trackEventTime("time", timeMs -> timeMs, maxDisorder, idleTimeout);
     var counts =
         (startsNewChain ? times.startNewChain() : times)
             .keyBy(timeMs -> timeMs / 10 % KEY_COUNT, KeyType.LONG)
@@ -253,7 +375,7 @@ class WatermarkStallTest {
   private void createNextBatch() {
     batchNumber++;
     partition = (int) (batchNumber % Math.max(1, partitionCount));
-    eventTimeMs = cluster.getLoop().getWallTimeMs() - (partition == 0 ? LAG_MS : 0);
+    eventTimeMs = cluster.getLoop().getWallTimeMs() - (partition == 0 ? lagMs : 0);
   }
 
   private void sendBatch() {
@@ -281,6 +403,9 @@ class WatermarkStallTest {
                   result -> {
                     if (result instanceof ProduceResult.Acknowledged && number == batchNumber) {
                       createNextBatch();
+                    }
+                    if (result instanceof ProduceResult.Acknowledged && number == Long.MAX_VALUE) {
+                      delayedAcknowledgement.complete(result);
                     }
                   }));
     }

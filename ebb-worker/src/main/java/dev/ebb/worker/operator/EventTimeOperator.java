@@ -18,12 +18,14 @@ import java.util.TreeMap;
  * own {@link EventClock}, since it is read at its own pace. All ordinary producers share one.
  */
 final class EventTimeOperator extends Operator implements WatermarkSource {
+  /** The {@code disconnectTimeMs} is 0 unless producers may still be reconnecting. */
   private record Progress(
       ProducerClock producers,
       IdleTimer idleTimer,
       Map<Long, EventClock> clocksBySource,
       MergedWatermark merged,
-      InheritedTime inherited) {
+      InheritedTime inherited,
+      long disconnectTimeMs) {
     /** Returns whether its producers held back the watermark. */
     boolean isAwaited() {
       return !merged.current().isIdle()
@@ -51,7 +53,7 @@ final class EventTimeOperator extends Operator implements WatermarkSource {
 
     Progress upgrade() {
       return new Progress(
-          ProducerClock.of(producers), idleTimer, clocksBySource, merged, InheritedTime.NONE);
+          ProducerClock.of(producers), idleTimer, clocksBySource, merged, InheritedTime.NONE, 0);
     }
   }
 
@@ -67,6 +69,12 @@ final class EventTimeOperator extends Operator implements WatermarkSource {
   /** Partitions whose delays differ by less are equally current. */
   private static final long MIN_LAG_MS = 2000;
 
+  /** Exceeds librdkafka's default {@code reconnect.backoff.max.ms} by a metadata refresh. */
+  private static final long MIN_RECONNECT_TIMEOUT_MS = 12_000;
+
+  /** librdkafka's default {@code socket.timeout.ms}, for which it waits for a paused worker. */
+  private static final long MAX_RECONNECT_TIMEOUT_MS = 60_000;
+
   private static final long NO_TIME = -1;
   private static final Codec<Progress> PROGRESS_CODEC =
       EventTimeCodec.of(Version1Progress.class, LegacyProgress.class, LegacyProgress::upgrade)
@@ -74,6 +82,7 @@ final class EventTimeOperator extends Operator implements WatermarkSource {
 
   private final Stage.EventTime settings;
   private final long idleTimeoutMs;
+  private final long reconnectTimeoutMs;
   private final long maxSkewMs;
   private final MergedWatermark.Limits limits;
   private final TaskValue<Progress> progress;
@@ -91,6 +100,8 @@ final class EventTimeOperator extends Operator implements WatermarkSource {
     super(chain, stage);
     this.settings = settings;
     idleTimeoutMs = settings.idleTimeout().toMillis();
+    reconnectTimeoutMs =
+        Math.clamp(idleTimeoutMs, MIN_RECONNECT_TIMEOUT_MS, MAX_RECONNECT_TIMEOUT_MS);
     maxSkewMs = settings.maxSkew().toMillis();
     limits = MergedWatermark.Limits.of(List.of(stage));
     progress =
@@ -141,7 +152,8 @@ final class EventTimeOperator extends Operator implements WatermarkSource {
                 findLaggingInputs(
                     predecessors,
                     heldValues.stream().map(PROGRESS_CODEC::fromByteArray).toList(),
-                    latestMs))));
+                    latestMs)),
+            /* disconnectTimeMs= */ 0));
   }
 
   private static LaggingInputs findLaggingInputs(
@@ -199,6 +211,7 @@ final class EventTimeOperator extends Operator implements WatermarkSource {
   @Override
   public void applyStall(Stall stall) {
     Progress previous = progress.get();
+    boolean isNew = previous.idleTimer.equals(IdleTimer.UNSTARTED);
     progress.set(
         new Progress(
             previous.producers.applyStall(stall, idleTimeoutMs, chain.timeMs),
@@ -211,7 +224,8 @@ final class EventTimeOperator extends Operator implements WatermarkSource {
                     .lagging()
                     .updateTimers(
                         timer -> timer.applyStall(stall, idleTimeoutMs, chain.timeMs),
-                        idleTimeoutMs))));
+                        idleTimeoutMs)),
+            stall.hasLostConnections() && !isNew ? chain.timeMs : previous.disconnectTimeMs));
   }
 
   @Override
@@ -241,12 +255,18 @@ final class EventTimeOperator extends Operator implements WatermarkSource {
       // A producer may be waiting for another task. If that is down, the handoff reveals the stall.
       chain.requestWatermarkRepeat();
     }
+    long disconnectTimeMs =
+        chain.timeMs < getReconnectDeadlineMs(previous) ? previous.disconnectTimeMs : 0;
+    // This confirms older advances, so that recurring failovers do not keep all windows open.
+    long caughtUpTimeMs =
+        disconnectTimeMs == 0
+            ? Watermark.ALWAYS_CAUGHT_UP
+            : Math.max(0, disconnectTimeMs - reconnectTimeoutMs);
     Watermark producerWatermark =
         inherited.adjustWatermark(
             producers
                 .clock()
-                .toWatermark(
-                    settings, idleTimer.hasExpired(idleTimeoutMs), Watermark.ALWAYS_CAUGHT_UP),
+                .toWatermark(settings, idleTimer.hasExpired(idleTimeoutMs), caughtUpTimeMs),
             settings.maxDisorder().toMillis());
 
     var clocksBySource = new TreeMap<Long, EventClock>();
@@ -263,7 +283,8 @@ final class EventTimeOperator extends Operator implements WatermarkSource {
         clocksBySource.isEmpty()
             ? new MergedWatermark(producerWatermark, 0)
             : previous.merged.mergeInputs(inputs, limits, chain.timeMs);
-    progress.set(new Progress(producers, idleTimer, clocksBySource, merged, inherited));
+    progress.set(
+        new Progress(producers, idleTimer, clocksBySource, merged, inherited, disconnectTimeMs));
     batchTimesMs.clear();
     batchMaxTimeMs = NO_TIME;
     batchMaxSourceTimeMs = NO_TIME;
@@ -276,8 +297,16 @@ final class EventTimeOperator extends Operator implements WatermarkSource {
     return current == null
         ? 0
         : Math.min(
-            current.idleTimer.getNextStepTimeMs(idleTimeoutMs),
+            Math.min(
+                current.idleTimer.getNextStepTimeMs(idleTimeoutMs),
+                getReconnectDeadlineMs(current)),
             Math.min(current.producers.getUpdateTimeMs(), current.merged.getUpdateTimeMs()));
+  }
+
+  private long getReconnectDeadlineMs(Progress current) {
+    return current.disconnectTimeMs == 0
+        ? Long.MAX_VALUE
+        : current.disconnectTimeMs + reconnectTimeoutMs;
   }
 
   private EventClock updateSourceClock(SourceTable.Entry source, Progress previous) {

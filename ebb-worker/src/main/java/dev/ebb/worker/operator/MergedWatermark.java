@@ -11,7 +11,8 @@ import java.util.function.LongFunction;
  *
  * <p>It skips an input that is idle, or that is skewed and far behind another. A skipped input's
  * connector may have stopped since, so an advance is only a candidate until all skipped inputs have
- * caught up with the time of that advance. No timeout thus decides whether a connector is down.
+ * caught up with the time of that advance. No timeout thus decides whether a connector is down. An
+ * input whose task is down, or whose producers may be reconnecting, has not caught up either.
  *
  * @param holdEndMs 0 unless the watermark waits for idle inputs to resume
  * @param candidateMs the next watermark, if it is later than the current one

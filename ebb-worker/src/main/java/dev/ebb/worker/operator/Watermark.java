@@ -12,10 +12,10 @@ import java.util.List;
  * @param timeMs records with an earlier event time are no longer expected
  * @param isIdle whether the stream has had no records lately
  * @param isSkewed whether its event times stay far behind the clock, as those of a wrong clock do
- * @param caughtUpTimeMs the stream has all that its connectors' sources held at this task time
+ * @param caughtUpTimeMs the stream has all that its sources and producers held at this task time
  */
 record Watermark(long timeMs, boolean isIdle, boolean isSkewed, long caughtUpTimeMs) {
-  /** The {@code caughtUpTimeMs} of a stream that no connector feeds. */
+  /** The {@code caughtUpTimeMs} of a stream without a connector or a reconnecting producer. */
   static final long ALWAYS_CAUGHT_UP = Long.MAX_VALUE;
 
   static final Watermark INITIAL = new Basic(0, false).extend();
@@ -59,6 +59,11 @@ record Watermark(long timeMs, boolean isIdle, boolean isSkewed, long caughtUpTim
 
   Watermark withTime(long newTimeMs) {
     return newTimeMs == timeMs ? this : new Watermark(newTimeMs, isIdle, isSkewed, caughtUpTimeMs);
+  }
+
+  /** Returns this watermark such that no stage advances past it, even if it is idle. */
+  Watermark markUnconfirmed() {
+    return new Watermark(timeMs, isIdle, isSkewed, /* caughtUpTimeMs= */ 0);
   }
 
   void encodeHandoff(Encoder encoder) {

@@ -3,6 +3,7 @@ package dev.ebb.worker.operator;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Revision;
+import dev.ebb.worker.deploy.StageGraph;
 import dev.ebb.worker.keyed.TaskValue;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,12 +22,19 @@ final class WatermarkMerger implements WatermarkSource {
    * A new version may have other senders, so it discards {@code inputs}, and all senders repeat
    * theirs.
    */
-  private record Progress(int version, List<Watermark> inputs, MergedWatermark merged) {}
+  private record Progress(
+      int version, List<Watermark> inputs, MergedWatermark merged, InputOutage outage) {}
+
+  private record Version1Progress(int version, List<Watermark> inputs, MergedWatermark merged) {
+    Progress upgrade() {
+      return new Progress(version, inputs, merged, InputOutage.NONE);
+    }
+  }
 
   private record LegacyProgress(
       int version, List<Watermark.Basic> inputs, Watermark.Basic merged, long holdEndMs) {
-    Progress upgrade() {
-      return new Progress(
+    Version1Progress upgrade() {
+      return new Version1Progress(
           version,
           inputs.stream().map(Watermark.Basic::extend).toList(),
           new MergedWatermark(merged.extend(), holdEndMs));
@@ -50,11 +58,13 @@ final class WatermarkMerger implements WatermarkSource {
   static final String TABLE_PREFIX = "watermark-inputs/";
 
   private static final Codec<Progress> PROGRESS_CODEC =
-      EventTimeCodec.of(Progress.class, LegacyProgress.class, LegacyProgress::upgrade);
+      EventTimeCodec.of(Version1Progress.class, LegacyProgress.class, LegacyProgress::upgrade)
+          .addVersion(Progress.class, Version1Progress::upgrade);
 
   private final ChainContext chain;
   private final int version;
   private final List<Senders> senders;
+  private final List<Integer> sourceChains;
   private final int inputCount;
   private final MergedWatermark.Limits limits;
   private final TaskValue<Progress> progress;
@@ -64,14 +74,20 @@ final class WatermarkMerger implements WatermarkSource {
     this.chain = chain;
     this.senders = senders;
     inputCount = senders.getLast().endIndex;
-    limits = MergedWatermark.Limits.of(chain.topology.graph().getStages());
+    StageGraph graph = chain.topology.graph();
+    sourceChains =
+        graph.getStages().stream()
+            .filter(each -> senders.stream().anyMatch(edge -> edge.origins.contains(each.index())))
+            .map(graph::getChainIndex)
+            .toList();
+    limits = MergedWatermark.Limits.of(graph.getStages());
     version = chain.topology.getVersion();
     progress =
         new TaskValue<>(
             chain.state,
             TABLE_PREFIX + stage.name(),
             PROGRESS_CODEC,
-            new Progress(version, List.of(), MergedWatermark.INITIAL));
+            new Progress(version, List.of(), MergedWatermark.INITIAL, InputOutage.NONE));
   }
 
   /**
@@ -85,7 +101,7 @@ final class WatermarkMerger implements WatermarkSource {
             .max()
             .orElse(0);
     var merged = new MergedWatermark(new Watermark.Basic(timeMs, false).extend(), 0);
-    return PROGRESS_CODEC.toByteArray(new Progress(0, List.of(), merged));
+    return PROGRESS_CODEC.toByteArray(new Progress(0, List.of(), merged, InputOutage.NONE));
   }
 
   /** Notes a watermark, which takes effect after the records that precede it. */
@@ -101,11 +117,17 @@ final class WatermarkMerger implements WatermarkSource {
   @Override
   public void applyStall(Stall stall) {
     Progress previous = progress.get();
+    boolean isInputDown = stall.isInputDown() && !stall.availableChains().containsAll(sourceChains);
+    boolean skipsIdleInput =
+        !previous.merged.current().isIdle() && previous.inputs.stream().anyMatch(Watermark::isIdle);
     progress.set(
         new Progress(
             previous.version,
             previous.inputs,
-            previous.merged.applyStall(stall, limits, chain.timeMs)));
+            previous.merged.applyStall(stall, limits, chain.timeMs),
+            isInputDown && skipsIdleInput
+                ? previous.outage.renewExpiry(chain.timeMs)
+                : previous.outage));
   }
 
   @Override
@@ -118,12 +140,16 @@ final class WatermarkMerger implements WatermarkSource {
                   ? previous.inputs
                   : Collections.nCopies(inputCount, Watermark.INITIAL));
       offered.forEach(inputs::set);
-      MergedWatermark merged =
-          previous.merged.mergeInputs(mergeSiblings(inputs), limits, chain.timeMs);
+      InputOutage outage = previous.outage.advanceTime(chain.timeMs);
+      List<Watermark> branches = mergeSiblings(inputs);
+      if (outage.holdsWatermark(chain.timeMs)) {
+        branches = branches.stream().map(Watermark::markUnconfirmed).toList();
+      }
+      MergedWatermark merged = previous.merged.mergeInputs(branches, limits, chain.timeMs);
       if (merged.isHolding() && !previous.merged.isHolding()) {
         chain.requestWatermarkRepeat(); // It reveals an idle partition's task that is down.
       }
-      progress.set(new Progress(version, inputs, merged));
+      progress.set(new Progress(version, inputs, merged, outage));
       offered.clear();
     }
     return progress.get().merged.current();
@@ -143,7 +169,9 @@ final class WatermarkMerger implements WatermarkSource {
   @Override
   public long getUpdateTimeMs() {
     Progress current = progress.peek();
-    return current == null ? 0 : current.merged.getUpdateTimeMs();
+    return current == null
+        ? 0
+        : Math.min(current.merged.getUpdateTimeMs(), current.outage.getUpdateTimeMs());
   }
 
   private List<Watermark> mergeSiblings(List<Watermark> inputs) {

@@ -3,9 +3,12 @@ package dev.ebb.worker.task;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.operator.Stall;
 import dev.ebb.worker.output.Outbox;
+import it.unimi.dsi.fastutil.ints.Int2LongArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 
 /**
@@ -28,6 +31,7 @@ final class StallTracker {
   private final Outbox outbox;
   private final ExecutorBinding binding;
   private final IntPredicate isInputAvailable;
+  private final BooleanSupplier isIsolated;
 
   /** The slices that were unacknowledged at {@link #markTimeMs}. */
   private final ArrayDeque<Outbox.Mark> marks = new ArrayDeque<>();
@@ -38,33 +42,53 @@ final class StallTracker {
   /** When the task could last admit an input. It is 0 at first, as a move is a stall too. */
   private long capacityTimeMs;
 
-  /** When all inputs with event times were last known to take records. */
-  private long inputTimeMs;
+  /** When each chain with event times was last known to take records. */
+  private final Int2LongMap inputTimesMs = new Int2LongArrayMap();
 
-  private long outageEndMs;
+  private final Int2LongMap outageEndTimesMs = new Int2LongArrayMap();
   private boolean isInputDown;
+
+  /** Until then, the task may not know of an outage, since it has just started or been paused. */
+  private long uncertaintyEndMs;
+
   private long stalledMs;
   private long repeatTimeMs;
 
   // Producers must find a new owner, and the previous one may have lost its log.
   private boolean restartsIdleTime = true;
   private boolean mustRepeatWatermarks = true;
+  private boolean hasLostConnections = true;
 
-  StallTracker(Outbox outbox, ExecutorBinding binding, IntPredicate isInputAvailable) {
+  StallTracker(
+      Outbox outbox,
+      ExecutorBinding binding,
+      IntPredicate isInputAvailable,
+      BooleanSupplier isIsolated) {
     this.outbox = outbox;
     this.binding = binding;
     this.isInputAvailable = isInputAvailable;
+    this.isIsolated = isIsolated;
+  }
+
+  /** Notes that the previous owner redirects the producers. */
+  void recordMigration() {
+    hasLostConnections = false;
   }
 
   void recordTick(long timeMs, boolean hasCapacity, boolean hasBlockedProducer) {
-    if (binding.getEventTimeChains().stream().allMatch(isInputAvailable::test)) {
-      inputTimeMs = timeMs;
-    } else {
-      outageEndMs = timeMs + Math.clamp(timeMs - inputTimeMs, 1, MAX_DETECTION_DELAY_MS);
+    isInputDown = false;
+    for (int chain : binding.getEventTimeChains()) {
+      if (isInputAvailable.test(chain)) {
+        inputTimesMs.put(chain, timeMs);
+      } else {
+        long outageMs = timeMs - inputTimesMs.get(chain);
+        outageEndTimesMs.put(chain, timeMs + Math.clamp(outageMs, 1, MAX_DETECTION_DELAY_MS));
+      }
+      isInputDown |= isChainDown(chain, timeMs);
     }
-    isInputDown = timeMs < outageEndMs;
     advanceTime(timeMs);
     restartsIdleTime |= hasBlockedProducer;
+    hasLostConnections |= isIsolated.getAsBoolean();
     if (hasCapacity) {
       capacityTimeMs = timeMs;
     }
@@ -78,16 +102,25 @@ final class StallTracker {
     mustRepeatWatermarks = true;
   }
 
-  boolean isRepeatDue(long timeMs) {
-    return mustRepeatWatermarks && timeMs >= repeatTimeMs;
+  boolean needsBlock(long timeMs) {
+    return isRepeatDue(timeMs) || (hasLostConnections && !isIsolated.getAsBoolean());
   }
 
   /** Returns the first inputs of a block that opens at {@code timeMs}. */
   List<Input> takeInputs(long timeMs) {
     advanceTime(timeMs);
     var inputs = new ArrayList<Input>();
-    if (stalledMs > 0 || restartsIdleTime) {
-      inputs.add(new Input.Stalled(new Stall(stalledMs, restartsIdleTime)));
+    boolean isUncertain = timeMs < uncertaintyEndMs;
+    boolean mayInputBeDown = isInputDown || isUncertain;
+    if (stalledMs > 0 || restartsIdleTime || mayInputBeDown || hasLostConnections) {
+      List<Integer> availableChains =
+          binding.getEventTimeChains().stream()
+              .filter(chain -> !isUncertain && !isChainDown(chain, timeMs))
+              .toList();
+      var stall =
+          new Stall(
+              stalledMs, restartsIdleTime, mayInputBeDown, availableChains, hasLostConnections);
+      inputs.add(new Input.Stalled(stall));
     }
     if (isRepeatDue(timeMs)) {
       inputs.add(new Input.WatermarkRequest());
@@ -96,11 +129,23 @@ final class StallTracker {
     }
     stalledMs = 0;
     restartsIdleTime = false;
+    hasLostConnections = false;
     capacityTimeMs = timeMs;
     return inputs;
   }
 
+  private boolean isChainDown(int chain, long timeMs) {
+    return timeMs < outageEndTimesMs.get(chain);
+  }
+
+  private boolean isRepeatDue(long timeMs) {
+    return mustRepeatWatermarks && timeMs >= repeatTimeMs;
+  }
+
   private void advanceTime(long timeMs) {
+    if (timeMs - updateTimeMs > MAX_DETECTION_DELAY_MS) {
+      uncertaintyEndMs = timeMs + MAX_WAIT_MS;
+    }
     while (!marks.isEmpty() && marks.getFirst().isAcknowledged()) {
       marks.removeFirst();
     }

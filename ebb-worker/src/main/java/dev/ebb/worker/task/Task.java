@@ -91,7 +91,7 @@ public final class Task {
     replay =
         new Replay(id, lifecycle, inbox, positions, outputs, callGuard, this::scheduleExecution);
     execution = new TaskExecution(this, services, state, inbox, outbox, binding);
-    stalls = new StallTracker(outbox, binding, services.isInputAvailable());
+    stalls = new StallTracker(outbox, binding, services.isInputAvailable(), services.isIsolated());
     inbox.setFirstInputs(this::takeFirstInputs);
     hasQueuedOutputs = BoundedOutput.hasQueueTable(snapshot.tableNames());
     hasUnfinishedWork = hasQueuedOutputs;
@@ -270,6 +270,7 @@ public final class Task {
   }
 
   public void restoreTransientState(TransientState restored) {
+    stalls.recordMigration();
     long taskTimeMs = inbox.readTimeMs(services.loop().getWallTimeMs());
     callGuard.addRecordsToSkip(restored.recordsToSkip());
     backlogLimit.adoptLimit(restored.maxQueuedRecords(), taskTimeMs);
@@ -362,7 +363,7 @@ public final class Task {
       return false;
     }
     return execution.needsEmptyBlock(taskTimeMs)
-        || (hasWatermarks && stalls.isRepeatDue(taskTimeMs));
+        || (hasWatermarks && stalls.needsBlock(taskTimeMs));
   }
 
   private boolean canOpenBlock() {

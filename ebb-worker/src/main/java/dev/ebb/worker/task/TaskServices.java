@@ -5,6 +5,7 @@ import dev.ebb.worker.deploy.PipelineVersions;
 import dev.ebb.worker.output.Channel;
 import dev.ebb.worker.topic.BatchDecoder;
 import dev.ebb.worker.trace.Tracer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
@@ -12,6 +13,7 @@ import java.util.function.IntPredicate;
  * What the tasks of one worker share.
  *
  * @param isInputAvailable whether all tasks of a source chain are known to run
+ * @param isIsolated whether the worker refuses all clients
  * @param onChannelReady receives a channel when it gets slices to send
  */
 public record TaskServices(
@@ -24,4 +26,5 @@ public record TaskServices(
     WorkerMetrics metrics,
     Tracer tracer,
     IntPredicate isInputAvailable,
+    BooleanSupplier isIsolated,
     Consumer<Channel> onChannelReady) {}
