@@ -14,12 +14,15 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -48,13 +51,36 @@ final class DefaultValues {
           BigDecimal.class,
           String.class,
           UUID.class,
-          Bytes.class,
-          Map.of().getClass());
+          Bytes.class);
+
+  /** The class of each {@code Map.of} but that with one entry. */
+  private static final Class<?> UNMODIFIABLE_MAP_CLASS = Map.of().getClass();
+
+  /** For each modifiable default that a replay has shared, the factory of its initial content. */
+  private static final Map<Object, Supplier<?>> FACTORIES_BY_SHARED_VALUE =
+      Collections.synchronizedMap(new IdentityHashMap<>());
 
   private DefaultValues() {}
 
   @SuppressWarnings("unchecked") // A copy has the class of its original.
   static <V> Supplier<V> createFactory(V value, Codec<V> codec) {
+    Supplier<V> factory = createCopyFactory(value, codec);
+    if (isImmutable(value) || !isImmutable(value, Revision.V2)) {
+      return factory;
+    }
+    // Earlier releases shared this value. Changes by their replays must not reach later copies.
+    return () -> {
+      if (Revision.getCurrent().isBefore(Revision.V3)) {
+        FACTORIES_BY_SHARED_VALUE.computeIfAbsent(
+            value, _ -> createCopyFactory(factory.get(), codec));
+        return value;
+      }
+      return (V) FACTORIES_BY_SHARED_VALUE.getOrDefault(value, factory).get();
+    };
+  }
+
+  @SuppressWarnings("unchecked") // A copy has the class of its original.
+  private static <V> Supplier<V> createCopyFactory(V value, Codec<V> codec) {
     return findFactory(value)
         .map(factory -> (Supplier<V>) factory)
         .orElseGet(
@@ -83,7 +109,7 @@ final class DefaultValues {
         }
       }
     }
-    return true;
+    return !value.getClass().isArray(); // Its elements are no fields.
   }
 
   @SuppressWarnings("JdkObsolete") // The caller has chosen the LinkedList.
@@ -102,26 +128,56 @@ final class DefaultValues {
           findMapFactory(new HashMap<>(map), HashMap::new);
       case Map<?, ?> map when type == LinkedHashMap.class ->
           findMapFactory(new LinkedHashMap<>(map), LinkedHashMap::new);
+      case Map<?, ?> map when type == UNMODIFIABLE_MAP_CLASS ->
+          findMapFactory(new LinkedHashMap<>(map), LinkedHashMap::new)
+              .map(factory -> () -> Map.copyOf((Map<?, ?>) factory.get()));
       case TreeMap<?, ?> map when type == TreeMap.class && map.comparator() == null ->
           findMapFactory(new HashMap<>(map), TreeMap::new);
       default -> type.isArray() ? Optional.of(() -> copyPrimitiveArray(value)) : Optional.empty();
     };
   }
 
-  @SuppressWarnings("ReferenceEquality") // List.copyOf returns an unmodifiable list itself.
   private static boolean isImmutable(Object value) {
+    return isImmutable(value, Revision.LATEST);
+  }
+
+  /** V2 inspected neither a map's values nor the field behind a record's accessor. */
+  @SuppressWarnings("ReferenceEquality") // List.copyOf returns an unmodifiable list itself.
+  private static boolean isImmutable(Object value, Revision revision) {
     return switch (value) {
       case null -> true;
       case Enum<?> _ -> true;
       case List<?> list ->
-          list.stream().allMatch(element -> element != null && isImmutable(element))
+          list.stream().allMatch(element -> element != null && isImmutable(element, revision))
               && List.copyOf(list) == list;
+      case Map<?, ?> map when map.getClass() == UNMODIFIABLE_MAP_CLASS ->
+          revision == Revision.V2 || isConstantMapValue(map);
+      case Record record ->
+          listComponents(record, revision).stream().allMatch(part -> isImmutable(part, revision));
       default ->
           IMMUTABLE_CLASSES.contains(value.getClass())
               || value.getClass().getPackageName().equals("java.time")
-              || (value.getClass().isArray() && Array.getLength(value) == 0)
-              || (value instanceof Record record
-                  && listComponents(record).stream().allMatch(DefaultValues::isImmutable));
+              || (value.getClass().isArray() && Array.getLength(value) == 0);
+    };
+  }
+
+  /**
+   * Also accepts the immutable values that are copied through the codec outside such a map, where a
+   * pipeline may depend on a modifiable copy.
+   */
+  @SuppressWarnings("ReferenceEquality") // copyOf returns an unmodifiable collection itself.
+  private static boolean isConstantMapValue(Object value) {
+    return switch (value) {
+      case null -> false; // copyOf would throw.
+      case Optional<?> optional -> optional.stream().allMatch(DefaultValues::isConstantMapValue);
+      case Collection<?> elements ->
+          elements.stream().allMatch(DefaultValues::isConstantMapValue)
+              && (List.copyOf(elements) == elements || Set.copyOf(elements) == elements);
+      case Map<?, ?> map ->
+          map.entrySet().stream()
+                  .allMatch(entry -> entry.getKey() != null && isConstantMapValue(entry.getValue()))
+              && Map.copyOf(map) == map;
+      default -> isImmutable(value) || hasOnlyConstantFields(value);
     };
   }
 
@@ -152,7 +208,7 @@ final class DefaultValues {
             .map(RecordComponent::getType)
             .toArray(Class<?>[]::new);
     return combineParts(
-        listComponents(record),
+        listComponents(record, Revision.LATEST),
         components -> {
           try {
             Constructor<?> constructor = record.getClass().getDeclaredConstructor(types);
@@ -164,13 +220,19 @@ final class DefaultValues {
         });
   }
 
-  private static List<Object> listComponents(Record record) {
+  private static List<Object> listComponents(Record record, Revision revision) {
     var components = new ArrayList<Object>();
     for (RecordComponent component : record.getClass().getRecordComponents()) {
       Method accessor = component.getAccessor();
       accessor.setAccessible(true);
       try {
-        components.add(accessor.invoke(record));
+        Field field = record.getClass().getDeclaredField(component.getName());
+        field.setAccessible(true);
+        Object fieldValue = field.get(record);
+        Object result = accessor.invoke(record);
+        // An accessor may return an unmodifiable copy of a field that another method modifies.
+        components.add(
+            revision != Revision.V2 && Objects.equals(fieldValue, result) ? fieldValue : result);
       } catch (ReflectiveOperationException e) {
         throw new IllegalArgumentException("cannot read the default value " + record, e);
       }

@@ -32,6 +32,55 @@ class DefaultValuesTest {
   }
 
   @Test
+  void copiesModifiableValuesOfUnmodifiableMap() {
+    Supplier<Totals> factory =
+        DefaultValues.createFactory(createTwoGroups(), Codecs.ofRecord(Totals.class));
+
+    factory.get().groups().get("a").add(1L);
+
+    assertThat(factory.get().groups()).isEqualTo(createTwoGroups().groups());
+  }
+
+  @Test
+  void sharesUnmodifiableMapOnlyWithinReplayOfEarlierRelease() {
+    Totals original = createTwoGroups();
+    Codec<Totals> codec = Codecs.ofRecord(Totals.class);
+    Supplier<Totals> factory = DefaultValues.createFactory(original, codec);
+
+    Revision.V2.call(factory).groups().get("a").add(1L);
+
+    assertThat(Revision.V1.call(factory)).isSameAs(original);
+    assertThat(Revision.V2.call(factory).groups().get("a")).containsExactly(1L);
+    assertThat(factory.get().groups().get("a")).isEmpty();
+    assertThat(DefaultValues.createFactory(original, codec).get().groups().get("a")).isEmpty();
+  }
+
+  @Test
+  void copiesModifiableComponentBehindCopyingAccessor() {
+    record Cart(List<String> items) {
+      @Override
+      public List<String> items() {
+        return List.copyOf(items);
+      }
+    }
+    Supplier<Cart> factory =
+        DefaultValues.createFactory(new Cart(new ArrayList<>()), Codecs.ofRecord(Cart.class));
+
+    factory.get().items.add("a");
+
+    assertThat(factory.get().items()).isEmpty();
+  }
+
+  @Test
+  void keepsIdentityOfNestedUnmodifiableMaps() {
+    record Limits(Map<String, Map<String, Long>> limitsByRegion) {}
+    var original = new Limits(Map.of("a", Map.of("x", 1L), "b", Map.of()));
+
+    assertThat(DefaultValues.createFactory(original, Codecs.ofRecord(Limits.class)).get())
+        .isSameAs(original);
+  }
+
+  @Test
   void keepsIdentityOfImmutableValue() {
     var original = new Totals("none", new long[0], Map.of());
 
@@ -47,6 +96,17 @@ class DefaultValuesTest {
     factory.get().set(3);
 
     assertThat(factory.get().cardinality()).isZero();
+  }
+
+  @Test
+  void copiesArrayOfUnknownClassThroughCodec() {
+    Codec<BitSet[]> codec =
+        Format.of(sets -> sets[0].toByteArray(), bytes -> new BitSet[] {BitSet.valueOf(bytes)});
+    Supplier<BitSet[]> factory = DefaultValues.createFactory(new BitSet[] {new BitSet()}, codec);
+
+    factory.get()[0].set(3);
+
+    assertThat(factory.get()[0].cardinality()).isZero();
   }
 
   @Test
@@ -67,5 +127,9 @@ class DefaultValuesTest {
 
     assertThat(defaults.get()).isSameAs(none);
     assertThat(Revision.V2.call(defaults)).isNotSameAs(none);
+  }
+
+  private static Totals createTwoGroups() {
+    return new Totals("", new long[0], Map.of("a", new ArrayList<>(), "b", new ArrayList<>()));
   }
 }
