@@ -259,8 +259,10 @@ public final class RatisConsensus implements Consensus {
     }
     var floor = new RaftFloor();
     var stateMachine = new RatisStateMachine(loop, replica, () -> loop.execute(this::publishRole));
+    var threadGroup = new RatisThreadGroup(stateMachine);
     RaftServer raft =
         RaftServer.newBuilder()
+            .setThreadGroup(threadGroup)
             .setServerId(RatisConfig.toPeerId(config.self()))
             .setGroup(config.createGroup())
             .setProperties(config.createProperties())
@@ -276,7 +278,9 @@ public final class RatisConsensus implements Consensus {
       throw new IOException(
           "cannot start Raft in %s: %s".formatted(config.directory(), e.getCause()), e);
     }
-    return new Server(raft, raft.getDivision(RatisConfig.GROUP_ID), stateMachine, floor, replica);
+    RaftServer.Division division = raft.getDivision(RatisConfig.GROUP_ID);
+    threadGroup.setLog((RaftLogBase) division.getRaftLog());
+    return new Server(raft, division, stateMachine, floor, replica);
   }
 
   private NetworkRaftRpc createRpc(RaftServer raft) {

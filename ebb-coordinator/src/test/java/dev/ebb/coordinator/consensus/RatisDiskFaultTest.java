@@ -9,7 +9,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.apache.ratis.util.CodeInjectionForTesting;
+import org.apache.ratis.util.Daemon;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -84,18 +86,33 @@ class RatisDiskFaultTest {
     RatisGroup.Peer leader = group.waitForLeader();
     List<Path> links = blockNewSegments(leader.node);
 
-    RatisGroup.createWait()
-        .until(
-            () -> {
-              var _ = leader.consensus.propose(new byte[LARGE_ENTRY_BYTES]);
-              return leader.describeWait().orElse("").contains("cannot write its Raft log");
-            });
+    proposeUntilLogFails(leader);
     for (Path link : links) {
       Files.deleteIfExists(link);
     }
 
     group.commitThrough(6, 8);
     group.waitForAllPeers(6);
+  }
+
+  /** Whether a commit update of the leader reads the closed log is a race, so this test throws. */
+  @Test
+  void exceptionOfARatisThreadIsFatalOnlyWhileTheLogIsOpen() throws Exception {
+    RatisGroup.Peer leader = group.waitForLeader();
+    String threadName =
+        "%s@%s-LeaderStateImpl".formatted(RatisConfig.toPeerId(leader.node), RatisConfig.GROUP_ID);
+    ThreadGroup threadGroup =
+        Thread.getAllStackTraces().keySet().stream()
+            .filter(thread -> thread.getName().equals(threadName))
+            .findFirst()
+            .orElseThrow()
+            .getThreadGroup();
+    assertThat(isExceptionFatal(threadGroup)).isTrue();
+
+    blockNewSegments(leader.node);
+    proposeUntilLogFails(leader);
+
+    assertThat(isExceptionFatal(threadGroup)).isFalse();
   }
 
   /** The former leader stays down, so no survey could end. */
@@ -172,6 +189,35 @@ class RatisDiskFaultTest {
               logDirectory.resolve("log_inprogress_" + index), directory.resolve("missing/file")));
     }
     return links;
+  }
+
+  private static void proposeUntilLogFails(RatisGroup.Peer leader) {
+    RatisGroup.createWait()
+        .until(
+            () -> {
+              var _ = leader.consensus.propose(new byte[LARGE_ENTRY_BYTES]);
+              return leader.describeWait().orElse("").contains("cannot write its Raft log");
+            });
+  }
+
+  /** Returns whether the exception reaches the default handler, which halts a node. */
+  private static boolean isExceptionFatal(ThreadGroup threadGroup) throws InterruptedException {
+    Runnable task =
+        () -> {
+          throw new IllegalStateException("SegmentedRaftLog is expected to be opened");
+        };
+    Thread thread =
+        Daemon.newBuilder().setName("test").setThreadGroup(threadGroup).setRunnable(task).build();
+    var failedThreads = new ConcurrentLinkedQueue<Thread>();
+    Thread.UncaughtExceptionHandler previousHandler = Thread.getDefaultUncaughtExceptionHandler();
+    Thread.setDefaultUncaughtExceptionHandler((failed, _) -> failedThreads.add(failed));
+    try {
+      thread.start();
+      thread.join();
+    } finally {
+      Thread.setDefaultUncaughtExceptionHandler(previousHandler);
+    }
+    return failedThreads.contains(thread);
   }
 
   private static void waitForReason(RatisGroup.Peer peer, String reason) {
