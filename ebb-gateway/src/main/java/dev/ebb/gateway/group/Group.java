@@ -186,6 +186,15 @@ public final class Group {
     }
   }
 
+  /** Calls {@code callback} once all changes so far are stored, or with the error of a commit. */
+  void flushChanges(Consumer<Errors> callback) {
+    if (writer.isIdle()) {
+      callback.accept(Errors.NONE);
+    } else {
+      writer.storeOffsets(List.of(), callback);
+    }
+  }
+
   /** Applies the timeouts. */
   void tick() {
     if (!catalog.isLeaderResponsive()) {

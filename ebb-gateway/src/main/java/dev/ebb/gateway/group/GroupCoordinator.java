@@ -95,7 +95,15 @@ public final class GroupCoordinator {
         callback,
         group -> {
           if (group.getState() == Group.State.EMPTY) {
-            readGroup(groupId, callback, stored -> deleteIfEmpty(group, stored, callback));
+            // The last member's leave is answered before it is stored.
+            group.flushChanges(
+                error -> {
+                  if (error == Errors.NONE) {
+                    readGroup(groupId, callback, stored -> deleteIfEmpty(group, stored, callback));
+                  } else {
+                    callback.accept(error);
+                  }
+                });
           } else {
             callback.accept(Errors.NON_EMPTY_GROUP);
           }

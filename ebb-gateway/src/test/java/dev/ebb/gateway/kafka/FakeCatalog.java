@@ -15,6 +15,17 @@ final class FakeCatalog implements CatalogClient {
   private final Catalog catalog = new Catalog(Catalog.Snapshot.EMPTY);
   private final List<Runnable> delayedRequests = new ArrayList<>();
   private boolean hasLeader = true;
+  private final List<Runnable> delayedChanges = new ArrayList<>();
+  private boolean areChangesDelayed;
+
+  /** Queries overtake delayed changes, as they do a change that Raft has not committed yet. */
+  void setChangesDelayed(boolean areChangesDelayed) {
+    this.areChangesDelayed = areChangesDelayed;
+    if (!areChangesDelayed) {
+      delayedChanges.forEach(this::runOnLeader);
+      delayedChanges.clear();
+    }
+  }
 
   void setHasLeader(boolean hasLeader) {
     this.hasLeader = hasLeader;
@@ -36,7 +47,8 @@ final class FakeCatalog implements CatalogClient {
 
   @Override
   public CompletableFuture<Outcome> changeCatalog(CatalogChange change) {
-    return CompletableFuture.supplyAsync(() -> catalog.apply(change), this::runOnLeader);
+    return CompletableFuture.supplyAsync(
+        () -> catalog.apply(change), areChangesDelayed ? delayedChanges::add : this::runOnLeader);
   }
 
   private void runOnLeader(Runnable request) {

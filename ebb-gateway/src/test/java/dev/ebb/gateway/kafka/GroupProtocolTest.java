@@ -5,6 +5,8 @@ import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.util.List;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
@@ -12,6 +14,9 @@ import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
 import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupRequestData.MemberIdentity;
+import org.apache.kafka.common.message.LeaveGroupResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
@@ -71,6 +76,27 @@ class GroupProtocolTest {
       assertThat(joined.generationId()).isEqualTo(leader.generationId());
       assertThat(syncGroup(follower, joined, "b", List.of()).assignment()).containsExactly(7);
     }
+  }
+
+  @Test
+  void deletesAGroupWhoseLastLeaveIsNotStoredYet() throws IOException {
+    syncGroup(client, joinGroup("", "a"), "a", List.of());
+    cluster.updateCatalog(catalog -> catalog.setChangesDelayed(true));
+    var leave =
+        new LeaveGroupRequestData()
+            .setGroupId(GROUP)
+            .setMembers(List.of(new MemberIdentity().setGroupInstanceId("a")));
+    assertThat(client.call(leave, 3, LeaveGroupResponseData.class).errorCode()).isZero();
+
+    client.sendRequest(new DeleteGroupsRequestData().setGroupsNames(List.of(GROUP)), 1);
+    try (var other = new RawClient(cluster.getPort(coordinatorNode))) {
+      // This round trip lets the gateway read the deletion first.
+      assertThat(fetchOffsets(other)).isEqualTo(Errors.NONE);
+    }
+    cluster.updateCatalog(catalog -> catalog.setChangesDelayed(false));
+
+    var response = client.readResponse(DeleteGroupsResponseData.class);
+    assertThat(Errors.forCode(response.results().find(GROUP).errorCode())).isEqualTo(Errors.NONE);
   }
 
   @Test
