@@ -11,6 +11,7 @@ import dev.ebb.cluster.metadata.ClusterDescription;
 import dev.ebb.cluster.metadata.ClusterSeed;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.cluster.system.ConfigurationException;
 import dev.ebb.state.RunFile;
 import dev.ebb.state.engine.StoredRun;
 import dev.ebb.state.objects.DirectoryObjectStore;
@@ -97,8 +98,7 @@ public final class Restore {
       throws IOException {
     Deployment old = getSource().deployment();
     Topology topology = loader.loadPipeline(old).topologies().getFirst();
-    Topology newTopology =
-        new Topology(topology.graph(), topology.layout().withShardCount(shardCount));
+    Topology newTopology = reshardTopology(topology, shardCount);
     var offsets =
         new OffsetTranslator(
             catalog.getOffsetsByGroup(),
@@ -144,6 +144,14 @@ public final class Restore {
     }
     finishRestore(deployment, offsets.getOffsetsByGroup(), renumbering.buildRenumbering());
     return offsets.getRepeatedRecordCounts();
+  }
+
+  private static Topology reshardTopology(Topology topology, int shardCount) {
+    try {
+      return new Topology(topology.graph(), topology.layout().withShardCount(shardCount));
+    } catch (IllegalArgumentException e) {
+      throw new ConfigurationException("cannot restore this backup: " + e.getMessage(), e);
+    }
   }
 
   static String getRunName(TaskId task, int number) {

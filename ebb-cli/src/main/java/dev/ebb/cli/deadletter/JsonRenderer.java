@@ -18,9 +18,13 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Turns an encoded record into maps, lists and scalars, without the pipeline's classes. */
 record JsonRenderer(Schema root, Decoder input) {
+  /** Starts the name with which a JSON format stores the class of an untyped value or key. */
+  private static final String CLASS_TAG_PREFIX = "\0class:";
+
   /** Returns {@code bytes} as JSON if they are that, or else as text, or else as an array. */
   static Object renderBytes(Bytes bytes) {
     String text = bytes.decodeUtf8();
@@ -53,7 +57,10 @@ record JsonRenderer(Schema root, Decoder input) {
       case Schema.MapOf(Schema key, Schema value) ->
           readElements(() -> Arrays.asList(readValue(key), readValue(value)));
       case Schema.Reference _ -> readValue(Schemas.resolveReference(schema, root));
-      case Schema.Document _ -> renderDocument(input.readBytes());
+      case Schema.Document _ -> {
+        Object document = renderDocument(input.readBytes());
+        yield document instanceof JsonNode json ? removeClassTags(json) : document;
+      }
       case Schema.Opaque _ -> throw new DecodingException("only its own codec can read the value");
     };
   }
@@ -67,6 +74,29 @@ record JsonRenderer(Schema root, Decoder input) {
                 instanceof JsonNode json
         ? json
         : whole;
+  }
+
+  /** A value's tag is the only name of a wrapping object. A key follows its tag after a space. */
+  private static JsonNode removeClassTags(JsonNode node) {
+    if (node.isArray()) {
+      return Json.MAPPER
+          .createArrayNode()
+          .addAll(node.valueStream().map(JsonRenderer::removeClassTags).toList());
+    }
+    if (!node.isObject()) {
+      return node;
+    }
+    ObjectNode copy = Json.MAPPER.createObjectNode();
+    for (Map.Entry<String, JsonNode> property : node.properties()) {
+      String name = property.getKey();
+      JsonNode value = removeClassTags(property.getValue());
+      boolean hasTag = name.startsWith(CLASS_TAG_PREFIX);
+      if (hasTag && node.size() == 1 && !name.contains(" ")) {
+        return value;
+      }
+      copy.set(hasTag ? name.substring(name.indexOf(' ') + 1) : name, value);
+    }
+    return copy;
   }
 
   private Object readScalar(Schema.Scalar scalar) {

@@ -2,8 +2,11 @@ package dev.ebb.gateway.relay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import dev.ebb.api.codec.Bytes;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -118,6 +121,23 @@ class StateJsonTest {
     assertThat(formatValue(new Basket()))
         .isEqualTo(
             "{'first':'the getter threw java.lang.IllegalStateException: empty','items':[]}");
+  }
+
+  @Test
+  void writesComponentsThatJacksonIgnores() {
+    @JsonIgnoreProperties("name")
+    record Hidden(
+        @JsonIgnore long count,
+        @JsonProperty(access = JsonProperty.Access.WRITE_ONLY) String code,
+        String name) {}
+
+    assertThat(formatValue(new Hidden(7, "c", "n"))).isEqualTo("{'count':7,'code':'c','name':'n'}");
+  }
+
+  @Test
+  void writesBytesLikeByteArray() {
+    assertThat(formatValue(List.of(new Bytes(new byte[] {1, 2, 3}, 1, 1))))
+        .isEqualTo(formatValue(List.of(new byte[] {2})));
   }
 
   private static String formatValue(Object value) {
