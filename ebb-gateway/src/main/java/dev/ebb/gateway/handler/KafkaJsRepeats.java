@@ -37,6 +37,7 @@ final class KafkaJsRepeats {
   private final LinkedHashMap<Long, Connection> connections = new LinkedHashMap<>();
   private final LinkedHashMap<Content, KafkaJsBatch> storedBatches = new LinkedHashMap<>();
   private final LinkedHashMap<Sender, Boolean> queriedSenders = new LinkedHashMap<>();
+  private final LinkedHashMap<Sender, Long> batchCounts = new LinkedHashMap<>();
 
   /** By connection, since the error may be lost with it. */
   private final LinkedHashMap<ReportedCopy, Boolean> reportedCopies = new LinkedHashMap<>();
@@ -57,6 +58,9 @@ final class KafkaJsRepeats {
           connections,
           first.sender().connectionId(),
           new Connection(loop.getNanoTime(), isReconnect));
+    }
+    for (Write write : writes) {
+      KafkaJsWriter.putBounded(batchCounts, write.sender(), getBatchCount(write) + 1);
     }
     if (!mayBeSentTwice(writes)) {
       return writes;
@@ -89,13 +93,19 @@ final class KafkaJsRepeats {
   void addPosition(Write write, ProduceResult.Position position) {
     long connectionId = write.sender().connectionId();
     KafkaJsWriter.putBounded(queriedSenders, write.sender(), true);
-    for (KafkaJsBatch batch : position.recentBatches()) {
-      addStoredBatch(write, batch);
-      if (batch.sessionId() != connectionId) {
-        connections.computeIfPresent(
-            connectionId, (_, connection) -> new Connection(connection.startNanos(), true));
-      }
+    // A listed session id is not a connection id, so only the count reveals another connection.
+    if (position.recentBatches().size() >= getBatchCount(write)) {
+      connections.computeIfPresent(
+          connectionId, (_, connection) -> new Connection(connection.startNanos(), true));
     }
+    if (getConnection(write).isReconnect()) {
+      position.recentBatches().forEach(batch -> addStoredBatch(write, batch));
+    }
+  }
+
+  /** Returns how many batches its connection has sent to the partition, including {@code write}. */
+  private long getBatchCount(Write write) {
+    return batchCounts.getOrDefault(write.sender(), 0L);
   }
 
   /**

@@ -81,6 +81,19 @@ final class KafkaJsRepeatsTest {
   }
 
   @Test
+  void storesEqualCallsAfterASingleBatchOnTheFirstConnection() {
+    sendRequest(1, List.of(new Batch("first", 0, 'x')));
+
+    for (int sequence = 0; sequence < 5; sequence++) {
+      char content = (char) ('a' + sequence % 2);
+      List<Batch> batches =
+          List.of(
+              new Batch("first", sequence + 1, content), new Batch("second", sequence, content));
+      assertThat(sendRequest(1, batches)).containsExactly(ACKNOWLEDGEMENT, ACKNOWLEDGEMENT);
+    }
+  }
+
+  @Test
   void storesEqualCallsThatAreFarApart() {
     for (int sequence = 0; sequence < 4; sequence++) {
       assertThat(sendBatch(sequence / 2, sequence, 'a')).containsOnly(ACKNOWLEDGEMENT);
@@ -195,7 +208,8 @@ final class KafkaJsRepeatsTest {
               listRecentBatches(stored));
     }
     if (batch.baseSequence() == stored.size()) {
-      stored.add(batch);
+      // Like Ingress, which logs a session id that differs from the connection's.
+      stored.add(batch.withSession(~batch.sessionId(), batch.lastRecord()));
     }
     return ACKNOWLEDGEMENT;
   }
