@@ -6,8 +6,11 @@ Found by an independent test of the operator's tools. Each fix was rerun on real
 | --- | --- | --- | --- |
 | `ebb restore` with too few shards printed a stack trace, and exited with 1. | The layout's exception was not translated. | It is a usage error, with exit code 2. | `ReshardingLimitTest` |
 | `ebb dead-letters` showed the class tags of untyped values. | It printed the stored JSON. | It removes the tags of values and keys. | `JsonRendererTest` |
-| `ebb state get` omitted components that `Codecs.ofRecord` had stored. | It obeyed `@JsonIgnore`, `@JsonIgnoreProperties` and `WRITE_ONLY`. | These do not apply to components, so they no longer hide one from an operator. | `StateJsonTest` |
 | `ebb state get` showed `Bytes` as an array, an offset and a length. | `Bytes` is a record. | It is Base64, like `byte[]`. | `StateJsonTest` |
+
+**Undone.** The test also reported that `ebb state get` omits components with `@JsonIgnore` or `WRITE_ONLY`. Showing them was undone, since such an annotation often hides a secret.
+
+**Cost.** None for records: only these commands changed.
 
 ## What remains
 

@@ -1,7 +1,5 @@
 package dev.ebb.gateway.relay;
 
-import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
-import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.worker.operator.UserCode;
@@ -19,12 +17,8 @@ import tools.jackson.databind.PropertyName;
 import tools.jackson.databind.SerializationConfig;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.cfg.MapperConfig;
-import tools.jackson.databind.introspect.Annotated;
 import tools.jackson.databind.introspect.AnnotatedClass;
-import tools.jackson.databind.introspect.AnnotatedMember;
-import tools.jackson.databind.introspect.AnnotatedParameter;
 import tools.jackson.databind.introspect.BeanPropertyDefinition;
-import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import tools.jackson.databind.introspect.VirtualAnnotatedMember;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.module.SimpleModule;
@@ -41,7 +35,6 @@ final class StateJson extends ValueSerializerModifier {
 
   private static final JsonMapper MAPPER =
       JsonMapper.builder()
-          .annotationIntrospector(new ComponentIntrospector())
           .addMixIn(Bytes.class, BytesMixIn.class)
           .addModule(new SimpleModule().setSerializerModifier(new StateJson()))
           .build();
@@ -133,38 +126,6 @@ final class StateJson extends ValueSerializerModifier {
   interface BytesMixIn {
     @JsonValue
     byte[] toByteArray();
-  }
-
-  /** Omits no component of a record, since {@code Codecs.ofRecord} stores all of them. */
-  private static final class ComponentIntrospector extends JacksonAnnotationIntrospector {
-    private static final long serialVersionUID = 1;
-
-    @Override
-    public boolean hasIgnoreMarker(MapperConfig<?> config, AnnotatedMember member) {
-      return !isComponentMember(member) && super.hasIgnoreMarker(config, member);
-    }
-
-    @Override
-    public JsonProperty.@Nullable Access findPropertyAccess(
-        MapperConfig<?> config, Annotated member) {
-      return isComponentMember(member) ? null : super.findPropertyAccess(config, member);
-    }
-
-    @Override
-    public JsonIgnoreProperties.Value findPropertyIgnoralByName(
-        MapperConfig<?> config, Annotated element) {
-      return element.getRawType().isRecord()
-          ? JsonIgnoreProperties.Value.empty()
-          : super.findPropertyIgnoralByName(config, element);
-    }
-
-    private static boolean isComponentMember(Annotated element) {
-      return element instanceof AnnotatedMember member
-          && member.getDeclaringClass().isRecord()
-          && (member instanceof AnnotatedParameter
-              || Arrays.stream(member.getDeclaringClass().getRecordComponents())
-                  .anyMatch(component -> component.getName().equals(member.getName())));
-    }
   }
 
   private static final class SubtypeWriter extends VirtualBeanPropertyWriter {

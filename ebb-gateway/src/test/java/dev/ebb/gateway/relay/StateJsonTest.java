@@ -124,14 +124,15 @@ class StateJsonTest {
   }
 
   @Test
-  void writesComponentsThatJacksonIgnores() {
+  void omitsComponentsThatJacksonIgnores() {
     @JsonIgnoreProperties("name")
     record Hidden(
         @JsonIgnore long count,
         @JsonProperty(access = JsonProperty.Access.WRITE_ONLY) String code,
-        String name) {}
+        String name,
+        int id) {}
 
-    assertThat(formatValue(new Hidden(7, "c", "n"))).isEqualTo("{'count':7,'code':'c','name':'n'}");
+    assertThat(formatValue(new Hidden(7, "c", "n", 1))).isEqualTo("{'id':1}");
   }
 
   @Test
