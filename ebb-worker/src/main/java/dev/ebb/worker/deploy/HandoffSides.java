@@ -15,9 +15,11 @@ import org.jspecify.annotations.Nullable;
 record HandoffSides(
     Map<String, Set<Side>> sidesByStage,
     Map<String, Set<Side>> sidesByTopic,
-    BufferSides bufferSides) {
+    BufferSides bufferSides,
+    @Nullable StageGraph graph) {
   /** For a version of which only the layout is known. */
-  static final HandoffSides UNKNOWN = new HandoffSides(Map.of(), Map.of(), BufferSides.UNKNOWN);
+  static final HandoffSides UNKNOWN =
+      new HandoffSides(Map.of(), Map.of(), BufferSides.UNKNOWN, null);
 
   /** A stage after a union may be on both. */
   enum Side {
@@ -26,7 +28,7 @@ record HandoffSides(
   }
 
   static HandoffSides of(StageGraph graph) {
-    var sides = new HandoffSides(new HashMap<>(), new HashMap<>(), BufferSides.of(graph));
+    var sides = new HandoffSides(new HashMap<>(), new HashMap<>(), BufferSides.of(graph), graph);
     // The edges are in the order of their targets, so an upstream stage is complete.
     for (Edge edge : graph.getEdges()) {
       if (!edge.isBroadcast()) {

@@ -26,6 +26,8 @@ public final class LayoutComparison {
   private final Layout next;
   private final HandoffSides previousSides;
   private final HandoffSides nextSides;
+  private final RecordPaths previousPaths;
+  private final RecordPaths nextPaths;
   private final Set<Change> changes = new LinkedHashSet<>();
 
   private LayoutComparison(
@@ -34,6 +36,8 @@ public final class LayoutComparison {
     this.nextSides = nextSides;
     this.previous = previous;
     this.next = next;
+    previousPaths = new RecordPaths(previous, previousSides, next, nextSides);
+    nextPaths = new RecordPaths(next, nextSides, previous, previousSides);
   }
 
   /** Returns the changes from {@code previous} to its successor {@code next}. */
@@ -87,12 +91,12 @@ public final class LayoutComparison {
     previousSides
         .bufferSides()
         .findCrossedBuffer(previous, before, nextSides.bufferSides())
+        .or(() -> previousPaths.findCrossedBoundary(before, nextPaths))
         .ifPresent(
-            buffer ->
+            boundary ->
                 addChange(
                     Severity.INCOMPATIBLE,
-                    "%s moves across stage '%s', which buffers records, so it needs another name"
-                        .formatted(subject, buffer)));
+                    "%s moves across %s, so it needs another name".formatted(subject, boundary)));
     if (!before.timing().equals(after.timing())) {
       addChange(
           Severity.INCOMPATIBLE,

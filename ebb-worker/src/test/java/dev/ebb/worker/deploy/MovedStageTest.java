@@ -14,7 +14,9 @@ import dev.ebb.cluster.metadata.ShardCounts;
 import dev.ebb.worker.schema.Change;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -126,6 +128,104 @@ class MovedStageTest {
                         .union(input)
                         .sinkTo("out", message -> message)))
         .isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void refusesABranchWhoseInputCrossesTheFirstKeyBy(boolean isEarlierGraphKnown) {
+    List<Consumer<Stream<Message>>> branches =
+        List.of(
+            stream -> addKey(stream).sinkTo("out", message -> message),
+            stream -> stream.startNewChain().sinkTo("out", message -> message));
+    for (Consumer<Stream<Message>> branch : branches) {
+      assertMoveRefused(
+          isEarlierGraphKnown,
+          "the handoff from topic 'in'",
+          (input, isMoved) -> {
+            Stream<Message> first = addKeyedStage(input, "first");
+            branch.accept(isMoved ? first : input);
+          });
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void refusesABranchWhoseInputCrossesALaterKeyBy(boolean isEarlierGraphKnown) {
+    assertMoveRefused(
+        isEarlierGraphKnown,
+        "the handoff from stage 'first'",
+        (input, isMoved) -> {
+          Stream<Message> first = addKeyedStage(input, "first");
+          Stream<Message> second = addKeyedStage(first, "second");
+          // A new name for the stage alone does not protect its topic.
+          addKeyedStage(isMoved ? second : first, isMoved ? "moved" : "third")
+              .sinkTo("out", message -> message);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void refusesAUnionOfWhichOneInputCrossesAHandoffOrABuffer(boolean isBuffer) {
+    assertMoveRefused(
+        /* isEarlierGraphKnown= */ true,
+        isBuffer ? "stage 'combine', which buffers records" : "the handoff from topic 'in'",
+        (input, isMoved) -> {
+          Stream<Message> delayed = isBuffer ? addCombine(input) : addKeyedStage(input, "first");
+          addKey(input.filter("even", _ -> true))
+              .union(addKey((isMoved ? delayed : input).filter("odd-" + isMoved, _ -> true)))
+              .sinkTo("out", message -> message);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void refusesAnInputThatMovesToAParallelChain(boolean isEarlierGraphKnown) {
+    assertMoveRefused(
+        isEarlierGraphKnown,
+        "the handoff from topic 'in'",
+        (input, isMoved) -> {
+          Stream<Message> left = addKeyedStage(input, "left");
+          Stream<Message> right = addKeyedStage(input, "right");
+          addKeyedStage(isMoved ? right : left, "total").sinkTo("out", message -> message);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void acceptsRewiringThatCrossesNoRemainingHandoff(boolean isEarlierGraphKnown) {
+    List<UnaryOperator<Stream<Message>>> variants =
+        List.of(
+            first -> addKeyedStage(first, "second"),
+            first -> addKeyedStage(first, "second").filter("filter", _ -> true),
+            first -> addKeyedStage(first, "second").union(first),
+            first -> addKeyedStage(first, "second"),
+            first -> first);
+    for (UnaryOperator<Stream<Message>> variant : variants) {
+      sides = isEarlierGraphKnown ? sides : HandoffSides.UNKNOWN;
+      assertThat(
+              deployStages(
+                  input -> addKeyedStage(variant.apply(addKeyedStage(input, "first")), "total")))
+          .isEmpty();
+    }
+  }
+
+  /** Checks that topic 'out' may cross {@code boundary} in neither direction. */
+  private void assertMoveRefused(
+      boolean isEarlierGraphKnown,
+      String boundary,
+      BiConsumer<Stream<Message>, Boolean> definition) {
+    for (boolean isMoved : List.of(false, true)) {
+      layout = Layout.EMPTY;
+      sides = HandoffSides.UNKNOWN;
+      deployStages(input -> definition.accept(input, isMoved));
+      sides = isEarlierGraphKnown ? sides : HandoffSides.UNKNOWN;
+      assertThat(deployStages(input -> definition.accept(input, !isMoved)))
+          .contains("topic 'out' moves across " + boundary + ", so it needs another name");
+    }
+  }
+
+  private static Stream<Message> addKeyedStage(Stream<Message> stream, String name) {
+    return addKey(stream).filter(name, _ -> true);
   }
 
   private static String describeMove(String subject, String buffer) {
