@@ -11,9 +11,7 @@ import dev.ebb.worker.deploy.PipelineSource;
 import dev.ebb.worker.schema.Change;
 import dev.ebb.worker.schema.Change.Severity;
 import java.io.IOException;
-import java.net.HttpURLConnection;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeSet;
@@ -55,10 +53,14 @@ public final class DeployCommand implements Callable<Integer> {
 
   @Mixin private UrlOption urlOption = new UrlOption();
 
+  private final RequestRetrier retrier = new RequestRetrier();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (AdminClient client = urlOption.createClient()) {
-      Deployment current = client.getDeployment();
+      Deployment current =
+          retrier.sendWithRetries(
+              System.nanoTime() + timeout.toNanos(), _ -> client.getDeployment());
       PipelineSource.Draft draft = codeOptions.draftNextVersion(current, client::downloadContent);
       Deployment next = draft.deployment();
       List<Change> changes = draft.changes();
@@ -108,32 +110,23 @@ public final class DeployCommand implements Callable<Integer> {
   private ClusterStatus proposeDraft(
       AdminClient client, PipelineSource.Draft draft, long deadlineNanos)
       throws IOException, InterruptedException {
-    var contents = new ArrayDeque<>(draft.contents());
-    ClusterStatus before = null;
-    for (boolean isRetry = false; ; isRetry = true) {
-      try {
-        for (; !contents.isEmpty(); contents.removeFirst()) {
-          client.uploadContent(contents.getFirst());
-        }
-        before = before == null ? client.getStatus() : before;
-        try {
-          client.proposeDeployment(draft.deployment(), mayChangeKeys);
-        } catch (HttpStatusException refusal) {
-          // An attempt whose answer was lost may have made the version current.
-          if (!isRetry || !client.getDeployment().equals(draft.deployment())) {
-            throw refusal;
-          }
-        }
-        return before;
-      } catch (IOException failure) {
-        if ((failure instanceof HttpStatusException refusal
-                && refusal.getStatusCode() != HttpURLConnection.HTTP_UNAVAILABLE)
-            || System.nanoTime() - deadlineNanos >= 0) {
-          throw failure;
-        }
-      }
-      Thread.sleep(POLL_INTERVAL);
+    for (byte[] content : draft.contents()) {
+      retrier.submitWithRetries(deadlineNanos, _ -> client.uploadContent(content));
     }
+    ClusterStatus before = retrier.sendWithRetries(deadlineNanos, _ -> client.getStatus());
+    retrier.submitWithRetries(
+        deadlineNanos,
+        isRetry -> {
+          try {
+            client.proposeDeployment(draft.deployment(), mayChangeKeys);
+          } catch (HttpStatusException refusal) {
+            // An attempt whose answer was lost may have made the version current.
+            if (!isRetry || !client.getDeployment().equals(draft.deployment())) {
+              throw refusal;
+            }
+          }
+        });
+    return before;
   }
 
   private static void refuseChanges(List<Change> changes, Severity severity, String summary) {

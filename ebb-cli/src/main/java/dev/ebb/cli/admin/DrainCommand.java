@@ -1,10 +1,12 @@
 package dev.ebb.cli.admin;
 
 import dev.ebb.cli.client.AdminClient;
+import dev.ebb.cli.client.HttpStatusException;
 import dev.ebb.cli.client.UrlOption;
 import dev.ebb.coordinator.ClusterStatus;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -30,31 +32,51 @@ public final class DrainCommand implements Callable<Integer> {
 
   @Mixin private UrlOption urlOption = new UrlOption();
 
+  private final RequestRetrier retrier = new RequestRetrier();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (AdminClient client = urlOption.createClient()) {
-      client.drainNode(nodeId, isCancelled);
+      long deadlineNanos = System.nanoTime() + timeout.toNanos();
+      retrier.submitWithRetries(deadlineNanos, isRetry -> submitRequest(client, isRetry));
       if (isCancelled) {
         System.out.println("node-" + nodeId + " is active");
       } else {
         System.out.println("draining node-" + nodeId);
-        waitUntilDrained(client);
+        waitUntilDrained(client, deadlineNanos);
         System.out.println("node-" + nodeId + " is drained, and can be stopped");
       }
     }
     return 0;
   }
 
-  private void waitUntilDrained(AdminClient client) throws IOException, InterruptedException {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+  private void submitRequest(AdminClient client, boolean isRetry)
+      throws IOException, InterruptedException {
+    try {
+      client.drainNode(nodeId, isCancelled);
+    } catch (HttpStatusException refusal) {
+      // An attempt whose response was lost may have been committed.
+      Set<String> expectedStates =
+          isCancelled ? Set.of("active", "unreachable") : Set.of("drained");
+      if (!isRetry || !expectedStates.contains(getNodeState(client.getStatus()))) {
+        throw refusal;
+      }
+    }
+  }
+
+  private String getNodeState(ClusterStatus status) {
+    return status.nodes().stream()
+        .filter(node -> node.id() == nodeId)
+        .map(ClusterStatus.Node::state)
+        .findAny()
+        .orElse("released");
+  }
+
+  private void waitUntilDrained(AdminClient client, long deadlineNanos)
+      throws IOException, InterruptedException {
     while (true) {
-      ClusterStatus status = client.getStatus();
-      String state =
-          status.nodes().stream()
-              .filter(node -> node.id() == nodeId)
-              .map(ClusterStatus.Node::state)
-              .findAny()
-              .orElse("released");
+      ClusterStatus status = retrier.sendWithRetries(deadlineNanos, _ -> client.getStatus());
+      String state = getNodeState(status);
       if (state.equals("drained")) {
         return;
       }
