@@ -32,7 +32,12 @@ public final class DocumentOutline extends AbstractMap<String, String> {
 
   /** Takes {@code parts} in the order in which they are written, each before those within it. */
   public DocumentOutline(Class<?> type, Map<String, String> fieldTypes, List<Part> parts) {
-    className = type.getName();
+    this(type.getName(), fieldTypes, parts);
+  }
+
+  /** Creates the outline of a class that need not be loaded. */
+  public DocumentOutline(String className, Map<String, String> fieldTypes, List<Part> parts) {
+    this.className = className;
     this.fieldTypes = Map.copyOf(fieldTypes);
     this.parts = List.copyOf(parts);
   }

@@ -10,8 +10,11 @@ import dev.ebb.api.state.MapState;
 import dev.ebb.api.state.ValueState;
 import dev.ebb.cluster.metadata.Layout.StateDescriptor;
 import dev.ebb.worker.schema.Change;
+import dev.ebb.worker.schema.Change.Severity;
 import dev.ebb.worker.schema.ClassCatalog.Succession;
 import dev.ebb.worker.schema.OutlineComparison;
+import dev.ebb.worker.schema.OutlineComparison.Role;
+import dev.ebb.worker.schema.Schemas;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -33,25 +36,25 @@ final class FormatComparison {
     static final Result EMPTY = new Result(List.of(), List.of());
   }
 
-  private enum Role {
-    KEY,
-    STATE,
-    HANDOFF
-  }
-
   /**
    * A key, state or handoff whose data outlasts a deploy.
    *
    * @param id equal in both versions
    */
-  private record Use(String id, Role role) {
+  private record Use(String id, Role role, boolean isStateValue) {
     boolean isKey() {
       return role == Role.KEY;
     }
   }
 
   /** A stage may reach the descriptors of other stages too, so a use can have several schemas. */
-  private record Candidates(String subject, List<Schema> schemas) {}
+  private record Candidates(String subject, List<Schema> schemas) {
+    /** Returns the schemas with an outline, or all if none has one. */
+    List<Schema> selectSchemas() {
+      List<Schema> outlined = schemas.stream().filter(OutlineComparison::hasOutline).toList();
+      return outlined.isEmpty() ? schemas : outlined;
+    }
+  }
 
   private final Map<Use, Candidates> candidatesByUse = new LinkedHashMap<>();
 
@@ -63,14 +66,17 @@ final class FormatComparison {
     }
     for (Edge edge : graph.listHandoffEdges()) {
       addSchema(
-          new Use("link " + topology.getLinkIndex(edge), Role.HANDOFF),
+          new Use("link " + topology.getLinkIndex(edge), Role.RECORD, /* isStateValue= */ false),
           "the handoff from " + edge.getOutputName(),
           edge.input().codec());
     }
   }
 
+  /** Returns whether no key, state or handoff has an outline. */
   boolean isEmpty() {
-    return candidatesByUse.isEmpty();
+    return candidatesByUse.values().stream()
+        .flatMap(candidates -> candidates.schemas.stream())
+        .noneMatch(OutlineComparison::hasOutline);
   }
 
   Result compareWith(FormatComparison previous) {
@@ -83,10 +89,17 @@ final class FormatComparison {
             return;
           }
           String subject = after.subject + (use.isKey() ? " cannot change" : "");
-          for (Schema schema : before.schemas) {
-            OutlineComparison comparison = findClosestMatch(schema, after.schemas, use.isKey());
-            comparison.getChanges().forEach(change -> changes.add(change.withSubject(subject)));
-            if (use.role == Role.STATE && before.schemas.size() == 1 && after.schemas.size() == 1) {
+          List<Schema> earlier = before.selectSchemas();
+          List<Schema> later = after.selectSchemas();
+          // The changed schema may be another stage's, so an operator must be able to accept it.
+          boolean isAmbiguous = !use.isKey() && before.schemas.stream().distinct().count() > 1;
+          for (Schema schema : earlier) {
+            OutlineComparison comparison = findClosestMatch(schema, later, use.role);
+            for (Change change : comparison.getChanges()) {
+              Severity severity = isAmbiguous ? Severity.LOSSY : change.severity();
+              changes.add(new Change(severity, change.description()).withSubject(subject));
+            }
+            if (use.isStateValue && earlier.size() == 1 && later.size() == 1) {
               successions.addAll(comparison.getSuccessions());
             }
           }
@@ -94,12 +107,18 @@ final class FormatComparison {
     return new Result(List.copyOf(changes), successions);
   }
 
-  private static OutlineComparison findClosestMatch(
-      Schema before, List<Schema> after, boolean isKey) {
+  private static OutlineComparison findClosestMatch(Schema before, List<Schema> after, Role role) {
     return after.stream()
-        .map(schema -> OutlineComparison.compare(before, schema, isKey))
-        .min(Comparator.comparingInt(comparison -> comparison.getChanges().size()))
+        .map(schema -> OutlineComparison.compare(before, schema, role))
+        .min(
+            Comparator.comparing(FormatComparison::isIncompatible)
+                .thenComparingInt(comparison -> comparison.getChanges().size()))
         .orElseThrow();
+  }
+
+  private static boolean isIncompatible(OutlineComparison comparison) {
+    return comparison.getChanges().stream()
+        .anyMatch(change -> change.severity() == Severity.INCOMPATIBLE);
   }
 
   private void addStage(Stage stage, int chain, StageStates stageStates) {
@@ -107,24 +126,29 @@ final class FormatComparison {
     KeyType<Object> keyType = stage.keyType();
     if (keyType != null && !stage.isTopic()) {
       // The stages of a chain share their rows.
-      addSchema(new Use("chain " + chain, Role.KEY), "the key of " + subject, keyType.codec());
+      addSchema(
+          new Use("chain " + chain, Role.KEY, /* isStateValue= */ false),
+          "the key of " + subject,
+          keyType.codec());
     }
     switch (stage.operation()) {
       case Stage.KeyedProcess _ ->
           stageStates.listDescriptors(stage).forEach(state -> addState(state, subject));
       case Stage.Combine _ ->
-          addValue("buffer", "groups", subject, stage.inputs().getFirst().codec());
+          addValue(Role.RECORD, "buffer", "groups", subject, stage.inputs().getFirst().codec());
       default -> {}
     }
   }
 
   private void addState(Object descriptor, String stage) {
     switch (descriptor) {
-      case ValueState.Descriptor<?> value -> addValue("value", value.name(), stage, value.codec());
-      case ListState.Descriptor<?> list -> addValue("list", list.name(), stage, list.codec());
+      case ValueState.Descriptor<?> value ->
+          addValue(Role.STATE, "value", value.name(), stage, value.codec());
+      case ListState.Descriptor<?> list ->
+          addValue(Role.STATE, "list", list.name(), stage, list.codec());
       case MapState.Descriptor<?, ?> map -> {
         addKey("map", map.name(), stage, map.keyCodec());
-        addValue("map", map.name(), stage, map.valueCodec());
+        addValue(Role.STATE, "map", map.name(), stage, map.valueCodec());
       }
       case BlobState.Descriptor<?> blobs -> addKey("blob", blobs.name(), stage, blobs.nameCodec());
       default -> throw new IllegalArgumentException(descriptor + " is not a state descriptor");
@@ -133,17 +157,17 @@ final class FormatComparison {
 
   private void addKey(String kind, String stateName, String stage, Codec<?> codec) {
     String subject = "the key of " + StateDescriptor.formatName(kind, stateName) + " of " + stage;
-    addSchema(new Use(subject, Role.KEY), subject, codec);
+    addSchema(new Use(subject, Role.KEY, /* isStateValue= */ false), subject, codec);
   }
 
-  private void addValue(String kind, String stateName, String stage, Codec<?> codec) {
+  private void addValue(Role role, String kind, String stateName, String stage, Codec<?> codec) {
     String subject = StateDescriptor.formatName(kind, stateName) + " of " + stage;
-    addSchema(new Use(subject, Role.STATE), subject, codec);
+    addSchema(new Use(subject, role, /* isStateValue= */ true), subject, codec);
   }
 
   private void addSchema(Use use, String subject, Codec<?> codec) {
     Schema schema = codec.getSchema();
-    if (OutlineComparison.hasOutline(schema)) {
+    if (Schemas.listParts(schema).anyMatch(Schema.Document.class::isInstance)) {
       candidatesByUse
           .computeIfAbsent(use, _ -> new Candidates(subject, new ArrayList<>()))
           .schemas

@@ -5,12 +5,16 @@ import dev.ebb.api.Message;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Revision;
+import dev.ebb.api.codec.Schema;
 import dev.ebb.worker.deploy.Edge;
 import dev.ebb.worker.keyed.BatchKeys;
 import dev.ebb.worker.keyed.TaskState;
+import dev.ebb.worker.schema.OutlineComparison;
+import dev.ebb.worker.schema.OutlineComparison.Role;
 import dev.ebb.worker.schema.SchemaConversion;
 import dev.ebb.worker.topic.ReplayHeader;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -75,6 +79,12 @@ final class DeadLetterReplayer {
   private void deliverRecord(Message deadLetter, ReplayHeader header) {
     List<Edge> edges = new ReplayInputs(chain).listCandidates(header);
     Edge edge = edges.getFirst();
+    if (header.schema() != null
+        && !chain.revision.isBefore(Revision.V3)
+        && !isCheckedByDeploys(header.schema(), edge)) {
+      requireNoReplacement(
+          header.schema(), edge, header.hasOutlines() ? Role.RECORD : Role.LEGACY_RECORD);
+    }
     Object record =
         header.schema() == null
             ? header.removeFailureHeaders(deadLetter)
@@ -106,6 +116,28 @@ final class DeadLetterReplayer {
           .findAny()
           .orElseThrow(chain.deadLetters::createOrphanError)
           .route(batch, /* isLastReader= */ true);
+    }
+  }
+
+  /** A deploy compares the records of a handoff, but not those within a chain. */
+  private boolean isCheckedByDeploys(Schema written, Edge edge) {
+    int linkIndex = chain.topology.getLinkIndex(edge);
+    return linkIndex >= 0
+        && chain.topology.layout().links().get(linkIndex).records().revisions().stream()
+            .anyMatch(revision -> revision.schema().equals(written));
+  }
+
+  /** Throws if the codec of {@code edge} would read defaults instead of the record's values. */
+  private static void requireNoReplacement(Schema written, Edge edge, Role role) {
+    Schema expected = edge.input().codec().getSchema();
+    var replacements =
+        new ArrayList<>(new SchemaConversion(written, expected).getProbableRecordRenames());
+    replacements.addAll(OutlineComparison.compare(written, expected, role).getReplacements());
+    if (!replacements.isEmpty()) {
+      throw new IllegalStateException(
+          replacements.getFirst()
+              + "; deploy a version with the record's earlier type and fields, and replay this dead"
+              + " letter");
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.ebb.worker.schema;
 
+import dev.ebb.api.Format;
 import dev.ebb.api.codec.DocumentOutline;
 import dev.ebb.api.codec.DocumentOutline.Part;
 import dev.ebb.api.codec.Schema;
@@ -13,27 +14,43 @@ import dev.ebb.worker.schema.Change.Severity;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 
-/** Compares the {@link DocumentOutline}s within two schemas, which no stored schema has. */
+/** Compares the {@link DocumentOutline}s within two schemas, which no layout has. */
 public final class OutlineComparison {
   /** Each of these types reads the numbers of those before it. */
   private static final List<String> NUMBER_TYPES =
       List.of("byte", "short", "int", "long", "BigInteger", "float", "double", "BigDecimal");
 
+  /** What the compared values are, which decides what may change. */
+  public enum Role {
+    KEY,
+    /** Another class may replace that of a state if it only adds or only removes fields. */
+    STATE,
+    /** Another class needs the same fields, as it may be the output of an added stage. */
+    RECORD,
+    /** A record in a dead letter of an earlier release, which stored no outlines. */
+    LEGACY_RECORD
+  }
+
+  private final Role role;
   private final boolean isKey;
+  private final List<String> replacements = new ArrayList<>();
   private final List<Change> changes = new ArrayList<>();
   private final List<ClassCatalog.Succession> successions = new ArrayList<>();
 
-  private OutlineComparison(boolean isKey) {
-    this.isKey = isKey;
+  private OutlineComparison(Role role) {
+    this.role = role;
+    isKey = role == Role.KEY;
   }
 
   public static boolean hasOutline(Schema schema) {
     return Schemas.listParts(schema).anyMatch(part -> part instanceof Document(DocumentOutline _));
   }
 
-  public static OutlineComparison compare(Schema before, Schema after, boolean isKey) {
-    var comparison = new OutlineComparison(isKey);
+  public static OutlineComparison compare(Schema before, Schema after, Role role) {
+    var comparison = new OutlineComparison(role);
     comparison.compareSchemas(before, after);
     return comparison;
   }
@@ -43,6 +60,11 @@ public final class OutlineComparison {
     return List.copyOf(changes);
   }
 
+  /** Describes the changes after which a value is decoded without an error, but wrongly. */
+  public List<String> getReplacements() {
+    return replacements.stream().sorted().toList();
+  }
+
   /** Returns each pair of different classes that two corresponding documents have. */
   public List<ClassCatalog.Succession> getSuccessions() {
     return List.copyOf(successions);
@@ -50,13 +72,9 @@ public final class OutlineComparison {
 
   private void compareSchemas(Schema before, Schema after) {
     switch (before) {
-      case Document(DocumentOutline from) when after instanceof Document(DocumentOutline to) -> {
-        if (!from.getClassName().equals(to.getClassName())) {
-          successions.add(new ClassCatalog.Succession(from.getClassName(), to.getClassName()));
-        }
-        compareParts(
-            new Node(from.getParts().getFirst(), from), new Node(to.getParts().getFirst(), to));
-      }
+      case Document(DocumentOutline from) when after instanceof Document(DocumentOutline to) ->
+          compareOutlines(from, to);
+      case Document from when after instanceof Document to -> compareFormats(from, to);
       case RecordOf from when after instanceof RecordOf to -> {
         for (Schema.Member field : from.fields()) {
           Schemas.findField(to, field.name())
@@ -81,6 +99,93 @@ public final class OutlineComparison {
       }
       default -> {}
     }
+  }
+
+  private void compareOutlines(DocumentOutline before, DocumentOutline after) {
+    if (!before.getClassName().equals(after.getClassName())) {
+      successions.add(new ClassCatalog.Succession(before.getClassName(), after.getClassName()));
+    }
+    Node earlier = Node.ofRoot(before);
+    Node later = Node.ofRoot(after);
+    if (!isKey
+        && !getSimpleName(before).equals(getSimpleName(after))
+        && earlier.part.type().equals(later.part.type())
+        && !canReplaceClass(earlier, later)) {
+      addTypeChange(getSimpleName(before), getSimpleName(after));
+    } else {
+      compareParts(earlier, later);
+    }
+  }
+
+  /** Without this rule, any class would read any other's values, with defaults in all fields. */
+  private boolean canReplaceClass(Node before, Node after) {
+    List<Node> earlier = before.listChildren();
+    List<Node> later = after.listChildren();
+    if (earlier.stream().anyMatch(Node::isVariant)) {
+      return true; // Variants are matched by their own names.
+    }
+    if (later.stream().anyMatch(Node::isVariant)) {
+      return later.stream().anyMatch(variant -> canReplaceClass(before, variant));
+    }
+    boolean removesField = earlier.stream().anyMatch(field -> findReader(field, later).isEmpty());
+    boolean addsField =
+        later.stream().anyMatch(field -> earlier.stream().noneMatch(field::readsFrom));
+    return role == Role.STATE ? !removesField || !addsField : !removesField && !addsField;
+  }
+
+  /** Compares two documents of which at most one has an outline. */
+  private void compareFormats(Document before, Document after) {
+    Optional<String> earlier = describeFormat(before);
+    Optional<String> later = describeFormat(after);
+    if (role == Role.LEGACY_RECORD && after.fieldTypes() instanceof DocumentOutline outline) {
+      compareFieldNames(before, outline);
+    } else if (earlier.isPresent() && later.isPresent() && !earlier.equals(later)) {
+      addTypeChange(earlier.get(), later.get());
+    } else if (after.fieldTypes() instanceof DocumentOutline) {
+      addReplacement(Severity.LOSSY, "the format changes to JSON, which may misread its values");
+    }
+  }
+
+  /** Only the top-level Java names of {@code before} are known, and not its class. */
+  private void compareFieldNames(Document before, DocumentOutline after) {
+    var removed = new TreeSet<>(before.fieldTypes().keySet());
+    removed.removeAll(after.keySet());
+    Node.ofRoot(after).listChildren().stream()
+        .flatMap(field -> Stream.concat(Stream.of(field.getName()), field.part.aliases().stream()))
+        .forEach(removed::remove);
+    var added = new TreeSet<>(after.keySet());
+    added.removeAll(before.fieldTypes().keySet());
+    if (!removed.isEmpty() && !added.isEmpty()) {
+      addReplacement(Severity.LOSSY, "the fields %s are replaced by %s".formatted(removed, added));
+    }
+  }
+
+  /** Returns nothing for a custom format, which must read its earlier forms itself. */
+  @SuppressWarnings("ReferenceEquality") // The schemas of all formats without fields are equal.
+  private static Optional<String> describeFormat(Document document) {
+    if (document == Format.TEXT.getSchema()) {
+      return Optional.of("Format.TEXT");
+    }
+    if (document == Format.BYTES.getSchema()) {
+      return Optional.of("Format.BYTES");
+    }
+    return document.fieldTypes() instanceof DocumentOutline || !document.fieldTypes().isEmpty()
+        ? Optional.of("JSON")
+        : Optional.empty();
+  }
+
+  private static String getSimpleName(DocumentOutline outline) {
+    return Schemas.removeQualifier(outline.getClassName());
+  }
+
+  private void addTypeChange(String writtenType, String expectedType) {
+    addReplacement(
+        Severity.INCOMPATIBLE, "the type changes from " + writtenType + " to " + expectedType);
+  }
+
+  private void addReplacement(Severity severity, String description) {
+    changes.add(new Change(severity, description));
+    replacements.add(description);
   }
 
   private void compareParts(Node before, Node after) {
@@ -114,7 +219,8 @@ public final class OutlineComparison {
     for (Node added : later) {
       if (added.part.type().equals(removed.part.type())
           && earlier.stream().noneMatch(added::readsFrom)) {
-        addChange(
+        addReplacement(
+            Severity.LOSSY,
             "%s is replaced by %s, which loses its values"
                 .formatted(removed.describePath(), added.getName()));
       }
@@ -162,6 +268,10 @@ public final class OutlineComparison {
   }
 
   private record Node(Part part, DocumentOutline outline) {
+    static Node ofRoot(DocumentOutline outline) {
+      return new Node(outline.getParts().getFirst(), outline);
+    }
+
     String getName() {
       return part.path().getLast();
     }

@@ -36,6 +36,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The differences between the schema that wrote a value and the one that reads it, and the
@@ -57,7 +58,8 @@ public final class SchemaConversion {
   private final Set<Field> removedFields = new HashSet<>();
   private final DocumentReset documentReset = new DocumentReset();
   private final List<Change> changes = new ArrayList<>();
-  private final List<String> probableRenames = new ArrayList<>();
+  private final List<String> recordRenames = new ArrayList<>();
+  private final List<String> documentRenames = new ArrayList<>();
 
   /** By the pair of schemas. A recursive type finds its own transcoder here. */
   private final Map<List<Schema>, AtomicReference<Transcoder>> recursiveTranscoders =
@@ -184,7 +186,12 @@ public final class SchemaConversion {
 
   /** Describes each pair of a removed and an added field that have the same type. */
   public List<String> getProbableRenames() {
-    return probableRenames.stream().sorted().toList();
+    return Stream.concat(recordRenames.stream(), documentRenames.stream()).sorted().toList();
+  }
+
+  /** Like {@link #getProbableRenames}, without the fields of documents, which may have aliases. */
+  public List<String> getProbableRecordRenames() {
+    return recordRenames.stream().sorted().toList();
   }
 
   public Optional<Change> findIncompatibility() {
@@ -241,7 +248,8 @@ public final class SchemaConversion {
     Arrays.setAll(
         indexes,
         index -> isDiscarded(written, written.fields().get(index).name()) ? -1 : indexes[index]);
-    addProbableRenames(prefix, describeFieldTypes(written), describeFieldTypes(expected));
+    addProbableRenames(
+        recordRenames, prefix, describeFieldTypes(written), describeFieldTypes(expected));
     var fields = new ArrayList<Transcoder>();
     for (Member field : written.fields()) {
       int index = indexes[fields.size()];
@@ -362,7 +370,7 @@ public final class SchemaConversion {
   }
 
   private Transcoder compareDocuments(Document written, Document expected) {
-    addProbableRenames("field ", written.fieldTypes(), expected.fieldTypes());
+    addProbableRenames(documentRenames, "field ", written.fieldTypes(), expected.fieldTypes());
     for (var field : new TreeMap<>(written.fieldTypes()).entrySet()) {
       String type = expected.fieldTypes().get(field.getKey());
       if (type == null) {
@@ -379,14 +387,17 @@ public final class SchemaConversion {
     return Transcoder.ofScalar(Scalar.BYTES);
   }
 
-  private void addProbableRenames(
-      String prefix, Map<String, String> writtenTypes, Map<String, String> expectedTypes) {
+  private static void addProbableRenames(
+      List<String> renames,
+      String prefix,
+      Map<String, String> writtenTypes,
+      Map<String, String> expectedTypes) {
     for (var written : writtenTypes.entrySet()) {
       for (var expected : expectedTypes.entrySet()) {
         if (!expectedTypes.containsKey(written.getKey())
             && !writtenTypes.containsKey(expected.getKey())
             && written.getValue().equals(expected.getValue())) {
-          probableRenames.add(prefix + written.getKey() + " is replaced by " + expected.getKey());
+          renames.add(prefix + written.getKey() + " is replaced by " + expected.getKey());
         }
       }
     }

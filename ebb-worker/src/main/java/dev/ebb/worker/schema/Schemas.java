@@ -96,7 +96,7 @@ public final class Schemas {
     };
   }
 
-  private static String removeQualifier(String typeName) {
+  static String removeQualifier(String typeName) {
     return typeName.substring(Math.max(typeName.lastIndexOf('.'), typeName.lastIndexOf('$')) + 1);
   }
 

@@ -48,12 +48,18 @@ public record ReplayHeader(
       @Nullable Bytes key,
       @Nullable Schema schema,
       int headerCount) {
-    ReplayHeader toHeader(@Nullable List<String> excludedStages, @Nullable Boolean isTopic) {
-      return new ReplayHeader(id, stage, input, key, schema, headerCount, excludedStages, isTopic);
+    ReplayHeader toHeader(
+        @Nullable List<String> excludedStages,
+        @Nullable Boolean isTopic,
+        List<StoredOutline> outlines) {
+      Schema outlined = schema == null ? null : StoredOutline.attachOutlines(schema, outlines);
+      return new ReplayHeader(
+          id, stage, input, key, outlined, headerCount, excludedStages, isTopic);
     }
   }
 
-  private record Suffix(@Nullable List<String> excludedStages, boolean isTopic) {}
+  private record Suffix(
+      @Nullable List<String> excludedStages, boolean isTopic, List<StoredOutline> outlines) {}
 
   /** Unique within a chain. Unlike an offset, it is the same after a restore. */
   public record Id(int shard, long blockNumber, long timeMs, int index) {
@@ -73,17 +79,24 @@ public record ReplayHeader(
   private static ReplayHeader decodeHeader(Decoder decoder) {
     Prefix prefix = PREFIX_CODEC.decode(decoder);
     if (decoder.getRemaining() == 0) {
-      return prefix.toHeader(null, null);
+      return prefix.toHeader(null, null, List.of());
     }
     Suffix suffix = SUFFIX_CODEC.decode(decoder);
-    return prefix.toHeader(suffix.excludedStages(), suffix.isTopic());
+    return prefix.toHeader(suffix.excludedStages(), suffix.isTopic(), suffix.outlines());
+  }
+
+  /** Returns whether the documents in {@code schema} have their outlines. */
+  public boolean hasOutlines() {
+    return isTopic != null;
   }
 
   public Message appendTo(Message deadLetter) {
     var encoder = new Encoder();
     PREFIX_CODEC.encode(new Prefix(id, stage, input, key, schema, headerCount), encoder);
     if (isTopic != null) {
-      SUFFIX_CODEC.encode(new Suffix(excludedStages, isTopic), encoder);
+      List<StoredOutline> outlines =
+          schema == null ? List.of() : StoredOutline.listOutlines(schema);
+      SUFFIX_CODEC.encode(new Suffix(excludedStages, isTopic, outlines), encoder);
     }
     var headers = new ArrayList<>(deadLetter.headers());
     headers.add(new Message.Header(NAME, Bytes.wrap(encoder.toByteArray())));

@@ -1,0 +1,183 @@
+package dev.ebb.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.ebb.api.Format;
+import dev.ebb.api.Message;
+import dev.ebb.api.Pipeline;
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.codec.Revision;
+import dev.ebb.cluster.TaskId;
+import dev.ebb.json.Json;
+import dev.ebb.worker.deploy.Topology;
+import dev.ebb.worker.keyed.TaskState;
+import dev.ebb.worker.operator.ChainExecutor;
+import dev.ebb.worker.operator.ChainOutput;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A replay into a changed record type keeps the values, or writes a replayable dead letter. */
+class ReplayConversionTest {
+  record Payment(long amount) {}
+
+  record Money(long cents, String currency) {}
+
+  record TaxedPayment(long amount, long tax) {}
+
+  record Invoice(Payment payment) {}
+
+  interface Renamed {
+    record Payment(long cents) {}
+
+    record Invoice(Payment payment) {}
+  }
+
+  interface RenamedInJson {
+    record Payment(@JsonProperty("cents") long amount) {}
+  }
+
+  interface Aliased {
+    record Payment(@JsonAlias("amount") long cents) {}
+  }
+
+  interface Extended {
+    record Payment(long amount, long tax) {}
+  }
+
+  private static final Payment PAYMENT = new Payment(1000);
+
+  @ParameterizedTest
+  @EnumSource(names = {"V2", "V3"})
+  void rejectsRenamedField(Revision revision) {
+    assertRejected(
+        revision, PAYMENT, Codecs.ofRecord(Payment.class), Codecs.ofRecord(Renamed.Payment.class));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"V2", "V3"})
+  void rejectsOtherJsonFieldsOrFormat(Revision revision) {
+    Codec<Payment> written = Json.createFormat(Payment.class);
+    assertRejected(revision, PAYMENT, written, Json.createFormat(Renamed.Payment.class));
+    assertRejected(revision, PAYMENT, written, Json.createFormat(Money.class));
+    assertRejected(revision, PAYMENT, written, Format.TEXT);
+  }
+
+  @Test
+  void rejectsChangesThatOnlyTheOutlineShows() {
+    Codec<Payment> written = Json.createFormat(Payment.class);
+    assertRejected(Revision.V3, PAYMENT, written, Json.createFormat(RenamedInJson.Payment.class));
+    assertRejected(Revision.V3, PAYMENT, written, Json.createFormat(TaxedPayment.class));
+    assertRejected(
+        Revision.V3,
+        List.of(new Invoice(PAYMENT)),
+        Codecs.ofList(Json.createFormat(Invoice.class)),
+        Codecs.ofList(Json.createFormat(Renamed.Invoice.class)));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"V2", "V3"})
+  void convertsAddedOrAliasedField(Revision revision) {
+    Message deadLetter = failRecord(revision, PAYMENT, Json.createFormat(Payment.class));
+
+    assertThat(
+            replayRecord(Revision.V3, deadLetter, Json.createFormat(Extended.Payment.class))
+                .outputs)
+        .containsExactly("Payment[amount=1000, tax=0]");
+    assertThat(
+            replayRecord(Revision.V3, deadLetter, Json.createFormat(Aliased.Payment.class)).outputs)
+        .containsExactly("Payment[cents=1000]");
+  }
+
+  @Test
+  void repeatsOutputOfEarlierReleasesBlock() {
+    Message deadLetter = failRecord(Revision.V2, PAYMENT, Codecs.ofRecord(Payment.class));
+
+    assertThat(
+            replayRecord(Revision.V2, deadLetter, Codecs.ofRecord(Renamed.Payment.class)).outputs)
+        .containsExactly("Payment[cents=0]");
+  }
+
+  private static <T> void assertRejected(
+      Revision revision, T record, Codec<T> written, Codec<?> expected) {
+    RecordingTask task = replayRecord(Revision.V3, failRecord(revision, record, written), expected);
+
+    assertThat(task.outputs).isEmpty();
+    assertThat(task.deadLetters).hasSize(1);
+    assertThat(replayRecord(Revision.V3, task.deadLetters.getFirst(), expected).outputs).isEmpty();
+    assertThat(replayRecord(Revision.V3, task.deadLetters.getFirst(), written).outputs)
+        .containsExactly(record.toString());
+  }
+
+  private static <T> Message failRecord(Revision revision, T record, Codec<T> codec) {
+    RecordingTask task = createTask(_ -> record, codec, ReplayConversionTest::rejectValue);
+    task.runBlock(revision, executor -> executor.offerMessage(Format.TEXT.toMessage("input")));
+    return task.deadLetters.getFirst();
+  }
+
+  private static <T> RecordingTask replayRecord(
+      Revision revision, Message deadLetter, Codec<T> codec) {
+    RecordingTask task =
+        createTask(
+            ReplayConversionTest::rejectValue,
+            codec,
+            record -> Format.TEXT.toMessage(record.toString()));
+    task.runBlock(revision, executor -> executor.offerDeadLetters(List.of(deadLetter)));
+    return task;
+  }
+
+  private static <T> T rejectValue(Object value) {
+    throw new IllegalArgumentException("rejected " + value);
+  }
+
+  private static <T> RecordingTask createTask(
+      Function<Message, T> parser, Codec<T> codec, Function<T, Message> formatter) {
+    var pipeline = new Pipeline();
+    pipeline.readFrom("in").map("parse", parser::apply, codec).sinkTo("out", formatter::apply);
+    return new RecordingTask(Topology.createFirst(pipeline.getStages(), true, 1));
+  }
+
+  /** Runs one block, and collects its outputs and its whole dead letters. */
+  private static final class RecordingTask implements ChainOutput {
+    final List<String> outputs = new ArrayList<>();
+    final List<Message> deadLetters = new ArrayList<>();
+    private final Topology topology;
+
+    RecordingTask(Topology topology) {
+      this.topology = topology;
+    }
+
+    void runBlock(Revision revision, Consumer<ChainExecutor> inputWriter) {
+      var state = new TaskState(new InMemoryTaskStore(), List.of(), Map.of());
+      var executor = new ChainExecutor(new TaskId(0, 0), topology, state, this, List.of());
+      executor.setRevision(revision);
+      executor.beginBlock(0, SingleTask.START_MS);
+      executor.drain(() -> false);
+      inputWriter.accept(executor);
+      executor.drain(() -> false);
+      executor.finishBlock();
+    }
+
+    @Override
+    public void appendHandoff(int targetChain, int targetShard, Encoder record) {}
+
+    @Override
+    public void appendMessage(String topic, long timestampMs, Encoder encoded) {
+      Message message = Message.CODEC.fromByteArray(encoded.toByteArray());
+      if (topic.equals(Pipeline.DEAD_LETTER_TOPIC)) {
+        deadLetters.add(message);
+      } else {
+        outputs.add(Format.TEXT.readValue(message));
+      }
+    }
+  }
+}
