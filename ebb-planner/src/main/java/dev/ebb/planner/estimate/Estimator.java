@@ -96,7 +96,7 @@ public final class Estimator {
     double[] extraFractions = computeExtraFractions(placement.getModel());
     observations.forEach(observation -> explainLoad(observation, placement, extraFractions));
 
-    addTraces(observations, placement, latencyLimit);
+    addTraces(observations, placement, flushInterval, latencyLimit);
     targetLoad.advanceTime(elapsedSeconds, noiseEstimator.computeNoise());
     Set<NodeId> nodes =
         snapshot.workers().stream().map(WorkerSlot::node).collect(Collectors.toSet());
@@ -272,7 +272,10 @@ public final class Estimator {
 
   /** Overloads and moves must not lower the target, which would add workers, and so moves. */
   private void addTraces(
-      List<Observation> observations, Placement placement, Duration latencyLimit) {
+      List<Observation> observations,
+      Placement placement,
+      Duration flushInterval,
+      Duration latencyLimit) {
     var steadyLoads = new HashMap<NodeId, Double>();
     machines.forEach(
         (node, machine) -> {
@@ -287,7 +290,8 @@ public final class Estimator {
     double noise = noiseEstimator.computeNoise();
     observations.stream()
         .flatMap(observation -> observation.report().traces().traces().stream())
-        .forEach(trace -> targetLoad.addTrace(trace, steadyLoads, noise, latencyLimit));
+        .forEach(
+            trace -> targetLoad.addTrace(trace, steadyLoads, noise, flushInterval, latencyLimit));
   }
 
   private @Nullable Demand estimateDemand(

@@ -8,13 +8,17 @@ import dev.ebb.planner.Tuning;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
- * Learns from the traces what load a worker can hold. Waits for the CPU grow as {@code load / (1 -
- * load)}, so each trace gives the load at which it would have reached the latency limit. Only those
- * waits count, since a further worker shortens no others.
+ * Learns from the traces what load a worker can hold. Each trace gives the load at which its waits
+ * for the CPU would have reached the latency limit. A further worker shortens no other waits.
+ *
+ * <p>Records arrive in batches, so even without a backlog they wait for the work of up to one flush
+ * interval, which is proportional to the load. Any further wait grows as {@code load / (1 - load)}.
  */
 final class TargetLoadEstimator {
   // The latency limit applies to this quantile of each window.
@@ -38,16 +42,21 @@ final class TargetLoadEstimator {
   }
 
   /** Adds {@code trace}, given the mean {@code loads} of the workers that are in a steady state. */
-  void addTrace(Trace trace, Map<NodeId, Double> loads, double noise, Duration latencyLimit) {
+  void addTrace(
+      Trace trace,
+      Map<NodeId, Double> loads,
+      double noise,
+      Duration flushInterval,
+      Duration latencyLimit) {
     double slackMs = (double) latencyLimit.toMillis();
-    double waitAtHalfLoadMs = 0;
+    var cpuWaitsMs = new LinkedHashMap<NodeId, Long>();
     double highestLoad = 0;
     for (Trace.Span span : trace.spans()) {
       Double load = loads.get(span.waiter());
       if (load == null) {
         return;
       } else if (span.kind() == WaitKind.QUEUE || span.kind() == WaitKind.EXECUTION) {
-        waitAtHalfLoadMs += span.durationMs() * Numerics.divideOrZero(1 - load, load);
+        cpuWaitsMs.merge(span.waiter(), span.durationMs(), Long::sum);
       } else {
         slackMs -= span.durationMs();
       }
@@ -60,8 +69,35 @@ final class TargetLoadEstimator {
         && noise * excess > -2 * Tuning.LOAD_TOLERANCE
         && excess < Tuning.LOAD_TOLERANCE) {
       double margin = Numerics.interpolate(Tuning.QUIET_WAIT_MARGIN, Tuning.WAIT_MARGIN, noise);
-      samples.add(new Sample(slackMs / (slackMs + margin * waitAtHalfLoadMs), trace.weight()));
+      // Under noise, the slow seconds leave a backlog at a higher load.
+      double maxBatchMs = (1 - noise) * (double) flushInterval.toMillis();
+      samples.add(
+          new Sample(
+              computeMaxLoad(cpuWaitsMs, loads, maxBatchMs, slackMs / margin), trace.weight()));
     }
+  }
+
+  /**
+   * Returns the load at which {@code cpuWaitsMs}, measured at {@code loads}, total {@code
+   * maxWaitMs}.
+   */
+  private static double computeMaxLoad(
+      Map<NodeId, Long> cpuWaitsMs,
+      Map<NodeId, Double> loads,
+      double maxBatchMs,
+      double maxWaitMs) {
+    double batchAtFullLoadMs = 0;
+    double queueAtHalfLoadMs = 0;
+    for (Map.Entry<NodeId, Long> wait : cpuWaitsMs.entrySet()) {
+      double load = Objects.requireNonNull(loads.get(wait.getKey()));
+      double batchMs = Math.min(wait.getValue(), load * maxBatchMs);
+      batchAtFullLoadMs += Numerics.divideOrZero(batchMs, load);
+      queueAtHalfLoadMs += (wait.getValue() - batchMs) * Numerics.divideOrZero(1 - load, load);
+    }
+    // The smaller root of batch * load + queue * load / (1 - load) = maxWait.
+    double sumMs = batchAtFullLoadMs + queueAtHalfLoadMs + maxWaitMs;
+    double discriminant = Math.max(0, sumMs * sumMs - 4 * batchAtFullLoadMs * maxWaitMs);
+    return 2 * maxWaitMs / (sumMs + Math.sqrt(discriminant));
   }
 
   void advanceTime(double elapsedSeconds, double noise) {

@@ -40,12 +40,52 @@ class TargetLoadEstimatorTest {
     assertThat(estimator.getTargetLoad()).isEqualTo(initialLoad);
   }
 
+  /** The waits that real workers reported, which then held 300 ms at a load of 0.8. */
+  @ParameterizedTest
+  @CsvSource({"0.45, 19, 40", "0.68, 16, 70"})
+  void raisesTheTargetIfRecordsWaitMainlyForTheirBatch(
+      double load, long executionMs, long queueMs) {
+    addBatchWindows(load, executionMs, queueMs, 0);
+
+    assertThat(estimator.getTargetLoad()).isGreaterThan(0.75);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.45, 90, 0", "0.7, 130, 0", "0.65, 85, 1"})
+  void lowersTheTargetForALongerQueueOrUnderNoise(double load, long queueMs, double noise) {
+    double initialLoad = estimator.getTargetLoad();
+
+    addBatchWindows(load, 19, queueMs, noise);
+
+    assertThat(estimator.getTargetLoad()).isLessThan(initialLoad);
+  }
+
+  private void addBatchWindows(double load, long executionMs, long queueMs, double noise) {
+    var spans =
+        List.of(
+            new Trace.Span(WaitKind.PRODUCER, NODE, NODE, 100),
+            new Trace.Span(WaitKind.EXECUTION, NODE, NODE, executionMs),
+            new Trace.Span(WaitKind.QUEUE, NODE, NODE, queueMs));
+    for (int window = 0; window < 6; window++) {
+      addWindow(load, spans, noise);
+    }
+  }
+
   private void addWindow(double load, WaitKind kind, long waitMs) {
     var spans =
         List.of(
             new Trace.Span(WaitKind.FLUSH, NODE, NODE, 120),
             new Trace.Span(kind, NODE, NODE, waitMs));
-    estimator.addTrace(new Trace(1, 0, spans), Map.of(NODE, load), 1, Duration.ofMillis(300));
-    estimator.advanceTime(10, 1);
+    addWindow(load, spans, 1);
+  }
+
+  private void addWindow(double load, List<Trace.Span> spans, double noise) {
+    estimator.addTrace(
+        new Trace(1, 0, spans),
+        Map.of(NODE, load),
+        noise,
+        Duration.ofMillis(100),
+        Duration.ofMillis(300));
+    estimator.advanceTime(10, noise);
   }
 }
