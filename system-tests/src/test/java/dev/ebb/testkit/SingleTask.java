@@ -57,8 +57,12 @@ final class SingleTask implements ChainOutput {
   }
 
   void advanceTime(long durationMs) {
+    advanceTime(Revision.LATEST, durationMs);
+  }
+
+  void advanceTime(Revision revision, long durationMs) {
     timeMs += durationMs;
-    runBlock(Revision.LATEST);
+    runBlock(revision);
   }
 
   void runBlock(Revision revision, String... texts) {

@@ -29,6 +29,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -193,6 +194,67 @@ class StoredKeysTest {
     assertThat(task.getTexts("counts")).containsExactly("1 1 1", "2 2 2", "3 3 3");
   }
 
+  /** The order "ap" is canonical, and a decoded set has the order "pa". Two timers overflow. */
+  @ParameterizedTest
+  @CsvSource({"V1,ap", "V2,ap", "V1,cba", "V2,cba"})
+  void firesMissedAndNewTimersOnce(Revision revision, String order) {
+    for (int seed = 0; seed < 10; seed++) {
+      SingleTask task = createTimerTask();
+      for (int delayMs = 8; delayMs > 0; delayMs--) {
+        task.runBlock(revision, order + " set " + delayMs);
+      }
+      task.runBlock(revision, "z set 1200");
+      task.advanceTime(revision, 1000);
+      assertThat(task.getTexts("results")).isEmpty();
+
+      task.faults = new Random(seed);
+      task.runBlockWithoutRestart(Revision.V3, order + " set 1500");
+      task.advanceTime(1000);
+
+      assertThat(task.getTexts("results"))
+          .map(text -> text.replace("timer ", ""))
+          .containsExactly("1", "2", "3", "4", "5", "6", "7", "8", "1200", "1500");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"cba,bca", "bca,cba"})
+  void continuesOnlyValueIfOtherOrderHasMissedTimer(String timerOrder, String valueOrder) {
+    SingleTask task = createTimerTask();
+    task.runBlock(Revision.V2, timerOrder + " set 1", valueOrder + " count");
+    task.advanceTime(Revision.V2, 1000);
+    task.faults = new Random(0);
+    task.runBlock(Revision.V3, "abc count");
+
+    assertThat(task.getTexts("results")).containsExactly("1", "timer 1", "2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ab,ba", "ba,ab"})
+  void continuesOnlyValueIfOtherOrderHasDeletedTimer(String timerOrder, String valueOrder) {
+    SingleTask task = createTimerTask();
+    task.runBlock(
+        Revision.V2, timerOrder + " set 1", timerOrder + " delete 1", valueOrder + " count");
+    task.faults = new Random(0);
+    task.runBlock(Revision.V3, "ab count");
+    task.advanceTime(1000);
+
+    assertThat(task.getTexts("results")).containsExactly("1", "2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ab,ba", "ba,ab"})
+  void continuesOnlyValueAfterDeployIfOtherOrderHasPendingTimer(
+      String timerOrder, String valueOrder) {
+    SingleTask task = createTimerTask();
+    task.runBlock(Revision.V2, timerOrder + " set 1", valueOrder + " count");
+    assertStopsAndDeploy(task, "ab count");
+    task.runBlock(Revision.V3, "ab count");
+    task.advanceTime(1000);
+
+    assertThat(task.getTexts("results")).containsExactly("1", "2", "timer 1");
+  }
+
   @Test
   void stopsUntilDeployIfTimestampKeyHasStateOfBothReleases() {
     SingleTask task = createTask(1, List.of(), Stamp.class, key -> key);
@@ -256,6 +318,12 @@ class StoredKeysTest {
   }
 
   private static void assertStopsUntilDeploy(SingleTask task, String key) {
+    assertStopsAndDeploy(task, key);
+    task.runBlock(Revision.V3, key);
+    assertThat(task.getTexts("counts")).containsExactly("1 1 1", "1 1 1", "2 2 2");
+  }
+
+  private static void assertStopsAndDeploy(SingleTask task, String key) {
     assertThatThrownBy(() -> task.runBlock(Revision.V3, key))
         .isInstanceOf(Error.class)
         .hasMessageContainingAll("stage 'count'", "deploy");
@@ -264,8 +332,25 @@ class StoredKeysTest {
     task.setTopology(
         new Topology(
             first.graph(), RestoredFields.addCatalog(first.layout(), ClassCatalog.EMPTY, "")));
-    task.runBlock(Revision.V3, key);
-    assertThat(task.getTexts("counts")).containsExactly("1 1 1", "1 1 1", "2 2 2");
+  }
+
+  /** Like {@link #createUnorderedKeyTask}, for the records of {@link TimerCommandExecutor}. */
+  private static SingleTask createTimerTask() {
+    Function<String, Tags> selector =
+        text -> {
+          var names = new LinkedHashSet<>(List.of(text.split(" ", 2)[0].split("")));
+          return new Tags(Revision.getCurrent() == Revision.V3 ? Set.copyOf(names) : names);
+        };
+    return new SingleTask(
+        1,
+        List.of(),
+        pipeline ->
+            pipeline
+                .readFrom("keys")
+                .map("parse", Format.TEXT::readValue, Codecs.STRING)
+                .keyBy(selector, KeyType.of(Json.createFormat(Tags.class), _ -> ""))
+                .process("count", new TimerCommandExecutor(), Codecs.STRING)
+                .sinkTo("results", Format.TEXT::toMessage));
   }
 
   /**
@@ -374,6 +459,28 @@ class StoredKeysTest {
       if (timeMs == SingleTask.START_MS + 1000) {
         context.setTimer(timeMs + 1000);
       }
+    }
+  }
+
+  /** Each record is the order of its key's set, a command, and a timer's delay in milliseconds. */
+  private record TimerCommandExecutor() implements KeyedProcessFunction<Tags, String, String> {
+    @Override
+    public void process(String text, KeyedContext<Tags, String> context) {
+      String[] tokens = text.split(" ", 3);
+      switch (tokens[1]) {
+        case "set" -> context.setTimer(SingleTask.START_MS + Long.parseLong(tokens[2]));
+        case "delete" -> context.deleteTimer(SingleTask.START_MS + Long.parseLong(tokens[2]));
+        default -> {
+          ValueState<Integer> count = context.getState(Counter.COUNT);
+          count.set(count.get() + 1);
+          context.emit(count.get().toString());
+        }
+      }
+    }
+
+    @Override
+    public void onTimer(long timeMs, KeyedContext<Tags, String> context) {
+      context.emit("timer " + (timeMs - SingleTask.START_MS));
     }
   }
 

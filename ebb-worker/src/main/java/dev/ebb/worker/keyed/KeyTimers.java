@@ -2,8 +2,10 @@ package dev.ebb.worker.keyed;
 
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.codec.Decoder;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The timers of one key, small enough for its {@linkplain ValueRows row}.
@@ -15,6 +17,7 @@ import java.util.List;
 record KeyTimers(List<Timer> timers, List<Long> wakeupTimesMs, int overflowCount) {
   static final KeyTimers NONE = new KeyTimers(List.of(), List.of(), 0);
   static final Codec<KeyTimers> CODEC = Codecs.ofRecord(KeyTimers.class);
+  static final String TABLE_PREFIX = "timers-";
 
   private static final int CAPACITY = 6;
 
@@ -25,8 +28,19 @@ record KeyTimers(List<Timer> timers, List<Long> wakeupTimesMs, int overflowCount
     }
   }
 
+  /** Returns null if {@code cell} holds a pipeline's state. */
+  static @Nullable KeyTimers decodeCell(ValueRows.Cell cell) {
+    return cell.tableName().startsWith(TABLE_PREFIX)
+        ? CODEC.decode(new Decoder(cell.value()))
+        : null;
+  }
+
+  boolean hasTimers() {
+    return !timers.isEmpty() || overflowCount != 0;
+  }
+
   boolean isEmpty() {
-    return timers.isEmpty() && wakeupTimesMs.isEmpty() && overflowCount == 0;
+    return !hasTimers() && wakeupTimesMs.isEmpty();
   }
 
   boolean isFull() {

@@ -9,17 +9,19 @@ import dev.ebb.state.PrefixScan;
 import dev.ebb.state.StateUnavailableException;
 import dev.ebb.worker.schema.Schemas;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fills a task's {@link KeyVariants}, once. The result depends only on the store's content, so a
- * replay repeats it.
+ * Fills a task's {@link KeyVariants} and runs each {@link TimerRepair}, once. The result depends
+ * only on the store's content, so a replay repeats it.
  */
 public final class KeyVariantScan {
   private static final Set<String> KEYED_KINDS =
-      Set.of("values", "value", "timers-value", "map", "list", "blob");
+      Set.of("values", "value", "timers-value", "timer-overflow", "map", "list", "blob");
 
   /** A JSON record of these has had one encoding in all releases. */
   private static final Set<String> PLAIN_TYPES =
@@ -31,6 +33,7 @@ public final class KeyVariantScan {
   private final TaskState.Table marker;
   private final ArrayDeque<String> tableNames = new ArrayDeque<>();
   private final ArrayDeque<PrefixScan.Entry> entries = new ArrayDeque<>();
+  private final List<TimerRepair> timerRepairs = new ArrayList<>();
   private @Nullable PrefixScan scan;
   private boolean hasKeys;
   private boolean hasStarted;
@@ -64,6 +67,11 @@ public final class KeyVariantScan {
     }
   }
 
+  /** Has the scan restore the wakeups of {@code timers} that earlier releases have dropped. */
+  public void addTimers(StageTimers timers) {
+    timerRepairs.add(timers.createRepair());
+  }
+
   public boolean hasUnscannedTables() {
     return !tableNames.isEmpty();
   }
@@ -95,7 +103,7 @@ public final class KeyVariantScan {
               .openScan(Bytes.wrap(state.beginKey(state.openTable(tableName)).toByteArray()));
     } else if (!entries.isEmpty()) {
       try {
-        indexEntry(tableName, entries.getFirst().key());
+        indexEntry(tableName, entries.getFirst());
       } catch (StateUnavailableException e) {
         state.getStore().rollback();
         throw e;
@@ -110,8 +118,8 @@ public final class KeyVariantScan {
     }
   }
 
-  private void indexEntry(String tableName, Bytes storeKey) {
-    var decoder = new Decoder(storeKey);
+  private void indexEntry(String tableName, PrefixScan.Entry entry) {
+    var decoder = new Decoder(entry.key());
     decoder.readVarLong();
     Bytes suffix = decoder.readRaw(decoder.getRemaining());
     if (keyCodec == null || !KEYED_KINDS.contains(getKind(tableName))) {
@@ -124,6 +132,8 @@ public final class KeyVariantScan {
       return; // The key has a constant that a deploy has removed.
     }
     var stored = new Bytes(suffix.array(), suffix.offset(), suffix.length() - rest.getRemaining());
+    var name = new Bytes(suffix.array(), suffix.offset() + stored.length(), rest.getRemaining());
+    timerRepairs.forEach(repair -> repair.repairEntry(tableName, stored, name, entry.value()));
     // Only the index shows that a key has blobs.
     if (mayHaveVariants(keyCodec.getSchema())
         && (!stored.equals(canonical) || getKind(tableName).equals("blob"))) {

@@ -32,8 +32,10 @@ public final class LegacyKeyCodec<K> implements Codec<K> {
    *
    * @param encodings in the order of preference
    * @param blobEncoding the one under which it may have blobs
+   * @param hasArbitraryOrder whether the key has no encoding of its own, and prefers one with values
    */
-  record Candidates(Bytes canonical, List<Bytes> encodings, Bytes blobEncoding) {
+  record Candidates(
+      Bytes canonical, List<Bytes> encodings, Bytes blobEncoding, boolean hasArbitraryOrder) {
     Optional<Bytes> findEncoding(Predicate<Bytes> hasEntry) {
       return encodings.stream().filter(hasEntry).findFirst();
     }
@@ -132,7 +134,9 @@ public final class LegacyKeyCodec<K> implements Codec<K> {
     }
     List<Bytes> encodings = findCandidates(key, canonical).encodings;
     List<Bytes> stored =
-        encodings.size() < 2 ? List.of() : encodings.stream().filter(states::hasState).toList();
+        encodings.size() < 2
+            ? List.of()
+            : encodings.stream().filter(states::hasValuesOrTimers).toList();
     if (stored.size() < 2) {
       return false;
     }
@@ -183,7 +187,8 @@ public final class LegacyKeyCodec<K> implements Codec<K> {
     return new Candidates(
         canonical,
         List.copyOf(encodings),
-        encodings.stream().filter(indexed::contains).findFirst().orElse(unindexed));
+        encodings.stream().filter(indexed::contains).findFirst().orElse(unindexed),
+        decoded == null && !indexed.isEmpty() && hasRandomOrder(key));
   }
 
   /**

@@ -2,10 +2,13 @@ package dev.ebb.worker.keyed;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.state.StateUnavailableException;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -15,6 +18,15 @@ import java.util.stream.Stream;
  * long as it has state there and none under a preferred one.
  */
 final class LegacyKeySelector implements LegacyKeyCodec.Selector {
+  /** The most significant content of a key's entries under one encoding, in ascending order. */
+  private enum Content {
+    NONE,
+    /** The wakeups of timers that have fired or were deleted. */
+    WAKEUPS,
+    TIMERS,
+    VALUES
+  }
+
   private static final String BLOB_TABLE_PREFIX = "blob/";
 
   /** The other tables in which a key with state has an entry that is named by the key alone. */
@@ -24,9 +36,9 @@ final class LegacyKeySelector implements LegacyKeyCodec.Selector {
   private final TaskState state;
 
   /**
-   * Whether an encoding had state. A batch's rows and calls rely on a choice that does not change.
+   * The state that an encoding had. A batch's rows and calls rely on a choice that does not change.
    */
-  private final Map<Bytes, Boolean> presence = new HashMap<>();
+  private final Map<Bytes, Content> presence = new HashMap<>();
 
   /** The canonical encodings that were chosen in preference to others. */
   private final Set<Bytes> choices = new HashSet<>();
@@ -39,8 +51,8 @@ final class LegacyKeySelector implements LegacyKeyCodec.Selector {
   public Bytes selectEncoding(LegacyKeyCodec.Candidates candidates) {
     // Only its name finds a blob, so any key may have one unless markExactKey has excluded that.
     Bytes selected =
-        candidates
-            .findEncoding(encoding -> presence.computeIfAbsent(encoding, this::hasState))
+        findEncodingWithValues(candidates)
+            .or(() -> candidates.findEncoding(each -> getContent(each) != Content.NONE))
             .orElseGet(
                 () ->
                     findTables(BLOB_TABLE_PREFIX).findAny().isPresent()
@@ -72,15 +84,65 @@ final class LegacyKeySelector implements LegacyKeyCodec.Selector {
   }
 
   boolean hasState(Bytes encoding) {
+    return findTablesWithEntry(encoding).findAny().isPresent();
+  }
+
+  boolean hasValuesOrTimers(Bytes encoding) {
+    return readContent(encoding).compareTo(Content.TIMERS) >= 0;
+  }
+
+  private Optional<Bytes> findEncodingWithValues(LegacyKeyCodec.Candidates candidates) {
+    return candidates.hasArbitraryOrder()
+        ? candidates.findEncoding(encoding -> getContent(encoding) == Content.VALUES)
+        : Optional.empty();
+  }
+
+  private Content getContent(Bytes encoding) {
+    return presence.computeIfAbsent(encoding, this::readContent);
+  }
+
+  private Content readContent(Bytes encoding) {
+    return findTablesWithEntry(encoding)
+        .mapToObj(table -> readCells(table, encoding))
+        .flatMap(List::stream)
+        .map(LegacyKeySelector::classifyCell)
+        .max(Comparator.naturalOrder())
+        .orElse(Content.NONE);
+  }
+
+  private static Content classifyCell(ValueRows.Cell cell) {
+    KeyTimers timers = KeyTimers.decodeCell(cell);
+    if (timers == null) {
+      return Content.VALUES;
+    }
+    return timers.hasTimers() ? Content.TIMERS : Content.WAKEUPS;
+  }
+
+  /** Omits the bytes of an entry that cannot hold timers, since it may be large. */
+  private List<ValueRows.Cell> readCells(int table, Bytes encoding) {
+    String tableName = state.getTableNames().get(table);
+    var value = new Encoder();
+    if (tableName.equals("values") || tableName.startsWith(KeyTimers.TABLE_PREFIX)) {
+      try {
+        var _ = state.getStore().get(createStoreKey(table, encoding), value);
+      } catch (StateUnavailableException e) {
+        throw state.recordMiss(e);
+      }
+    }
+    return ValueRows.listCells(state, tableName, value.asBytes());
+  }
+
+  private IntStream findTablesWithEntry(Bytes encoding) {
     return Stream.concat(TABLE_PREFIXES.stream(), Stream.of(BLOB_TABLE_PREFIX))
         .flatMapToInt(this::findTables)
-        .anyMatch(
-            table -> {
-              var key = new Encoder();
-              key.writeVarLong(table);
-              key.writeRaw(encoding.array(), encoding.offset(), encoding.length());
-              return state.containsEntry(key);
-            });
+        .filter(table -> state.containsEntry(createStoreKey(table, encoding)));
+  }
+
+  private static Encoder createStoreKey(int table, Bytes encoding) {
+    var key = new Encoder();
+    key.writeVarLong(table);
+    key.writeRaw(encoding.array(), encoding.offset(), encoding.length());
+    return key;
   }
 
   private IntStream findTables(String prefix) {

@@ -27,6 +27,8 @@ public final class StageTimers {
   /** Follows the key in a wakeup. */
   static final Codec<@Nullable Long> OVERFLOW_TIME_CODEC = Codecs.ofNullable(Codecs.LONG);
 
+  static final String OVERFLOW_TABLE_PREFIX = "timer-overflow/";
+
   private static final String DEFERRED_SUFFIX = "/deferred"; // No stage's name has a slash.
 
   private final TaskState state;
@@ -47,12 +49,17 @@ public final class StageTimers {
     this.keys = keys;
     this.keyCodec = UnreadableKey.extendCodec(state, keyCodec.getSchema(), keyCodec);
     keyTimers =
-        new StoredValue<>(state, keys, "timers-", stageName, KeyTimers.CODEC, () -> KeyTimers.NONE);
-    overflowDueTimes = new KeyedTable(state, state.openTable("timer-overflow/" + stageName), keys);
+        new StoredValue<>(
+            state, keys, KeyTimers.TABLE_PREFIX, stageName, KeyTimers.CODEC, () -> KeyTimers.NONE);
+    overflowDueTimes = new KeyedTable(state, state.openTable(OVERFLOW_TABLE_PREFIX + stageName), keys);
     queue = new WakeupQueue(state, stageName);
     if (WakeupQueue.hasTables(state, stageName + DEFERRED_SUFFIX)) {
       openDeferredQueue();
     }
+  }
+
+  TimerRepair createRepair() {
+    return new TimerRepair(state, this, stageName, queue);
   }
 
   /** Returns a time before which no wakeup is due, and no deferral ends. */

@@ -85,6 +85,10 @@ public final class TaskState {
     return List.copyOf(tableNames);
   }
 
+  String getTableName(int table) {
+    return tableNames.get(table);
+  }
+
   /** Returns the number of the table {@code name}, and creates the table at its first use. */
   public int openTable(String name) {
     return getTable(name).open();

@@ -53,6 +53,7 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
     keys = chain.getKeys();
     state = new StageState(chain.state, stage.name(), keys, Objects.requireNonNull(chain.expiry));
     timers = new StageTimers(chain.state, stage.name(), keys, keyCodec);
+    chain.keyScan.addTimers(timers);
     timerPositions = new TimerPositions(chain, stage);
     splitKeys = KeyCodecs.mayUseFormat(keyCodec) ? new SplitKeyCheck(chain, stage.name()) : null;
   }
