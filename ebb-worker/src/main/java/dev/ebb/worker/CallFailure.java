@@ -7,6 +7,7 @@ import dev.ebb.cluster.metadata.Command.RecordFailedCall.Action;
 import dev.ebb.cluster.metadata.FailedRecord;
 import dev.ebb.worker.operator.Call;
 import dev.ebb.worker.operator.CallGuard;
+import dev.ebb.worker.operator.LegacyTimeCheck;
 import dev.ebb.worker.operator.OutputLimit;
 import dev.ebb.worker.operator.UserCode;
 import java.util.Arrays;
@@ -35,7 +36,7 @@ record CallFailure(
     Call call = guard.findCall();
     Action action =
         switch (thrown) {
-          case OutputLimit.ExceededError _ -> Action.STOP;
+          case Error _ when isDeliberateStop(thrown) -> Action.STOP;
           case StackOverflowError _
               when !guard.isRepeatingBlock() && call != null && !hasExhaustedSkips(guard, call) ->
               Action.SKIP;
@@ -53,6 +54,12 @@ record CallFailure(
         failure.getStackTrace(),
         action,
         guard.listRecordsToSkip());
+  }
+
+  /** Returns whether the JVM or the engine is at fault for {@code error}. */
+  static boolean mustEndProcess(Throwable error) {
+    return error instanceof VirtualMachineError
+        || (!isDeliberateStop(error) && CallGuard.hasInterruptedEngine(error));
   }
 
   Command createCommand(Incarnation worker) {
@@ -79,6 +86,11 @@ record CallFailure(
                                 frame.getLineNumber()))
                 .collect(Collectors.joining());
     return UserCode.truncateText(error, MAX_ERROR_LENGTH);
+  }
+
+  private static boolean isDeliberateStop(Throwable error) {
+    return error instanceof OutputLimit.ExceededError
+        || error instanceof LegacyTimeCheck.ChangedKeyError;
   }
 
   /** An automatic skip that keeps failing, or missing its record, must not recur without end. */

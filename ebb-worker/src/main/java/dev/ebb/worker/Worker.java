@@ -20,8 +20,6 @@ import dev.ebb.worker.deploy.PipelineVersions;
 import dev.ebb.worker.format.Compression;
 import dev.ebb.worker.handoff.Handoffs;
 import dev.ebb.worker.migration.Migrations;
-import dev.ebb.worker.operator.CallGuard;
-import dev.ebb.worker.operator.OutputLimit;
 import dev.ebb.worker.operator.UserCode;
 import dev.ebb.worker.output.Channel;
 import dev.ebb.worker.ownership.CheckpointStore;
@@ -285,9 +283,7 @@ public final class Worker implements AutoCloseable {
     var failure = CallFailure.ofError(task.getId(), task.getCallGuard(), error);
     // The command fences this worker, which joins again unless the JVM or the engine is at fault.
     var _ = control.submit(failure.createCommand(control.getSelf().getIncarnation()));
-    if (error instanceof VirtualMachineError
-        || (!(error instanceof OutputLimit.ExceededError)
-            && CallGuard.hasInterruptedEngine(error))) {
+    if (CallFailure.mustEndProcess(error)) {
       crash =
           new IllegalStateException(
               task.getId() + " failed with " + UserCode.copyFailure(error), error);

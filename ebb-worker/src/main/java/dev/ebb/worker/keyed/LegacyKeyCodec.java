@@ -32,7 +32,8 @@ public final class LegacyKeyCodec<K> implements Codec<K> {
    *
    * @param encodings in the order of preference
    * @param blobEncoding the one under which it may have blobs
-   * @param hasArbitraryOrder whether the key has no encoding of its own, and prefers one with values
+   * @param hasArbitraryOrder whether the key has no encoding of its own, and prefers one with
+   *     values
    */
   record Candidates(
       Bytes canonical, List<Bytes> encodings, Bytes blobEncoding, boolean hasArbitraryOrder) {

@@ -51,7 +51,8 @@ public final class StageTimers {
     keyTimers =
         new StoredValue<>(
             state, keys, KeyTimers.TABLE_PREFIX, stageName, KeyTimers.CODEC, () -> KeyTimers.NONE);
-    overflowDueTimes = new KeyedTable(state, state.openTable(OVERFLOW_TABLE_PREFIX + stageName), keys);
+    overflowDueTimes =
+        new KeyedTable(state, state.openTable(OVERFLOW_TABLE_PREFIX + stageName), keys);
     queue = new WakeupQueue(state, stageName);
     if (WakeupQueue.hasTables(state, stageName + DEFERRED_SUFFIX)) {
       openDeferredQueue();

@@ -20,10 +20,10 @@ import org.jspecify.annotations.Nullable;
  * Stops a task before a record leaves its state of release 0.1.0 behind. That release parsed JSON
  * times as UTC, so an unchanged selector can now give another key, which may be in another task.
  */
-final class LegacyTimeCheck {
+public final class LegacyTimeCheck {
   /** An error stops the task with its input, where an exception would give a dead letter. */
-  static final class ChangedKeyError extends Error {
-    ChangedKeyError(String message) {
+  public static final class ChangedKeyError extends Error {
+    public ChangedKeyError(String message) {
       super(message);
     }
   }
