@@ -93,11 +93,14 @@ final class PendingProduce {
               && !directory.mayHaveLostBatches(topic, partition.index())
               && gaps.tryRequestRenumbering(sender, position, batch);
       if (mustRenumber) {
-        // The client raises its epoch only if the log start offset is known.
+        // The client raises its epoch only if the log start offset is known. After its last retry,
+        // it passes the message to the application instead.
         partition
             .setErrorCode(Errors.UNKNOWN_PRODUCER_ID.code())
             .setLogStartOffset(0)
-            .setErrorMessage("the producer has given up an earlier batch, and needs a new epoch");
+            .setErrorMessage(
+                "outcome unknown: an earlier attempt may have stored these records, and the"
+                    + " producer needs a new epoch, since it has given up a preceding batch");
         completeStep();
         return;
       }

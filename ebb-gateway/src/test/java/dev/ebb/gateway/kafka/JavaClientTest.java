@@ -318,6 +318,7 @@ class JavaClientTest {
     } else {
       assertThat(acknowledged).isEqualTo(createValues(10).subList(2, 10));
       assertThat(permanentFailures).hasSize(1);
+      assertThat(permanentFailures.getFirst()).hasMessageStartingWith("outcome unknown");
     }
   }
 
