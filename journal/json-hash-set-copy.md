@@ -20,3 +20,12 @@
 - **`@JsonAnyGetter`.** An independent test found that its map kept any order under the user's own mapper, also in a key. Jackson builds its serializer without asking a modifier. `AnyGetterOrder` orders it like any map.
 - **Test.** Three cases of `JsonSinkOrderTest` and one of `ContainerOrderTest` failed before. A cluster with all three forms replayed 100 records after a kill; with the second release, one of its two tasks stopped.
 - **Cost.** A second encoding of each handoff with a hash table of several elements, two thread-local reads for any other on such a link, and a scoped value per call of such a stage. Not measured.
+
+## A `keyBy` without state, and subclasses
+
+- **Found by** an independent test of the fix above. One kill stopped a task that formatted such a copy before a `keyBy` that fed only a sink, or that handed off a user's subclass of `HashSet` or `HashMap`.
+- **Cause.** `StatelessOperator` treated every key selector as state, and `ContainerOrder` recognized only the JDK's classes.
+- **Fix.** Only a path to a table or to state keeps a stage's order. A subclass is normalized like its superclass in sinks and checksums. Its form in state and handoffs is unchanged.
+- **Remains.** A class with its own iterator, `entrySet` or serializer keeps its order, since that order may be intended, and a copy could have other content (`replaysSetWithCustomIterator`, expected to fail).
+- **Test.** One case of `JsonSinkOrderTest` and two of `ContainerOrderTest` failed before. On a cluster, all three forms recovered after a kill.
+- **Cost.** If such a text is the key of a sink, and has colliding elements, an upgrade can change that key, and thus its output partition, once.

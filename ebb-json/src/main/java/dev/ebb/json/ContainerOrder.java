@@ -40,6 +40,7 @@ import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.ser.ValueSerializerModifier;
 import tools.jackson.databind.ser.jdk.CollectionSerializer;
+import tools.jackson.databind.ser.jdk.MapSerializer;
 import tools.jackson.databind.ser.jdk.StringCollectionSerializer;
 import tools.jackson.databind.type.CollectionType;
 import tools.jackson.databind.type.MapType;
@@ -113,13 +114,20 @@ final class ContainerOrder {
       return new LinkedHashSet<>(ElementOrder.sortElements(set));
     }
     Set<?> ordered = set instanceof ParsedSet ? HashOrderRestorer.copyToHashSet(set) : set;
-    if (!isHashTable(ordered)) {
+    if (!isHashTable(ordered) && !isHashSetSubclass(ordered)) {
       return ordered;
     }
     countWrite(UnorderedContainer.HASHED, set);
     return SinkEncoding.isActive()
-        ? new LinkedHashSet<>(ElementOrder.sortWithinBuckets(ordered))
+        ? new LinkedHashSet<>(normalizeHashOrder(ordered, ordered))
         : ordered;
+  }
+
+  /** Only in a subclass have elements with identity hash codes not been sorted already. */
+  private static List<?> normalizeHashOrder(Object table, Set<?> elements) {
+    return ClassUtil.isJDKClass(table.getClass()) || ElementOrder.haveContentHashes(elements)
+        ? ElementOrder.sortWithinBuckets(elements)
+        : ElementOrder.sortElements(elements);
   }
 
   /** Returns a function that orders the maps of {@code property} for {@code standard}. */
@@ -152,6 +160,10 @@ final class ContainerOrder {
     return ClassUtil.isJDKClass(set.getClass())
         && (HASH_TABLES.contains(set.spliterator().getClass().getNestHost())
             || HASH_TABLES.contains(set.iterator().getClass().getNestHost()));
+  }
+
+  private static boolean isHashSetSubclass(Set<?> set) {
+    return set instanceof HashSet && set.iterator().getClass().getNestHost() == HashMap.class;
   }
 
   private static boolean isImmutableCollection(Object container) {
@@ -298,15 +310,28 @@ final class ContainerOrder {
         countWrite(UnorderedContainer.RANDOMIZED, map.keySet());
         return copyInOrder(map, ElementOrder.sortElements(map.keySet()));
       }
-      if (isSortedByJackson
-          || !ClassUtil.isJDKClass(map.getClass())
-          || !isHashTable(map.keySet())) {
+      if (isSortedByJackson || !acceptsCopyOf(map) || !isHashTable(map.keySet())) {
         return map;
       }
       countWrite(UnorderedContainer.HASHED, map.keySet());
       return SinkEncoding.isActive()
-          ? copyInOrder(map, ElementOrder.sortWithinBuckets(map.keySet()))
+          ? copyInOrder(map, normalizeHashOrder(map, map.keySet()))
           : map;
+    }
+
+    /** A subclass may have its own serializer, or its own view of the entries. */
+    private boolean acceptsCopyOf(Map<?, ?> map) {
+      return ClassUtil.isJDKClass(map.getClass())
+          || ((ValueSerializer<?>) standard instanceof MapSerializer
+              && inheritsEntrySet(map.getClass()));
+    }
+
+    private static boolean inheritsEntrySet(Class<?> mapClass) {
+      try {
+        return ClassUtil.isJDKClass(mapClass.getMethod("entrySet").getDeclaringClass());
+      } catch (NoSuchMethodException e) {
+        throw new IllegalArgumentException("mapClass is not a Map: " + mapClass.getName(), e);
+      }
     }
 
     /** Jackson sorts every map but a sorted one. */

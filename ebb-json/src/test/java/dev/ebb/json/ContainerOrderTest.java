@@ -11,11 +11,13 @@ import com.fasterxml.jackson.annotation.JsonAnyGetter;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonValue;
 import dev.ebb.api.Format;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.KeyEncoding;
 import dev.ebb.api.codec.Revision;
 import dev.ebb.api.codec.SinkEncoding;
+import dev.ebb.api.codec.UnorderedContainer;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Collections;
@@ -444,6 +446,52 @@ class ContainerOrderTest {
       texts.add(text);
     }
     assertThat(texts).hasSize(1);
+  }
+
+  static final class CustomSet<E> extends HashSet<E> {}
+
+  static final class CustomLinkedSet extends LinkedHashSet<String> {}
+
+  static class CountMap extends HashMap<String, Integer> {}
+
+  static final class SummarizedMap extends CountMap {
+    @JsonValue
+    int getEntryCount() {
+      return size();
+    }
+  }
+
+  @Test
+  void normalizesSubclassesOfHashTablesOnlyInSink() {
+    record Holder(
+        CustomSet<String> set, CustomLinkedSet linked, CountMap map, SummarizedMap summary) {}
+    Format<Holder> format = Json.createFormat(Holder.class, new JsonMapper());
+    var holder =
+        new Holder(new CustomSet<>(), new CustomLinkedSet(), new CountMap(), new SummarizedMap());
+    for (String name : List.of("BB", "Aa")) {
+      holder.set.add(name);
+      holder.linked.add(name);
+      holder.map.put(name, 1);
+      holder.summary.put(name, 1);
+    }
+    long writeCount = UnorderedContainer.HASHED.getWriteCount();
+
+    assertThat(writeMessage(format, holder).replace("\"", ""))
+        .isEqualTo("{set:[BB,Aa],linked:[BB,Aa],map:{BB:1,Aa:1},summary:2}");
+    assertThat(UnorderedContainer.HASHED.getWriteCount()).isEqualTo(writeCount + 2);
+    assertThat(writeInSink(format, holder).replace("\"", ""))
+        .isEqualTo("{set:[Aa,BB],linked:[BB,Aa],map:{Aa:1,BB:1},summary:2}");
+  }
+
+  @Test
+  void sortsEnumsOfHashSetSubclassInSink() {
+    record Holder(Set<Month> months) {}
+    Format<Holder> format = Json.createFormat(Holder.class);
+    var months = new CustomSet<Month>();
+    Collections.addAll(months, Month.values());
+
+    assertThat(writeInSink(format, new Holder(months)))
+        .isEqualTo(writeInSink(format, new Holder(Set.of(Month.values()))));
   }
 
   private static <T> String writeInSink(Format<T> format, T value) {

@@ -11,8 +11,10 @@ import dev.ebb.api.Stream;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.json.Json;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.Spliterators;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -62,6 +64,21 @@ class JsonSinkOrderTest {
   }
 
   @Test
+  void replaysMessageThatIsFormattedBeforeKeyByWithoutState() {
+    try (TestDriver driver =
+        TestDriver.startStages(
+            pipeline ->
+                readTags(pipeline)
+                    .map("format", TAGS::toMessage, Message.CODEC)
+                    .keyBy(Format.TEXT::readValue, KeyType.STRING)
+                    .sinkTo("out", message -> message))) {
+      driver.sendText("in", "a");
+      assertThat(driver.takeTexts("out")).containsExactly("{\"names\":[\"Aa\",\"BB\"]}");
+      names = names.reversed();
+    }
+  }
+
+  @Test
   @ExpectedToFail(
       value = "A keyed stage may have stored the text as a key, so it keeps its order",
       withExceptions = AssertionError.class)
@@ -80,6 +97,25 @@ class JsonSinkOrderTest {
       assertThat(driver.takeTexts("out")).containsExactly("{\"names\":[\"Aa\",\"BB\"]}");
       names = names.reversed();
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The order of a custom iterator may be intended, so it is kept",
+      withExceptions = AssertionError.class)
+  void replaysSetWithCustomIterator() {
+    class NameSet extends HashSet<String> {
+      NameSet(Set<String> elements) {
+        super(elements);
+      }
+
+      @Override
+      public Iterator<String> iterator() {
+        return Spliterators.iterator(spliterator());
+      }
+    }
+    assertReplayRepeats(
+        stream -> stream.map("copy", tags -> new Tags(new NameSet(tags.names())), TAGS));
   }
 
   @Test

@@ -29,7 +29,7 @@ final class StatelessOperator extends Operator {
     }
   }
 
-  /** Returns whether no output of {@code stage} can reach a key selector, a table or any state. */
+  /** Returns whether no output of {@code stage} can reach a table or any state. */
   private static boolean feedsOnlySinks(StageGraph graph, Stage stage) {
     var reached = new BitSet();
     var pending = new ArrayDeque<>(List.of(stage));
@@ -40,8 +40,7 @@ final class StatelessOperator extends Operator {
           continue;
         }
         Stage.Operation reader = edge.target().operation();
-        if (edge.input().keySelector() != null
-            || !(reader instanceof Stage.FlatMap || reader instanceof Stage.Sink)) {
+        if (!(reader instanceof Stage.FlatMap || reader instanceof Stage.Sink)) {
           return false;
         }
         if (!reached.get(edge.target().index())) {
