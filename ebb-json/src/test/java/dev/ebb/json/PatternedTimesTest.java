@@ -298,6 +298,19 @@ class PatternedTimesTest {
     }
   }
 
+  static final class TextRental {
+    @JsonFormat(pattern = PATTERN)
+    public final LocalDateTime start;
+
+    private final LocalDateTime end;
+
+    @JsonCreator
+    TextRental(@JsonProperty("start") String start) {
+      this.start = LocalDateTime.parse(start);
+      end = this.start.plusHours(1);
+    }
+  }
+
   static final class Checkpoint {
     private Annotated arrival;
     private transient int second;
@@ -580,6 +593,17 @@ class PatternedTimesTest {
 
     assertThat(stored.start).isEqualTo(TIME);
     assertThat(stored.end).isEqualTo(TIME.plusHours(1));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No constructor or setter takes the whole time",
+      withExceptions = AssertionError.class)
+  void recomputesDerivedValueWithoutMatchingConstructor() {
+    var rental = new TextRental(TIME.toString());
+
+    assertThat(storeAndRead(Json.createFormat(TextRental.class), rental, Revision.LATEST).end)
+        .isEqualTo(TIME.plusHours(1));
   }
 
   @Test

@@ -172,6 +172,28 @@ class WatermarkStallTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Windows wait for at most 5 min for an idle partition whose task is down",
+      withExceptions = AssertionError.class)
+  void waitsForIdlePartitionDuringOutageOfOverFiveMinutes() {
+    SimulatedNode victim = startClusterWithIdleInputOnlyWorker();
+    TaskId task = listTasks(victim).getFirst();
+
+    simulation.getObjectStore().setAvailable(false); // Prevents a failover.
+    victim.getMachine().pause();
+    simulation.runFor(Duration.ofSeconds(10));
+    long sendTimeMs = cluster.getLoop().getWallTimeMs();
+    simulation.runFor(Duration.ofMinutes(5));
+    simulation.getObjectStore().setAvailable(true);
+    victim.getMachine().resume();
+    cluster.waitForStatus("all tasks run", ClusterStatus::isReady);
+    deliverDelayedBatch(task.shard(), sendTimeMs);
+    simulation.runFor(Duration.ofSeconds(15));
+
+    assertThat(consumer.listReceived("late", 0)).isEmpty();
+  }
+
+  @Test
   void waitsForReconnectBackoffAfterIsolation() {
     startCluster(1, /* startsNewChain= */ true);
     cluster.listNodes(node -> !node.isWorker()).forEach(node -> node.stop(Machine::crash));

@@ -1,6 +1,7 @@
 package dev.ebb.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.ebb.api.Format;
 import dev.ebb.api.KeyType;
@@ -21,6 +22,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The key "bad" can be encoded, but not decoded. Each record is a key and a command. */
 class UndecodableKeysTest {
@@ -94,6 +96,31 @@ class UndecodableKeysTest {
 
     assertThat(task.getTexts("results")).containsExactly("b");
     assertThat(task.getTexts(Pipeline.DEAD_LETTER_TOPIC)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Without a schema or a store entry, the length of the key in a wakeup is unknown",
+      withExceptions = AssertionError.class)
+  void ignoresWakeupOfKeyThatBecameUndecodableAfterItsLastEntry() {
+    var codec =
+        new Codec<Name>() {
+          @Override
+          public void encode(Name key, Encoder encoder) {
+            Codecs.STRING.encode(key.text(), encoder);
+          }
+
+          @Override
+          public Name decode(Decoder decoder) {
+            return new Name(Codecs.STRING.decode(decoder));
+          }
+        };
+    SingleTask task = createTask(codec, Name::new);
+    task.runBlock(Revision.V3, "bad cancel", "b timer");
+    task.advanceTime(1000);
+
+    assertThatCode(() -> ScopedValue.where(IS_VALIDATING, true).run(() -> task.advanceTime(1000)))
+        .doesNotThrowAnyException();
   }
 
   @ParameterizedTest
