@@ -105,7 +105,7 @@ class JsonSinkOrderTest {
       withExceptions = AssertionError.class)
   void replaysSetWithCustomIterator() {
     class NameSet extends HashSet<String> {
-      NameSet(Set<String> elements) {
+      NameSet(List<String> elements) {
         super(elements);
       }
 
@@ -114,8 +114,16 @@ class JsonSinkOrderTest {
         return Spliterators.iterator(spliterator());
       }
     }
-    assertReplayRepeats(
-        stream -> stream.map("copy", tags -> new Tags(new NameSet(tags.names())), TAGS));
+    try (TestDriver driver =
+        TestDriver.startStages(
+            pipeline ->
+                pipeline
+                    .readFrom("in")
+                    .sinkTo("out", _ -> TAGS.toMessage(new Tags(new NameSet(names)))))) {
+      driver.sendText("in", "a");
+      assertThat(driver.takeTexts("out")).containsExactly("{\"names\":[\"Aa\",\"BB\"]}");
+      names = names.reversed();
+    }
   }
 
   @Test

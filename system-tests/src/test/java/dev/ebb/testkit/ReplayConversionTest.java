@@ -25,6 +25,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replay into a changed record type keeps the values, or writes a replayable dead letter. */
 class ReplayConversionTest {
@@ -96,6 +97,18 @@ class ReplayConversionTest {
     assertThat(
             replayRecord(Revision.V3, deadLetter, Json.createFormat(Aliased.Payment.class)).outputs)
         .containsExactly("Payment[cents=1000]");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The replay header of the second release names only the top-level fields",
+      withExceptions = AssertionError.class)
+  void rejectsRenamedNestedJsonFieldOfSecondRelease() {
+    assertRejected(
+        Revision.V2,
+        new Invoice(PAYMENT),
+        Json.createFormat(Invoice.class),
+        Json.createFormat(Renamed.Invoice.class));
   }
 
   @Test
