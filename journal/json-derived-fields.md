@@ -9,3 +9,11 @@
 - **Limit.** Nothing is recomputed if no constructor takes properties in their declared order, or if a part refers back to the object.
 - **Test.** Three cases of `PatternedTimesTest` failed before.
 - **Cost.** Two constructions and a traversal per patched object that has fields outside its JSON. Not measured.
+
+## Inherited properties, and parameters of a supertype
+
+- **Found by** an independent test of this fix. A constructor that took a `Collection` for a `List` field left its derived value stale, and a subclass with a precomputed hash code kept only its minutes.
+- **Cause.** Parameters were matched by their exact types, and inherited fields were ordered by name.
+- **Fix.** A parameter without a property of its exact type takes the first assignable one. Inherited fields come first, in their declared order.
+- **Test.** Two more cases of `PatternedTimesTest` failed before. On a cluster, both classes now keep their whole times.
+- **Cost.** As above, now also for such classes.

@@ -30,7 +30,10 @@ record DerivedFields(Constructor<?> constructor, List<Field> properties, List<Fi
     }
     var candidates = new ArrayList<>(ElementOrder.listInstanceFields(type));
     // Parameters usually have the order in which their fields are declared.
-    List<Field> declared = List.of(type.getDeclaredFields());
+    var declared = new ArrayList<Field>();
+    for (Class<?> owner = type; owner != null; owner = owner.getSuperclass()) {
+      declared.addAll(0, List.of(owner.getDeclaredFields()));
+    }
     List<Field> properties =
         candidates.stream()
             .filter(
@@ -83,11 +86,17 @@ record DerivedFields(Constructor<?> constructor, List<Field> properties, List<Fi
     var remaining = new ArrayList<>(properties);
     var parameters = new ArrayList<Field>();
     for (Class<?> type : constructor.getParameterTypes()) {
-      int index = remaining.stream().map(Field::getType).toList().indexOf(type);
-      if (index < 0) {
+      Field property =
+          remaining.stream()
+              .filter(field -> type.isAssignableFrom(field.getType()))
+              .sorted(Comparator.comparing(field -> field.getType() != type))
+              .findFirst()
+              .orElse(null);
+      if (property == null) {
         return null;
       }
-      parameters.add(remaining.remove(index));
+      remaining.remove(property);
+      parameters.add(property);
     }
     try {
       constructor.setAccessible(true);

@@ -311,6 +311,40 @@ class PatternedTimesTest {
     }
   }
 
+  static class TimeRange {
+    public final Annotated start;
+    public final Annotated end;
+
+    TimeRange(Annotated start, Annotated end) {
+      this.start = start;
+      this.end = end;
+    }
+  }
+
+  static final class Reservation extends TimeRange {
+    private final transient int second;
+
+    @JsonCreator
+    Reservation(@JsonProperty("start") Annotated start, @JsonProperty("end") Annotated end) {
+      super(start, end);
+      second = start.time().getSecond();
+    }
+  }
+
+  static final class WorkShift {
+    public final Annotated start;
+    public final List<String> notes;
+    private final transient int second;
+
+    @JsonCreator
+    WorkShift(
+        @JsonProperty("start") Annotated start, @JsonProperty("notes") Collection<String> notes) {
+      this.start = start;
+      this.notes = List.copyOf(notes);
+      second = start.time().getSecond();
+    }
+  }
+
   static final class Checkpoint {
     private Annotated arrival;
     private transient int second;
@@ -604,6 +638,23 @@ class PatternedTimesTest {
 
     assertThat(storeAndRead(Json.createFormat(TextRental.class), rental, Revision.LATEST).end)
         .isEqualTo(TIME.plusHours(1));
+  }
+
+  @Test
+  void recomputesValueThatIsDerivedFromInheritedProperty() {
+    var reservation = new Reservation(new Annotated(TIME), new Annotated(TIME.plusHours(1)));
+    var format = Json.createFormat(Reservation.class);
+
+    assertThat(storeAndRead(format, reservation, Revision.LATEST).second)
+        .isEqualTo(TIME.getSecond());
+  }
+
+  @Test
+  void recomputesValueWithConstructorThatTakesSupertype() {
+    var shift = new WorkShift(new Annotated(TIME), List.of("note"));
+
+    assertThat(storeAndRead(Json.createFormat(WorkShift.class), shift, Revision.LATEST).second)
+        .isEqualTo(TIME.getSecond());
   }
 
   @Test
