@@ -33,6 +33,7 @@ final class Binding<T> {
   private final ObjectMapper mapper;
   private final ObjectReader reader;
   private final Map<StaleFields, ObjectReader> filteringReaders = new ConcurrentHashMap<>();
+  private final Map<StaleFields, ObjectMapper> filteringLegacyMappers = new ConcurrentHashMap<>();
   private final ObjectWriter writer;
 
   /** Also writes the properties that a subclass of {@link #type} adds. */
@@ -85,8 +86,7 @@ final class Binding<T> {
 
   T readValue(Bytes json, StaleFields staleFields) {
     try {
-      T value =
-          readValueOrNull(staleFields.isEmpty() ? reader : getFilteringReader(staleFields), json);
+      T value = readValueOrNull(json, staleFields);
       if (value == null) {
         throw new DecodingException("expected " + type.getSimpleName() + ", but got null");
       }
@@ -127,12 +127,33 @@ final class Binding<T> {
         : json;
   }
 
-  private @Nullable T readValueOrNull(ObjectReader valueReader, Bytes json) {
+  private @Nullable T readValueOrNull(Bytes json, StaleFields staleFields) {
     if (Revision.getCurrent() == Revision.V1) {
       return legacyMapper.readValue(json.toByteArray(), type);
     }
     try (JsonParser parser = new ExactDecimalParser(parserFactory.apply(json))) {
-      return valueReader.readValue(parser);
+      return (staleFields.isEmpty() ? reader : getFilteringReader(staleFields)).readValue(parser);
+    } catch (JacksonException e) {
+      if (Revision.getCurrent().isBefore(Revision.V3) || !hasReplacedDefaultTyping()) {
+        throw e;
+      }
+      try {
+        return (staleFields.isEmpty() ? legacyMapper : getFilteringLegacyMapper(staleFields))
+            .readValue(json.toByteArray(), type);
+      } catch (JacksonException _) {
+        throw e;
+      }
     }
+  }
+
+  private ObjectMapper getFilteringLegacyMapper(StaleFields staleFields) {
+    return filteringLegacyMappers.computeIfAbsent(
+        staleFields, _ -> StaleFieldFilter.addFilter(legacyMapper, staleFields));
+  }
+
+  /** Returns whether release 0.1.0 has stored type IDs that {@link TypeTags} does not read. */
+  private boolean hasReplacedDefaultTyping() {
+    Object typing = legacyMapper.deserializationConfig().getDefaultTyper(null);
+    return typing != null && !typing.equals(mapper.deserializationConfig().getDefaultTyper(null));
   }
 }
