@@ -36,21 +36,25 @@ Only the second rule had no effect, and a test for a flattened ramp within each 
 The day on shared VMs still has late windows (K22), mostly on its plateau. A target of at most 0.7 under noise lowered them from 1.9 to 0.8 a day, but took 6% more workers
 at a steady load, where real VMs already have too many. It was not adopted.
 
-## The wait for a batch is extrapolated as a queue
+## The wait for a batch was extrapolated as a queue
 
 **Cause.** Real traces wait about 45 ms for the CPU at a load of 0.45, and 68 ms at 0.67. That is the work of one batch, which is proportional to the load.
-`TargetLoadEstimator` extrapolates it as `load / (1 - load)`, so windows with a p99 under 190 ms lowered the target to 0.67. The last surplus worker then saves too little to go soon.
+`TargetLoadEstimator` extrapolated it as `load / (1 - load)`, so windows with a p99 under 190 ms lowered the target to 0.67. The last surplus worker then saved too little to go soon.
 
-**Attempt, not adopted.** Without noise, the work of up to one flush interval was extrapolated linearly, and only the rest as a queue. The script passed once, as did those of A1 to A5.
+**Fix.** Without noise, the work of up to one flush interval is extrapolated linearly, and only the rest as a queue (`TargetLoadEstimatorTest`). The script passed once with it, and once narrowly without it.
 Each cell is one run on a busy host:
 
-| Load | Fewest workers that held 300 ms | Before | The attempt |
+| Load | Fewest workers that held 300 ms | Before | After |
 | --- | --- | --- | --- |
 | 5,600/s at 500 µs | 5; 4 held for the 10 s measured | 5 after 72 s | 5 after 61 s |
 | 12,000/s at 200 µs, Zipf keys | 4 | still 5 after 100 s | 4 after 103 s |
 
-The demo's ramp was later with it. The worst windows were 296, 355 and 315 ms, against 228 ms without it. A second run without it, stopped after the ramp's first 25 s, had at most 252 ms per 5 s of the ramp.
-Why is not known: a ramp does not use the learned target. The host's load varied widely, and each build had its own AOT cache. Repeat the comparison on an idle host.
+**Cost.** The demo's ramp first seemed later: its worst windows were 296, 355 and 315 ms, against 228 ms in one run without the fix. Three alternating runs on nine CPUs of a busy host showed no difference beyond their spread:
+
+| Build | Worst windows | Worker-seconds |
+| --- | --- | --- |
+| `55d032c4` | 372, 265 and 277 ms | 882, 898 and 877 |
+| With the fix | 232, 241 and 410 ms | 891, 881 and 890 |
 
 **Failed attempt.** With a highest target of 0.85 as well, the first load got four workers, but a rise by 60% in 40 s then had windows of 368 and 422 ms.
 The model's day at half the noise had 3.7 late windows instead of 0. At 3,600/s of 1 ms, the present planner keeps six workers, where five hold 220 ms at loads of up to 0.87.
