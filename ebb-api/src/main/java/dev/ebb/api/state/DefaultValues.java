@@ -56,6 +56,11 @@ final class DefaultValues {
   /** The class of each {@code Map.of} but that with one entry. */
   private static final Class<?> UNMODIFIABLE_MAP_CLASS = Map.of().getClass();
 
+  /** Unlike the unmodifiable views of {@link Collections}, these have no backing collection. */
+  private static final Set<Class<?>> CONSTANT_COLLECTION_CLASSES =
+      Set.of(Collections.emptyList().getClass(), Collections.emptySet().getClass(), Collections.emptyMap().getClass(),
+          Collections.singletonList(0).getClass(), Collections.singleton(0).getClass(), Collections.singletonMap(0, 0).getClass());
+
   /** For each modifiable default that a replay has shared, the factory of its initial content. */
   private static final Map<Object, Supplier<?>> FACTORIES_BY_SHARED_VALUE =
       Collections.synchronizedMap(new IdentityHashMap<>());
@@ -172,11 +177,14 @@ final class DefaultValues {
       case Optional<?> optional -> optional.stream().allMatch(DefaultValues::isConstantMapValue);
       case Collection<?> elements ->
           elements.stream().allMatch(DefaultValues::isConstantMapValue)
-              && (List.copyOf(elements) == elements || Set.copyOf(elements) == elements);
+              && (CONSTANT_COLLECTION_CLASSES.contains(elements.getClass()) || List.copyOf(elements) == elements || Set.copyOf(elements) == elements);
       case Map<?, ?> map ->
           map.entrySet().stream()
                   .allMatch(entry -> entry.getKey() != null && isConstantMapValue(entry.getValue()))
-              && Map.copyOf(map) == map;
+              && (CONSTANT_COLLECTION_CLASSES.contains(map.getClass()) || Map.copyOf(map) == map);
+      case Record record when !isImmutable(record) ->
+          listComponents(record, Revision.LATEST).stream()
+              .allMatch(part -> part == null || isConstantMapValue(part));
       default -> isImmutable(value) || hasOnlyConstantFields(value);
     };
   }

@@ -1,5 +1,7 @@
 package dev.ebb.api.state;
 
+import java.util.Set;
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.Format;
@@ -78,6 +80,20 @@ class DefaultValuesTest {
 
     assertThat(DefaultValues.createFactory(original, Codecs.ofRecord(Limits.class)).get())
         .isSameAs(original);
+  }
+
+  @Test
+  void keepsIdentityOfMapsWithEmptyCollectionsAndRecordsOfSets() {
+    record Role(Set<String> rights, Map<String, Long> limits) {}
+    record Account(Map<String, List<String>> orders, Map<String, Role> roles) {}
+    var original =
+        new Account(
+            Map.of("buy", Collections.emptyList(), "sell", Collections.singletonList("x")),
+            Map.of("a", new Role(Set.of("x"), Collections.emptyMap()), "b", new Role(Collections.emptySet(), Map.of())));
+
+    Format<Account> format = Format.of(_ -> new byte[0], _ -> new Account(Map.of(), Map.of()));
+
+    assertThat(DefaultValues.createFactory(original, format).get()).isSameAs(original);
   }
 
   @Test
