@@ -58,8 +58,13 @@ final class DefaultValues {
 
   /** Unlike the unmodifiable views of {@link Collections}, these have no backing collection. */
   private static final Set<Class<?>> CONSTANT_COLLECTION_CLASSES =
-      Set.of(Collections.emptyList().getClass(), Collections.emptySet().getClass(), Collections.emptyMap().getClass(),
-          Collections.singletonList(0).getClass(), Collections.singleton(0).getClass(), Collections.singletonMap(0, 0).getClass());
+      Set.of(
+          Collections.emptyList().getClass(),
+          Collections.emptySet().getClass(),
+          Collections.emptyMap().getClass(),
+          Collections.singletonList(0).getClass(),
+          Collections.singleton(0).getClass(),
+          Collections.singletonMap(0, 0).getClass());
 
   /** For each modifiable default that a replay has shared, the factory of its initial content. */
   private static final Map<Object, Supplier<?>> FACTORIES_BY_SHARED_VALUE =
@@ -177,7 +182,9 @@ final class DefaultValues {
       case Optional<?> optional -> optional.stream().allMatch(DefaultValues::isConstantMapValue);
       case Collection<?> elements ->
           elements.stream().allMatch(DefaultValues::isConstantMapValue)
-              && (CONSTANT_COLLECTION_CLASSES.contains(elements.getClass()) || List.copyOf(elements) == elements || Set.copyOf(elements) == elements);
+              && (CONSTANT_COLLECTION_CLASSES.contains(elements.getClass())
+                  || List.copyOf(elements) == elements
+                  || Set.copyOf(elements) == elements);
       case Map<?, ?> map ->
           map.entrySet().stream()
                   .allMatch(entry -> entry.getKey() != null && isConstantMapValue(entry.getValue()))

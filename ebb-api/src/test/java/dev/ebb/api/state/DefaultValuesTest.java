@@ -1,7 +1,5 @@
 package dev.ebb.api.state;
 
-import java.util.Set;
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.Format;
@@ -10,9 +8,11 @@ import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Revision;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
@@ -89,7 +89,11 @@ class DefaultValuesTest {
     var original =
         new Account(
             Map.of("buy", Collections.emptyList(), "sell", Collections.singletonList("x")),
-            Map.of("a", new Role(Set.of("x"), Collections.emptyMap()), "b", new Role(Collections.emptySet(), Map.of())));
+            Map.of(
+                "a",
+                new Role(Set.of("x"), Collections.emptyMap()),
+                "b",
+                new Role(Collections.emptySet(), Map.of())));
 
     Format<Account> format = Format.of(_ -> new byte[0], _ -> new Account(Map.of(), Map.of()));
 

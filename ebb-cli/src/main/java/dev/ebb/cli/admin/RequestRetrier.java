@@ -50,8 +50,8 @@ final class RequestRetrier {
         hasReachedNode |=
             failure instanceof HttpStatusException
                 || failure.getCause() instanceof HttpTimeoutException;
-        // A wrong --url must not wait for the deadline.
-        if (!hasReachedNode || System.nanoTime() - deadlineNanos >= 0) {
+        // A wrong --url must not wait for the deadline, but one response may have been lost.
+        if ((isRetry && !hasReachedNode) || System.nanoTime() - deadlineNanos >= 0) {
           throw failure;
         }
       }

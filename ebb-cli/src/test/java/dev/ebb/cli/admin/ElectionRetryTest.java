@@ -31,6 +31,8 @@ class ElectionRetryTest {
   private static final Response NO_LEADER = new Response(503, Map.of("error", "no leader"));
   private static final Response REFUSED = new Response(400, Map.of("error", "refused"));
 
+  private static final Response LOST = new Response(0, Map.of());
+
   private final Queue<Response> responses = new ConcurrentLinkedQueue<>();
   private HttpServer server;
 
@@ -40,6 +42,9 @@ class ElectionRetryTest {
         exchange -> {
           try (exchange) {
             Response response = Objects.requireNonNullElse(responses.poll(), NO_LEADER);
+            if (response.equals(LOST)) {
+              return;
+            }
             exchange.sendResponseHeaders(response.statusCode, 0);
             exchange.getResponseBody().write(Json.MAPPER.writeValueAsBytes(response.body));
           }
@@ -67,6 +72,12 @@ class ElectionRetryTest {
 
     responses.addAll(List.of(NO_LEADER, REFUSED, createStatus("active")));
     assertThatThrownBy(() -> runCommand(new DrainCommand(), "9", "--cancel")).hasMessage("refused");
+  }
+
+  @Test
+  void retriesADrainWhoseFirstResponseIsLost() throws Exception {
+    responses.addAll(List.of(LOST, ACCEPTED, createStatus("drained")));
+    assertThat(runCommand(new DrainCommand(), "2")).isZero();
   }
 
   @Test
