@@ -23,7 +23,7 @@ A record found its half by its inexact encoding, but its wakeup held the exact o
 Storing only that encoding was rejected, since `onTimer` would get 7 for the key's 7L. `StoredKeysTest.firesNewTimersOfSplitKeyWithUntypedLong` and `expiresNewValuesOfSplitKeyWithUntypedLong` fail without the fix.
 In a task with a non-empty index, a new wakeup encodes its key once more and may be twice as large. Any other task checks one more byte per wakeup. Not measured.
 
-**States that no record selects.** Issue 25 requires a refusal where stored state cannot be found. A set with an order of its own finds the half that it had before, but a `Set.of` silently got an arbitrary one,
+**States that no record selects.** A task must refuse a record whose stored state cannot be found. A set with an order of its own finds the half that it had before, but a `Set.of` silently got an arbitrary one,
 and a `Timestamp` key with state of both releases ignored the older. `SplitKeyCheck` now stops the task before such a record, and names the stage and the key. Any deploy by this release accepts the loss, also one of the same jar.
 It needs two encodings of the record's key that both have state, so it cannot stop an intact store. Refusing every split key at the start was rejected, since ordered halves lose nothing. Names in a map state are not checked.
 Three cases of `StoredKeysTest` failed before. Until that deploy, a task with a non-empty index lists a record's encodings once more; not measured. A deployed layout has one more entry.

@@ -6,3 +6,7 @@
 the removed partitions are never destroyed. The changelog of librdkafka 2.1.0 lists a fix for such a leak (#4187). That version was not run.
 
 **No fix in Ebb.** The metadata would have to list the removed partitions for ever, also to new consumers.
+
+**Test.** None is automated.
+
+**Cost.** None, since no code changed.
