@@ -56,6 +56,11 @@ record HandoffSides(
         : (before.key() == null) != (after.key() == null);
   }
 
+  /** Returns whether all records of {@code stage} are known to have passed a handoff. */
+  boolean followsHandoff(StageDescriptor stage) {
+    return Set.of(Side.AFTER).equals(findSides(stage));
+  }
+
   private @Nullable Set<Side> findSides(StageDescriptor stage) {
     return stage.key() != null
         ? Set.of(Side.AFTER)

@@ -47,7 +47,7 @@ final class RecordPaths {
     this.otherLayout = otherLayout;
     StageGraph graph = sides.graph();
     if (graph == null || otherSides.graph() == null) {
-      addLayoutEdges();
+      addLayoutEdges(graph == null ? otherSides : sides, graph != null);
     } else {
       var buffers = new ArrayList<>(sides.bufferSides().buffers());
       buffers.retainAll(otherSides.bufferSides().buffers());
@@ -146,7 +146,7 @@ final class RecordPaths {
   }
 
   /** A layout has no edges within a chain. In a source chain, a key shows a stage's side. */
-  private void addLayoutEdges() {
+  private void addLayoutEdges(HandoffSides knownSides, boolean hasGraph) {
     List<StageDescriptor> stages =
         layout.stages().stream().filter(stage -> !stage.isRemoved()).toList();
     for (StageDescriptor stage : stages) {
@@ -160,17 +160,48 @@ final class RecordPaths {
     for (int index = 0; index < layout.links().size(); index++) {
       Link link = layout.links().get(index);
       if (!link.isRemoved()) {
+        // A stage after a combine or a side output has no key, although it follows the handoff.
         boolean hasKey =
-            link.sourceChain() != link.targetChain()
-                && stages.stream()
-                    .filter(stage -> stage.key() != null && !stage.kind().isTopic())
-                    .anyMatch(stage -> link.name().contains("stage '" + stage.name() + "'"));
+            hasKeyedSource(layout, index)
+                || (hasKeyedSource(otherLayout, index)
+                    && findSourceStage(layout, link)
+                        .filter(
+                            stage ->
+                                knownSides.followsHandoff(stage)
+                                    || (!hasGraph && isRolledBack(stage)))
+                        .isPresent());
         addLink(
             createNode(link.sourceChain(), hasKey),
             index,
             createNode(link.targetChain(), /* hasKey= */ true));
       }
     }
+  }
+
+  private static boolean hasKeyedSource(Layout layout, int linkIndex) {
+    if (linkIndex >= layout.links().size()) {
+      return false;
+    }
+    Link link = layout.links().get(linkIndex);
+    return link.sourceChain() != link.targetChain()
+        && findSourceStage(layout, link).filter(stage -> stage.key() != null).isPresent();
+  }
+
+  private static Optional<StageDescriptor> findSourceStage(Layout layout, Link link) {
+    return layout.stages().stream()
+        .filter(stage -> !stage.isRemoved() && !stage.kind().isTopic())
+        .filter(stage -> link.name().contains("stage '" + stage.name() + "'"))
+        .findFirst();
+  }
+
+  /**
+   * Returns whether all stages of the other version are older than {@code stage}. A stage keeps its
+   * index in every later layout, and new stages are appended.
+   */
+  private boolean isRolledBack(StageDescriptor stage) {
+    return otherLayout.stages().stream()
+        .skip(layout.stages().indexOf(stage))
+        .allMatch(StageDescriptor::isRemoved);
   }
 
   private static Node createNode(StageDescriptor stage) {

@@ -209,6 +209,54 @@ class MovedStageTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void acceptsRollbackOfAStageAfterACombineWithoutTheEarlierGraph(boolean isAdded) {
+    for (int version = 1; version <= 3; version++) {
+      boolean hasFilter = isAdded == (version == 2);
+      sides = version == 3 ? HandoffSides.UNKNOWN : sides;
+      assertThat(
+              deployStages(
+                  input -> {
+                    Stream<Message> combined = addCombine(addKeyedStage(input, "first"));
+                    addKeyedStage(
+                        hasFilter ? combined.filter("filter", _ -> true) : combined, "second");
+                  }))
+          .isEmpty();
+    }
+  }
+
+  @Test
+  void refusesAMoveBehindAnUnkeyedStageWithoutTheEarlierGraph() {
+    assertMoveRefused(
+        /* isEarlierGraphKnown= */ false,
+        "the handoff from topic 'in'",
+        (input, isMoved) -> {
+          Stream<Message> first = addKeyedStage(input, "first");
+          addKey(isMoved ? first : input.filter("filter", _ -> true))
+              .sinkTo("out", message -> message);
+        });
+  }
+
+  @Test
+  void acceptsAnInputThatIsReplacedInTwoDeploys() {
+    for (List<String> names :
+        List.of(List.of("before"), List.of("before", "after"), List.of("after"))) {
+      assertThat(
+              deployStages(
+                  input -> {
+                    Stream<Message> first = addKeyedStage(input, "first");
+                    Stream<Message> union = first;
+                    for (String name : names) {
+                      Stream<Message> source = name.equals("before") ? input : first;
+                      union = union.union(source.filter(name, _ -> true));
+                    }
+                    union.sinkTo("out", message -> message);
+                  }))
+          .isEmpty();
+    }
+  }
+
   /** Checks that topic 'out' may cross {@code boundary} in neither direction. */
   private void assertMoveRefused(
       boolean isEarlierGraphKnown,
