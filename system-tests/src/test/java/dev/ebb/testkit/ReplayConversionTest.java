@@ -55,6 +55,22 @@ class ReplayConversionTest {
     record Payment(long amount, long tax) {}
   }
 
+  interface Replaced {
+    record Price(int cents) {}
+
+    record Invoice(Price payment) {}
+
+    record Account(Invoice invoice) {}
+  }
+
+  record Account(Invoice invoice) {}
+
+  sealed interface Event {}
+
+  record Sale(long amount) implements Event {}
+
+  record Refund(long cents) implements Event {}
+
   private static final Payment PAYMENT = new Payment(1000);
 
   @ParameterizedTest
@@ -71,6 +87,33 @@ class ReplayConversionTest {
     assertRejected(revision, PAYMENT, written, Json.createFormat(Renamed.Payment.class));
     assertRejected(revision, PAYMENT, written, Json.createFormat(Money.class));
     assertRejected(revision, PAYMENT, written, Format.TEXT);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"V2", "V3"})
+  void rejectsPlainClassForSubtypes(Revision revision) {
+    Codec<Event> written = Json.createUnionFormat(Event.class, "type", null);
+    assertRejected(revision, new Refund(1000), written, Json.createFormat(Money.class));
+    assertRejected(revision, new Refund(1000), written, Json.createFormat(Sale.class));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"V2", "V3"})
+  void rejectsClassForMap(Revision revision) {
+    assertRejected(
+        revision,
+        Map.of("amount", 1000),
+        Json.createFormat(Map.class),
+        Json.createFormat(Money.class));
+  }
+
+  @Test
+  void rejectsNestedClassWithoutACommonField() {
+    assertRejected(
+        Revision.V3,
+        new Account(new Invoice(PAYMENT)),
+        Json.createFormat(Account.class),
+        Json.createFormat(Replaced.Account.class));
   }
 
   @Test

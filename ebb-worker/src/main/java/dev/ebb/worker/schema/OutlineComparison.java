@@ -122,14 +122,17 @@ public final class OutlineComparison {
     List<Node> earlier = before.listChildren();
     List<Node> later = after.listChildren();
     if (earlier.stream().anyMatch(Node::isVariant)) {
-      return true; // Variants are matched by their own names.
+      // Variants are matched by their own names.
+      return later.stream().anyMatch(Node::isVariant)
+          || earlier.stream().anyMatch(variant -> canReplaceClass(variant, after));
     }
     if (later.stream().anyMatch(Node::isVariant)) {
       return later.stream().anyMatch(variant -> canReplaceClass(before, variant));
     }
-    boolean removesField = earlier.stream().anyMatch(field -> findReader(field, later).isEmpty());
+    boolean removesField =
+        earlier.stream().anyMatch(field -> later.stream().noneMatch(field::isSameField));
     boolean addsField =
-        later.stream().anyMatch(field -> earlier.stream().noneMatch(field::readsFrom));
+        later.stream().anyMatch(field -> earlier.stream().noneMatch(field::isSameField));
     return role == Role.STATE ? !removesField || !addsField : !removesField && !addsField;
   }
 
@@ -157,6 +160,9 @@ public final class OutlineComparison {
     added.removeAll(before.fieldTypes().keySet());
     if (!removed.isEmpty() && !added.isEmpty()) {
       addReplacement(Severity.LOSSY, "the fields %s are replaced by %s".formatted(removed, added));
+    } else if (before.fieldTypes().isEmpty() && !added.isEmpty()) {
+      // No fields were stored for a map, a class with subtypes or another format.
+      addReplacement(Severity.LOSSY, "the type changes to " + getSimpleName(after));
     }
   }
 
@@ -192,7 +198,12 @@ public final class OutlineComparison {
     String type = before.part.type();
     if (!type.equals(after.part.type())) {
       if (isKey ? !isWiderInteger(type, after.part.type()) : !canRead(type, after.part.type())) {
-        addChange(before.describePath() + " changes from " + type + " to " + after.part.type());
+        String description =
+            before.describePath() + " changes from " + type + " to " + after.part.type();
+        addChange(description);
+        if (after.hasFields()) {
+          replacements.add(description); // A class reads any JSON object, such as a map.
+        }
       }
       return;
     }
@@ -209,15 +220,27 @@ public final class OutlineComparison {
           .ifPresentOrElse(
               reader -> compareParts(child, reader), () -> checkRemoval(child, earlier, later));
     }
+    // An outline names no nested class, so only its fields show that it was replaced.
+    if (!before.part.path().isEmpty()
+        && !before.isVariant()
+        && before.hasFields()
+        && after.hasFields()
+        && earlier.stream().allMatch(field -> findReader(field, later).isEmpty())) {
+      replacements.add(before.describePath() + " keeps none of its fields");
+    }
   }
 
   private void checkRemoval(Node removed, List<Node> earlier, List<Node> later) {
     if (removed.isVariant()) {
-      changes.add(new Change(Severity.LOSSY, removed.describePath() + " is removed"));
+      String description = removed.describePath() + " is removed";
+      changes.add(new Change(Severity.LOSSY, description));
+      if (!listFieldNames(later).isEmpty()) {
+        replacements.add(description); // A class without subtypes ignores the type ID.
+      }
       return;
     }
     for (Node added : later) {
-      if (added.part.type().equals(removed.part.type())
+      if ((added.part.type().equals(removed.part.type()) || removed.readsFrom(added))
           && earlier.stream().noneMatch(added::readsFrom)) {
         addReplacement(
             Severity.LOSSY,
@@ -282,6 +305,15 @@ public final class OutlineComparison {
 
     boolean readsFrom(Node written) {
       return getName().equals(written.getName()) || part.aliases().contains(written.getName());
+    }
+
+    /** Also uses the aliases of {@code other}, so that a rename can be rolled back. */
+    boolean isSameField(Node other) {
+      return readsFrom(other) || other.readsFrom(this);
+    }
+
+    boolean hasFields() {
+      return listChildren().stream().anyMatch(child -> !child.isVariant());
     }
 
     List<Node> listChildren() {
