@@ -17,3 +17,11 @@
 - **Fix.** A parameter without a property of its exact type takes the first assignable one. Inherited fields come first, in their declared order.
 - **Test.** Two more cases of `PatternedTimesTest` failed before. On a cluster, both classes now keep their whole times.
 - **Cost.** As above, now also for such classes.
+
+## A constructor modified the decoded value
+
+- **Found by** an independent test of this fix, which caused it. A constructor that added to its list parameter added two elements at each decoding.
+- **Cause.** The copies were constructed from the decoded value's own properties.
+- **Fix.** If a property is mutable, constructors and setters get those of another parse.
+- **Test.** `PatternedTimesTest.givesNoPartOfTheValueToAConstructorThatModifiesIt`.
+- **Cost.** The whole document is parsed again for each constructor that is tried, and once more, for each such object. That is quadratic for a list of them. Not measured.

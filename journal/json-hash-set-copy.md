@@ -29,3 +29,4 @@
 - **Remains.** A class with its own iterator, `entrySet` or serializer keeps its order, since that order may be intended, and a copy could have other content (`replaysSetWithCustomIterator`, expected to fail).
 - **Test.** One case of `JsonSinkOrderTest` and two of `ContainerOrderTest` failed before. On a cluster, all three forms recovered after a kill.
 - **Cost.** If such a text is the key of a sink, and has colliding elements, an upgrade can change that key, and thus its output partition, once.
+- **Correction.** An independent test showed that a map with its own `keySet` lost entries in the copy. It now keeps its order too, as does one with its own `forEach` (`ContainerOrderTest.keepsEveryEntryOfAMapWithItsOwnKeySet`).

@@ -1,5 +1,7 @@
 package dev.ebb.json;
 
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import dev.ebb.api.codec.KeyEncoding;
@@ -323,12 +325,12 @@ final class ContainerOrder {
     private boolean acceptsCopyOf(Map<?, ?> map) {
       return ClassUtil.isJDKClass(map.getClass())
           || ((ValueSerializer<?>) standard instanceof MapSerializer
-              && inheritsEntrySet(map.getClass()));
+              && inheritsViews(map.getClass()));
     }
 
-    private static boolean inheritsEntrySet(Class<?> mapClass) {
+    private static boolean inheritsViews(Class<?> mapClass) {
       try {
-        return ClassUtil.isJDKClass(mapClass.getMethod("entrySet").getDeclaringClass());
+        return Stream.of(mapClass.getMethod("entrySet"), mapClass.getMethod("keySet"), mapClass.getMethod("forEach", BiConsumer.class)).allMatch(method -> ClassUtil.isJDKClass(method.getDeclaringClass()));
       } catch (NoSuchMethodException e) {
         throw new IllegalArgumentException("mapClass is not a Map: " + mapClass.getName(), e);
       }

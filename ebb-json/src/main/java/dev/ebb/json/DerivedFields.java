@@ -1,5 +1,6 @@
 package dev.ebb.json;
 
+import java.util.function.Supplier;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
@@ -22,7 +23,7 @@ import tools.jackson.databind.util.ClassUtil;
 record DerivedFields(Constructor<?> constructor, List<Field> properties, List<Field> fields) {
   /** Returns null unless a constructor reproduces {@code value}, which must not be patched yet. */
   static @Nullable DerivedFields findFields(
-      Object value, Set<?> patchedNames, SerializedFields serializedFields)
+      Object value, Supplier<?> parser, Set<?> patchedNames, SerializedFields serializedFields)
       throws IllegalAccessException {
     Class<?> type = value.getClass();
     if (type.isRecord() || ClassUtil.isJDKClass(type)) {
@@ -52,11 +53,12 @@ record DerivedFields(Constructor<?> constructor, List<Field> properties, List<Fi
         Comparator.<Constructor<?>>comparingInt(each -> -each.getParameterCount())
             .thenComparing(Constructor::toString));
     for (Constructor<?> constructor : constructors) {
-      Object copy = tryConstructCopy(value, constructor, properties);
+      Object source = hasMutableProperty(value, properties) ? parser.get() : value;
+      Object copy = tryConstructCopy(source, constructor, properties);
       if (copy != null) {
         var reproduced = new ArrayList<Field>();
         for (Field field : candidates) {
-          if (hasEqualField(value, copy, field)) {
+          if (hasEqualField(source, copy, field)) {
             reproduced.add(field);
           }
         }
@@ -66,14 +68,19 @@ record DerivedFields(Constructor<?> constructor, List<Field> properties, List<Fi
     return null;
   }
 
-  /** Updates the fields of the patched {@code value}, and returns false if that is impossible. */
-  boolean tryRecomputeFields(Object value) throws IllegalAccessException {
-    Object copy = tryConstructCopy(value, constructor, properties);
+  /** A constructor or setter may modify such a property, so it must get that of another parse. */
+  static boolean hasMutableProperty(Object value, List<Field> properties) {
+    return !ElementOrder.readFields(value, properties).stream().allMatch(ValueParts::isImmutable);
+  }
+
+  /** Updates the patched {@code value} from an equal {@code source}, or returns false. */
+  boolean tryRecomputeFields(Object value, Object source) throws IllegalAccessException {
+    Object copy = tryConstructCopy(source, constructor, properties);
     if (copy == null) {
       return false;
     }
     for (Field field : fields) {
-      if (!hasEqualField(value, copy, field)) {
+      if (!hasEqualField(source, copy, field)) {
         field.set(value, field.get(copy));
       }
     }

@@ -167,13 +167,20 @@ final class TimePatches {
 
   private Object patchParts(Object value, Map<?, ?> patches, Supplier<?> parser) {
     try {
-      DerivedFields derived = DerivedFields.findFields(value, patches.keySet(), fields);
+      DerivedFields derived = DerivedFields.findFields(value, parser, patches.keySet(), fields);
       var staleHash = HashCaches.resetCaches(value, fields);
       if (staleHash != null && (derived == null || !derived.fields().contains(staleHash))) {
         return value;
       }
       Object patched = replacePatchedParts(value, patches, parser);
-      if (derived != null && !derived.tryRecomputeFields(value) && staleHash != null) {
+      if (derived == null || derived.fields().isEmpty()) {
+        return patched;
+      }
+      Object source =
+          DerivedFields.hasMutableProperty(value, derived.properties())
+              ? replacePatchedParts(parser.get(), patches, parser)
+              : value;
+      if (!derived.tryRecomputeFields(value, source) && staleHash != null) {
         throw new DecodingException("cannot recompute the hash code in " + staleHash);
       }
       return patched;
@@ -226,7 +233,7 @@ final class TimePatches {
         continue;
       }
       int match = matches[index];
-      int copyIndex = isImmutable(elements.get(match)) ? 0 : useCounts[match]++;
+      int copyIndex = ValueParts.isImmutable(elements.get(match)) ? 0 : useCounts[match]++;
       if (copyIndex == copies.size()) {
         copies.add(parser.get());
       }
@@ -283,14 +290,4 @@ final class TimePatches {
         elements instanceof Set<?> set ? ContainerOrder.orderSet(set) : elements);
   }
 
-  private static boolean isImmutable(@Nullable Object value) {
-    return switch (value) {
-      case null -> true;
-      case String _, Boolean _, Character _, Enum<?> _, UUID _, Temporal _, Duration _ -> true;
-      case Byte _, Short _, Integer _, Long _, Float _, Double _, BigDecimal _ -> true;
-      case Record _, Optional<?> _ ->
-          ValueParts.listParts(value).values().stream().allMatch(TimePatches::isImmutable);
-      default -> false;
-    };
-  }
 }

@@ -1,5 +1,9 @@
 package dev.ebb.json;
 
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.temporal.Temporal;
+import java.util.UUID;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
@@ -140,5 +144,16 @@ final class ValueParts {
   private static void forEachIndex(
       Map<String, Object> changes, BiConsumer<Integer, Object> action) {
     changes.forEach((name, part) -> action.accept(Integer.valueOf(name), part));
+  }
+
+  static boolean isImmutable(@Nullable Object value) {
+    return switch (value) {
+      case null -> true;
+      case String _, Boolean _, Character _, Enum<?> _, UUID _, Temporal _, Duration _ -> true;
+      case Byte _, Short _, Integer _, Long _, Float _, Double _, BigDecimal _ -> true;
+      case Record _, Optional<?> _ ->
+          listParts(value).values().stream().allMatch(ValueParts::isImmutable);
+      default -> false;
+    };
   }
 }

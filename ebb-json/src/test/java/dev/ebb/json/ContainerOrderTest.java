@@ -461,6 +461,22 @@ class ContainerOrderTest {
     }
   }
 
+  static final class FilteredMap extends CountMap {
+    @Override
+    public Set<String> keySet() {
+      return new HashSet<>(List.of("c"));
+    }
+  }
+
+  @Test
+  void keepsEveryEntryOfAMapWithItsOwnKeySet() {
+    var map = new FilteredMap();
+    map.putAll(Map.of("a", 1, "b", 2, "c", 3));
+
+    assertThat(writeInSink(Json.createFormat(FilteredMap.class, new JsonMapper()), map).replace("\"", ""))
+        .isEqualTo("{a:1,b:2,c:3}");
+  }
+
   @Test
   void normalizesSubclassesOfHashTablesOnlyInSink() {
     record Holder(

@@ -1,5 +1,6 @@
 package dev.ebb.json;
 
+import java.util.ArrayList;
 import static dev.ebb.json.JsonTexts.storeAndRead;
 import static dev.ebb.json.JsonTexts.writeKey;
 import static dev.ebb.json.JsonTexts.writeMessage;
@@ -638,6 +639,35 @@ class PatternedTimesTest {
 
     assertThat(storeAndRead(Json.createFormat(TextRental.class), rental, Revision.LATEST).end)
         .isEqualTo(TIME.plusHours(1));
+  }
+
+  static final class Shipment {
+    public Annotated start;
+    public List<String> items;
+    private transient int second;
+
+    Shipment() {}
+
+    Shipment(Annotated start, List<String> items) {
+      setStart(start);
+      this.items = items;
+      items.add("shipping");
+    }
+
+    public void setStart(Annotated newStart) {
+      start = newStart;
+      second = newStart.time().getSecond();
+    }
+  }
+
+  @Test
+  void givesNoPartOfTheValueToAConstructorThatModifiesIt() {
+    var shipment = new Shipment(new Annotated(TIME), new ArrayList<>(List.of("book")));
+
+    Shipment stored = storeAndRead(Json.createFormat(Shipment.class), shipment, Revision.LATEST);
+
+    assertThat(stored.items).containsExactly("book", "shipping");
+    assertThat(stored.second).isEqualTo(TIME.getSecond());
   }
 
   @Test
