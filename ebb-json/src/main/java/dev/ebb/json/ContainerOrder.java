@@ -1,7 +1,5 @@
 package dev.ebb.json;
 
-import java.util.function.BiConsumer;
-import java.util.stream.Stream;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import dev.ebb.api.codec.KeyEncoding;
@@ -27,7 +25,9 @@ import java.util.TreeMap;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.AbstractTypeResolver;
 import tools.jackson.databind.BeanDescription;
@@ -330,7 +330,11 @@ final class ContainerOrder {
 
     private static boolean inheritsViews(Class<?> mapClass) {
       try {
-        return Stream.of(mapClass.getMethod("entrySet"), mapClass.getMethod("keySet"), mapClass.getMethod("forEach", BiConsumer.class)).allMatch(method -> ClassUtil.isJDKClass(method.getDeclaringClass()));
+        return Stream.of(
+                mapClass.getMethod("entrySet"),
+                mapClass.getMethod("keySet"),
+                mapClass.getMethod("forEach", BiConsumer.class))
+            .allMatch(method -> ClassUtil.isJDKClass(method.getDeclaringClass()));
       } catch (NoSuchMethodException e) {
         throw new IllegalArgumentException("mapClass is not a Map: " + mapClass.getName(), e);
       }

@@ -1,9 +1,6 @@
 package dev.ebb.json;
 
 import dev.ebb.api.codec.DecodingException;
-import java.math.BigDecimal;
-import java.time.Duration;
-import java.time.temporal.Temporal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -16,10 +13,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -289,5 +284,4 @@ final class TimePatches {
     return new ArrayList<>(
         elements instanceof Set<?> set ? ContainerOrder.orderSet(set) : elements);
   }
-
 }

@@ -473,7 +473,9 @@ class ContainerOrderTest {
     var map = new FilteredMap();
     map.putAll(Map.of("a", 1, "b", 2, "c", 3));
 
-    assertThat(writeInSink(Json.createFormat(FilteredMap.class, new JsonMapper()), map).replace("\"", ""))
+    assertThat(
+            writeInSink(Json.createFormat(FilteredMap.class, new JsonMapper()), map)
+                .replace("\"", ""))
         .isEqualTo("{a:1,b:2,c:3}");
   }
 

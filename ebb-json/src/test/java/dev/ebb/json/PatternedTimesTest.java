@@ -1,6 +1,5 @@
 package dev.ebb.json;
 
-import java.util.ArrayList;
 import static dev.ebb.json.JsonTexts.storeAndRead;
 import static dev.ebb.json.JsonTexts.writeKey;
 import static dev.ebb.json.JsonTexts.writeMessage;
@@ -19,6 +18,7 @@ import java.time.Duration;
 import java.time.LocalDateTime;
 import java.util.AbstractList;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;

@@ -217,6 +217,19 @@ class StoredKeysTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "The timers of each stored order are restored separately",
+      withExceptions = AssertionError.class)
+  void firesMissedTimerOnceIfTwoOrdersHaveIt() {
+    SingleTask task = createTimerTask();
+    task.runBlock(Revision.V2, "cba set 1", "bca set 1");
+    task.advanceTime(Revision.V2, 1000);
+    task.runBlock(Revision.V3, "z count");
+
+    assertThat(task.getTexts("results")).containsOnlyOnce("timer 1");
+  }
+
   @ParameterizedTest
   @CsvSource({"cba,bca", "bca,cba"})
   void continuesOnlyValueIfOtherOrderHasMissedTimer(String timerOrder, String valueOrder) {
