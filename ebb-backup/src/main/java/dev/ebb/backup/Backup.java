@@ -62,7 +62,9 @@ public final class Backup {
       } catch (IOException failure) {
         boolean hasProgressed =
             copiedRuns.size() > runCount
-                || cluster.getNanoTime() - startNanos > RETRY_TIMEOUT.toNanos();
+                || (previousCut != null
+                    && previousCut.hasLockedTasks()
+                    && cluster.getNanoTime() - startNanos > RETRY_TIMEOUT.toNanos());
         if (hasProgressed && ++copyAttemptCount < MAX_COPY_ATTEMPTS) {
           deadlineNanos = cluster.getNanoTime() + RETRY_TIMEOUT.toNanos();
         }

@@ -42,6 +42,7 @@ final class Cut {
   private final int pipelineVersion;
   private final long id;
   private boolean hasSlowWorker;
+  private boolean hasLockedTasks;
   private long lastStepNanos;
 
   /** The time that slow calls have added to the polls. It counts against no timeout. */
@@ -61,6 +62,7 @@ final class Cut {
     Cancellable renewals = cluster.startRenewals(id);
     try {
       lockTasks();
+      hasLockedTasks = true;
       if (hasSlowWorker) {
         deferSlowCalls();
       }
@@ -71,6 +73,11 @@ final class Cut {
       renewals.cancel();
       deferDeletions();
     }
+  }
+
+  /** Until then, an attempt has made no progress, however long it took. */
+  boolean hasLockedTasks() {
+    return hasLockedTasks;
   }
 
   /** Releases any task that is still locked, and has the workers keep their objects for a while. */
