@@ -24,6 +24,7 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.annotation.JsonSerialize;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -119,6 +120,20 @@ class StoredFormTest {
                 new Totals(4, new Money(5), new Money(6))));
 
     assertThat(format.fromByteArray(format.toByteArray(customer))).isEqualTo(customer);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Earlier releases stored the innermost fields without the outer prefix",
+      withExceptions = AssertionError.class)
+  void readsNestedUnwrappedValueOfEarlierReleases() {
+    record Money(long cents) {}
+    record Totals(int count, @JsonUnwrapped Money sum) {}
+    record Account(@JsonUnwrapped(prefix = "in_") Totals credits) {}
+    byte[] storedBytes = Codecs.STRING.toByteArray("{\"in_count\":1,\"cents\":2}");
+
+    assertThat(Json.createFormat(Account.class).fromByteArray(storedBytes))
+        .isEqualTo(new Account(new Totals(1, new Money(2))));
   }
 
   @Test

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DefaultValuesTest {
   private record Totals(String name, long[] sums, Map<String, List<Long>> groups) {}
@@ -41,6 +42,22 @@ class DefaultValuesTest {
     factory.get().groups().get("a").add(1L);
 
     assertThat(factory.get().groups()).isEqualTo(createTwoGroups().groups());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the values of a Map.of are inspected and copied",
+      withExceptions = AssertionError.class)
+  void copiesModifiableKeysOfUnmodifiableMap() {
+    record Routes(Map<List<String>, Long> countsByPath) {}
+    var original =
+        new Routes(Map.of(new ArrayList<>(List.of("a")), 0L, new ArrayList<>(List.of("b")), 0L));
+    Supplier<Routes> factory = DefaultValues.createFactory(original, Codecs.ofRecord(Routes.class));
+
+    factory.get().countsByPath().keySet().forEach(path -> path.add("c"));
+
+    assertThat(List.copyOf(factory.get().countsByPath().keySet()))
+        .containsExactlyInAnyOrder(List.of("a"), List.of("b"));
   }
 
   @Test

@@ -20,6 +20,7 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MovedStageTest {
   private static final Consumer<Stream<Message>> FILTER_BEFORE =
@@ -239,6 +240,26 @@ class MovedStageTest {
   }
 
   @Test
+  void refusesABranchThatMovesBehindAKeyByAndACombine() {
+    deployStages(input -> addBranchBesideCombine(input, /* isMoved= */ false));
+
+    assertThat(deployStages(input -> addBranchBesideCombine(input, /* isMoved= */ true)))
+        .isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A layout does not show that a stage without a key follows the first handoff",
+      withExceptions = AssertionError.class)
+  void refusesABranchThatMovesBehindAKeyByAndACombineWithoutTheEarlierGraph() {
+    deployStages(input -> addBranchBesideCombine(input, /* isMoved= */ false));
+    sides = HandoffSides.UNKNOWN;
+
+    assertThat(deployStages(input -> addBranchBesideCombine(input, /* isMoved= */ true)))
+        .isNotEmpty();
+  }
+
+  @Test
   void acceptsAnInputThatIsReplacedInTwoDeploys() {
     for (List<String> names :
         List.of(List.of("before"), List.of("before", "after"), List.of("after"))) {
@@ -270,6 +291,11 @@ class MovedStageTest {
       assertThat(deployStages(input -> definition.accept(input, !isMoved)))
           .contains("topic 'out' moves across " + boundary + ", so it needs another name");
     }
+  }
+
+  private static void addBranchBesideCombine(Stream<Message> input, boolean isMoved) {
+    Stream<Message> combined = addCombine(addKeyedStage(input, "first"));
+    addKeyedStage(isMoved ? combined : input, "second").sinkTo("out", message -> message);
   }
 
   private static Stream<Message> addKeyedStage(Stream<Message> stream, String name) {
