@@ -20,7 +20,6 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MovedStageTest {
   private static final Consumer<Stream<Message>> FILTER_BEFORE =
@@ -248,9 +247,6 @@ class MovedStageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A layout does not show that a stage without a key follows the first handoff",
-      withExceptions = AssertionError.class)
   void refusesABranchThatMovesBehindAKeyByAndACombineWithoutTheEarlierGraph() {
     deployStages(input -> addBranchBesideCombine(input, /* isMoved= */ false));
     sides = HandoffSides.UNKNOWN;
