@@ -22,6 +22,8 @@
     <module>ebb-log</module>
     <module>ebb-state</module>
     <module>ebb-planner</module>
+    <module>ebb-runtime</module>
+    <module>ebb-deploy</module>
     <module>ebb-worker</module>
     <module>ebb-testkit</module>
     <module>ebb-backup</module>

@@ -13,8 +13,14 @@
   <dependencies>
     <dependency>
       <groupId>dev.ebb</groupId>
+      <artifactId>ebb-runtime</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.ebb</groupId>
       <artifactId>ebb-worker</artifactId>
       <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>com.google.protobuf</groupId>

@@ -1,5 +1,5 @@
 /*
- * One channel: its slices, refusals, receipts and retransmissions, while the source task recovers
+ * One channel: its slices, refusals, acks and retransmissions, while the source task recovers
  * and the target task moves between two workers. A task is what ownership.pml proves of it: its next
  * owner has all that was durable. Comments name the code that a step stands for.
  */
@@ -18,8 +18,8 @@
 #define MAX_FINAL_REWINDS 2
 
 mtype:Rule = {
-  REFUSE_AFTER_GAP, DISCARD_DUPLICATES, RECEIPT_ONLY_DURABLE, REPORT_REFUSALS,
-  AWAIT_REFUSALS, REWIND_AFTER_CLOSE, REWIND_FOR_NEW_OWNER, IGNORE_RECEIPTS_AFTER_CLOSE
+  REFUSE_AFTER_GAP, DISCARD_DUPLICATES, ACK_ONLY_DURABLE, REPORT_REFUSALS,
+  AWAIT_REFUSALS, REWIND_AFTER_CLOSE, REWIND_FOR_NEW_OWNER, IGNORE_ACKS_AFTER_CLOSE
 };
 
 hidden byte admitsOnceInOrder, keepsAcknowledgedSlices, finishesAfterFaults;
@@ -27,15 +27,15 @@ hidden byte admitsOnceInOrder, keepsAcknowledgedSlices, finishesAfterFaults;
 /* A refusal is on its way to the sender while a frame is REFUSED, and has arrived if DISCARDED. */
 mtype:FrameState = { SENT, ACCEPTED, REFUSED, DISCARDED };
 
-/* A frame with one slice. Its receipt waits until the first receiptEnd slices are durable. */
-typedef Frame { mtype:FrameState state; byte sequence; bool isCurrentAttempt; byte receiptEnd };
+/* A frame with one slice. Its ack waits until the first ackEnd slices are durable. */
+typedef Frame { mtype:FrameState state; byte sequence; bool isCurrentAttempt; byte ackEnd };
 
 /* A worker that may own the target task, and the source's PeerLink to it. */
 typedef Worker {
   byte admittedEnd;
   byte durableEnd;
-  /* A receipt of a closed link is still on its way, within a frame of the opposite link. */
-  bool hasLateReceipt;
+  /* An ack of a closed link is still on its way, within a frame of the opposite link. */
+  bool hasLateAck;
   byte frameCount;
   Frame frames[MAX_FRAMES_IN_FLIGHT]
 };
@@ -76,13 +76,13 @@ inline removeFirstFrame() {
     ME.frames[slot - 1].state = ME.frames[slot].state;
     ME.frames[slot - 1].sequence = ME.frames[slot].sequence;
     ME.frames[slot - 1].isCurrentAttempt = ME.frames[slot].isCurrentAttempt;
-    ME.frames[slot - 1].receiptEnd = ME.frames[slot].receiptEnd
+    ME.frames[slot - 1].ackEnd = ME.frames[slot].ackEnd
   }
   ME.frameCount--;
   ME.frames[ME.frameCount].state = 0;
   ME.frames[ME.frameCount].sequence = 0;
   ME.frames[ME.frameCount].isCurrentAttempt = false;
-  ME.frames[ME.frameCount].receiptEnd = 0
+  ME.frames[ME.frameCount].ackEnd = 0
 }
 
 /* Channel.rewindTo */
@@ -138,7 +138,7 @@ inline receiveFrame(hasCapacity) {
         ME.frames[frameIndex].state = ACCEPTED
      fi
   fi;
-  ME.frames[frameIndex].receiptEnd = (APPLIES(RECEIPT_ONLY_DURABLE) -> ME.admittedEnd : 0)
+  ME.frames[frameIndex].ackEnd = (APPLIES(ACK_ONLY_DURABLE) -> ME.admittedEnd : 0)
 }
 
 /* PeerLink.onMessage */
@@ -160,29 +160,29 @@ inline acknowledgeFrame() {
   CHECK(keepsAcknowledgedSlices, acknowledgedEnd <= workers[owner].durableEnd)
 }
 
-#define HAS_RECEIPT \
-  (ME.frameCount > 0 && ME.frames[0].state != SENT && ME.frames[0].receiptEnd <= ME.durableEnd)
+#define HAS_ACK \
+  (ME.frameCount > 0 && ME.frames[0].state != SENT && ME.frames[0].ackEnd <= ME.durableEnd)
 
-/* PeerLink.applyReceipt. A receipt can overtake a refusal, and then waits for it. */
-inline receiveReceipt() {
-  HAS_RECEIPT &&
+/* PeerLink.applyAck. An ack can overtake a refusal, and then waits for it. */
+inline receiveAck() {
+  HAS_ACK &&
     (ME.frames[0].state != REFUSED || !APPLIES(REPORT_REFUSALS) || !APPLIES(AWAIT_REFUSALS));
   acknowledgeFrame()
 }
 
-/* PeerLink.onReceipt */
-inline receiveLateReceipt() {
-  ME.hasLateReceipt;
-  ME.hasLateReceipt = false;
+/* PeerLink.onAck */
+inline receiveLateAck() {
+  ME.hasLateAck;
+  ME.hasLateAck = false;
   if
-  :: ME.frameCount > 0 && !APPLIES(IGNORE_RECEIPTS_AFTER_CLOSE) -> acknowledgeFrame()
+  :: ME.frameCount > 0 && !APPLIES(IGNORE_ACKS_AFTER_CLOSE) -> acknowledgeFrame()
   :: else
   fi
 }
 
 /* PeerLink.close, after a reset, a timeout, or the peer's fence. */
 inline closeLink() {
-  ME.hasLateReceipt = ME.hasLateReceipt || HAS_RECEIPT;
+  ME.hasLateAck = ME.hasLateAck || HAS_ACK;
   do
   :: ME.frameCount > 0 && APPLIES(REWIND_AFTER_CLOSE) -> reportFailure(0); removeFirstFrame()
   :: ME.frameCount > 0 && !APPLIES(REWIND_AFTER_CLOSE) -> removeFirstFrame()
@@ -201,8 +201,8 @@ end:
   :: d_step { HAS_FRAME(SENT); receiveFrame(true) }
   :: d_step { self == owner && ME.durableEnd < ME.admittedEnd; ME.durableEnd++ }
   :: d_step { receiveRefusal() }
-  :: d_step { receiveReceipt() }
-  :: d_step { receiveLateReceipt() }
+  :: d_step { receiveAck() }
+  :: d_step { receiveLateAck() }
   :: d_step { self != owner && hasStaleOwner && ME.frameCount > 0; closeLink() }
   :: d_step { CAN_FAIL && HAS_FRAME(SENT); remainingFaults--; receiveFrame(false) }
   :: d_step { CAN_FAIL && ME.frameCount > 0; remainingFaults--; closeLink() }
@@ -236,7 +236,7 @@ active proctype Environment() {
          for (slot : 0 .. MAX_FRAMES_IN_FLIGHT - 1) {
            workers[worker].frames[slot].state = 0;
            workers[worker].frames[slot].sequence = 0;
-           workers[worker].frames[slot].receiptEnd = 0
+           workers[worker].frames[slot].ackEnd = 0
          }
          workers[worker].frameCount = 0
        }

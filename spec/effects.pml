@@ -28,7 +28,7 @@ byte checkpointStoreId;
 byte capturedStart = NONE;
 byte capturedStoreId;
 
-/* The owner's EffectRecorder. */
+/* The owner's ChangelogRecorder. */
 byte seriesBase = NONE;
 bool isCheckpointed;
 bool hasBlockSinceSnapshot;
@@ -46,7 +46,7 @@ inline changeOwner() {
   capturedStart = NONE
 }
 
-/* Replay.hasEffects and TaskExecution.runStep */
+/* Replay.hasChangelog and TaskExecution.runStep */
 inline replayLog() {
   lastStoreId++;
   storeId = checkpointStoreId;
@@ -92,7 +92,7 @@ end:
      }
   /* GroupCommit.onDurable */
   :: d_step { durableEnd < processedEnd; durableEnd++ }
-  /* EffectRecorder.onSnapshotTaken. An earlier capture is abandoned. */
+  /* ChangelogRecorder.onSnapshotTaken. An earlier capture is abandoned. */
   :: d_step {
        capturedStart = processedEnd;
        capturedStoreId = storeId;
@@ -103,7 +103,7 @@ end:
        fi;
        hasBlockSinceSnapshot = false
      }
-  /* CommitCheckpoints and EffectRecorder.onCheckpointCommitted */
+  /* CommitCheckpoints and ChangelogRecorder.onCheckpointCommitted */
   :: d_step {
        capturedStart != NONE;
        checkpointStart = capturedStart;

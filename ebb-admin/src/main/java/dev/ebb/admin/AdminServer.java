@@ -13,7 +13,7 @@ import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.coordinator.ClusterOverview;
 import dev.ebb.coordinator.ClusterStatus;
-import dev.ebb.gateway.relay.TopicClient;
+import dev.ebb.gateway.rpc.TopicClient;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.util.Collection;

@@ -1,7 +1,7 @@
 package dev.ebb.admin;
 
 import dev.ebb.cluster.NodeId;
-import dev.ebb.cluster.metadata.Waiver;
+import dev.ebb.cluster.metadata.RecoveryOverride;
 import dev.ebb.coordinator.OperatorRequest;
 import tools.jackson.databind.JsonNode;
 
@@ -34,7 +34,7 @@ final class RequestParser {
   static OperatorRequest parseResume(JsonNode body) {
     String task = getString(body, "task");
     String accepted = body.has("accept") ? getString(body, "accept") : "none";
-    for (Waiver waiver : Waiver.values()) {
+    for (RecoveryOverride waiver : RecoveryOverride.values()) {
       if (waiver.name().equalsIgnoreCase(accepted)) {
         return new OperatorRequest.ResumeTask(task, waiver);
       }

@@ -6,7 +6,7 @@ import dev.ebb.admin.http.Response;
 import dev.ebb.admin.http.Route;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.security.Right;
-import dev.ebb.worker.deploy.ContentStore;
+import dev.ebb.deploy.ContentStore;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.HttpURLConnection;

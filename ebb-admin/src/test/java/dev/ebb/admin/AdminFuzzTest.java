@@ -7,7 +7,7 @@ import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.metadata.ClusterSeed;
 import dev.ebb.cluster.metadata.Deployment;
-import dev.ebb.cluster.metadata.Waiver;
+import dev.ebb.cluster.metadata.RecoveryOverride;
 import dev.ebb.coordinator.Coordinator;
 import dev.ebb.coordinator.CoordinatorConfig;
 import dev.ebb.coordinator.CoordinatorEnvironment;
@@ -55,7 +55,8 @@ class AdminFuzzTest {
         List.of(
             new AdminMessage.GetStatus(),
             new AdminMessage.Submit(new OperatorRequest.Scale(3)),
-            new AdminMessage.Submit(new OperatorRequest.ResumeTask("task-0-1", Waiver.LOSS)),
+            new AdminMessage.Submit(
+                new OperatorRequest.ResumeTask("task-0-1", RecoveryOverride.LOSS)),
             new AdminMessage.Submit(new OperatorRequest.AcceptLoss("node-1-0000000000000001")),
             new AdminMessage.Waiting(List.of("reason")),
             new AdminMessage.Reply(200, "{}")),

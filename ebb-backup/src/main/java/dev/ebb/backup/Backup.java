@@ -3,7 +3,7 @@ package dev.ebb.backup;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.metadata.ClusterDescription;
-import dev.ebb.worker.deploy.ContentStore;
+import dev.ebb.deploy.ContentStore;
 import dev.ebb.worker.ownership.Manifest;
 import java.io.IOException;
 import java.time.Duration;

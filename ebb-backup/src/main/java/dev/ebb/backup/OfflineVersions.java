@@ -1,7 +1,7 @@
 package dev.ebb.backup;
 
 import dev.ebb.api.Stage;
-import dev.ebb.worker.deploy.Topology;
+import dev.ebb.runtime.graph.Topology;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.Input;
 import java.io.IOException;

@@ -1,9 +1,9 @@
 package dev.ebb.backup;
 
+import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.worker.format.Discontinuity;
 import dev.ebb.worker.format.TaskSnapshot;
 import dev.ebb.worker.format.TaskSnapshot.OutputPosition;
-import dev.ebb.worker.keyed.TaskState;
 import dev.ebb.worker.output.OutputPartition;
 import java.util.List;
 import java.util.TreeMap;

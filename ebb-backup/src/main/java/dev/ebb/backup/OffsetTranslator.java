@@ -6,11 +6,11 @@ import dev.ebb.api.Pipeline;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.catalog.CommittedOffset;
-import dev.ebb.worker.deploy.Topology;
-import dev.ebb.worker.keyed.ShardSelector;
-import dev.ebb.worker.operator.UserCode;
+import dev.ebb.runtime.graph.Topology;
+import dev.ebb.runtime.keyed.ShardSelector;
+import dev.ebb.runtime.operator.RedriveHeader;
+import dev.ebb.runtime.operator.UserCode;
 import dev.ebb.worker.output.OutputPartition;
-import dev.ebb.worker.topic.ReplayHeader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -151,8 +151,8 @@ final class OffsetTranslator {
   private int selectDeadLetterShard(
       OutputPartition.StoredRecord record, TaskId task, int shardCount) {
     KeyType<Object> keyType = oldTopology.getChain(task).findKeyType();
-    return ReplayHeader.find(Message.CODEC.decode(new Decoder(record.content())))
-        .map(ReplayHeader::key)
+    return RedriveHeader.find(Message.CODEC.decode(new Decoder(record.content())))
+        .map(RedriveHeader::key)
         .flatMap(
             key ->
                 UserCode.tryCall(

@@ -5,7 +5,7 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.worker.keyed.EntryResharder;
+import dev.ebb.runtime.keyed.EntryResharder;
 import dev.ebb.worker.output.OutputPartition;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;

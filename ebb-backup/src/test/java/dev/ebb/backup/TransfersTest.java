@@ -2,8 +2,8 @@ package dev.ebb.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ebb.deploy.ContentStore;
 import dev.ebb.state.objects.DirectoryObjectStore;
-import dev.ebb.worker.deploy.ContentStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

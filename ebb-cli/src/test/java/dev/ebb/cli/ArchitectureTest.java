@@ -38,6 +38,7 @@ class ArchitectureTest {
             "dev.ebb.coordinator..",
             "dev.ebb.log..",
             "dev.ebb.planner..",
+            "dev.ebb.runtime..",
             "dev.ebb.state..",
             "dev.ebb.worker..")
         .and()
@@ -46,7 +47,7 @@ class ArchitectureTest {
             "..cluster.system",
             "..coordinator.consensus",
             "..state.objects",
-            "..worker.deploy")
+            "..runtime.graph")
         .should()
         .dependOnClassesThat(
             belongToAnyOf(

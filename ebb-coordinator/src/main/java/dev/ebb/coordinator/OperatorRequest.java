@@ -2,7 +2,7 @@ package dev.ebb.coordinator;
 
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.metadata.Deployment;
-import dev.ebb.cluster.metadata.Waiver;
+import dev.ebb.cluster.metadata.RecoveryOverride;
 import org.jspecify.annotations.Nullable;
 
 /** What an operator can ask the leader to do. */
@@ -15,7 +15,7 @@ public sealed interface OperatorRequest {
    *
    * @param task the task's name, as the status shows it
    */
-  record ResumeTask(String task, Waiver waiver) implements OperatorRequest {}
+  record ResumeTask(String task, RecoveryOverride waiver) implements OperatorRequest {}
 
   /**
    * Seals a log with the copies that are left, and lets its tasks skip what cannot be read.

@@ -11,7 +11,7 @@ import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.LogMetadata;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.cluster.metadata.Ownership;
-import dev.ebb.cluster.metadata.Waiver;
+import dev.ebb.cluster.metadata.RecoveryOverride;
 import dev.ebb.coordinator.state.ClusterState;
 import dev.ebb.coordinator.state.Membership;
 import dev.ebb.log.recovery.LogMaintenance;
@@ -82,7 +82,8 @@ final class OperatorService implements AutoCloseable {
   private Command createCommand(OperatorRequest request) {
     return switch (request) {
       case OperatorRequest.Scale(Integer workerCount) -> createScale(workerCount);
-      case OperatorRequest.ResumeTask(String task, Waiver waiver) -> createResume(task, waiver);
+      case OperatorRequest.ResumeTask(String task, RecoveryOverride waiver) ->
+          createResume(task, waiver);
       case OperatorRequest.SkipRecord(String task) -> createSkip(task);
       case OperatorRequest.AcceptLoss(String log) -> createAcceptLoss(log);
       case OperatorRequest.Drain(NodeId node, boolean isCancelled) ->
@@ -136,13 +137,13 @@ final class OperatorService implements AutoCloseable {
     return new Command.SkipRecord(record.task());
   }
 
-  private Command createResume(String taskName, Waiver waiver) {
+  private Command createResume(String taskName, RecoveryOverride waiver) {
     Ownership record = getRecord(taskName);
     Phase phase = findPhase(record);
-    if (phase != Phase.STOPPED && !(phase == Phase.RECOVERING && waiver == Waiver.LOSS)) {
+    if (phase != Phase.STOPPED && !(phase == Phase.RECOVERING && waiver == RecoveryOverride.LOSS)) {
       throw new IllegalArgumentException(taskName + " is not stopped");
     }
-    if (waiver == Waiver.NONE && !record.faults().isCrashLimitReached()) {
+    if (waiver == RecoveryOverride.NONE && !record.faults().isCrashLimitReached()) {
       throw new IllegalArgumentException(
           taskName + " resumes only if its divergence or loss is accepted");
     }

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Derives readers that fill plain records straight from the bytes, several times faster than
  * Jackson. Jackson defines the result: a direct reader returns the same value, or nothing. See
- * {@code journal/json-reader.md}.
+ * {@code journal/decisions/json-reader.md}.
  */
 final class DirectReaders {
   private static final Map<Class<?>, ValueReader> SCALAR_READERS =

@@ -2,7 +2,9 @@ package dev.ebb.planner;
 
 import java.util.List;
 
-/** The constants that tune a decision. See journal/planner-packing.md for their effects. */
+/**
+ * The constants that tune a decision. See journal/decisions/planner-packing.md for their effects.
+ */
 public final class Tuning {
   // Step 1: estimate.
 

@@ -8,13 +8,13 @@ import dev.ebb.api.PipelineDefinition;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.TaskId;
-import dev.ebb.worker.deploy.Chain;
-import dev.ebb.worker.deploy.Edge;
-import dev.ebb.worker.deploy.RecordingParameters;
-import dev.ebb.worker.deploy.Topology;
-import dev.ebb.worker.keyed.ShardSelector;
-import dev.ebb.worker.topic.ReplayHeader;
-import dev.ebb.worker.topic.SourceReport;
+import dev.ebb.runtime.graph.Chain;
+import dev.ebb.runtime.graph.Edge;
+import dev.ebb.runtime.graph.RecordingParameters;
+import dev.ebb.runtime.graph.Topology;
+import dev.ebb.runtime.keyed.ShardSelector;
+import dev.ebb.runtime.operator.RedriveHeader;
+import dev.ebb.runtime.operator.SourceReport;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -257,7 +257,7 @@ public final class TestDriver implements AutoCloseable {
 
   private static String formatHeaders(Message message) {
     return message.headers().stream()
-        .filter(header -> !Set.of("stack", ReplayHeader.NAME).contains(header.name()))
+        .filter(header -> !Set.of("stack", RedriveHeader.NAME).contains(header.name()))
         .map(
             header ->
                 header.name()

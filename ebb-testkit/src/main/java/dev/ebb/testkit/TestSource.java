@@ -1,7 +1,7 @@
 package dev.ebb.testkit;
 
 import dev.ebb.api.Message;
-import dev.ebb.worker.topic.SourceReport;
+import dev.ebb.runtime.operator.SourceReport;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;

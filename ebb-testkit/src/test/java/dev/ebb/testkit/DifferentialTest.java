@@ -28,7 +28,7 @@ class DifferentialTest {
     ManualCluster expected = runPipeline(seed, null);
     ManualCluster actual = runPipeline(seed, new Random(seed));
 
-    assertThat(actual.effectReplayCount).isPositive();
+    assertThat(actual.changelogReplayCount).isPositive();
     assertThat(actual.blockSummaries).isEqualTo(expected.blockSummaries);
     assertThat(actual.getTextsByTopic()).isEqualTo(expected.getTextsByTopic());
     assertThat(actual.getStateEntryCount()).isEqualTo(expected.getStateEntryCount());

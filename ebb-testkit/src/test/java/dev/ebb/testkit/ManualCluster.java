@@ -9,17 +9,17 @@ import dev.ebb.api.codec.Revision;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.metadata.ShardCounts;
+import dev.ebb.runtime.graph.Chain;
+import dev.ebb.runtime.graph.Topology;
+import dev.ebb.runtime.keyed.TaskState;
+import dev.ebb.runtime.operator.ChainExecutor;
+import dev.ebb.runtime.operator.ChainOutput;
+import dev.ebb.runtime.operator.CombineBuffer;
+import dev.ebb.runtime.operator.Stall;
 import dev.ebb.state.StateUnavailableException;
-import dev.ebb.worker.deploy.Chain;
-import dev.ebb.worker.deploy.Topology;
-import dev.ebb.worker.effects.EffectRecorder;
-import dev.ebb.worker.effects.EffectReplayer;
-import dev.ebb.worker.format.BlockEffects;
-import dev.ebb.worker.keyed.TaskState;
-import dev.ebb.worker.operator.ChainExecutor;
-import dev.ebb.worker.operator.ChainOutput;
-import dev.ebb.worker.operator.CombineBuffer;
-import dev.ebb.worker.operator.Stall;
+import dev.ebb.worker.changelog.ChangelogRecorder;
+import dev.ebb.worker.changelog.ChangelogReplayer;
+import dev.ebb.worker.format.BlockChangelog;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -46,7 +46,7 @@ final class ManualCluster {
 
   long timeMs = START_MS;
   long maxBlockBytes;
-  int effectReplayCount;
+  int changelogReplayCount;
   Revision revision = Revision.LATEST;
   OptionalInt maxEventTimeCalls = OptionalInt.empty();
 
@@ -190,7 +190,8 @@ final class ManualCluster {
       }
       blockBytes = 0;
       blockRecordCount = 0;
-      List<CombineBuffer> replayedBuffers = drawFault(3) ? tryReplayEffects(texts, handoffs) : null;
+      List<CombineBuffer> replayedBuffers =
+          drawFault(3) ? tryReplayChangelog(texts, handoffs) : null;
       if (replayedBuffers == null) {
         executeBlock(texts, handoffs);
       }
@@ -208,7 +209,7 @@ final class ManualCluster {
      * Runs the block on a copy of the store, as an owner that then fails, and applies its effects.
      * Returns the combine buffers after it, or null if it has logged no effects and must run again.
      */
-    private @Nullable List<CombineBuffer> tryReplayEffects(
+    private @Nullable List<CombineBuffer> tryReplayChangelog(
         List<String> texts, List<Handoff> handoffs) {
       InMemoryTaskStore checkpointStore = store;
       TaskState checkpointState = state.createDetachedView();
@@ -216,22 +217,23 @@ final class ManualCluster {
       store = new InMemoryTaskStore();
       checkpointStore.forEachCommitted((key, value) -> store.writeCommitted(key, value.array()));
       state = new TaskState(store, state.getTableNames(), state.getSchemas().takeSnapshot());
-      EffectRecorder recorder = EffectSeries.startSeries(state, buffers);
+      ChangelogRecorder recorder = ChangelogSeries.startSeries(state, buffers);
       executor = new ChainExecutor(id, topology, state, recorder, buffers);
       recorder.recordStep(
           () -> {
             executeBlock(texts, handoffs);
             return true;
           });
-      BlockEffects effects = recorder.finishBlock(EffectSeries.LARGE_BLOCK, executor::takeSnapshot);
+      BlockChangelog effects =
+          recorder.finishBlock(ChangelogSeries.LARGE_BLOCK, executor::takeSnapshot);
       store = checkpointStore;
       state = checkpointState;
       if (effects == null) {
         executor = new ChainExecutor(id, topology, state, this, buffers);
         return null;
       }
-      effectReplayCount++;
-      return EffectReplayer.applyEffects(effects, store, this, buffers);
+      changelogReplayCount++;
+      return ChangelogReplayer.applyChangelog(effects, store, this, buffers);
     }
 
     private void executeBlock(List<String> texts, List<Handoff> handoffs) {

@@ -7,7 +7,7 @@ import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.metadata.Candidate;
 import dev.ebb.cluster.metadata.Command;
-import dev.ebb.worker.operator.CallGuard;
+import dev.ebb.runtime.operator.CallGuard;
 import dev.ebb.worker.task.RunningTasks;
 import dev.ebb.worker.task.RunningTasks.Turn;
 import java.time.Duration;

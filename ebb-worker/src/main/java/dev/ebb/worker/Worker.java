@@ -15,17 +15,20 @@ import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.MonitoredObjectStore;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.metadata.Member;
+import dev.ebb.deploy.PipelineVersions;
+import dev.ebb.runtime.operator.UserCode;
 import dev.ebb.state.engine.StateEngine;
-import dev.ebb.worker.deploy.PipelineVersions;
 import dev.ebb.worker.format.Compression;
 import dev.ebb.worker.handoff.Handoffs;
 import dev.ebb.worker.migration.Migrations;
-import dev.ebb.worker.operator.UserCode;
 import dev.ebb.worker.output.Channel;
 import dev.ebb.worker.ownership.CheckpointStore;
 import dev.ebb.worker.ownership.CutService;
 import dev.ebb.worker.ownership.TaskTable;
 import dev.ebb.worker.ownership.WorkerServices;
+import dev.ebb.worker.serving.IsolationDetector;
+import dev.ebb.worker.serving.StateReader;
+import dev.ebb.worker.serving.WorkerTopicService;
 import dev.ebb.worker.task.BufferLimits;
 import dev.ebb.worker.task.GroupCommit;
 import dev.ebb.worker.task.ParallelExecutor;
@@ -58,7 +61,7 @@ public final class Worker implements AutoCloseable {
   private final MonitoredObjectStore monitoredStore;
   private final CountingObjectStore objectStore;
   private final CrossZoneMeter crossZoneMeter;
-  private final InputSurvey inputSurvey;
+  private final InputProbe inputProbe;
   private final WorkerServices services;
   private final GroupCommit groupCommit;
   private final Handoffs handoffs;
@@ -92,7 +95,7 @@ public final class Worker implements AutoCloseable {
     monitoredStore = new MonitoredObjectStore(environment.objectStore());
     objectStore = new CountingObjectStore(monitoredStore);
     crossZoneMeter = new CrossZoneMeter(network, control);
-    inputSurvey = new InputSurvey(loop, network, control, this::listRunningTasks);
+    inputProbe = new InputProbe(loop, network, control, this::listRunningTasks);
     services = createServices(environment, versions);
     TaskServices taskServices = services.taskServices();
     groupCommit = taskServices.groupCommit();
@@ -151,7 +154,7 @@ public final class Worker implements AutoCloseable {
     reporting.cancel();
     isolationCheck.cancel();
     watchdog.close();
-    inputSurvey.close();
+    inputProbe.close();
     rollout.close();
     topicService.close();
     table.close();
@@ -208,7 +211,7 @@ public final class Worker implements AutoCloseable {
                 control.getSelf().getNodeId(),
                 environment.stallsMs(),
                 groupCommit::getSlowestReplica),
-            inputSurvey::isInputAvailable,
+            inputProbe::isInputAvailable,
             this::isIsolated,
             this::addReadyChannel);
     return new WorkerServices(

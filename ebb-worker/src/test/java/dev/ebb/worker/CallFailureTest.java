@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.Command.RecordFailedCall.Action;
-import dev.ebb.worker.operator.CallGuard;
-import dev.ebb.worker.operator.LegacyTimeCheck;
+import dev.ebb.runtime.operator.CallGuard;
+import dev.ebb.runtime.operator.LegacyTimeCheck;
 import org.junit.jupiter.api.Test;
 
 /** The errors are created in the engine's package, as their stack traces show. */

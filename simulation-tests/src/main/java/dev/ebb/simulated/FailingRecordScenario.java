@@ -1,7 +1,7 @@
 package dev.ebb.simulated;
 
 import dev.ebb.cluster.metadata.Ownership;
-import dev.ebb.cluster.metadata.Waiver;
+import dev.ebb.cluster.metadata.RecoveryOverride;
 import dev.ebb.coordinator.OperatorRequest;
 import dev.ebb.simulated.cluster.ClusterConfig;
 import dev.ebb.simulated.cluster.SimulatedCluster;
@@ -57,7 +57,7 @@ final class FailingRecordScenario {
         String task = record.task().toString();
         cluster.trySubmit(
             record.faults().lastError().contains("key '" + FailingRecordWorkload.SLOW_KEY + "'")
-                ? new OperatorRequest.ResumeTask(task, Waiver.NONE)
+                ? new OperatorRequest.ResumeTask(task, RecoveryOverride.NONE)
                 : new OperatorRequest.SkipRecord(task));
       }
     }

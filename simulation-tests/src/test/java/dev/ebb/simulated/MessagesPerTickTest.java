@@ -17,7 +17,7 @@ class MessagesPerTickTest {
     Map<String, Long> counts = countMessages(8);
 
     long messageCount =
-        counts.get("HandoffMessage.Frame") + counts.getOrDefault("HandoffMessage.Receipt", 0L);
+        counts.get("HandoffMessage.Frame") + counts.getOrDefault("HandoffMessage.Ack", 0L);
     assertThat(Math.round(messageCount / countEntries(counts))).isBetween(1L, 7L);
   }
 

@@ -8,7 +8,7 @@ import dev.ebb.api.Pipeline;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.io.Disk;
 import dev.ebb.cluster.io.DiskFile;
-import dev.ebb.cluster.metadata.Waiver;
+import dev.ebb.cluster.metadata.RecoveryOverride;
 import dev.ebb.coordinator.ClusterStatus;
 import dev.ebb.coordinator.OperatorRequest.AcceptLoss;
 import dev.ebb.coordinator.OperatorRequest.ResumeTask;
@@ -44,7 +44,8 @@ class OperatorRequestTest {
   @ValueSource(longs = {1, 2})
   void resumesAfterAReplayThatGaveFewerOutputs(long seed) {
     startCluster(seed);
-    assertThatThrownBy(() -> cluster.submit(new ResumeTask("task-0-0", Waiver.DIVERGENCE)))
+    assertThatThrownBy(
+            () -> cluster.submit(new ResumeTask("task-0-0", RecoveryOverride.DIVERGENCE)))
         .hasMessageContaining("task-0-0 is not stopped");
     // The replay's sequence numbers and offsets end below those that their receivers have seen.
     long restartNumber = client.getNextNumber();
@@ -52,9 +53,10 @@ class OperatorRequestTest {
     restartWorkers(_ -> {});
 
     List<String> tasks = waitForNames("(task-[-\\d]+) on .*stage 'impure'");
-    assertThatThrownBy(() -> cluster.submit(new ResumeTask(tasks.getFirst(), Waiver.NONE)))
+    assertThatThrownBy(
+            () -> cluster.submit(new ResumeTask(tasks.getFirst(), RecoveryOverride.NONE)))
         .hasMessageContaining("only if its divergence or loss is accepted");
-    tasks.forEach(task -> cluster.submit(new ResumeTask(task, Waiver.DIVERGENCE)));
+    tasks.forEach(task -> cluster.submit(new ResumeTask(task, RecoveryOverride.DIVERGENCE)));
 
     verifyNewNumbersArriveOnce();
   }
@@ -139,7 +141,7 @@ class OperatorRequestTest {
     assertThat(counts.running()).isEqualTo(counts.total() - 1);
 
     impureFilter = _ -> true;
-    cluster.submit(new ResumeTask(tasks.getFirst(), Waiver.NONE));
+    cluster.submit(new ResumeTask(tasks.getFirst(), RecoveryOverride.NONE));
     verifyNewNumbersArriveOnce();
     assertThat(client.listReceived("downstream", 0))
         .doesNotHaveDuplicates()

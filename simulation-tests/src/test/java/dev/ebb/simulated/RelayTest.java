@@ -32,7 +32,7 @@ class RelayTest {
   @Test
   void allToAllShuffleKeepsToTheGrid() {
     Scenario scenario = startScenario(36, new ShuffleWorkload(1000));
-    // The direct connections of the first seconds close after their last receipts.
+    // The direct connections of the first seconds close after their last acks.
     simulation.runFor(Duration.ofSeconds(5));
     try (var meter = new TrafficMeter(simulation)) {
       simulation.runFor(Duration.ofSeconds(1));

@@ -10,7 +10,7 @@ import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.Ownership;
-import dev.ebb.cluster.metadata.Waiver;
+import dev.ebb.cluster.metadata.RecoveryOverride;
 import dev.ebb.coordinator.ClusterStatus;
 import dev.ebb.coordinator.OperatorRequest;
 import dev.ebb.simulated.cluster.ClusterConfig;
@@ -228,7 +228,8 @@ class WaitingTaskTest {
   private void resumeAndVerifyOutputs(Ownership stopped, Fault fault) {
     impureFilter = _ -> true;
     if (fault == Fault.CRASH) {
-      cluster.submit(new OperatorRequest.ResumeTask(stopped.task().toString(), Waiver.NONE));
+      cluster.submit(
+          new OperatorRequest.ResumeTask(stopped.task().toString(), RecoveryOverride.NONE));
     } else {
       // The next replay is exact.
       List<SimulatedNode> workers = cluster.listNodes(SimulatedNode::isWorker);

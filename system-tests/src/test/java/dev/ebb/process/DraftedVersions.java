@@ -2,8 +2,8 @@ package dev.ebb.process;
 
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.ShardCounts;
-import dev.ebb.worker.deploy.ContentStore;
-import dev.ebb.worker.deploy.PipelineSource;
+import dev.ebb.deploy.ContentStore;
+import dev.ebb.deploy.PipelineSource;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.ShardCounts;
-import dev.ebb.worker.deploy.ContentStore;
-import dev.ebb.worker.deploy.PipelineSource;
-import dev.ebb.worker.schema.Change;
-import dev.ebb.worker.schema.Change.Severity;
+import dev.ebb.deploy.ContentStore;
+import dev.ebb.deploy.PipelineSource;
+import dev.ebb.runtime.schema.Change;
+import dev.ebb.runtime.schema.Change.Severity;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Comparator;

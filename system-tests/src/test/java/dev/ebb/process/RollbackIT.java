@@ -6,7 +6,7 @@ import static org.awaitility.Awaitility.await;
 import dev.ebb.cli.client.AdminClient;
 import dev.ebb.cli.client.UrlOption;
 import dev.ebb.cluster.metadata.Deployment;
-import dev.ebb.worker.deploy.PipelineSource;
+import dev.ebb.deploy.PipelineSource;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

@@ -2,10 +2,10 @@ package dev.ebb.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ebb.deploy.PipelineSource;
 import dev.ebb.process.PipelineJars;
+import dev.ebb.runtime.schema.Change;
 import dev.ebb.testkit.TypeChangesIT.Row;
-import dev.ebb.worker.deploy.PipelineSource;
-import dev.ebb.worker.schema.Change;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

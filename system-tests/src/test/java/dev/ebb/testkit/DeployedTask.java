@@ -3,7 +3,7 @@ package dev.ebb.testkit;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.codec.Revision;
 import dev.ebb.cluster.metadata.Deployment;
-import dev.ebb.worker.deploy.PipelineSource;
+import dev.ebb.deploy.PipelineSource;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

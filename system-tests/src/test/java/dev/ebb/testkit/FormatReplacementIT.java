@@ -2,8 +2,8 @@ package dev.ebb.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ebb.deploy.PipelineSource;
 import dev.ebb.process.PipelineJars;
-import dev.ebb.worker.deploy.PipelineSource;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.ShardCounts;
+import dev.ebb.deploy.JarLoader;
+import dev.ebb.deploy.LoadedPipeline;
+import dev.ebb.deploy.PipelineSource;
 import dev.ebb.process.PipelineJars;
 import dev.ebb.state.objects.DirectoryObjectStore;
-import dev.ebb.worker.deploy.JarLoader;
-import dev.ebb.worker.deploy.LoadedPipeline;
-import dev.ebb.worker.deploy.PipelineSource;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

@@ -4,7 +4,7 @@ import dev.ebb.admin.http.Request;
 import dev.ebb.admin.http.Response;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.metadata.ClusterDescription;
-import dev.ebb.gateway.relay.TopicClient;
+import dev.ebb.gateway.rpc.TopicClient;
 import dev.ebb.worker.ownership.CutService;
 import java.io.IOException;
 import java.util.List;

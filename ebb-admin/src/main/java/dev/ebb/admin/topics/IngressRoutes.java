@@ -4,12 +4,12 @@ import dev.ebb.admin.http.QueryParameters;
 import dev.ebb.admin.http.Request;
 import dev.ebb.admin.http.Response;
 import dev.ebb.cluster.catalog.TopicSettings;
-import dev.ebb.gateway.relay.JsonLines;
-import dev.ebb.gateway.relay.RelayException;
-import dev.ebb.gateway.relay.RelayMessage;
-import dev.ebb.gateway.relay.RestoredProducers;
-import dev.ebb.gateway.relay.TopicClient;
-import dev.ebb.gateway.relay.TopicWriter;
+import dev.ebb.gateway.rpc.JsonLines;
+import dev.ebb.gateway.rpc.RestoredProducers;
+import dev.ebb.gateway.rpc.RpcException;
+import dev.ebb.gateway.rpc.RpcMessage;
+import dev.ebb.gateway.rpc.TopicClient;
+import dev.ebb.gateway.rpc.TopicWriter;
 import dev.ebb.worker.topic.ProducerBatch;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -52,8 +52,8 @@ public final class IngressRoutes {
     if (!bodyBytes.tryAcquire(reservedBytes)) {
       // A client that is still sending would see a reset instead of the response.
       request.exchange().getRequestBody().transferTo(OutputStream.nullOutputStream());
-      throw new RelayException(
-          RelayException.Kind.OVERLOADED,
+      throw new RpcException(
+          RpcException.Kind.OVERLOADED,
           "backpressure: too many bytes are in flight, so repeat the request");
     }
     try {
@@ -67,7 +67,7 @@ public final class IngressRoutes {
 
   private int writeBody(Request request, byte[] body) {
     var query = new QueryParameters(request, Set.of("producer", "sequence", "key", "first_line"));
-    RelayMessage.Topic topic = TopicRoutes.getInputTopic(client, request.pathSuffix());
+    RpcMessage.Topic topic = TopicRoutes.getInputTopic(client, request.pathSuffix());
     long firstLineNumber =
         query.find("first_line") == null ? 1 : query.getNumber("first_line", Long.MAX_VALUE / 2);
     ProducerToken producer = identifyProducer(query, topic.settings());

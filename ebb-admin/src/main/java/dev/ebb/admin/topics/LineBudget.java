@@ -1,7 +1,7 @@
 package dev.ebb.admin.topics;
 
-import dev.ebb.gateway.relay.JsonLines;
-import dev.ebb.gateway.relay.RelayException;
+import dev.ebb.gateway.rpc.JsonLines;
+import dev.ebb.gateway.rpc.RpcException;
 import java.util.concurrent.Semaphore;
 import java.util.function.IntSupplier;
 
@@ -18,8 +18,8 @@ final class LineBudget {
       lineCount += body[index] == '\n' ? 1 : 0;
     }
     if (!lines.tryAcquire(lineCount)) {
-      throw new RelayException(
-          RelayException.Kind.OVERLOADED,
+      throw new RpcException(
+          RpcException.Kind.OVERLOADED,
           "backpressure: too many lines are in flight, so repeat the request");
     }
     try {

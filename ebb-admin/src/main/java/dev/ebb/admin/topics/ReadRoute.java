@@ -6,10 +6,10 @@ import dev.ebb.admin.http.Response;
 import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.codec.Bytes;
-import dev.ebb.gateway.relay.RelayException;
-import dev.ebb.gateway.relay.RelayMessage;
-import dev.ebb.gateway.relay.TopicClient;
-import dev.ebb.gateway.relay.TopicReader;
+import dev.ebb.gateway.rpc.RpcException;
+import dev.ebb.gateway.rpc.RpcMessage;
+import dev.ebb.gateway.rpc.TopicClient;
+import dev.ebb.gateway.rpc.TopicReader;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -87,11 +87,11 @@ public final class ReadRoute {
 
   Response readRecords(Request request) throws IOException {
     ReadRequest body = TopicRoutes.parseBody(request, ReadRequest.class);
-    RelayMessage.Topic topic = client.getTopic(request.pathSuffix());
+    RpcMessage.Topic topic = client.getTopic(request.pathSuffix());
     String clusterId = client.getLayout().clusterId();
     if (body.clusterId() != null && !body.clusterId().equals(clusterId)) {
-      throw new RelayException(
-          RelayException.Kind.CONFLICT,
+      throw new RpcException(
+          RpcException.Kind.CONFLICT,
           ("cluster %s has replaced cluster %s, as after a restore, and the offsets do not apply"
                   + " to it: read from the beginning or the end")
               .formatted(clusterId, body.clusterId()));
@@ -114,8 +114,8 @@ public final class ReadRoute {
     int sizeBytes = (int) Math.min(page.sizeBytes(), MAX_UNSENT_BYTES);
     try {
       if (!unsentBytes.tryAcquire(sizeBytes, SEND_WAIT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
-        throw new RelayException(
-            RelayException.Kind.OVERLOADED,
+        throw new RpcException(
+            RpcException.Kind.OVERLOADED,
             "backpressure: other readers have yet to receive their pages, so repeat the request");
       }
     } catch (InterruptedException _) {
@@ -132,7 +132,7 @@ public final class ReadRoute {
         () -> unsentBytes.release(sizeBytes));
   }
 
-  private static List<Long> parseOffsets(ReadRequest body, RelayMessage.Topic topic) {
+  private static List<Long> parseOffsets(ReadRequest body, RpcMessage.Topic topic) {
     int partitionCount = topic.partitions().size();
     if (body.offsets() == null) {
       return Collections.nCopies(
@@ -151,8 +151,8 @@ public final class ReadRoute {
     // A deploy that adds a chain adds its partitions, and this node may learn of that last.
     if (topic.getName().equals(Pipeline.DEAD_LETTER_TOPIC) && !offsets.isEmpty()) {
       if (offsets.size() > partitionCount && body.clusterId() != null) {
-        throw new RelayException(
-            RelayException.Kind.UNAVAILABLE, "a deploy is adding partitions: repeat the request");
+        throw new RpcException(
+            RpcException.Kind.UNAVAILABLE, "a deploy is adding partitions: repeat the request");
       }
       offsets.addAll(Collections.nCopies(Math.max(0, partitionCount - offsets.size()), 0L));
     }

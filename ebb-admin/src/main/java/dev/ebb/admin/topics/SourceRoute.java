@@ -10,11 +10,11 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
-import dev.ebb.gateway.relay.RelayMessage;
-import dev.ebb.gateway.relay.SourceWriter;
-import dev.ebb.gateway.relay.TopicClient;
-import dev.ebb.worker.topic.ReplayBatch;
-import dev.ebb.worker.topic.ReplayHeader;
+import dev.ebb.gateway.rpc.RpcMessage;
+import dev.ebb.gateway.rpc.SourceWriter;
+import dev.ebb.gateway.rpc.TopicClient;
+import dev.ebb.runtime.operator.RedriveHeader;
+import dev.ebb.worker.topic.RedriveBatch;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -104,7 +104,7 @@ public final class SourceRoute {
       List<Message> messages =
           decodeBatch(request.readBody(CONTENT_TYPE, SourceWriter.MAX_BATCH_BYTES));
       var query = new QueryParameters(request, PARAMETER_NAMES);
-      RelayMessage.Topic topic = TopicRoutes.getInputTopic(client, request.pathSuffix());
+      RpcMessage.Topic topic = TopicRoutes.getInputTopic(client, request.pathSuffix());
       boolean isQuery = query.find("end") == null;
       String name = isQuery ? "" : query.getRequired("name");
       if (name.length() > MAX_NAME_LENGTH) {
@@ -141,7 +141,7 @@ public final class SourceRoute {
       throw TopicRoutes.createInvalid(
           "the body must have up to " + MAX_HEARTBEAT_COUNT + " heartbeats");
     }
-    RelayMessage.Topic topic = TopicRoutes.getInputTopic(client, request.pathSuffix());
+    RpcMessage.Topic topic = TopicRoutes.getInputTopic(client, request.pathSuffix());
     List<Long> offsets =
         heartbeats.stream()
             .gather(
@@ -150,7 +150,7 @@ public final class SourceRoute {
     return Response.createJson(Map.of("offsets", offsets, "time_ms", client.getWallTimeMs()));
   }
 
-  private long appendHeartbeat(RelayMessage.Topic topic, Heartbeat heartbeat) {
+  private long appendHeartbeat(RpcMessage.Topic topic, Heartbeat heartbeat) {
     return new SourceWriter(client, topic, heartbeat.source, heartbeat.name, heartbeat.partition)
         .appendRecords(
             heartbeat.start,
@@ -178,19 +178,19 @@ public final class SourceRoute {
         decodeBatch(request.readBody(CONTENT_TYPE, SourceWriter.MAX_BATCH_BYTES));
     if (!deadLetters.stream().allMatch(SourceRoute::isReplayable)) {
       throw TopicRoutes.createInvalid(
-          "a dead letter has no valid header '" + ReplayHeader.NAME + "'");
+          "a dead letter has no valid header '" + RedriveHeader.NAME + "'");
     }
-    RelayMessage.Topic topic = client.getTopic(Pipeline.DEAD_LETTER_TOPIC);
+    RpcMessage.Topic topic = client.getTopic(Pipeline.DEAD_LETTER_TOPIC);
     long partition =
         new QueryParameters(request, Set.of("partition"))
             .getNumber("partition", topic.partitions().size() - 1L);
-    SourceWriter.appendCommand(client, topic, (int) partition, new ReplayBatch(deadLetters));
+    SourceWriter.appendCommand(client, topic, (int) partition, new RedriveBatch(deadLetters));
     return Response.createJson(Map.of("records", deadLetters.size()));
   }
 
   private static boolean isReplayable(Message deadLetter) {
     try {
-      return ReplayHeader.find(deadLetter).isPresent();
+      return RedriveHeader.find(deadLetter).isPresent();
     } catch (DecodingException _) {
       return false;
     }

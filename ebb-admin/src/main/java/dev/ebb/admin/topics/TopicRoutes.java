@@ -9,9 +9,9 @@ import dev.ebb.admin.http.Route;
 import dev.ebb.cluster.catalog.CatalogChange;
 import dev.ebb.cluster.catalog.TopicSettings;
 import dev.ebb.cluster.security.Right;
-import dev.ebb.gateway.relay.RelayException;
-import dev.ebb.gateway.relay.RelayMessage;
-import dev.ebb.gateway.relay.TopicClient;
+import dev.ebb.gateway.rpc.RpcException;
+import dev.ebb.gateway.rpc.RpcMessage;
+import dev.ebb.gateway.rpc.TopicClient;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.util.List;
@@ -89,16 +89,16 @@ public final class TopicRoutes {
     }
   }
 
-  static RelayMessage.Topic getInputTopic(TopicClient client, String name) {
-    RelayMessage.Topic topic = client.getTopic(name);
+  static RpcMessage.Topic getInputTopic(TopicClient client, String name) {
+    RpcMessage.Topic topic = client.getTopic(name);
     if (!topic.isInput()) {
       throw createInvalid("topic '" + name + "' is an output of the pipeline, and is read-only");
     }
     return topic;
   }
 
-  static RelayException createInvalid(String message) {
-    return new RelayException(RelayException.Kind.INVALID, message);
+  static RpcException createInvalid(String message) {
+    return new RpcException(RpcException.Kind.INVALID, message);
   }
 
   private Response listTopics() {
@@ -133,7 +133,7 @@ public final class TopicRoutes {
     return Response.create(HttpURLConnection.HTTP_OK, Json.CONTENT_TYPE, json + "\n");
   }
 
-  private static TopicView describeTopic(RelayMessage.Topic topic) {
+  private static TopicView describeTopic(RpcMessage.Topic topic) {
     TopicSettings settings = topic.settings();
     int partitionCount = topic.partitions().size();
     return topic.isInput()
@@ -168,13 +168,13 @@ public final class TopicRoutes {
         request -> {
           try {
             return handler.handle(request);
-          } catch (RelayException failure) {
+          } catch (RpcException failure) {
             return createErrorResponse(failure);
           }
         });
   }
 
-  private static Response createErrorResponse(RelayException failure) {
+  private static Response createErrorResponse(RpcException failure) {
     String message = String.valueOf(failure.getMessage());
     return switch (failure.getKind()) {
       case INVALID -> Response.createError(HttpURLConnection.HTTP_BAD_REQUEST, message);

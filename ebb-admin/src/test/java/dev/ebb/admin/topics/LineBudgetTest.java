@@ -3,7 +3,7 @@ package dev.ebb.admin.topics;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ebb.gateway.relay.JsonLines;
+import dev.ebb.gateway.rpc.JsonLines;
 import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.Test;
 

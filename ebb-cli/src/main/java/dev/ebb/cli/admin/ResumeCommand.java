@@ -2,7 +2,7 @@ package dev.ebb.cli.admin;
 
 import dev.ebb.cli.client.AdminClient;
 import dev.ebb.cli.client.UrlOption;
-import dev.ebb.cluster.metadata.Waiver;
+import dev.ebb.cluster.metadata.RecoveryOverride;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -20,7 +20,7 @@ public final class ResumeCommand implements Callable<Integer> {
       names = "--accept",
       paramLabel = "divergence|loss",
       description = "Accept other outputs than before, or also the loss of unreadable inputs.")
-  private Waiver waiver = Waiver.NONE;
+  private RecoveryOverride waiver = RecoveryOverride.NONE;
 
   @Mixin private UrlOption urlOption = new UrlOption();
 

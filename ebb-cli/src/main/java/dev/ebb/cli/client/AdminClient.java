@@ -4,7 +4,7 @@ import dev.ebb.admin.UploadRoutes;
 import dev.ebb.admin.http.Json;
 import dev.ebb.cli.credentials.UserCredentials;
 import dev.ebb.cluster.metadata.Deployment;
-import dev.ebb.cluster.metadata.Waiver;
+import dev.ebb.cluster.metadata.RecoveryOverride;
 import dev.ebb.cluster.system.ConfigurationException;
 import dev.ebb.coordinator.ClusterStatus;
 import dev.ebb.planner.CapacityEstimate;
@@ -83,7 +83,8 @@ public final class AdminClient implements AutoCloseable {
     post("/drain", Map.of("node", nodeId, "cancel", isCancelled));
   }
 
-  public void resumeTask(String task, Waiver waiver) throws IOException, InterruptedException {
+  public void resumeTask(String task, RecoveryOverride waiver)
+      throws IOException, InterruptedException {
     post("/resume", Map.of("task", task, "accept", waiver.name()));
   }
 

@@ -3,7 +3,7 @@ package dev.ebb.cli.connect;
 import dev.ebb.admin.http.Json;
 import dev.ebb.admin.topics.SourceRoute;
 import dev.ebb.cli.client.RetryingClient;
-import dev.ebb.gateway.relay.SourceWriter;
+import dev.ebb.gateway.rpc.SourceWriter;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.OffsetDateTime;

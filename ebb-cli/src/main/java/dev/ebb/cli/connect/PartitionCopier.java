@@ -8,7 +8,7 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.cli.client.RetryingClient;
 import dev.ebb.cli.connect.SourcePosition.CopiedRecord;
 import dev.ebb.gateway.batch.BatchEncoder;
-import dev.ebb.gateway.relay.SourceWriter;
+import dev.ebb.gateway.rpc.SourceWriter;
 import dev.ebb.worker.topic.RecordFingerprint;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package dev.ebb.cli.connect;
 
-import dev.ebb.gateway.relay.SourceWriter;
+import dev.ebb.gateway.rpc.SourceWriter;
 import org.jspecify.annotations.Nullable;
 
 /**

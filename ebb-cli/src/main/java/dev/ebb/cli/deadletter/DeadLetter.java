@@ -5,9 +5,9 @@ import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Schema;
-import dev.ebb.gateway.relay.SourceWriter;
-import dev.ebb.worker.schema.Schemas;
-import dev.ebb.worker.topic.ReplayHeader;
+import dev.ebb.gateway.rpc.SourceWriter;
+import dev.ebb.runtime.operator.RedriveHeader;
+import dev.ebb.runtime.schema.Schemas;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -36,7 +36,7 @@ record DeadLetter(int partition, long offset, Message message) {
 
   /** Returns what a replay sends, or nothing if no stage or no request can take the record. */
   Optional<DeadLetter> createReplay() {
-    return ReplayHeader.find(message)
+    return RedriveHeader.find(message)
         .map(header -> header.appendTo(header.removeFailureHeaders(message)))
         .filter(
             replay ->
@@ -70,7 +70,7 @@ record DeadLetter(int partition, long offset, Message message) {
   }
 
   private @Nullable Object renderRecord(Bytes value) {
-    Schema schema = ReplayHeader.find(message).map(ReplayHeader::schema).orElse(null);
+    Schema schema = RedriveHeader.find(message).map(RedriveHeader::schema).orElse(null);
     return schema == null || Schemas.listParts(schema).anyMatch(Schema.Opaque.class::isInstance)
         ? JsonRenderer.renderBytes(value)
         : new JsonRenderer(schema, new Decoder(value)).readValue(schema);

@@ -6,7 +6,7 @@ import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.Schema;
-import dev.ebb.worker.schema.Schemas;
+import dev.ebb.runtime.schema.Schemas;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;

@@ -20,8 +20,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Lowers the priority of the JIT compiler and of the collector's concurrent marking. On one core
  * they otherwise take half of a node's start, and half of a worker after each migration and during
- * each marking cycle: see journal/planner.md. The JVM's own option for this prints a warning unless
- * it runs as root.
+ * each marking cycle: see journal/decisions/planner.md. The JVM's own option for this prints a
+ * warning unless it runs as root.
  */
 public final class JvmThreadPriority {
   private static final Logger LOG = LoggerFactory.getLogger(JvmThreadPriority.class);

@@ -2,7 +2,7 @@ package dev.ebb.cli.options;
 
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.system.ConfigurationException;
-import dev.ebb.worker.deploy.PipelineSource;
+import dev.ebb.deploy.PipelineSource;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -8,7 +8,7 @@ import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.ShardCounts;
 import dev.ebb.cluster.system.ConfigurationException;
 import dev.ebb.coordinator.history.PositionStore;
-import dev.ebb.worker.deploy.PipelineSource;
+import dev.ebb.deploy.PipelineSource;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Supplier;

@@ -15,7 +15,7 @@ public final class TaskOptions {
 
   // 2s shortens a failover, but costs CPU time and object-store requests all day. Use it if
   // failover
-  // time matters more than cost: see journal/failover-time.md.
+  // time matters more than cost: see journal/decisions/failover-time.md.
   @Option(
       names = "--checkpoint-interval",
       paramLabel = "DURATION",

@@ -1,6 +1,6 @@
 package dev.ebb.cli.topic;
 
-import dev.ebb.gateway.relay.JsonLines;
+import dev.ebb.gateway.rpc.JsonLines;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;

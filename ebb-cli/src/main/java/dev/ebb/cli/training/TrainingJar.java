@@ -17,7 +17,8 @@ import java.util.stream.Stream;
  * loads a pipeline's class from the AOT cache.
  *
  * <p>A pipeline's classes can be unloaded. JDK 25 then leaves them in the cached method profiles,
- * and crashes when it compiles one of those methods: see journal/start-up-and-idle-cost.md.
+ * and crashes when it compiles one of those methods: see
+ * journal/decisions/start-up-and-idle-cost.md.
  */
 final class TrainingJar {
   private static final ClassTransform ADD_MARKER =

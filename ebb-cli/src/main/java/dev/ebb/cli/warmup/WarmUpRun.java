@@ -9,12 +9,12 @@ import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.security.NodeCredentials;
 import dev.ebb.cluster.system.FileOperations;
 import dev.ebb.cluster.system.NettyEventLoop;
+import dev.ebb.deploy.LoadedPipeline;
+import dev.ebb.deploy.PipelineVersions;
 import dev.ebb.gateway.batch.KafkaBatchDecoder;
 import dev.ebb.gateway.kafka.LoopbackClient;
+import dev.ebb.runtime.graph.Topology;
 import dev.ebb.state.objects.DirectoryObjectStore;
-import dev.ebb.worker.deploy.LoadedPipeline;
-import dev.ebb.worker.deploy.PipelineVersions;
-import dev.ebb.worker.deploy.Topology;
 import dev.ebb.worker.warmup.InputSample;
 import dev.ebb.worker.warmup.WarmUpRunner;
 import java.io.IOException;
@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Sends a sample through a {@link PrivateCluster}, until the compiler has little left to do. See
- * {@code journal/moving-tasks-to-a-new-jvm.md}.
+ * {@code journal/decisions/moving-tasks-to-a-new-jvm.md}.
  */
 public final class WarmUpRun implements Cancellable {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUpRun.class);

@@ -13,7 +13,7 @@ import dev.ebb.admin.topics.SourceRoute;
 import dev.ebb.cli.client.AdminClient;
 import dev.ebb.cli.client.RetryingClient;
 import dev.ebb.cluster.Address;
-import dev.ebb.gateway.relay.SourceWriter;
+import dev.ebb.gateway.rpc.SourceWriter;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Instant;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
-import dev.ebb.gateway.relay.SourceWriter;
-import dev.ebb.worker.topic.ReplayHeader;
+import dev.ebb.gateway.rpc.SourceWriter;
+import dev.ebb.runtime.operator.RedriveHeader;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -31,7 +31,8 @@ class ReplayCommandTest {
 
   private static DeadLetter createDeadLetter(int sizeBytes) {
     var header =
-        new ReplayHeader(new ReplayHeader.Id(0, 0, 0, 0), "check", "in", null, null, 0, null, null);
+        new RedriveHeader(
+            new RedriveHeader.Id(0, 0, 0, 0), "check", "in", null, null, 0, null, null);
     Message failed =
         new Message(null, Bytes.wrap(new byte[sizeBytes])).withHeader("stack", "x".repeat(2000));
     return new DeadLetter(0, 0, header.appendTo(failed));

@@ -2,7 +2,7 @@ package dev.ebb.cli.topic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ebb.gateway.relay.JsonLines;
+import dev.ebb.gateway.rpc.JsonLines;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

@@ -131,9 +131,12 @@ public sealed interface Command {
   record RecordCrash(TaskId task, Incarnation owner, String error) implements Command {}
 
   /** Clears a task's crashes, and grants {@code waiver} until its next checkpoint. */
-  record ResumeTask(TaskId task, Waiver waiver) implements Command {}
+  record ResumeTask(TaskId task, RecoveryOverride waiver) implements Command {}
 
-  /** Grants {@link Waiver#LOSS} to each task whose recovery would read {@code writer}'s log. */
+  /**
+   * Grants {@link RecoveryOverride#LOSS} to each task whose recovery would read {@code writer}'s
+   * log.
+   */
   record AcceptLoss(Incarnation writer) implements Command {}
 
   /**

@@ -15,15 +15,15 @@ import org.jspecify.annotations.Nullable;
 public record TaskFaults(
     int crashCount,
     String lastError,
-    Waiver waiver,
+    RecoveryOverride waiver,
     @Nullable FailedRecord failedRecord,
     List<FailedRecord> recordsToSkip) {
-  public static final TaskFaults NONE = new TaskFaults(0, "", Waiver.NONE);
+  public static final TaskFaults NONE = new TaskFaults(0, "", RecoveryOverride.NONE);
 
   /** The first crash may have had another cause. The second is a replay on a new JVM. */
   private static final int MAX_CRASH_COUNT = 2;
 
-  public TaskFaults(int crashCount, String lastError, Waiver waiver) {
+  public TaskFaults(int crashCount, String lastError, RecoveryOverride waiver) {
     this(crashCount, lastError, waiver, null, List.of());
   }
 
@@ -72,10 +72,10 @@ public record TaskFaults(
 
   /** Drops the operator's decisions, which apply to one recovery. */
   public TaskFaults clearDecisions() {
-    return new TaskFaults(crashCount, lastError, Waiver.NONE, failedRecord, List.of());
+    return new TaskFaults(crashCount, lastError, RecoveryOverride.NONE, failedRecord, List.of());
   }
 
-  public TaskFaults addWaiver(Waiver granted) {
+  public TaskFaults addOverride(RecoveryOverride granted) {
     return waiver.includes(granted)
         ? this
         : new TaskFaults(crashCount, lastError, granted, failedRecord, recordsToSkip);

@@ -13,7 +13,7 @@ import java.time.Duration;
  * Notices that the leader's process has ended, long before an election timeout does. It holds a
  * connection to the leader, and takes it for dead if that closes and a new one is refused.
  */
-final class LeaderWatch implements Receiver<SurveyMessage>, AutoCloseable {
+final class LeaderWatch implements Receiver<ProbeMessage>, AutoCloseable {
   /** A machine that has restarted resets a connection only when data arrives on it. */
   private static final Duration QUERY_INTERVAL = Duration.ofMillis(250);
 
@@ -22,7 +22,7 @@ final class LeaderWatch implements Receiver<SurveyMessage>, AutoCloseable {
   private final Address leader;
   private final Runnable onLeaderExited;
   private final Cancellable queryTimer;
-  private Connection<SurveyMessage> connection;
+  private Connection<ProbeMessage> connection;
   private boolean isAwaitingAnswer = true;
   private boolean hasAnswer;
 
@@ -36,13 +36,13 @@ final class LeaderWatch implements Receiver<SurveyMessage>, AutoCloseable {
   }
 
   @Override
-  public void onMessage(Connection<SurveyMessage> source, SurveyMessage message) {
+  public void onMessage(Connection<ProbeMessage> source, ProbeMessage message) {
     hasAnswer = true;
     isAwaitingAnswer = false;
   }
 
   @Override
-  public void onClose(Connection<SurveyMessage> source) {
+  public void onClose(Connection<ProbeMessage> source) {
     if (hasAnswer) {
       hasAnswer = false;
       connection = sendQuery();
@@ -60,13 +60,13 @@ final class LeaderWatch implements Receiver<SurveyMessage>, AutoCloseable {
   private void repeatQuery() {
     if (!isAwaitingAnswer) {
       isAwaitingAnswer = true;
-      connection.send(new SurveyMessage.Query());
+      connection.send(new ProbeMessage.Query());
     }
   }
 
-  private Connection<SurveyMessage> sendQuery() {
-    var opened = network.connect(leader, SurveyMessage.PROTOCOL, loop, this);
-    opened.send(new SurveyMessage.Query());
+  private Connection<ProbeMessage> sendQuery() {
+    var opened = network.connect(leader, ProbeMessage.PROTOCOL, loop, this);
+    opened.send(new ProbeMessage.Query());
     return opened;
   }
 }

@@ -8,8 +8,8 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes a member act as if it had the position that its {@link PeerSurvey} found, and had voted in
- * that term. Before the survey ends, the member takes no part in Raft.
+ * Makes a member act as if it had the position that its {@link PeerProbe} found, and had voted in
+ * that term. Before the probe ends, the member takes no part in Raft.
  */
 final class RaftFloor {
   private volatile @Nullable RaftPosition position;
@@ -18,8 +18,8 @@ final class RaftFloor {
     return position;
   }
 
-  void setPosition(RaftPosition surveyed) {
-    position = surveyed;
+  void setPosition(RaftPosition probed) {
+    position = probed;
   }
 
   /** Ends the member's part in Raft, and returns the position that it had. */

@@ -36,9 +36,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Raft, by Apache Ratis, which uses threads and files of its own. A member does not trust its disk
- * to be current: at every start it surveys the others for a {@link RaftFloor}. Ratis does not
+ * to be current: at every start it probes the others for a {@link RaftFloor}. Ratis does not
  * recover from a failed write, so the member then starts it again from its files. That needs no
- * survey if they have every entry that the member has acknowledged.
+ * probe if they have every entry that the member has acknowledged.
  */
 public final class RatisConsensus implements Consensus {
   /** Ratis does not announce every change of role, nor that it has stopped after an error. */
@@ -59,8 +59,8 @@ public final class RatisConsensus implements Consensus {
   private volatile @Nullable Server server;
   private volatile boolean isClosed;
   private Leadership leadership = Leadership.UNKNOWN;
-  private @Nullable PeerSurvey survey;
-  private @Nullable Cancellable surveyListener;
+  private @Nullable PeerProbe probe;
+  private @Nullable Cancellable probeListener;
   private @Nullable EarlyElection earlyElection;
   private long nextCallId;
 
@@ -70,7 +70,7 @@ public final class RatisConsensus implements Consensus {
   /** The replica's state before any entry, to which a restart without a snapshot returns. */
   private byte[] initialSnapshot = {};
 
-  /** Null unless Ratis has failed after its survey, and has not started again yet. */
+  /** Null unless Ratis has failed after its probe, and has not started again yet. */
   private @Nullable FailedPosition failedPosition;
 
   /** The floor of a server that has failed, and its term with the last entry that it synced. */
@@ -108,7 +108,7 @@ public final class RatisConsensus implements Consensus {
     if (failure != null) {
       return Optional.of(config.self() + " cannot write its Raft log: " + failure);
     }
-    if (running == null || survey == null) {
+    if (running == null || probe == null) {
       return Optional.empty();
     }
     if (diskStall.isStalled()) {
@@ -120,7 +120,7 @@ public final class RatisConsensus implements Consensus {
     }
     RaftPosition floorPosition = running.floor().getPosition();
     if (floorPosition == null) {
-      return Optional.of(config.self() + " does not vote: " + survey.describeWait());
+      return Optional.of(config.self() + " does not vote: " + probe.describeWait());
     }
     return readPosition(running).isLogBehind(floorPosition)
         ? Optional.of(
@@ -173,7 +173,7 @@ public final class RatisConsensus implements Consensus {
   @Override
   public void close() {
     isClosed = true;
-    loop.execute(this::stopSurvey);
+    loop.execute(this::stopProbe);
     Server running = server;
     if (running != null) {
       loop.execute(() -> watchLeader(running, null));
@@ -198,7 +198,7 @@ public final class RatisConsensus implements Consensus {
               if (isClosed) {
                 close();
               } else {
-                loop.execute(() -> startSurvey(started));
+                loop.execute(() -> startProbe(started));
               }
             });
   }
@@ -208,7 +208,7 @@ public final class RatisConsensus implements Consensus {
     failure = reason;
     failed.stateMachine().detach();
     failedPosition = revokeFloor(failed);
-    stopSurvey();
+    stopProbe();
     publishLeadership(failed, Leadership.UNKNOWN);
     server = null;
     loop.whenSucceeded(
@@ -296,19 +296,19 @@ public final class RatisConsensus implements Consensus {
                 }));
   }
 
-  private void startSurvey(Server running) {
+  private void startProbe(Server running) {
     failure = null;
-    surveyListener =
+    probeListener =
         network.listen(
-            SurveyMessage.PROTOCOL,
+            ProbeMessage.PROTOCOL,
             loop,
             (connection, _) -> answerQuery(connection, running, readPosition(running)));
     if (failedPosition != null && !readPosition(running).isLogBehind(failedPosition.synced())) {
-      // A survey would wait for members that are down, although this one has forgotten nothing.
+      // A probe would wait for members that are down, although this one has forgotten nothing.
       running.floor().setPosition(failedPosition.floor().mergeWith(failedPosition.synced()));
     } else {
-      survey =
-          new PeerSurvey(
+      probe =
+          new PeerProbe(
               loop,
               network,
               config.getOtherNodeAddresses(),
@@ -318,16 +318,16 @@ public final class RatisConsensus implements Consensus {
     failedPosition = null;
   }
 
-  private void stopSurvey() {
-    if (survey != null && surveyListener != null) {
-      survey.close();
-      surveyListener.cancel();
+  private void stopProbe() {
+    if (probe != null && probeListener != null) {
+      probe.close();
+      probeListener.cancel();
     }
   }
 
   /** Reports only synced entries, since a floor that no log reaches would block all elections. */
   private void answerQuery(
-      Connection<SurveyMessage> connection, Server running, RaftPosition queried) {
+      Connection<ProbeMessage> connection, Server running, RaftPosition queried) {
     if (isClosed || !running.equals(server) || !running.division().getInfo().isAlive()) {
       connection.close();
       return;
@@ -348,7 +348,7 @@ public final class RatisConsensus implements Consensus {
       return;
     }
     connection.send(
-        new SurveyMessage.Answer(
+        new ProbeMessage.Answer(
             config.self(),
             identity.getClusterId(),
             position,

@@ -11,7 +11,7 @@ import dev.ebb.cluster.metadata.Candidate;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.Member;
-import dev.ebb.cluster.metadata.Waiver;
+import dev.ebb.cluster.metadata.RecoveryOverride;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -133,7 +133,7 @@ public final class DeploymentState {
         ownerships.createTask(task, null);
       } else {
         // The new version may be the fix for the task's crashes.
-        ownerships.resume(new Command.ResumeTask(task, Waiver.NONE));
+        ownerships.resume(new Command.ResumeTask(task, RecoveryOverride.NONE));
       }
     }
   }

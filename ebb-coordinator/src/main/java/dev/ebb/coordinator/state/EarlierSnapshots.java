@@ -6,8 +6,8 @@ import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.catalog.Renumbering;
 import dev.ebb.cluster.metadata.Command;
+import dev.ebb.cluster.metadata.RecoveryOverride;
 import dev.ebb.cluster.metadata.TaskFaults;
-import dev.ebb.cluster.metadata.Waiver;
 import java.util.Map;
 import java.util.function.Function;
 
@@ -36,7 +36,7 @@ final class EarlierSnapshots {
               Command.RecordCosts.class,
               new ReadOnlyCodec<>(_ -> new Command.RecordCosts(Map.of()))));
 
-  private record Faults(int crashCount, String lastError, Waiver waiver) {}
+  private record Faults(int crashCount, String lastError, RecoveryOverride waiver) {}
 
   private record ReadOnlyCodec<T>(Function<Decoder, T> reader) implements Codec<T> {
     @Override

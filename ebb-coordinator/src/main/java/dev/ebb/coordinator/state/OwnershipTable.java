@@ -16,8 +16,8 @@ import dev.ebb.cluster.metadata.LogMetadata;
 import dev.ebb.cluster.metadata.LogRange;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.cluster.metadata.Ownership;
+import dev.ebb.cluster.metadata.RecoveryOverride;
 import dev.ebb.cluster.metadata.TaskFaults;
-import dev.ebb.cluster.metadata.Waiver;
 import dev.ebb.log.LogDirectory;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -279,13 +279,15 @@ public final class OwnershipTable {
     if (record == null) {
       return reject(command.task() + " is not in the deployment");
     }
-    insert(record.withFaults(record.faults().clearCrashes().addWaiver(command.waiver())));
+    insert(record.withFaults(record.faults().clearCrashes().addOverride(command.waiver())));
     return ACCEPTED;
   }
 
   Outcome acceptLoss(Incarnation writer) {
     listReplayingTasks(writer)
-        .forEach(record -> insert(record.withFaults(record.faults().addWaiver(Waiver.LOSS))));
+        .forEach(
+            record ->
+                insert(record.withFaults(record.faults().addOverride(RecoveryOverride.LOSS))));
     return ACCEPTED;
   }
 

@@ -16,11 +16,11 @@ class LeaderWatchTest {
 
   @Test
   void reportsAnExitButNeitherAResetNorAPause() {
-    var answer = new SurveyMessage.Answer(new NodeId(1), null, RaftPosition.INITIAL, true, true);
+    var answer = new ProbeMessage.Answer(new NodeId(1), null, RaftPosition.INITIAL, true, true);
     leader
         .getNetwork()
         .listen(
-            SurveyMessage.PROTOCOL, leader.getLoop(), (connection, _) -> connection.send(answer));
+            ProbeMessage.PROTOCOL, leader.getLoop(), (connection, _) -> connection.send(answer));
     Machine follower = simulation.addMachine("follower");
     var _ =
         new LeaderWatch(

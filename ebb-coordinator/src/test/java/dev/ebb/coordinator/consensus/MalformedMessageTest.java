@@ -30,15 +30,15 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Sends bad input to the members of a real Raft group. */
 class MalformedMessageTest {
-  private static final SurveyMessage ANSWER =
-      new SurveyMessage.Answer(new NodeId(1), "cluster", new RaftPosition(3, 2, 900), true, false);
+  private static final ProbeMessage ANSWER =
+      new ProbeMessage.Answer(new NodeId(1), "cluster", new RaftPosition(3, 2, 900), true, false);
 
   private final Fuzzer fuzzer = new Fuzzer();
 
   @Test
   void decodersThrowOnlyDecodingException() {
     fuzzer.fuzzCodec(
-        SurveyMessage.PROTOCOL.codec(), List.of(new SurveyMessage.Query(), ANSWER), _ -> {});
+        ProbeMessage.PROTOCOL.codec(), List.of(new ProbeMessage.Query(), ANSWER), _ -> {});
     fuzzer.fuzzCodec(
         RaftMessage.PROTOCOL.codec(),
         List.of(

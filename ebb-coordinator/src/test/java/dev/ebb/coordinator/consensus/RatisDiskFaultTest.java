@@ -79,7 +79,7 @@ class RatisDiskFaultTest {
     group.waitForAllPeers(13);
   }
 
-  /** Ratis closes a leader's failed log. One follower stays down, so no survey could end. */
+  /** Ratis closes a leader's failed log. One follower stays down, so no probe could end. */
   @Test
   void leaderStoresEntriesAgainAfterAFailedWrite() throws IOException {
     group.stopPeer(follower);
@@ -115,7 +115,7 @@ class RatisDiskFaultTest {
     assertThat(isExceptionFatal(threadGroup)).isFalse();
   }
 
-  /** The former leader stays down, so no survey could end. */
+  /** The former leader stays down, so no probe could end. */
   @Test
   void electsALeaderAfterFailedWritesOfTheVote() throws IOException {
     NodeId leader = group.waitForLeader().node;

@@ -29,9 +29,9 @@ import dev.ebb.cluster.metadata.LogRange;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.cluster.metadata.Member.Status;
 import dev.ebb.cluster.metadata.Ownership;
+import dev.ebb.cluster.metadata.RecoveryOverride;
 import dev.ebb.cluster.metadata.Segment;
 import dev.ebb.cluster.metadata.TaskFaults;
-import dev.ebb.cluster.metadata.Waiver;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -122,19 +122,20 @@ class ClusterStateTest {
     assertAccepted(crash);
     assertAccepted(crash);
     assertThat(state.getMembership().isFenced(A)).isTrue();
-    assertThat(getRecord().faults()).isEqualTo(new TaskFaults(1, "OutOfMemoryError", Waiver.NONE));
+    assertThat(getRecord().faults())
+        .isEqualTo(new TaskFaults(1, "OutOfMemoryError", RecoveryOverride.NONE));
   }
 
   @Test
   void waiverLastsUntilTheNextCheckpoint() {
     assertAccepted(new Command.AcceptLoss(A));
-    assertThat(getRecord().faults().waiver()).isEqualTo(Waiver.NONE);
+    assertThat(getRecord().faults().waiver()).isEqualTo(RecoveryOverride.NONE);
 
     assertAccepted(new TransferTask(TASK, 1, B, 5, 0));
     assertAccepted(new Command.AcceptLoss(A));
-    assertAccepted(new Command.ResumeTask(TASK, Waiver.DIVERGENCE));
+    assertAccepted(new Command.ResumeTask(TASK, RecoveryOverride.DIVERGENCE));
     state = ClusterState.fromSnapshot(state.createSnapshot());
-    assertThat(getRecord().faults().waiver()).isEqualTo(Waiver.LOSS);
+    assertThat(getRecord().faults().waiver()).isEqualTo(RecoveryOverride.LOSS);
 
     assertAccepted(new Command.CommitCheckpoint(TASK, 2, B, null, "manifest", 0, 1));
     assertThat(getRecord().faults()).isEqualTo(TaskFaults.NONE);

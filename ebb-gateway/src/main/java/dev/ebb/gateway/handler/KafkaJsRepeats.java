@@ -16,7 +16,7 @@ import java.util.function.Consumer;
  * Notices a {@code sendBatch()} that KafkaJS may have sent twice under different sequence numbers.
  * It does so if it replaces the leader's broker object between its lookups for two topics, so both
  * requests arrive on new connections. An equal call has the same bytes, so neither storing nor
- * acknowledging the copy is safe. journal/kafkajs-send-batch.md has the argument.
+ * acknowledging the copy is safe. journal/bugs/clients/kafkajs-send-batch.md has the argument.
  *
  * <p>A request is compared with those that this worker has acknowledged, and with those that its
  * partitions list, which may have come through another worker.

@@ -13,7 +13,7 @@ import org.apache.kafka.common.TopicPartition;
  * all requests arrive in one burst, and each has the records of a whole interval.
  *
  * <p>Acknowledgements come later, but outputs do not wait for them. A client that pauses after a
- * response would miss the wave, so it is not paced. journal/producer-pacing.md has the
+ * response would miss the wave, so it is not paced. journal/decisions/producer-pacing.md has the
  * alternatives.
  */
 final class ProducerPacer {

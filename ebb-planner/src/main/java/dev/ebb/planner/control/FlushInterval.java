@@ -6,7 +6,7 @@ import java.time.Duration;
 
 /**
  * Spends the latency limit on batching. The interval does not follow the measured latency, since a
- * shorter one only adds to the load of late workers. See journal/waves.md.
+ * shorter one only adds to the load of late workers. See journal/decisions/waves.md.
  */
 final class FlushInterval {
   /** Longer intervals save next to nothing, and lengthen a migration's pause. */

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * unreachable is freed.
  *
  * <p>An access through a {@link java.lang.foreign.MemorySegment} inlines dozens of methods, which
- * exhausts the compiler's budget: see {@code journal/cost-per-event.md}.
+ * exhausts the compiler's budget: see {@code journal/decisions/cost-per-event.md}.
  */
 final class NativeMemory {
   static final int LINE_BYTES = Prefetcher.OVERREAD_BYTES;

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The copies of a task's hot entries that its checkpoints include. Those entries are scattered over
  * the runs, so after a failover each would cost a request. Every listed copy has the value that the
- * task's runs hold. See {@code journal/failover-time.md}.
+ * task's runs hold. See {@code journal/decisions/failover-time.md}.
  */
 final class WorkingSet {
   /**

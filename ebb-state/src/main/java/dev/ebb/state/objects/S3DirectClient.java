@@ -33,7 +33,7 @@ import software.amazon.awssdk.utils.http.SdkHttpUtils;
 /**
  * Sends the frequent requests without the SDK's request pipeline, which takes about 5 ms of CPU per
  * request until it is compiled. Each method returns false after any failure, which a request
- * through the SDK then retries or explains. See journal/cold-files-after-migration.md.
+ * through the SDK then retries or explains. See journal/decisions/cold-files-after-migration.md.
  */
 final class S3DirectClient {
   /** S3 accepts a signature for 15 minutes. One that fails earlier is replaced at once. */

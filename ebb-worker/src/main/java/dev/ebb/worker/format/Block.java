@@ -35,7 +35,7 @@ public record Block(long number, long timeMs, List<Input> inputs) {
     return byteCount;
   }
 
-  /** Returns the form that is logged with {@link BlockEffects}, whose slices have no records. */
+  /** Returns the form that is logged with {@link BlockChangelog}, whose slices have no records. */
   public Block removeSliceRecords() {
     var emptied = new ArrayList<Input>(inputs.size());
     for (Input input : inputs) {

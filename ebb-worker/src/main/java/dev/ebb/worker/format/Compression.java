@@ -43,7 +43,7 @@ public final class Compression {
 
   /**
    * Returns a worker's compressor. Its result never shares the input's array. Within one machine,
-   * copying a byte costs less than compressing it: see {@code journal/what-is-logged.md}.
+   * copying a byte costs less than compressing it: see {@code journal/decisions/what-is-logged.md}.
    */
   public static UnaryOperator<Bytes> createCompressor(boolean isSingleMachine) {
     return isSingleMachine ? Compression::copyBytes : Compression::compress;

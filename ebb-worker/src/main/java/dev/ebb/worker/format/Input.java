@@ -2,8 +2,8 @@ package dev.ebb.worker.format;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.runtime.operator.Stall;
 import dev.ebb.worker.input.BlockCompactor;
-import dev.ebb.worker.operator.Stall;
 import dev.ebb.worker.topic.ProducerBatch;
 
 /** What a task admits and logs as a unit. */

@@ -32,7 +32,7 @@ public final class LogParts {
   private static final Codec<LogRecord> CODEC =
       Codecs.ofRecord(
           LogRecord.class,
-          Map.of(Block.class, new BlockCodec(), BlockEffects.class, BlockEffects.CODEC));
+          Map.of(Block.class, new BlockCodec(), BlockChangelog.class, BlockChangelog.CODEC));
 
   private final UnaryOperator<Bytes> compressor;
   private final List<LogPart> parts = new ArrayList<>();

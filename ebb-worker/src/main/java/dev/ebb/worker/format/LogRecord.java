@@ -4,7 +4,7 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Revision;
-import dev.ebb.worker.operator.SkippedCall;
+import dev.ebb.runtime.operator.SkippedCall;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +28,7 @@ public record LogRecord(List<Block> blocks, List<Checksums> checksums) {
       int[] values,
       List<SkippedCall> skippedCalls,
       Revision revision,
-      @Nullable BlockEffects effects) {}
+      @Nullable BlockChangelog effects) {}
 
   private record LegacyChecksums(long blockNumber, int version, int[] values) {
     Checksums upgrade() {

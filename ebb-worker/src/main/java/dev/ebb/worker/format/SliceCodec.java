@@ -4,10 +4,10 @@ import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.Network;
-import dev.ebb.worker.packing.NumberColumn;
-import dev.ebb.worker.packing.Padding;
-import dev.ebb.worker.packing.RecordPacker;
-import dev.ebb.worker.packing.UnpackedRecords;
+import dev.ebb.runtime.packing.NumberColumn;
+import dev.ebb.runtime.packing.Padding;
+import dev.ebb.runtime.packing.RecordPacker;
+import dev.ebb.runtime.packing.UnpackedRecords;
 import java.util.ArrayList;
 import java.util.List;
 

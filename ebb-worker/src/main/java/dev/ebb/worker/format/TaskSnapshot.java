@@ -2,7 +2,7 @@ package dev.ebb.worker.format;
 
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.SchemaHistory;
-import dev.ebb.worker.operator.CombineBuffer;
+import dev.ebb.runtime.operator.CombineBuffer;
 import dev.ebb.worker.topic.ProducerBatch;
 import java.util.List;
 import java.util.Map;

@@ -12,15 +12,15 @@ sealed interface HandoffMessage {
   Protocol<HandoffMessage> PROTOCOL =
       new Protocol<>("handoff", 7, Codecs.ofSealed(HandoffMessage.class));
 
-  /** The id of a link whose receipts no frame may carry. */
+  /** The id of a link whose acks no frame may carry. */
   long NO_LINK_ID = 0;
 
   /**
    * All that one worker sends another for one flush.
    *
-   * @param linkId random, so that no receipt can reach another link
+   * @param linkId random, so that no ack can reach another link
    * @param oldestIndexes the retransmitted slices whose channels have no earlier slice left
-   * @param receipts for the links in the opposite direction
+   * @param acks for the links in the opposite direction
    */
   record Frame(
       NodeId sender,
@@ -29,19 +29,19 @@ sealed interface HandoffMessage {
       FrameContent content,
       List<Integer> oldestIndexes,
       Map<Integer, Trace> tracesByIndex,
-      boolean needsPromptReceipt,
-      List<Receipt> receipts)
+      boolean needsPromptAck,
+      List<Ack> acks)
       implements HandoffMessage {}
 
   /** Names the slices of a frame that were not admitted. */
-  record Refusal(long frameNumber, List<Integer> sliceIndexes) implements HandoffMessage {}
+  record Nack(long frameNumber, List<Integer> sliceIndexes) implements HandoffMessage {}
 
   /**
    * Says that the log holds every slice of the first {@code frameCount} frames, unless refused.
    *
-   * @param refusalCount the link's refusals so far, which a receipt on another path can overtake
-   * @param isPrompt whether the sender waits for this receipt
+   * @param refusalCount the link's refusals so far, which an ack on another path can overtake
+   * @param isPrompt whether the sender waits for this ack
    */
-  record Receipt(long linkId, long frameCount, long refusalCount, boolean isPrompt)
+  record Ack(long linkId, long frameCount, long refusalCount, boolean isPrompt)
       implements HandoffMessage {}
 }

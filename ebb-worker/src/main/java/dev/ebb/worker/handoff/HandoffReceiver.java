@@ -31,36 +31,34 @@ import org.slf4j.LoggerFactory;
 final class HandoffReceiver implements Receiver<HandoffMessage> {
   private static final Logger LOG = LoggerFactory.getLogger(HandoffReceiver.class);
 
-  /**
-   * A receipt only frees the sender's memory, so it can wait for a frame that goes there anyway.
-   */
-  private static final long MAX_RECEIPT_DELAY_NANOS = Duration.ofMillis(200).toNanos();
+  /** An ack only frees the sender's memory, so it can wait for a frame that goes there anyway. */
+  private static final long MAX_ACK_DELAY_NANOS = Duration.ofMillis(200).toNanos();
 
-  /** Well within the receipt timeout of a direct link. That of a relayed one leaves no time. */
+  /** Well within the ack timeout of a direct link. That of a relayed one leaves no time. */
   private static final Duration MAX_DEFERRAL = Duration.ofSeconds(2);
 
   private final TaskServices services;
   private final NodeId self;
   private final Function<TaskId, @Nullable Task> tasks;
-  private final BiConsumer<NodeId, HandoffMessage.Receipt> onReceipt;
+  private final BiConsumer<NodeId, HandoffMessage.Ack> onAck;
   private final Map<Connection<HandoffMessage>, Session> sessions = new HashMap<>();
-  private final List<Session> sessionsWithReceipts = new ArrayList<>();
+  private final List<Session> sessionsWithAcks = new ArrayList<>();
 
   HandoffReceiver(
       TaskServices services,
       NodeId self,
       Function<TaskId, @Nullable Task> tasks,
-      BiConsumer<NodeId, HandoffMessage.Receipt> onReceipt) {
-    this.onReceipt = onReceipt;
+      BiConsumer<NodeId, HandoffMessage.Ack> onAck) {
+    this.onAck = onAck;
     this.services = services;
     this.self = self;
     this.tasks = tasks;
   }
 
-  /** Offers each new receipt to {@code frameCarrier}, and sends those that cannot wait for one. */
-  void sendReceipts(BiPredicate<NodeId, HandoffMessage.Receipt> frameCarrier) {
+  /** Offers each new ack to {@code frameCarrier}, and sends those that cannot wait for one. */
+  void sendAcks(BiPredicate<NodeId, HandoffMessage.Ack> frameCarrier) {
     long nowNanos = services.loop().getNanoTime();
-    sessionsWithReceipts.removeIf(session -> session.trySendReceipt(frameCarrier, nowNanos));
+    sessionsWithAcks.removeIf(session -> session.trySendAck(frameCarrier, nowNanos));
   }
 
   @Override
@@ -88,7 +86,7 @@ final class HandoffReceiver implements Receiver<HandoffMessage> {
     private long durableFrameCount;
     private long acknowledgedFrameCount;
     private long refusalCount;
-    private long receiptDeadlineNanos;
+    private long ackDeadlineNanos;
     private boolean isPrompt;
 
     Session(Connection<HandoffMessage> connection, HandoffMessage.Frame firstFrame) {
@@ -116,29 +114,28 @@ final class HandoffReceiver implements Receiver<HandoffMessage> {
         LOG.warn("Refusing a frame from {}: {}", sender, e.getMessage());
         return false;
       }
-      frame.receipts().forEach(receipt -> onReceipt.accept(sender, receipt));
+      frame.acks().forEach(ack -> onAck.accept(sender, ack));
       offerSlices(frame, slices, offsetMs, isLogStalled);
       long newFrameCount = ++frameCount;
       if (isLogStalled) {
-        onDurable(newFrameCount, /* needsPromptReceipt= */ true);
+        onDurable(newFrameCount, /* needsPromptAck= */ true);
         return true;
       }
-      boolean needsPromptReceipt = frame.needsPromptReceipt();
+      boolean needsPromptAck = frame.needsPromptAck();
       Duration maxDeferral = linkId == HandoffMessage.NO_LINK_ID ? Duration.ZERO : MAX_DEFERRAL;
       services
           .groupCommit()
-          .whenSlicesDurable(maxDeferral, () -> onDurable(newFrameCount, needsPromptReceipt));
+          .whenSlicesDurable(maxDeferral, () -> onDurable(newFrameCount, needsPromptAck));
       return true;
     }
 
-    boolean trySendReceipt(
-        BiPredicate<NodeId, HandoffMessage.Receipt> frameCarrier, long nowNanos) {
-      var receipt = new HandoffMessage.Receipt(linkId, durableFrameCount, refusalCount, isPrompt);
-      if (linkId == HandoffMessage.NO_LINK_ID || !frameCarrier.test(sender, receipt)) {
-        if (!isPrompt && nowNanos - receiptDeadlineNanos < 0) {
+    boolean trySendAck(BiPredicate<NodeId, HandoffMessage.Ack> frameCarrier, long nowNanos) {
+      var ack = new HandoffMessage.Ack(linkId, durableFrameCount, refusalCount, isPrompt);
+      if (linkId == HandoffMessage.NO_LINK_ID || !frameCarrier.test(sender, ack)) {
+        if (!isPrompt && nowNanos - ackDeadlineNanos < 0) {
           return false;
         }
-        connection.send(receipt);
+        connection.send(ack);
       }
       acknowledgedFrameCount = durableFrameCount;
       isPrompt = false;
@@ -182,7 +179,7 @@ final class HandoffReceiver implements Receiver<HandoffMessage> {
       reportArrival(sourceChains, recordCount);
       if (!refusedIndexes.isEmpty()) {
         refusalCount++;
-        connection.send(new HandoffMessage.Refusal(frameCount, refusedIndexes));
+        connection.send(new HandoffMessage.Nack(frameCount, refusedIndexes));
       }
     }
 
@@ -203,12 +200,12 @@ final class HandoffReceiver implements Receiver<HandoffMessage> {
       return trace.shiftEndTime(offsetMs).extendUntil(nowMs, WaitKind.HANDOFF, self, sender);
     }
 
-    private void onDurable(long newDurableFrameCount, boolean needsPromptReceipt) {
+    private void onDurable(long newDurableFrameCount, boolean needsPromptAck) {
       if (durableFrameCount == acknowledgedFrameCount) {
-        sessionsWithReceipts.add(this);
-        receiptDeadlineNanos = services.loop().getNanoTime() + MAX_RECEIPT_DELAY_NANOS;
+        sessionsWithAcks.add(this);
+        ackDeadlineNanos = services.loop().getNanoTime() + MAX_ACK_DELAY_NANOS;
       }
-      isPrompt |= needsPromptReceipt;
+      isPrompt |= needsPromptAck;
       durableFrameCount = newDurableFrameCount;
     }
   }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends the ready slices of all of a worker's channels, in one frame per peer, and receives those
  * of others. A message costs as much as a hundred records, so it flushes when a commit has released
- * slices, and the frames carry the receipts. Only a failure or a new route causes another flush.
+ * slices, and the frames carry the acks. Only a failure or a new route causes another flush.
  */
 public final class Handoffs implements AutoCloseable {
   private static final Duration PATH_UPDATE_INTERVAL = Duration.ofSeconds(1);
@@ -57,7 +57,7 @@ public final class Handoffs implements AutoCloseable {
     loop = services.loop();
     NodeId self = control.getSelf().getNodeId();
     policy = new RelayPolicy(relayThresholdScale);
-    receiver = new HandoffReceiver(services, self, tasks, this::onReceipt);
+    receiver = new HandoffReceiver(services, self, tasks, this::onAck);
     listener = network.listen(HandoffMessage.PROTOCOL, loop, receiver);
     Codec<HandoffMessage> codec = HandoffMessage.PROTOCOL.codec();
     tunnels =
@@ -67,7 +67,7 @@ public final class Handoffs implements AutoCloseable {
             network,
             control,
             codec,
-            message -> message instanceof HandoffMessage.Receipt receipt && receipt.isPrompt(),
+            message -> message instanceof HandoffMessage.Ack ack && ack.isPrompt(),
             receiver,
             services.groupCommit()::startHandoffRound);
     var context =
@@ -99,7 +99,7 @@ public final class Handoffs implements AutoCloseable {
       }
     }
     readyChannels.removeIf(Channel::dequeueIfIdle);
-    receiver.sendReceipts(links::tryAddReceipt);
+    receiver.sendAcks(links::tryAddAck);
     links.flush();
   }
 
@@ -118,8 +118,8 @@ public final class Handoffs implements AutoCloseable {
     readyChannels.clear();
   }
 
-  private void onReceipt(NodeId peer, HandoffMessage.Receipt receipt) {
-    links.onReceipt(peer, receipt);
+  private void onAck(NodeId peer, HandoffMessage.Ack ack) {
+    links.onAck(peer, ack);
   }
 
   /** A slice that waited for the next tick would just miss its target's commit. */

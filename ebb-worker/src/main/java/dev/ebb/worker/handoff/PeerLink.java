@@ -56,16 +56,16 @@ final class PeerLink implements Receiver<HandoffMessage>, Channel.Transmitter {
   private final List<SentFrame> framesInFlight = new ArrayList<>();
   private long receivedFrameCount;
   private long refusalCount;
-  private HandoffMessage.Receipt latestReceipt;
+  private HandoffMessage.Ack latestAck;
   private long lastSendNanos;
 
   /** By target, which then admits its slices together, and reads them from adjacent memory. */
   private final Map<TaskId, List<OpenSlice>> openSlices = new LinkedHashMap<>();
 
-  private final List<HandoffMessage.Receipt> openReceipts = new ArrayList<>();
+  private final List<HandoffMessage.Ack> openAcks = new ArrayList<>();
   private int openBytes;
   private long openRecordCount;
-  private boolean needsPromptReceipt;
+  private boolean needsPromptAck;
 
   PeerLink(
       Context context,
@@ -77,7 +77,7 @@ final class PeerLink implements Receiver<HandoffMessage>, Channel.Transmitter {
     this.id = id;
     loop = context.loop;
     isRemote = !peer.equals(context.self);
-    latestReceipt = new HandoffMessage.Receipt(id, 0, 0, /* isPrompt= */ false);
+    latestAck = new HandoffMessage.Ack(id, 0, 0, /* isPrompt= */ false);
 
     lastSendNanos = loop.getNanoTime();
     connection = connector.apply(this);
@@ -91,7 +91,7 @@ final class PeerLink implements Receiver<HandoffMessage>, Channel.Transmitter {
     return nowNanos - lastSendNanos > IDLE_TIMEOUT_NANOS;
   }
 
-  /** Closes the connection if every frame has its receipt, and returns whether it has. */
+  /** Closes the connection if every frame has its ack, and returns whether it has. */
   boolean closeIfDrained() {
     if (framesInFlight.isEmpty()) {
       connection.close();
@@ -103,10 +103,10 @@ final class PeerLink implements Receiver<HandoffMessage>, Channel.Transmitter {
     return connection.getQueuedBytes() < MAX_QUEUED_BYTES;
   }
 
-  boolean isHealthy(long nowNanos, long receiptTimeoutNanos) {
+  boolean isHealthy(long nowNanos, long ackTimeoutNanos) {
     return connection.isOpen()
         && (framesInFlight.isEmpty()
-            || nowNanos - framesInFlight.getFirst().sendNanos < receiptTimeoutNanos);
+            || nowNanos - framesInFlight.getFirst().sendNanos < ackTimeoutNanos);
   }
 
   @Override
@@ -117,15 +117,15 @@ final class PeerLink implements Receiver<HandoffMessage>, Channel.Transmitter {
         .add(new OpenSlice(slice, sent, channel.isRetryingOldestSlice(slice.sequence()), trace));
     openBytes += slice.payload().length();
     openRecordCount += slice.recordCount();
-    needsPromptReceipt |= channel.needsPromptAcknowledgement();
+    needsPromptAck |= channel.needsPromptAcknowledgement();
     if (openBytes >= MAX_FRAME_BYTES) {
       flush();
     }
   }
 
-  /** Adds {@code receipt} to the next frame, and returns false if none is about to leave. */
-  boolean tryAddReceipt(HandoffMessage.Receipt receipt) {
-    return !openSlices.isEmpty() && connection.isOpen() && openReceipts.add(receipt);
+  /** Adds {@code ack} to the next frame, and returns false if none is about to leave. */
+  boolean tryAddAck(HandoffMessage.Ack ack) {
+    return !openSlices.isEmpty() && connection.isOpen() && openAcks.add(ack);
   }
 
   void flush() {
@@ -163,14 +163,14 @@ final class PeerLink implements Receiver<HandoffMessage>, Channel.Transmitter {
             content,
             oldestIndexes,
             tracesByIndex,
-            needsPromptReceipt,
-            List.copyOf(openReceipts)));
-    openReceipts.clear();
+            needsPromptAck,
+            List.copyOf(openAcks)));
+    openAcks.clear();
     framesInFlight.add(new SentFrame(lastSendNanos, sentSlices));
     openSlices.clear();
     openBytes = 0;
     openRecordCount = 0;
-    needsPromptReceipt = false;
+    needsPromptAck = false;
   }
 
   /** Closes the connection, and has the channels send again what was in flight. */
@@ -180,26 +180,26 @@ final class PeerLink implements Receiver<HandoffMessage>, Channel.Transmitter {
     framesInFlight.clear();
   }
 
-  void onReceipt(HandoffMessage.Receipt receipt) {
-    // A closed link has dropped the frames that the receipt counts.
-    if (!connection.isOpen() || receipt.frameCount() > receivedFrameCount + framesInFlight.size()) {
+  void onAck(HandoffMessage.Ack ack) {
+    // A closed link has dropped the frames that the ack counts.
+    if (!connection.isOpen() || ack.frameCount() > receivedFrameCount + framesInFlight.size()) {
       close();
-    } else if (receipt.frameCount() > latestReceipt.frameCount()) {
-      latestReceipt = receipt;
-      applyReceipt();
+    } else if (ack.frameCount() > latestAck.frameCount()) {
+      latestAck = ack;
+      applyAck();
     }
   }
 
   @Override
   public void onMessage(Connection<HandoffMessage> source, HandoffMessage message) {
     switch (message) {
-      case HandoffMessage.Refusal refusal when namesSentSlices(refusal) -> {
+      case HandoffMessage.Nack refusal when namesSentSlices(refusal) -> {
         SentFrame frame = framesInFlight.get((int) (refusal.frameNumber() - receivedFrameCount));
         refusal.sliceIndexes().forEach(index -> reportFailure(frame.slices.set(index, null)));
         refusalCount++;
-        applyReceipt();
+        applyAck();
       }
-      case HandoffMessage.Receipt receipt -> onReceipt(receipt);
+      case HandoffMessage.Ack ack -> onAck(ack);
       default -> close();
     }
   }
@@ -221,20 +221,19 @@ final class PeerLink implements Receiver<HandoffMessage>, Channel.Transmitter {
     }
   }
 
-  private void applyReceipt() {
-    if (latestReceipt.refusalCount() > refusalCount
-        || latestReceipt.frameCount() == receivedFrameCount) {
+  private void applyAck() {
+    if (latestAck.refusalCount() > refusalCount || latestAck.frameCount() == receivedFrameCount) {
       return;
     }
     if (isRemote) {
-      context.policy.recordReceipt(loop.getNanoTime() - framesInFlight.getFirst().sendNanos);
+      context.policy.recordAck(loop.getNanoTime() - framesInFlight.getFirst().sendNanos);
     }
-    for (; receivedFrameCount < latestReceipt.frameCount(); receivedFrameCount++) {
+    for (; receivedFrameCount < latestAck.frameCount(); receivedFrameCount++) {
       acknowledgeFrame(framesInFlight.removeFirst());
     }
   }
 
-  private boolean namesSentSlices(HandoffMessage.Refusal refusal) {
+  private boolean namesSentSlices(HandoffMessage.Nack refusal) {
     long frameIndex = refusal.frameNumber() - receivedFrameCount;
     if (frameIndex < 0 || frameIndex >= framesInFlight.size()) {
       return false;

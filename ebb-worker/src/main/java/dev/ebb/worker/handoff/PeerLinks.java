@@ -22,16 +22,15 @@ import org.jspecify.annotations.Nullable;
  * fails, its peer is tried through other relays, and then directly.
  */
 final class PeerLinks implements AutoCloseable {
-  /** The receipt timeouts of the first path, the alternate path, and a direct connection. */
-  private static final List<Duration> RECEIPT_TIMEOUTS =
+  /** The ack timeouts of the first path, the alternate path, and a direct connection. */
+  private static final List<Duration> ACK_TIMEOUTS =
       List.of(Duration.ofSeconds(1), Duration.ofSeconds(3), Duration.ofSeconds(5));
 
   private static final int DIRECT_ATTEMPT = 2;
   private static final long FAILURE_RETENTION_NANOS = Duration.ofSeconds(10).toNanos();
 
   /** {@code path} is empty for a direct connection. */
-  private record Entry(
-      Incarnation peer, List<NodeId> path, PeerLink link, long receiptTimeoutNanos) {}
+  private record Entry(Incarnation peer, List<NodeId> path, PeerLink link, long ackTimeoutNanos) {}
 
   private record Failures(int count, long lastNanos) {}
 
@@ -44,7 +43,7 @@ final class PeerLinks implements AutoCloseable {
   private final PeerLink.Context context;
   private final Map<Incarnation, Entry> entries = new LinkedHashMap<>();
 
-  /** Replaced links, which stay open until their receipts arrive so that nothing is sent twice. */
+  /** Replaced links, which stay open until their acks arrive so that nothing is sent twice. */
   private final List<Entry> retiredEntries = new ArrayList<>();
 
   private final Map<Incarnation, Failures> relayFailures = new HashMap<>();
@@ -81,22 +80,22 @@ final class PeerLinks implements AutoCloseable {
     entries.values().forEach(entry -> entry.link.flush());
   }
 
-  /** Adds {@code receipt} to a frame that is about to leave for {@code peer}, if there is one. */
-  boolean tryAddReceipt(NodeId peer, HandoffMessage.Receipt receipt) {
+  /** Adds {@code ack} to a frame that is about to leave for {@code peer}, if there is one. */
+  boolean tryAddAck(NodeId peer, HandoffMessage.Ack ack) {
     Entry entry = findEntry(peer);
-    return entry != null && entry.path.isEmpty() && entry.link.tryAddReceipt(receipt);
+    return entry != null && entry.path.isEmpty() && entry.link.tryAddAck(ack);
   }
 
-  /** Takes a receipt that came within a frame from {@code peer}. */
-  void onReceipt(NodeId peer, HandoffMessage.Receipt receipt) {
+  /** Takes an ack that came within a frame from {@code peer}. */
+  void onAck(NodeId peer, HandoffMessage.Ack ack) {
     Entry entry = findEntry(peer);
-    if (entry != null && entry.link.getId() == receipt.linkId()) {
-      entry.link.onReceipt(receipt);
+    if (entry != null && entry.link.getId() == ack.linkId()) {
+      entry.link.onAck(ack);
       return;
     }
     retiredEntries.stream()
-        .filter(retired -> retired.link.getId() == receipt.linkId())
-        .forEach(retired -> retired.link.onReceipt(receipt));
+        .filter(retired -> retired.link.getId() == ack.linkId())
+        .forEach(retired -> retired.link.onAck(ack));
   }
 
   void onMembersChanged() {
@@ -146,13 +145,13 @@ final class PeerLinks implements AutoCloseable {
         new PeerLink(
             context,
             peer.node(),
-            // Relayed receipts share bundles anyway, and so depend on no second path.
+            // Relayed acks share bundles anyway, and so depend on no second path.
             path.isEmpty() ? loop.getRandom().nextLong() : HandoffMessage.NO_LINK_ID,
             receiver ->
                 path.isEmpty()
                     ? network.connect(address, HandoffMessage.PROTOCOL, loop, receiver)
                     : tunnels.connect(path, receiver));
-    return new Entry(peer, path, link, RECEIPT_TIMEOUTS.get(chooseAttempt(peer)).toNanos());
+    return new Entry(peer, path, link, ACK_TIMEOUTS.get(chooseAttempt(peer)).toNanos());
   }
 
   private List<NodeId> choosePath(Incarnation peer) {
@@ -172,8 +171,8 @@ final class PeerLinks implements AutoCloseable {
 
   private boolean closeIfFailed(Entry entry, long nowNanos) {
     long minTimeoutNanos =
-        Math.min(policy.getMinReceiptTimeoutNanos(), RECEIPT_TIMEOUTS.getLast().toNanos());
-    if (entry.link.isHealthy(nowNanos, Math.max(entry.receiptTimeoutNanos, minTimeoutNanos))) {
+        Math.min(policy.getMinAckTimeoutNanos(), ACK_TIMEOUTS.getLast().toNanos());
+    if (entry.link.isHealthy(nowNanos, Math.max(entry.ackTimeoutNanos, minTimeoutNanos))) {
       return false;
     }
     entry.link.close();

@@ -12,12 +12,12 @@ final class RelayPolicy {
 
   private static final double HYSTERESIS = 0.8;
   private static final double FRAME_WEIGHT = 0.001;
-  private static final double RECEIPT_DELAY_WEIGHT = 0.01;
-  private static final int RECEIPT_TIMEOUT_FACTOR = 3;
+  private static final double ACK_DELAY_WEIGHT = 0.01;
+  private static final int ACK_TIMEOUT_FACTOR = 3;
 
   private final double thresholdScale;
   private double meanFrameBytes;
-  private double meanReceiptDelayNanos;
+  private double meanAckDelayNanos;
   private boolean shouldRelay;
 
   RelayPolicy(double thresholdScale) {
@@ -28,13 +28,13 @@ final class RelayPolicy {
     meanFrameBytes += FRAME_WEIGHT * (sizeBytes - meanFrameBytes);
   }
 
-  void recordReceipt(long delayNanos) {
-    meanReceiptDelayNanos += RECEIPT_DELAY_WEIGHT * (delayNanos - meanReceiptDelayNanos);
+  void recordAck(long delayNanos) {
+    meanAckDelayNanos += ACK_DELAY_WEIGHT * (delayNanos - meanAckDelayNanos);
   }
 
-  /** Where all receipts are late, another path would not help, and sending again adds load. */
-  long getMinReceiptTimeoutNanos() {
-    return (long) (RECEIPT_TIMEOUT_FACTOR * meanReceiptDelayNanos);
+  /** Where all acks are late, another path would not help, and sending again adds load. */
+  long getMinAckTimeoutNanos() {
+    return (long) (ACK_TIMEOUT_FACTOR * meanAckDelayNanos);
   }
 
   void update(int workerCount) {

@@ -3,8 +3,8 @@ package dev.ebb.worker.handoff;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.runtime.operator.HandoffHeader;
 import dev.ebb.worker.format.Input;
-import dev.ebb.worker.operator.HandoffHeader;
 import dev.ebb.worker.output.Outbox;
 
 /**

@@ -1,9 +1,9 @@
 package dev.ebb.worker.input;
 
 import dev.ebb.api.codec.Bytes;
+import dev.ebb.runtime.operator.ParsePrefix;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.Input;
-import dev.ebb.worker.operator.ParsePrefix;
 import dev.ebb.worker.topic.ProducerBatch;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,7 +11,7 @@ import java.util.List;
 /**
  * Logs a block's parsed records in place of the producers' batches, where that is smaller. Every
  * logged byte is sent twice and written three times, which on small machines costs more than
- * encoding a record. See {@code journal/cost-per-event.md}.
+ * encoding a record. See {@code journal/decisions/cost-per-event.md}.
  */
 public final class BlockCompactor {
   /** Each discarded attempt in a row doubles the backoff, so a costly codec runs on few records. */

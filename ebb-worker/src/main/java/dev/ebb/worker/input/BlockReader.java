@@ -4,18 +4,18 @@ import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
+import dev.ebb.runtime.operator.ChainExecutor;
+import dev.ebb.runtime.operator.RecordPositions;
+import dev.ebb.runtime.operator.RecordPositions.Origin;
+import dev.ebb.runtime.operator.SourceReport;
+import dev.ebb.runtime.operator.Stall;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.Input;
-import dev.ebb.worker.operator.ChainExecutor;
-import dev.ebb.worker.operator.RecordPositions;
-import dev.ebb.worker.operator.RecordPositions.Origin;
-import dev.ebb.worker.operator.Stall;
 import dev.ebb.worker.topic.BatchDecoder;
 import dev.ebb.worker.topic.ProducerBatch;
-import dev.ebb.worker.topic.ReplayBatch;
+import dev.ebb.worker.topic.RedriveBatch;
 import dev.ebb.worker.topic.SourceBatch;
 import dev.ebb.worker.topic.SourcePayload;
-import dev.ebb.worker.topic.SourceReport;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Collections;
@@ -195,7 +195,7 @@ public final class BlockReader {
     }
     SourcePayload content =
         input instanceof Input.Produced produced ? SourcePayload.decode(produced.batch()) : null;
-    if (content instanceof ReplayBatch replay) {
+    if (content instanceof RedriveBatch replay) {
       executor.offerDeadLetters(replay.deadLetters());
       return replay.deadLetters().size();
     }

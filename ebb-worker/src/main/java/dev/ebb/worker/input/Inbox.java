@@ -1,9 +1,9 @@
 package dev.ebb.worker.input;
 
+import dev.ebb.runtime.operator.ChainExecutor;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.format.TaskSnapshot;
-import dev.ebb.worker.operator.ChainExecutor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Admits each producer batch at most once, and in order. Within an epoch, sequence numbers decide.
  * After a failed batch, a client raises its epoch and renumbers the unacknowledged records, stored
  * or not. Those are then the first of the new epoch, so it starts only with a batch that is
- * certainly new. journal/producer-epochs.md has the argument.
+ * certainly new. journal/decisions/producer-epochs.md has the argument.
  *
  * <p>The producers that wrote last are in memory and in snapshots, and all others in the {@link
  * ProducerArchive}. Only those up to {@code maxEvictedId} may be in neither, since release 0.1.0

@@ -266,7 +266,7 @@ public final class Outbox {
     }
   }
 
-  /** Runs once for all the slices that a receipt has freed. */
+  /** Runs once for all the slices that an ack has freed. */
   private void reportProgress() {
     isProgressScheduled = false;
     if (!isClosed) {

@@ -4,8 +4,8 @@ import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.worker.format.TaskSnapshot;
-import dev.ebb.worker.keyed.TaskState;
 
 /** Fills a new partition of an output topic with the records of other partitions. */
 public final class OutputImporter {

@@ -6,9 +6,9 @@ import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.io.Cancellable;
+import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.worker.format.Discontinuity;
 import dev.ebb.worker.format.TaskSnapshot;
-import dev.ebb.worker.keyed.TaskState;
 import dev.ebb.worker.output.OutputChunk.Header;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongIterator;
@@ -43,7 +43,7 @@ public final class OutputPartition {
    */
   public record RetentionLimits(long minTimeMs, long maxBytes, long unreadOffset) {}
 
-  /** A record as {@link dev.ebb.worker.operator.ChainOutput#appendMessage} took it, and when. */
+  /** A record as {@link dev.ebb.runtime.operator.ChainOutput#appendMessage} took it, and when. */
   public record StoredRecord(long blockTimeMs, Bytes content) {
     public int selectShard(int shardCount) {
       var decoder = new Decoder(content);

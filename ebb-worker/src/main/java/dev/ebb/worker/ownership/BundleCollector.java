@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  */
 final class BundleCollector {
   private static final Logger LOG = LoggerFactory.getLogger(BundleCollector.class);
-  private static final long SURVEY_INTERVAL_NANOS = Duration.ofSeconds(30).toNanos();
+  private static final long PROBE_INTERVAL_NANOS = Duration.ofSeconds(30).toNanos();
 
   /**
    * Bounds a bundle's size over its needed bytes, and so what copying them out adds to the writes.
@@ -41,13 +41,13 @@ final class BundleCollector {
   private final Predicate<TaskId> isLocal;
   private final Map<String, List<BundleEntry>> entriesByBundle = new TreeMap<>();
   private final Map<TaskId, BundleEntry> committedEntries = new HashMap<>();
-  private long surveyStartNanos;
-  private boolean isSurveying;
+  private long probeStartNanos;
+  private boolean isProbing;
 
   BundleCollector(WorkerServices worker, Predicate<TaskId> isLocal) {
     this.worker = worker;
     this.isLocal = isLocal;
-    surveyStartNanos = worker.loop().getNanoTime();
+    probeStartNanos = worker.loop().getNanoTime();
   }
 
   static String getBundlePrefix(Incarnation writer) {
@@ -94,12 +94,12 @@ final class BundleCollector {
   }
 
   /** Learns the commits of tasks on other workers, and the bundles of fenced workers. */
-  void startSurveyIfDue(long nowNanos) {
-    if (isSurveying || nowNanos - surveyStartNanos < SURVEY_INTERVAL_NANOS) {
+  void startProbeIfDue(long nowNanos) {
+    if (isProbing || nowNanos - probeStartNanos < PROBE_INTERVAL_NANOS) {
       return;
     }
-    isSurveying = true;
-    surveyStartNanos = nowNanos;
+    isProbing = true;
+    probeStartNanos = nowNanos;
     List<CompletableFuture<Ownership>> records =
         entriesByBundle.values().stream()
             .flatMap(List::stream)
@@ -116,20 +116,20 @@ final class BundleCollector {
   }
 
   private void readIndexes(List<Ownership> records) {
-    var survey = new BundleSurvey(records, findOrphanFilter());
+    var probe = new BundleProbe(records, findOrphanFilter());
     ObjectStore store = worker.checkpointStore().getObjectStore();
     worker
         .loop()
         .whenComplete(
-            worker.loop().offloadAtLowPriority(() -> survey.readIndexes(store)),
+            worker.loop().offloadAtLowPriority(() -> probe.readIndexes(store)),
             result -> {
-              isSurveying = false;
+              isProbing = false;
               result.committedEntries().forEach(this::recordCommit);
               entriesByBundle.putAll(result.orphans());
               deleteReleasedBundles();
             },
             failure -> {
-              isSurveying = false;
+              isProbing = false;
               LOG.warn("Cannot find the bundles to delete: {}", failure.toString());
             });
   }

@@ -82,7 +82,7 @@ final class CheckpointScheduler {
     if (closedRounds.isEmpty() && awaitedTasks.isEmpty() && isRoundDue(nowNanos - startNanos)) {
       startRound(nowNanos);
     }
-    collector.startSurveyIfDue(nowNanos);
+    collector.startProbeIfDue(nowNanos);
   }
 
   private boolean isRoundDue(long elapsedNanos) {

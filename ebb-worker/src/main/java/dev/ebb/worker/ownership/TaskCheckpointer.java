@@ -122,7 +122,7 @@ final class TaskCheckpointer {
     committedBlockNumber = manifest.snapshot().nextBlockNumber();
     task.markCheckpointed(committedBlockNumber);
     committedUnprocessedCount = manifest.snapshot().blocks().size();
-    task.getEffectRecorder().onCheckpointCommitted(manifest.snapshot());
+    task.getChangelogRecorder().onCheckpointCommitted(manifest.snapshot());
     collectGarbage(name, manifest);
     if (task.isAwaitingCheckpoint()) {
       task.resume();

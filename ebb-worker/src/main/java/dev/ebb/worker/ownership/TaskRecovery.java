@@ -5,8 +5,8 @@ import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.metadata.LogRange;
 import dev.ebb.cluster.metadata.Ownership;
+import dev.ebb.cluster.metadata.RecoveryOverride;
 import dev.ebb.cluster.metadata.TaskFaults;
-import dev.ebb.cluster.metadata.Waiver;
 import dev.ebb.log.recovery.LogReader;
 import dev.ebb.log.recovery.PrefetchBudget;
 import dev.ebb.log.recovery.PrefetchingReader;
@@ -195,7 +195,7 @@ final class TaskRecovery implements AutoCloseable {
             endSpeculation(speculationBase, ownership);
           } else {
             faults = ownership.faults();
-            applyWaiver();
+            applyOverride();
             if (!hasStartedLoading && !faults.isCrashLimitReached()) {
               loadCheckpoint(ownership);
             }
@@ -222,12 +222,12 @@ final class TaskRecovery implements AutoCloseable {
     }
   }
 
-  private void applyWaiver() {
-    if (reader != null && faults.waiver() == Waiver.LOSS) {
+  private void applyOverride() {
+    if (reader != null && faults.waiver() == RecoveryOverride.LOSS) {
       reader.acceptLoss();
     }
     if (loadedTask != null) {
-      loadedTask.getReplay().grantWaiver(faults.waiver());
+      loadedTask.getReplay().grantOverride(faults.waiver());
     }
   }
 
@@ -273,7 +273,7 @@ final class TaskRecovery implements AutoCloseable {
     task.getCallGuard().addRecordsToSkip(faults.recordsToSkip());
     loadedTask = task;
     loadMs = getElapsedMs();
-    applyWaiver();
+    applyOverride();
     if (speculationBase == null) {
       activateTask(task, ownership);
     }

@@ -2,9 +2,9 @@ package dev.ebb.worker.ownership;
 
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
+import dev.ebb.runtime.schema.StateSchemas;
 import dev.ebb.state.RunFile;
 import dev.ebb.worker.format.TaskSnapshot;
-import dev.ebb.worker.schema.StateSchemas;
 import java.util.List;
 
 /** A manifest of release 0.1.0, in which every run is an object by itself. */

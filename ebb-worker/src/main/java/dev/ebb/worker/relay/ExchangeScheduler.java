@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Decides when a worker's links send their bundles. All workers start an <i>exchange</i> at each
  * tick, in which the hops of a path take turns. A turn starts as soon as the bundles of the earlier
  * turns have arrived, so a packet crosses the grid at the speed of the network, and each link still
- * carries one message. See {@code journal/relay-exchanges.md}.
+ * carries one message. See {@code journal/decisions/relay-exchanges.md}.
  */
 final class ExchangeScheduler implements AutoCloseable {
   /** A slot is the longest wait for one turn's bundles, and the least time between catch-ups. */

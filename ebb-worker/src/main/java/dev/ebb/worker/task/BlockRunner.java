@@ -1,5 +1,8 @@
 package dev.ebb.worker.task;
 
+import dev.ebb.runtime.keyed.TaskState;
+import dev.ebb.runtime.operator.ChainExecutor;
+import dev.ebb.runtime.operator.ParsePrefix;
 import dev.ebb.state.StateUnavailableException;
 import dev.ebb.state.TaskStore;
 import dev.ebb.worker.format.Block;
@@ -7,9 +10,6 @@ import dev.ebb.worker.format.Input;
 import dev.ebb.worker.input.BlockCompactor;
 import dev.ebb.worker.input.BlockReader;
 import dev.ebb.worker.input.Inbox;
-import dev.ebb.worker.keyed.TaskState;
-import dev.ebb.worker.operator.ChainExecutor;
-import dev.ebb.worker.operator.ParsePrefix;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -197,7 +197,7 @@ final class BlockRunner {
 
   /** Finishes the batch in progress, or offers the next. It may stop early, to yield. */
   private Outcome processBatch(BooleanSupplier shouldYield) {
-    return task.getEffectRecorder().recordStep(() -> advanceBlock(shouldYield));
+    return task.getChangelogRecorder().recordStep(() -> advanceBlock(shouldYield));
   }
 
   private Outcome advanceBlock(BooleanSupplier shouldYield) {

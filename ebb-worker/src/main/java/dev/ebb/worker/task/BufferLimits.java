@@ -1,6 +1,6 @@
 package dev.ebb.worker.task;
 
-import dev.ebb.worker.operator.BoundedOutput;
+import dev.ebb.runtime.operator.BoundedOutput;
 
 /** Divides a worker's heap budget for queued records among its tasks. */
 public final class BufferLimits {

@@ -3,16 +3,16 @@ package dev.ebb.worker.task;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.Counters;
 import dev.ebb.cluster.control.TaskProgress;
-import dev.ebb.worker.deploy.PipelineVersions;
-import dev.ebb.worker.deploy.Topology;
-import dev.ebb.worker.effects.EffectReplayer;
+import dev.ebb.deploy.PipelineVersions;
+import dev.ebb.runtime.graph.Topology;
+import dev.ebb.runtime.keyed.TaskState;
+import dev.ebb.runtime.operator.CallGuard;
+import dev.ebb.runtime.operator.ChainExecutor;
+import dev.ebb.runtime.operator.ChainOutput;
+import dev.ebb.runtime.operator.CombineBuffer;
+import dev.ebb.worker.changelog.ChangelogReplayer;
 import dev.ebb.worker.format.Block;
-import dev.ebb.worker.format.BlockEffects;
-import dev.ebb.worker.keyed.TaskState;
-import dev.ebb.worker.operator.CallGuard;
-import dev.ebb.worker.operator.ChainExecutor;
-import dev.ebb.worker.operator.ChainOutput;
-import dev.ebb.worker.operator.CombineBuffer;
+import dev.ebb.worker.format.BlockChangelog;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -92,8 +92,9 @@ final class ExecutorBinding {
   }
 
   /** Repeats a block without an executor. */
-  void applyEffects(BlockEffects effects) {
-    combineBuffers = EffectReplayer.applyEffects(effects, state.getStore(), output, takeSnapshot());
+  void applyChangelog(BlockChangelog effects) {
+    combineBuffers =
+        ChangelogReplayer.applyChangelog(effects, state.getStore(), output, takeSnapshot());
     executor = null;
   }
 

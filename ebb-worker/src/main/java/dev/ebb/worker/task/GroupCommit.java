@@ -27,7 +27,7 @@ import java.util.function.UnaryOperator;
  * of their outputs. One commit thus makes the inputs durable and the outputs verifiable.
  *
  * <p>Producers' batches and other tasks' slices arrive in separate waves, and have separate rounds,
- * so that neither waits for the other. journal/waves.md has the measurements.
+ * so that neither waits for the other. journal/decisions/waves.md has the measurements.
  */
 public final class GroupCommit implements AutoCloseable {
   /** Admission stops at this backlog, so an entry stays well within a network message. */

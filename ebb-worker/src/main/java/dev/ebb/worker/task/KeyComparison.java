@@ -2,10 +2,10 @@ package dev.ebb.worker.task;
 
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.deploy.LoadedPipeline;
+import dev.ebb.deploy.PipelineVersions;
+import dev.ebb.runtime.graph.Topology;
 import dev.ebb.state.TaskStore;
-import dev.ebb.worker.deploy.LoadedPipeline;
-import dev.ebb.worker.deploy.PipelineVersions;
-import dev.ebb.worker.deploy.Topology;
 import dev.ebb.worker.format.Block;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -1,11 +1,11 @@
 package dev.ebb.worker.task;
 
-import dev.ebb.worker.deploy.Edge;
-import dev.ebb.worker.deploy.Topology;
+import dev.ebb.runtime.graph.Edge;
+import dev.ebb.runtime.graph.Topology;
+import dev.ebb.runtime.keyed.TaskState;
+import dev.ebb.runtime.operator.ChainExecutor;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.input.BlockReader;
-import dev.ebb.worker.keyed.TaskState;
-import dev.ebb.worker.operator.ChainExecutor;
 import dev.ebb.worker.topic.BatchDecoder;
 import java.util.Map;
 import java.util.Objects;

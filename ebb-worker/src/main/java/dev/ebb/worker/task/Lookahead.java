@@ -1,13 +1,13 @@
 package dev.ebb.worker.task;
 
 import dev.ebb.cluster.TaskId;
-import dev.ebb.worker.deploy.Topology;
+import dev.ebb.runtime.graph.Topology;
+import dev.ebb.runtime.keyed.TaskState;
+import dev.ebb.runtime.operator.CallGuard;
+import dev.ebb.runtime.operator.ChainExecutor;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.input.BlockReader;
-import dev.ebb.worker.keyed.TaskState;
-import dev.ebb.worker.operator.CallGuard;
-import dev.ebb.worker.operator.ChainExecutor;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Runs the blocks of a worker's tasks on several cores, while the loop waits. Nothing else runs
  * meanwhile, and a block touches only its own task, so tasks need no locks. Each core has its own
  * instance of the pipeline, so user code is never called concurrently. See {@code
- * journal/multi-core-workers.md}.
+ * journal/decisions/multi-core-workers.md}.
  */
 public final class ParallelExecutor {
   /** What a task has thrown. */

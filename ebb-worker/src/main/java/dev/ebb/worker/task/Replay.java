@@ -2,15 +2,15 @@ package dev.ebb.worker.task;
 
 import dev.ebb.api.codec.Revision;
 import dev.ebb.cluster.TaskId;
-import dev.ebb.cluster.metadata.Waiver;
-import dev.ebb.worker.deploy.Chain;
+import dev.ebb.cluster.metadata.RecoveryOverride;
+import dev.ebb.runtime.graph.Chain;
+import dev.ebb.runtime.operator.CallGuard;
+import dev.ebb.runtime.operator.SkippedCall;
 import dev.ebb.worker.format.Block;
-import dev.ebb.worker.format.BlockEffects;
+import dev.ebb.worker.format.BlockChangelog;
 import dev.ebb.worker.format.LogRecord;
 import dev.ebb.worker.input.Inbox;
 import dev.ebb.worker.input.InputPositions;
-import dev.ebb.worker.operator.CallGuard;
-import dev.ebb.worker.operator.SkippedCall;
 import dev.ebb.worker.task.TaskLifecycle.Phase;
 import java.util.Arrays;
 import java.util.List;
@@ -36,9 +36,9 @@ public final class Replay {
   private final long firstBlockNumber;
 
   /** The block after those that were repeated from their effects, which must be the first ones. */
-  private long effectsEndNumber;
+  private long changelogEndNumber;
 
-  private Waiver waiver = Waiver.NONE;
+  private RecoveryOverride waiver = RecoveryOverride.NONE;
   private @Nullable Runnable onStarved;
   private boolean hasNewChecksums;
 
@@ -58,17 +58,17 @@ public final class Replay {
     this.callGuard = callGuard;
     this.scheduleTask = scheduleTask;
     firstBlockNumber = inbox.getReleasedEndNumber();
-    effectsEndNumber = firstBlockNumber;
+    changelogEndNumber = firstBlockNumber;
   }
 
   /** Adds records from an earlier owner's log, and runs {@code readMore} when it needs more. */
   public void addRecords(List<LogRecord> records, Runnable readMore) {
     records.stream().flatMap(record -> record.checksums().stream()).forEach(this::addChecksums);
     for (Block block : records.stream().flatMap(record -> record.blocks().stream()).toList()) {
-      if (block.number() > inbox.getNextBlockNumber() && waiver != Waiver.LOSS) {
+      if (block.number() > inbox.getNextBlockNumber() && waiver != RecoveryOverride.LOSS) {
         lifecycle.stop(
             "the log lacks block " + inbox.getNextBlockNumber(),
-            Waiver.LOSS,
+            RecoveryOverride.LOSS,
             () -> addRecords(records, readMore));
         return;
       }
@@ -90,9 +90,9 @@ public final class Replay {
   }
 
   /** Relaxes the replay of a task that does not serve yet, and continues it if it had stopped. */
-  public void grantWaiver(Waiver granted) {
+  public void grantOverride(RecoveryOverride granted) {
     waiver = granted;
-    if (granted != Waiver.NONE) {
+    if (granted != RecoveryOverride.NONE) {
       callGuard.allowDivergence();
     }
     if (lifecycle.tryContinue(granted)) {
@@ -113,7 +113,9 @@ public final class Replay {
    * remaining blocks are then an ordinary backlog, which a checkpoint can hold.
    */
   void finishBefore(Block next) {
-    if (lifecycle.getPhase() == Phase.CATCHING_UP && waiver == Waiver.NONE && !hasReadPast(next)) {
+    if (lifecycle.getPhase() == Phase.CATCHING_UP
+        && waiver == RecoveryOverride.NONE
+        && !hasReadPast(next)) {
       finish();
     }
   }
@@ -145,16 +147,16 @@ public final class Replay {
   }
 
   /** Returns whether the log has effects of {@code block} that fit the task's store. */
-  boolean hasEffects(Block block) {
+  boolean hasChangelog(Block block) {
     LogRecord.Checksums checksums = findChecksums(block);
     return checksums != null
         && checksums.effects() != null
         && checksums.effects().baseBlockNumber() <= firstBlockNumber
-        && block.number() == effectsEndNumber;
+        && block.number() == changelogEndNumber;
   }
 
-  BlockEffects takeEffects(Block block) {
-    effectsEndNumber++;
+  BlockChangelog takeChangelog(Block block) {
+    changelogEndNumber++;
     LogRecord.Checksums checksums = Objects.requireNonNull(checksumsByBlock.remove(block.number()));
     return Objects.requireNonNull(checksums.effects());
   }
@@ -174,13 +176,15 @@ public final class Replay {
   /** Runs {@code onAccepted} if the checksums match, and otherwise only under a waiver. */
   void verifyChecksums(
       Block block, Chain chain, int[] expected, int[] actual, Runnable onAccepted) {
-    if (block.lacksSliceRecords() && waiver != Waiver.LOSS) {
+    if (block.lacksSliceRecords() && waiver != RecoveryOverride.LOSS) {
       lifecycle.stop(
-          "block " + block.number() + " needs a later checkpoint", Waiver.LOSS, onAccepted);
+          "block " + block.number() + " needs a later checkpoint",
+          RecoveryOverride.LOSS,
+          onAccepted);
       return;
     }
     int divergentStage = Arrays.mismatch(expected, actual);
-    if (divergentStage < 0 || waiver != Waiver.NONE) {
+    if (divergentStage < 0 || waiver != RecoveryOverride.NONE) {
       onAccepted.run();
       return;
     }
@@ -190,7 +194,7 @@ public final class Replay {
             + " gave other outputs at stage '"
             + chain.stages().get(divergentStage).name()
             + "'; that stage or an earlier one is not deterministic",
-        Waiver.DIVERGENCE,
+        RecoveryOverride.DIVERGENCE,
         onAccepted);
   }
 
@@ -220,7 +224,7 @@ public final class Replay {
   }
 
   private void finish() {
-    if (waiver == Waiver.NONE) {
+    if (waiver == RecoveryOverride.NONE) {
       lifecycle.setPhase(Phase.RUNNING);
       return;
     }

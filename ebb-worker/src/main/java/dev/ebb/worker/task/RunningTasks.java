@@ -2,7 +2,7 @@ package dev.ebb.worker.task;
 
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.EventLoop;
-import dev.ebb.worker.operator.CallGuard;
+import dev.ebb.runtime.operator.CallGuard;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

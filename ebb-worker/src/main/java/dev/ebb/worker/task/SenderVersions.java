@@ -1,8 +1,8 @@
 package dev.ebb.worker.task;
 
 import dev.ebb.api.Stage;
-import dev.ebb.worker.deploy.PipelineVersions;
-import dev.ebb.worker.deploy.Topology;
+import dev.ebb.deploy.PipelineVersions;
+import dev.ebb.runtime.graph.Topology;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.Input;
 import java.util.HashMap;

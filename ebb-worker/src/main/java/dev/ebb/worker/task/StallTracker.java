@@ -1,7 +1,7 @@
 package dev.ebb.worker.task;
 
+import dev.ebb.runtime.operator.Stall;
 import dev.ebb.worker.format.Input;
-import dev.ebb.worker.operator.Stall;
 import dev.ebb.worker.output.Outbox;
 import it.unimi.dsi.fastutil.ints.Int2LongArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;

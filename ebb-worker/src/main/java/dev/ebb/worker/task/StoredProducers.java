@@ -5,10 +5,10 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.worker.format.ProducerPosition;
 import dev.ebb.worker.input.ProducerArchive;
 import dev.ebb.worker.input.ProducerResharder;
-import dev.ebb.worker.keyed.TaskState;
 import dev.ebb.worker.topic.RecordFingerprint;
 import org.jspecify.annotations.Nullable;
 

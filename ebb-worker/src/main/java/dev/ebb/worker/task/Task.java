@@ -3,9 +3,13 @@ package dev.ebb.worker.task;
 import dev.ebb.api.codec.Revision;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.TaskReport;
+import dev.ebb.runtime.keyed.TaskState;
+import dev.ebb.runtime.operator.BoundedOutput;
+import dev.ebb.runtime.operator.CallGuard;
+import dev.ebb.runtime.operator.ChainExecutor;
 import dev.ebb.state.TaskStore;
 import dev.ebb.state.UploadBacklog;
-import dev.ebb.worker.effects.EffectRecorder;
+import dev.ebb.worker.changelog.ChangelogRecorder;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.format.LogRecord;
@@ -13,10 +17,6 @@ import dev.ebb.worker.format.TaskSnapshot;
 import dev.ebb.worker.input.BacklogLimit;
 import dev.ebb.worker.input.Inbox;
 import dev.ebb.worker.input.InputPositions;
-import dev.ebb.worker.keyed.TaskState;
-import dev.ebb.worker.operator.BoundedOutput;
-import dev.ebb.worker.operator.CallGuard;
-import dev.ebb.worker.operator.ChainExecutor;
 import dev.ebb.worker.output.Outbox;
 import dev.ebb.worker.output.OutputPartition;
 import dev.ebb.worker.task.TaskLifecycle.Phase;
@@ -45,7 +45,7 @@ public final class Task {
   private final WriteEstimator writes = new WriteEstimator();
   private final Outbox outbox;
   private final TaskOutputs outputs;
-  private final EffectRecorder effects;
+  private final ChangelogRecorder effects;
   private final Ingress ingress;
   private final CallGuard callGuard;
   private final Replay replay;
@@ -82,7 +82,7 @@ public final class Task {
             services.onChannelReady(),
             this::advance);
     outputs = new TaskOutputs(id, services, tracer, state, outbox, snapshot);
-    effects = new EffectRecorder(state, outputs);
+    effects = new ChangelogRecorder(state, outputs);
     ingress = new Ingress(this, services, positions, inbox, outbox);
     callGuard = new CallGuard(services.loop()::runOnLargeStack);
     binding =
@@ -109,7 +109,7 @@ public final class Task {
     return callGuard;
   }
 
-  public EffectRecorder getEffectRecorder() {
+  public ChangelogRecorder getChangelogRecorder() {
     return effects;
   }
 

@@ -1,10 +1,10 @@
 package dev.ebb.worker.task;
 
 import dev.ebb.cluster.TaskId;
+import dev.ebb.runtime.keyed.TaskState;
+import dev.ebb.runtime.operator.CallGuard;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.input.Inbox;
-import dev.ebb.worker.keyed.TaskState;
-import dev.ebb.worker.operator.CallGuard;
 import dev.ebb.worker.output.Outbox;
 import java.time.Duration;
 import java.util.Objects;
@@ -223,12 +223,12 @@ final class TaskExecution {
 
   private void runStep(BooleanSupplier shouldYield) {
     Block block = Objects.requireNonNull(inbox.peekUnprocessed());
-    if (!replay.hasEffects(block)) {
+    if (!replay.hasChangelog(block)) {
       bindExecutor();
       runner.runStep(shouldYield);
     } else if (runner.checkStoreWritable()) {
       int blockVersion = findRequiredVersion();
-      binding.applyEffects(replay.takeEffects(block));
+      binding.applyChangelog(replay.takeChangelog(block));
       task.finishBlock(block, blockVersion, /* isDurable= */ true);
     }
   }

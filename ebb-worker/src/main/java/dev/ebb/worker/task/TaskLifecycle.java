@@ -2,7 +2,7 @@ package dev.ebb.worker.task;
 
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.TaskReport;
-import dev.ebb.cluster.metadata.Waiver;
+import dev.ebb.cluster.metadata.RecoveryOverride;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,7 +16,10 @@ final class TaskLifecycle {
     REPLAYING,
     /** Has all those blocks, and is still processing them. */
     CATCHING_UP,
-    /** Has caught up under a {@link Waiver}. No other replay could arrive at the same state. */
+    /**
+     * Has caught up under a {@link RecoveryOverride}. No other replay could arrive at the same
+     * state.
+     */
     AWAITING_CHECKPOINT,
     RUNNING,
     /** Neither admits nor processes, while a migration is decided. */
@@ -26,7 +29,8 @@ final class TaskLifecycle {
     CLOSED
   }
 
-  private record Stop(String reason, Waiver requiredWaiver, Phase phase, Runnable continuation) {}
+  private record Stop(
+      String reason, RecoveryOverride requiredOverride, Phase phase, Runnable continuation) {}
 
   private final TaskId task;
   private Phase phase = Phase.REPLAYING;
@@ -44,17 +48,19 @@ final class TaskLifecycle {
     phase = next;
   }
 
-  /** Stops the task. {@code continuation} runs if an operator grants {@code requiredWaiver}. */
-  void stop(String reason, Waiver requiredWaiver, Runnable continuation) {
+  /** Stops the task. {@code continuation} runs if an operator grants {@code requiredOverride}. */
+  void stop(String reason, RecoveryOverride requiredOverride, Runnable continuation) {
     LOG.error("{} stopped: {}", task, reason);
-    stop = new Stop(reason, requiredWaiver, phase, continuation);
+    stop = new Stop(reason, requiredOverride, phase, continuation);
     phase = Phase.STOPPED;
   }
 
   /** Continues a stopped task if {@code granted} covers its fault, and returns whether it did. */
-  boolean tryContinue(Waiver granted) {
+  boolean tryContinue(RecoveryOverride granted) {
     Stop previous = stop;
-    if (phase != Phase.STOPPED || previous == null || !granted.includes(previous.requiredWaiver)) {
+    if (phase != Phase.STOPPED
+        || previous == null
+        || !granted.includes(previous.requiredOverride)) {
       return false;
     }
     stop = null;

@@ -1,7 +1,7 @@
 package dev.ebb.worker.task;
 
 import dev.ebb.cluster.io.EventLoop;
-import dev.ebb.worker.deploy.PipelineVersions;
+import dev.ebb.deploy.PipelineVersions;
 import dev.ebb.worker.output.Channel;
 import dev.ebb.worker.topic.BatchDecoder;
 import dev.ebb.worker.trace.Tracer;

@@ -1,7 +1,7 @@
 package dev.ebb.worker.task;
 
+import dev.ebb.runtime.operator.UserCode;
 import dev.ebb.state.TaskStore;
-import dev.ebb.worker.operator.UserCode;
 import java.util.Arrays;
 import java.util.function.Supplier;
 

@@ -2,7 +2,7 @@ package dev.ebb.worker.warmup;
 
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.metadata.Deployment;
-import dev.ebb.worker.deploy.Topology;
+import dev.ebb.runtime.graph.Topology;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;

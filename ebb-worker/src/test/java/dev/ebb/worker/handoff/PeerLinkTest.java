@@ -18,9 +18,9 @@ class PeerLinkTest {
 
   static List<HandoffMessage> listAnswersToUnsentFrames() {
     return List.of(
-        new HandoffMessage.Receipt(1, 1, 0, false),
-        new HandoffMessage.Refusal(0, List.of()),
-        new HandoffMessage.Refusal(-1, List.of(0)));
+        new HandoffMessage.Ack(1, 1, 0, false),
+        new HandoffMessage.Nack(0, List.of()),
+        new HandoffMessage.Nack(-1, List.of(0)));
   }
 
   @ParameterizedTest

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.runtime.keyed.TaskStates;
 import dev.ebb.worker.format.Discontinuity;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.format.TaskSnapshot;
 import dev.ebb.worker.input.InputPositions.Verdict;
-import dev.ebb.worker.keyed.TaskStates;
 import dev.ebb.worker.task.StoredProducers;
 import org.junit.jupiter.api.Test;
 

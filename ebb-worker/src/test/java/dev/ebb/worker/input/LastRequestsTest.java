@@ -3,10 +3,10 @@ package dev.ebb.worker.input;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.codec.Bytes;
+import dev.ebb.runtime.keyed.TaskStates;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.format.ProducerPosition;
 import dev.ebb.worker.format.TaskSnapshot;
-import dev.ebb.worker.keyed.TaskStates;
 import dev.ebb.worker.task.StoredProducers;
 import dev.ebb.worker.topic.ProduceResult.LastRequest;
 import dev.ebb.worker.topic.ProducerBatch;

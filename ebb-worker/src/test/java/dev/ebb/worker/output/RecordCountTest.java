@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.Message;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.runtime.keyed.TaskState;
+import dev.ebb.runtime.keyed.TaskStates;
 import dev.ebb.worker.format.TaskSnapshot;
-import dev.ebb.worker.keyed.TaskState;
-import dev.ebb.worker.keyed.TaskStates;
 import org.junit.jupiter.api.Test;
 
 class RecordCountTest {

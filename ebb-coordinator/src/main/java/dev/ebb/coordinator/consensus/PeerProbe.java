@@ -1,0 +1,180 @@
+package dev.ebb.coordinator.consensus;
+
+import dev.ebb.cluster.Address;
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.io.Cancellable;
+import dev.ebb.cluster.io.Connection;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.io.Network;
+import dev.ebb.cluster.io.Receiver;
+import dev.ebb.coordinator.consensus.ProbeMessage.Answer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the floor of a coordinator that has just started: a position that is at least the one that
+ * it had before, whatever its disk says now. Each vote and each acknowledgement that it may have
+ * forgotten went to a candidate or a leader, so their positions bound its own.
+ */
+final class PeerProbe implements AutoCloseable {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  /** A connection that is silent for this many polls is replaced. */
+  private static final int POLLS_UNTIL_RECONNECT = 30;
+
+  /**
+   * A member that does not answer may be a candidate that holds a forgotten vote. After this many
+   * polls, which is three election timeouts, it has given up or a quorum knows its term.
+   */
+  private static final int POLLS_UNTIL_QUORUM_SUFFICES = 50;
+
+  private final EventLoop loop;
+  private final Network network;
+  private final ClusterIdentity identity;
+  private final Consumer<RaftPosition> onFloor;
+  private final List<Peer> peers = new ArrayList<>();
+  private final Cancellable poller;
+  private int pollCount;
+
+  /** Starts to query {@code otherMembers}, and calls {@code onFloor} once. */
+  PeerProbe(
+      EventLoop loop,
+      Network network,
+      SortedMap<NodeId, Address> otherMembers,
+      ClusterIdentity identity,
+      Consumer<RaftPosition> onFloor) {
+    this.loop = loop;
+    this.network = network;
+    this.identity = identity;
+    this.onFloor = onFloor;
+    otherMembers.forEach((node, address) -> peers.add(new Peer(node, address)));
+    peers.forEach(Peer::sendQuery);
+    poller = loop.schedulePeriodically(POLL_INTERVAL, this::poll);
+  }
+
+  /** Returns why there is no floor yet. */
+  String describeWait() {
+    if (listClusterIds().distinct().count() > 1) {
+      return listAnswers().stream()
+          .map(answer -> answer.sender() + " has " + answer.clusterId())
+          .collect(
+              Collectors.joining(
+                  ", ", "the cluster ids differ: it has " + identity.getClusterId() + ", ", ""));
+    }
+    return "its disk may be old, and it has no answer from "
+        + peers.stream().filter(peer -> peer.answer == null).map(peer -> peer.node).toList();
+  }
+
+  @Override
+  public void close() {
+    poller.cancel();
+    peers.forEach(Peer::disconnect);
+  }
+
+  private void poll() {
+    pollCount++;
+    peers.forEach(Peer::sendQuery);
+    finishIfDecided();
+  }
+
+  private void finishIfDecided() {
+    List<Answer> answers = listAnswers();
+    List<String> clusterIds = listClusterIds().toList();
+    if (clusterIds.stream().distinct().count() > 1) {
+      // Logs of different clusters are not comparable, so the member in the minority has to stop.
+      clusterIds.stream()
+          .filter(id -> isQuorum(Collections.frequency(clusterIds, id)))
+          .findFirst()
+          .ifPresent(identity::checkClusterId);
+      return;
+    }
+    RaftPosition floor =
+        answers.stream()
+            .map(Answer::position)
+            .reduce(RaftPosition.INITIAL, RaftPosition::mergeWith);
+    if (answers.size() == peers.size()
+        || (pollCount >= POLLS_UNTIL_QUORUM_SUFFICES && hasLiveQuorum(answers, floor.term()))) {
+      close();
+      onFloor.accept(floor);
+    }
+  }
+
+  /** The leader must be among them: it alone has every entry that this member acknowledged. */
+  private boolean hasLiveQuorum(List<Answer> answers, long term) {
+    return isQuorum(answers.stream().filter(Answer::isVoter).count())
+        && answers.stream()
+            .anyMatch(answer -> answer.isLeader() && answer.position().term() == term);
+  }
+
+  private boolean isQuorum(long memberCount) {
+    return 2 * memberCount > peers.size() + 1;
+  }
+
+  private List<Answer> listAnswers() {
+    return peers.stream().flatMap(peer -> Stream.ofNullable(peer.answer)).toList();
+  }
+
+  private Stream<String> listClusterIds() {
+    return Stream.concat(
+        Stream.ofNullable(identity.getClusterId()),
+        listAnswers().stream().flatMap(answer -> Stream.ofNullable(answer.clusterId())));
+  }
+
+  /** Another member, with its latest answer on the present connection. */
+  private final class Peer implements Receiver<ProbeMessage> {
+    final NodeId node;
+    final Address address;
+    @Nullable Connection<ProbeMessage> connection;
+    @Nullable Answer answer;
+    int silentPollCount;
+
+    Peer(NodeId node, Address address) {
+      this.node = node;
+      this.address = address;
+    }
+
+    void sendQuery() {
+      if (silentPollCount++ >= POLLS_UNTIL_RECONNECT) {
+        disconnect();
+      }
+      if (connection == null) {
+        connection = network.connect(address, ProbeMessage.PROTOCOL, loop, this);
+      }
+      connection.send(new ProbeMessage.Query());
+    }
+
+    void disconnect() {
+      if (connection != null) {
+        connection.close();
+      }
+      connection = null;
+      answer = null;
+      silentPollCount = 0;
+    }
+
+    @Override
+    public void onMessage(Connection<ProbeMessage> source, ProbeMessage message) {
+      if (source.equals(connection)
+          && message instanceof Answer latest
+          && latest.sender().equals(node)) {
+        answer = latest;
+        silentPollCount = 0;
+        finishIfDecided();
+      }
+    }
+
+    @Override
+    public void onClose(Connection<ProbeMessage> source) {
+      if (source.equals(connection)) {
+        disconnect();
+      }
+    }
+  }
+}

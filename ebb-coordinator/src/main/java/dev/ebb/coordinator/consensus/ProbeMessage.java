@@ -1,0 +1,29 @@
+package dev.ebb.coordinator.consensus;
+
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.io.Protocol;
+import org.jspecify.annotations.Nullable;
+
+/** How a coordinator that has just started learns the Raft positions of the others. */
+sealed interface ProbeMessage {
+  Protocol<ProbeMessage> PROTOCOL =
+      new Protocol<>("raft-survey", 1, Codecs.ofSealed(ProbeMessage.class));
+
+  record Query() implements ProbeMessage {}
+
+  /**
+   * One coordinator's state.
+   *
+   * @param position includes the sender's own floor, if it has one
+   * @param isVoter whether the sender has finished its own probe
+   * @param isLeader whether the sender leads in the term of {@code position}
+   */
+  record Answer(
+      NodeId sender,
+      @Nullable String clusterId,
+      RaftPosition position,
+      boolean isVoter,
+      boolean isLeader)
+      implements ProbeMessage {}
+}

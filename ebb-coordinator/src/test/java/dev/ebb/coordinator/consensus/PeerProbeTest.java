@@ -1,0 +1,110 @@
+package dev.ebb.coordinator.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ebb.cluster.Address;
+import dev.ebb.cluster.NodeId;
+import dev.ebb.coordinator.consensus.ProbeMessage.Answer;
+import dev.ebb.simulation.Machine;
+import dev.ebb.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The probe of member 0, in a group of five. */
+class PeerProbeTest {
+  private static final String CLUSTER_ID = "ours";
+  private static final RaftPosition POSITION = new RaftPosition(3, 3, 20);
+
+  private final Simulation simulation = new Simulation(1);
+  private final Map<NodeId, Machine> machines = new TreeMap<>();
+  private final List<RaftPosition> floors = new ArrayList<>();
+
+  @Test
+  void takesTheHighestTermAndTheMostCurrentLogOfAllMembers() {
+    PeerProbe probe = startProbe(CLUSTER_ID);
+    startPeer(1, CLUSTER_ID, new RaftPosition(7, 2, 90), false, false);
+    startPeer(2, CLUSTER_ID, POSITION, false, false);
+    startPeer(3, null, RaftPosition.INITIAL, false, false);
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(floors).isEmpty();
+    assertThat(probe.describeWait()).endsWith("no answer from [node-4]");
+
+    startPeer(4, CLUSTER_ID, new RaftPosition(3, 3, 19), false, false);
+    simulation.runFor(Duration.ofSeconds(4));
+    assertThat(floors).containsExactly(new RaftPosition(7, 3, 20));
+  }
+
+  @Test
+  void acceptsALiveQuorumOnlyAfterEarlierElectionsHaveEnded() {
+    startProbe(CLUSTER_ID);
+    IntStream.of(1, 2, 3).forEach(id -> startPeer(id, CLUSTER_ID, POSITION, true, id == 1));
+    simulation.runFor(Duration.ofSeconds(4));
+    assertThat(floors).isEmpty();
+
+    simulation.runFor(Duration.ofSeconds(4));
+    assertThat(floors).containsExactly(POSITION);
+  }
+
+  @Test
+  void refusesAQuorumWithoutTheLeaderOfItsHighestTerm() {
+    startProbe(CLUSTER_ID);
+    IntStream.of(1, 2).forEach(id -> startPeer(id, CLUSTER_ID, POSITION, true, id == 1));
+    startPeer(3, CLUSTER_ID, new RaftPosition(4, 3, 20), true, false);
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(floors).isEmpty();
+  }
+
+  @Test
+  void refusesAQuorumThatIncludesAnotherRestartedMember() {
+    startProbe(CLUSTER_ID);
+    IntStream.of(1, 2, 3).forEach(id -> startPeer(id, CLUSTER_ID, POSITION, id != 3, id == 1));
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(floors).isEmpty();
+  }
+
+  @Test
+  void neverAdoptsTheLogOfAnotherCluster() {
+    PeerProbe probe = startProbe(null);
+    IntStream.of(1, 2, 3).forEach(id -> startPeer(id, CLUSTER_ID, POSITION, false, false));
+    startPeer(4, "theirs", new RaftPosition(9, 9, 999), false, false);
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(floors).isEmpty();
+    assertThat(probe.describeWait()).contains("node-4 has theirs");
+  }
+
+  @Test
+  void stopsIfAQuorumBelongsToAnotherCluster() {
+    startProbe("theirs");
+    IntStream.of(1, 2, 3).forEach(id -> startPeer(id, CLUSTER_ID, POSITION, true, id == 1));
+    assertThatThrownBy(() -> simulation.runFor(Duration.ofSeconds(5)))
+        .hasStackTraceContaining("the cluster id is not ours");
+  }
+
+  private PeerProbe startProbe(String clusterId) {
+    var addresses = new TreeMap<NodeId, Address>();
+    for (int id = 1; id <= 4; id++) {
+      Machine machine = simulation.addMachine("node" + id);
+      machines.put(new NodeId(id), machine);
+      addresses.put(new NodeId(id), machine.getNetwork().getAddress());
+    }
+    Machine self = simulation.addMachine("node0");
+    return new PeerProbe(
+        self.getLoop(), self.getNetwork(), addresses, new TestIdentity(clusterId), floors::add);
+  }
+
+  private void startPeer(
+      int id, String clusterId, RaftPosition position, boolean isVoter, boolean isLeader) {
+    Machine machine = machines.get(new NodeId(id));
+    var answer = new Answer(new NodeId(id), clusterId, position, isVoter, isLeader);
+    machine
+        .getNetwork()
+        .listen(
+            ProbeMessage.PROTOCOL, machine.getLoop(), (connection, _) -> connection.send(answer));
+  }
+}

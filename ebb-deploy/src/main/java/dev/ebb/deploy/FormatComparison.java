@@ -1,0 +1,181 @@
+package dev.ebb.deploy;
+
+import dev.ebb.api.KeyType;
+import dev.ebb.api.Stage;
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Schema;
+import dev.ebb.api.state.BlobState;
+import dev.ebb.api.state.ListState;
+import dev.ebb.api.state.MapState;
+import dev.ebb.api.state.ValueState;
+import dev.ebb.cluster.metadata.Layout.StateDescriptor;
+import dev.ebb.runtime.graph.Edge;
+import dev.ebb.runtime.graph.StageGraph;
+import dev.ebb.runtime.graph.StageStates;
+import dev.ebb.runtime.graph.Topology;
+import dev.ebb.runtime.schema.Change;
+import dev.ebb.runtime.schema.Change.Severity;
+import dev.ebb.runtime.schema.ClassCatalog.Succession;
+import dev.ebb.runtime.schema.OutlineComparison;
+import dev.ebb.runtime.schema.OutlineComparison.Role;
+import dev.ebb.runtime.schema.Schemas;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Compares what the formats of two versions know about their keys and values beyond the {@link
+ * dev.ebb.cluster.metadata.Layout}, such as the names and the order of nested JSON fields.
+ */
+final class FormatComparison {
+  /**
+   * What differs between two versions.
+   *
+   * @param successions the classes that replace others in a state
+   */
+  record Result(List<Change> changes, List<Succession> successions) {
+    static final Result EMPTY = new Result(List.of(), List.of());
+  }
+
+  /**
+   * A key, state or handoff whose data outlasts a deploy.
+   *
+   * @param id equal in both versions
+   */
+  private record Use(String id, Role role, boolean isStateValue) {
+    boolean isKey() {
+      return role == Role.KEY;
+    }
+  }
+
+  /** A stage may reach the descriptors of other stages too, so a use can have several schemas. */
+  private record Candidates(String subject, List<Schema> schemas) {
+    /** Returns the schemas with an outline, or all if none has one. */
+    List<Schema> selectSchemas() {
+      List<Schema> outlined = schemas.stream().filter(OutlineComparison::hasOutline).toList();
+      return outlined.isEmpty() ? schemas : outlined;
+    }
+  }
+
+  private final Map<Use, Candidates> candidatesByUse = new LinkedHashMap<>();
+
+  FormatComparison(Topology topology) {
+    StageGraph graph = topology.graph();
+    var stageStates = new StageStates(graph);
+    for (Stage stage : graph.getStages()) {
+      addStage(stage, graph.getChainIndex(stage), stageStates);
+    }
+    for (Edge edge : graph.listHandoffEdges()) {
+      addSchema(
+          new Use("link " + topology.getLinkIndex(edge), Role.RECORD, /* isStateValue= */ false),
+          "the handoff from " + edge.getOutputName(),
+          edge.input().codec());
+    }
+  }
+
+  /** Returns whether no key, state or handoff has an outline. */
+  boolean isEmpty() {
+    return candidatesByUse.values().stream()
+        .flatMap(candidates -> candidates.schemas.stream())
+        .noneMatch(OutlineComparison::hasOutline);
+  }
+
+  Result compareWith(FormatComparison previous) {
+    var changes = new LinkedHashSet<Change>();
+    var successions = new ArrayList<Succession>();
+    candidatesByUse.forEach(
+        (use, after) -> {
+          Candidates before = previous.candidatesByUse.get(use);
+          if (before == null) {
+            return;
+          }
+          String subject = after.subject + (use.isKey() ? " cannot change" : "");
+          List<Schema> earlier = before.selectSchemas();
+          List<Schema> later = after.selectSchemas();
+          // The changed schema may be another stage's, so an operator must be able to accept it.
+          boolean isAmbiguous = !use.isKey() && before.schemas.stream().distinct().count() > 1;
+          for (Schema schema : earlier) {
+            OutlineComparison comparison = findClosestMatch(schema, later, use.role);
+            for (Change change : comparison.getChanges()) {
+              Severity severity = isAmbiguous ? Severity.LOSSY : change.severity();
+              changes.add(new Change(severity, change.description()).withSubject(subject));
+            }
+            if (use.isStateValue && earlier.size() == 1 && later.size() == 1) {
+              successions.addAll(comparison.getSuccessions());
+            }
+          }
+        });
+    return new Result(List.copyOf(changes), successions);
+  }
+
+  private static OutlineComparison findClosestMatch(Schema before, List<Schema> after, Role role) {
+    return after.stream()
+        .map(schema -> OutlineComparison.compare(before, schema, role))
+        .min(
+            Comparator.comparing(FormatComparison::isIncompatible)
+                .thenComparingInt(comparison -> comparison.getChanges().size()))
+        .orElseThrow();
+  }
+
+  private static boolean isIncompatible(OutlineComparison comparison) {
+    return comparison.getChanges().stream()
+        .anyMatch(change -> change.severity() == Severity.INCOMPATIBLE);
+  }
+
+  private void addStage(Stage stage, int chain, StageStates stageStates) {
+    String subject = "stage '" + stage.name() + "'";
+    KeyType<Object> keyType = stage.keyType();
+    if (keyType != null && !stage.isTopic()) {
+      // The stages of a chain share their rows.
+      addSchema(
+          new Use("chain " + chain, Role.KEY, /* isStateValue= */ false),
+          "the key of " + subject,
+          keyType.codec());
+    }
+    switch (stage.operation()) {
+      case Stage.KeyedProcess _ ->
+          stageStates.listDescriptors(stage).forEach(state -> addState(state, subject));
+      case Stage.Combine _ ->
+          addValue(Role.RECORD, "buffer", "groups", subject, stage.inputs().getFirst().codec());
+      default -> {}
+    }
+  }
+
+  private void addState(Object descriptor, String stage) {
+    switch (descriptor) {
+      case ValueState.Descriptor<?> value ->
+          addValue(Role.STATE, "value", value.name(), stage, value.codec());
+      case ListState.Descriptor<?> list ->
+          addValue(Role.STATE, "list", list.name(), stage, list.codec());
+      case MapState.Descriptor<?, ?> map -> {
+        addKey("map", map.name(), stage, map.keyCodec());
+        addValue(Role.STATE, "map", map.name(), stage, map.valueCodec());
+      }
+      case BlobState.Descriptor<?> blobs -> addKey("blob", blobs.name(), stage, blobs.nameCodec());
+      default -> throw new IllegalArgumentException(descriptor + " is not a state descriptor");
+    }
+  }
+
+  private void addKey(String kind, String stateName, String stage, Codec<?> codec) {
+    String subject = "the key of " + StateDescriptor.formatName(kind, stateName) + " of " + stage;
+    addSchema(new Use(subject, Role.KEY, /* isStateValue= */ false), subject, codec);
+  }
+
+  private void addValue(Role role, String kind, String stateName, String stage, Codec<?> codec) {
+    String subject = StateDescriptor.formatName(kind, stateName) + " of " + stage;
+    addSchema(new Use(subject, role, /* isStateValue= */ true), subject, codec);
+  }
+
+  private void addSchema(Use use, String subject, Codec<?> codec) {
+    Schema schema = codec.getSchema();
+    if (Schemas.listParts(schema).anyMatch(Schema.Document.class::isInstance)) {
+      candidatesByUse
+          .computeIfAbsent(use, _ -> new Candidates(subject, new ArrayList<>()))
+          .schemas
+          .add(schema);
+    }
+  }
+}

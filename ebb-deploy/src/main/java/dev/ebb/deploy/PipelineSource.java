@@ -1,0 +1,176 @@
+package dev.ebb.deploy;
+
+import dev.ebb.api.Pipeline;
+import dev.ebb.cluster.io.ObjectStore;
+import dev.ebb.cluster.metadata.Deployment;
+import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.cluster.metadata.ShardCounts;
+import dev.ebb.runtime.graph.RecordingParameters;
+import dev.ebb.runtime.graph.Topology;
+import dev.ebb.runtime.schema.Change;
+import dev.ebb.runtime.schema.ClassCatalog;
+import dev.ebb.runtime.schema.RestoredFields;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A pipeline as its author gives it: a jar on this machine, and parameters that may name files
+ * here.
+ */
+public record PipelineSource(
+    Path jar, String pipelineName, Map<String, String> parameters, boolean isChainingEnabled) {
+  /**
+   * A deployment, and the contents that must be in the {@link ContentStore} before it is proposed.
+   *
+   * @param changes what it means for the data of the previous version
+   */
+  public record Draft(Deployment deployment, List<byte[]> contents, List<Change> changes) {
+    public Draft {
+      int sizeBytes = Deployment.CODEC.toByteArray(deployment).length;
+      if (sizeBytes > Deployment.MAX_BYTES) {
+        throw new IllegalArgumentException(
+            "its parameters and schemas take %d bytes, but may take %d; give large values as files"
+                .formatted(sizeBytes, Deployment.MAX_BYTES));
+      }
+    }
+
+    public Deployment storeContents(ObjectStore store) throws IOException {
+      for (byte[] content : contents) {
+        new ContentStore(store).putContent(content);
+      }
+      return deployment;
+    }
+  }
+
+  /** Reads from the cluster's {@link ContentStore}. */
+  @FunctionalInterface
+  public interface ContentReader {
+    byte[] getContent(String hash) throws IOException;
+  }
+
+  private record Definition(
+      Deployment deployment,
+      List<byte[]> contents,
+      HandoffReachability sides,
+      FormatComparison.Result formats,
+      List<Change> selectorChanges) {}
+
+  /** Checks the pipeline by defining it, and describes it as version 1 of a new cluster. */
+  public Draft draftFirstVersion(ShardCounts counts) throws IOException {
+    Definition definition = defineVersion(null, counts, Predecessor.NONE);
+    return new Draft(definition.deployment, definition.contents, List.of());
+  }
+
+  /** Checks the pipeline by defining it, and describes it as the successor of {@code current}. */
+  public Draft draftNextVersion(Deployment current, ContentReader reader) throws IOException {
+    Predecessor predecessor =
+        Predecessor.inspectVersion(
+            current, reader, SelectorComparison.listConstants(jar, parameters));
+    Definition definition = defineVersion(current, current.layout().getShardCounts(), predecessor);
+    Layout layout = definition.deployment.layout();
+    ClassCatalog catalog =
+        readCatalog(current, reader)
+            .addVersion(
+                layout.version(),
+                ClassScanner.scanJar(Files.readAllBytes(jar)),
+                definition.formats.successions());
+    var contents = new ArrayList<>(definition.contents);
+    String catalogHash = addContent(contents, ClassCatalog.CODEC.toByteArray(catalog));
+    var changes =
+        new ArrayList<>(
+            LayoutComparison.listChanges(
+                predecessor.layout(), predecessor.sides(), layout, definition.sides));
+    changes.addAll(definition.formats.changes());
+    if (changes.stream()
+        .map(Change::severity)
+        .noneMatch(Set.of(Change.Severity.INCOMPATIBLE, Change.Severity.REKEYING)::contains)) {
+      changes.addAll(definition.selectorChanges);
+    }
+    catalog.ambiguousFields().forEach(text -> changes.add(new Change(Change.Severity.LOSSY, text)));
+    return new Draft(
+        definition.deployment.withLayout(RestoredFields.addCatalog(layout, catalog, catalogHash)),
+        contents,
+        changes);
+  }
+
+  private Definition defineVersion(
+      @Nullable Deployment previous, ShardCounts counts, Predecessor predecessor)
+      throws IOException {
+    var contents = new ArrayList<byte[]>();
+    String jarHash = addContent(contents, Files.readAllBytes(jar));
+    String previousHash =
+        previous == null ? null : addContent(contents, Deployment.CODEC.toByteArray(previous));
+    var files = new TreeMap<String, byte[]>();
+    var recording =
+        new RecordingParameters(
+            parameters,
+            (name, path) -> {
+              if (!files.containsKey(name)) {
+                files.put(name, Files.readAllBytes(Path.of(path)));
+              }
+              return files.get(name).clone();
+            });
+    Layout layout;
+    HandoffReachability sides;
+    FormatComparison.Result formats;
+    List<Change> selectorChanges;
+    try (var classLoader = new InspectionClassLoader(jar)) {
+      Pipeline pipeline = JarLoader.definePipeline(classLoader, pipelineName, recording);
+      Topology topology =
+          Topology.createSuccessor(
+              pipeline.getStages(), isChainingEnabled, predecessor.layout(), counts);
+      layout = topology.layout();
+      sides = HandoffReachability.of(topology.graph());
+      formats = predecessor.formatCheck().apply(topology);
+      selectorChanges = predecessor.selectorCheck().apply(topology);
+    }
+    recording.requireAllRead();
+    var fileHashes = new TreeMap<String, String>();
+    files.forEach((name, content) -> fileHashes.put(name, addContent(contents, content)));
+    return new Definition(
+        new Deployment(
+            pipelineName,
+            jarHash,
+            new TreeMap<>(parameters),
+            fileHashes,
+            isChainingEnabled,
+            previousHash,
+            layout),
+        contents,
+        sides,
+        formats,
+        selectorChanges);
+  }
+
+  private static ClassCatalog readCatalog(Deployment deployment, ContentReader reader)
+      throws IOException {
+    Optional<String> hash = RestoredFields.findCatalogHash(deployment.layout());
+    if (hash.isPresent()) {
+      return ClassCatalog.CODEC.fromByteArray(reader.getContent(hash.get()));
+    }
+    ClassCatalog previous =
+        deployment.previousHash() == null
+            ? ClassCatalog.EMPTY
+            : readCatalog(
+                Deployment.CODEC.fromByteArray(reader.getContent(deployment.previousHash())),
+                reader);
+    // Release 0.1.0 has written the new values of a restored field under the old values' tag.
+    return previous
+        .addVersion(
+            deployment.getVersion(), ClassScanner.scanJar(reader.getContent(deployment.jarHash())))
+        .withoutRestoredFields();
+  }
+
+  private static String addContent(List<byte[]> contents, byte[] content) {
+    contents.add(content);
+    return ContentStore.computeHash(content);
+  }
+}

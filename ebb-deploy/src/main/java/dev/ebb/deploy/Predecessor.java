@@ -1,0 +1,96 @@
+package dev.ebb.deploy;
+
+import dev.ebb.cluster.metadata.Deployment;
+import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.runtime.graph.LayoutBuilder;
+import dev.ebb.runtime.graph.RecordingParameters;
+import dev.ebb.runtime.graph.Topology;
+import dev.ebb.runtime.schema.Change;
+import dev.ebb.runtime.schema.ProbeValues;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.ServiceConfigurationError;
+import java.util.Set;
+import java.util.function.Function;
+
+/**
+ * What the code of the current version tells a deploy, beyond its stored layout.
+ *
+ * @param layout the base of the next version's layout
+ * @param formatCheck compares the next version's formats with this one's
+ * @param selectorCheck does the same for their key selectors
+ */
+record Predecessor(
+    Layout layout,
+    HandoffReachability sides,
+    Function<Topology, FormatComparison.Result> formatCheck,
+    Function<Topology, List<Change>> selectorCheck) {
+  /** What precedes version 1. */
+  static final Predecessor NONE =
+      new Predecessor(
+          Layout.EMPTY,
+          HandoffReachability.UNKNOWN,
+          _ -> FormatComparison.Result.EMPTY,
+          _ -> List.of());
+
+  /** Runs the jar of {@code current}. If that fails, only the stored layout is known. */
+  static Predecessor inspectVersion(
+      Deployment current, PipelineSource.ContentReader reader, Set<Object> nextConstants)
+      throws IOException {
+    var files = new HashMap<String, byte[]>();
+    for (var file : current.fileHashes().entrySet()) {
+      files.put(file.getKey(), reader.getContent(file.getValue()));
+    }
+    var parameters =
+        new RecordingParameters(
+            current.parameters(),
+            (name, _) -> Objects.requireNonNull(files.get(name), name).clone());
+    Path jar = Files.createTempFile("ebb-version-" + current.getVersion() + "-", ".jar");
+    try {
+      Files.write(jar, reader.getContent(current.jarHash()));
+      Set<Object> constants = SelectorComparison.listConstants(jar, current.parameters());
+      constants.addAll(nextConstants);
+      return inspectJar(current, jar, parameters, new ProbeValues(constants));
+    } finally {
+      Files.delete(jar);
+    }
+  }
+
+  private static Predecessor inspectJar(
+      Deployment current, Path jar, RecordingParameters parameters, ProbeValues probeValues)
+      throws IOException {
+    try (var classLoader = new InspectionClassLoader(jar)) {
+      Topology topology =
+          Topology.of(
+              JarLoader.definePipeline(classLoader, current.pipelineName(), parameters), current);
+      var formats = new FormatComparison(topology);
+      return new Predecessor(
+          new LayoutBuilder(topology.graph(), current.layout()).correctStates(),
+          HandoffReachability.of(topology.graph()),
+          next -> new FormatComparison(next).compareWith(formats),
+          new SelectorComparison(topology, probeValues)::listChanges);
+    } catch (RuntimeException
+        | LinkageError
+        | ServiceConfigurationError
+        | AssertionError
+        | StackOverflowError e) {
+      var unknown =
+          new Change(
+              Change.Severity.REKEYING,
+              "version %d cannot be loaded here, so its JSON keys and fields cannot be compared: %s"
+                  .formatted(current.getVersion(), e));
+      return new Predecessor(
+          current.layout(),
+          HandoffReachability.UNKNOWN,
+          next ->
+              new FormatComparison(next).isEmpty()
+                  ? FormatComparison.Result.EMPTY
+                  : new FormatComparison.Result(List.of(unknown), List.of()),
+          _ -> List.of());
+    }
+  }
+}

@@ -1,0 +1,257 @@
+package dev.ebb.gateway.rpc;
+
+import dev.ebb.cluster.Address;
+import dev.ebb.cluster.catalog.CatalogChange;
+import dev.ebb.cluster.control.CoordinatorClient;
+import dev.ebb.cluster.io.Cancellable;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.io.Network;
+import dev.ebb.cluster.metadata.ClusterDescription;
+import dev.ebb.cluster.metadata.Member;
+import dev.ebb.gateway.rpc.RpcException.Kind;
+import dev.ebb.gateway.rpc.RpcMessage.Body;
+import dev.ebb.gateway.rpc.RpcMessage.Layout;
+import dev.ebb.gateway.rpc.RpcMessage.Topic;
+import dev.ebb.worker.ownership.CutService;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the workers, and sends them requests. Any thread but the loop's may call it. Its methods
+ * block for a few seconds at most, except for a backup, and throw {@link RpcException}.
+ */
+public final class TopicClient {
+  static final Duration RETRY_TIMEOUT = Duration.ofSeconds(2);
+
+  private static final Duration RETRY_DELAY = Duration.ofMillis(25);
+  private static final Duration MAX_LAYOUT_AGE = Duration.ofMillis(500);
+  private static final Duration FIRST_REFRESH_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(10);
+
+  private record CachedLayout(Layout layout, long expiryNanos) {}
+
+  private final EventLoop loop;
+  private final Network network;
+  private final List<Address> coordinators;
+  private final WorkerConnections connections;
+  private final BackupRequests backupRequests;
+  private volatile List<Address> workers = List.of();
+  private volatile List<Address> lastKnownWorkers = List.of();
+  private volatile @Nullable Address preferredWorker;
+  private volatile @Nullable CachedLayout cachedLayout;
+
+  public TopicClient(EventLoop loop, Network network, Collection<Address> coordinators) {
+    this.loop = loop;
+    this.network = network;
+    this.coordinators = List.copyOf(coordinators);
+    connections = new WorkerConnections(loop, network);
+    backupRequests = new BackupRequests(loop, network, () -> fetchWorkers(Member::isRunning));
+  }
+
+  /** Keeps the workers known without requests, so that the first needs no coordinator either. */
+  public Cancellable trackWorkers() {
+    var isCancelled = new AtomicBoolean();
+    loop.execute(() -> refreshWorkers(isCancelled));
+    return () -> isCancelled.set(true);
+  }
+
+  public Layout getLayout() {
+    CachedLayout cached = cachedLayout;
+    return cached != null && cached.expiryNanos() - loop.getNanoTime() > 0
+        ? cached.layout()
+        : storeLayout((Layout) callAnyWorker(new RpcMessage.DescribeTopics()));
+  }
+
+  public Topic getTopic(String name) {
+    List<Topic> topics = getLayout().topics();
+    return topics.stream()
+        .filter(topic -> topic.getName().equals(name))
+        .findAny()
+        .orElseThrow(
+            () ->
+                new RpcException(
+                    Kind.NOT_FOUND,
+                    "the pipeline has no topic '"
+                        + name
+                        + "', but "
+                        + topics.stream().map(Topic::getName).toList()));
+  }
+
+  public long allocateProducerId() {
+    return ((RpcMessage.ProducerId) callAnyWorker(new RpcMessage.AllocateProducerId())).id();
+  }
+
+  public void configureTopic(CatalogChange.ConfigureTopic change) {
+    storeLayout((Layout) callAnyWorker(new RpcMessage.Configure(change)));
+  }
+
+  /** Returns the states of {@code key} in a keyed stage, as a JSON object. */
+  public String readState(String stage, String key) {
+    return ((RpcMessage.State) callAnyWorker(new RpcMessage.ReadState(stage, key))).json();
+  }
+
+  public ClusterDescription describeCluster() {
+    var request = new RpcMessage.DescribeCluster();
+    Body answer =
+        callAnyWorker(worker -> backupRequests.callWorkers(List.of(worker), request).getFirst());
+    return ((RpcMessage.Description) answer).cluster();
+  }
+
+  public List<Address> listRunningWorkers() {
+    return backupRequests.listWorkers();
+  }
+
+  /**
+   * Runs {@code step} on all {@code targets} at once, and combines the answers that arrive in time.
+   * It awaits none for the steps that must be repeated within a timeout.
+   */
+  public List<CutService.TaskProgress> runCutStep(
+      List<Address> targets, long cutId, CutService.Step step) {
+    var request = new RpcMessage.RunCutStep(cutId, step);
+    if (step == CutService.Step.RENEW || step == CutService.Step.RELEASE) {
+      backupRequests.sendRequest(targets, request);
+      return List.of();
+    }
+    var tasks = new ArrayList<CutService.TaskProgress>();
+    for (Body answer : backupRequests.callWorkers(targets, request)) {
+      if (answer instanceof RpcMessage.CutProgress progress) {
+        tasks.addAll(progress.tasks());
+      }
+    }
+    return tasks;
+  }
+
+  /** Sends {@code request} to the owner of a partition, without blocking. */
+  CompletableFuture<Body> send(Topic topic, int partition, Body request) {
+    return connections.send(topic.partitions().get(partition).owner(), request);
+  }
+
+  /** Returns whether the leading coordinator confirms that {@code worker} is not fenced. */
+  boolean isLiveWorker(Address worker) {
+    return fetchWorkers(Member::isRunning).exceptionally(_ -> List.of()).join().contains(worker);
+  }
+
+  /** Waits briefly, and has the next {@link #getLayout} ask another worker. */
+  void prepareRetry() {
+    cachedLayout = null;
+    preferredWorker = null;
+    LockSupport.parkNanos(RETRY_DELAY.toNanos());
+  }
+
+  public long getWallTimeMs() {
+    return loop.getWallTimeMs();
+  }
+
+  long getNanoTime() {
+    return loop.getNanoTime();
+  }
+
+  private Body callAnyWorker(Body request) {
+    return callAnyWorker(worker -> connections.send(worker, request).join());
+  }
+
+  private Body callAnyWorker(Function<Address, Body> call) {
+    long deadlineNanos = loop.getNanoTime() + RETRY_TIMEOUT.toNanos();
+    do {
+      Address worker = chooseWorker();
+      Body answer = worker == null ? new RpcMessage.Unavailable() : call.apply(worker);
+      if (answer instanceof RpcMessage.Redirect(Address owner)) {
+        answer = call.apply(owner);
+      }
+      switch (answer) {
+        case RpcMessage.Invalid(String reason) -> throw new RpcException(Kind.INVALID, reason);
+        case RpcMessage.Redirect _ -> prepareRetry();
+        case RpcMessage.Unavailable() -> {
+          workers = workers.stream().filter(other -> !other.equals(worker)).toList();
+          prepareRetry();
+        }
+        default -> {
+          preferredWorker = worker;
+          return answer;
+        }
+      }
+    } while (loop.getNanoTime() - deadlineNanos < 0);
+    throw new RpcException(Kind.UNAVAILABLE, "no worker can serve the request now");
+  }
+
+  /** Asks the coordinators only when no known worker is left, so it works while they are down. */
+  private @Nullable Address chooseWorker() {
+    Address preferred = preferredWorker;
+    if (preferred != null) {
+      return preferred;
+    }
+    List<Address> candidates = workers;
+    if (candidates.isEmpty()) {
+      candidates = fetchWorkers();
+    }
+    return candidates.isEmpty()
+        ? null
+        : candidates.get(ThreadLocalRandom.current().nextInt(candidates.size()));
+  }
+
+  private List<Address> fetchWorkers() {
+    return fetchWorkers(TopicClient::isActive).exceptionally(_ -> lastKnownWorkers).join();
+  }
+
+  private CompletableFuture<List<Address>> fetchWorkers(Predicate<Member> filter) {
+    return CoordinatorClient.fetchView(loop, network, coordinators)
+        .orTimeout(RETRY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .thenApply(
+            view ->
+                view.content().members().stream()
+                    .filter(member -> member.descriptor().isWorker() && filter.test(member))
+                    .map(member -> member.descriptor().address())
+                    .toList());
+  }
+
+  private static boolean isActive(Member member) {
+    return member.status() == Member.Status.ACTIVE;
+  }
+
+  /** Asks a known worker for the others, and the coordinators only if it does not answer. */
+  private void refreshWorkers(AtomicBoolean isCancelled) {
+    if (isCancelled.get()) {
+      return;
+    }
+    List<Address> known = lastKnownWorkers;
+    // The same worker each time, so that an idle node keeps one connection.
+    Address worker =
+        known.isEmpty()
+            ? null
+            : known.get(Math.floorMod(network.getAddress().hashCode(), known.size()));
+    loop.whenSucceeded(
+        connections
+            .send(worker, new RpcMessage.DescribeTopics())
+            .thenCompose(
+                answer ->
+                    answer instanceof Layout layout
+                        ? CompletableFuture.completedFuture(layout.workers())
+                        : fetchWorkers(TopicClient::isActive).exceptionally(_ -> List.of())),
+        found -> {
+          if (!found.isEmpty()) {
+            lastKnownWorkers = found;
+            workers = found;
+          }
+          loop.schedule(
+              known.isEmpty() ? FIRST_REFRESH_INTERVAL : REFRESH_INTERVAL,
+              () -> refreshWorkers(isCancelled));
+        });
+  }
+
+  private Layout storeLayout(Layout layout) {
+    workers = layout.workers();
+    lastKnownWorkers = workers;
+    cachedLayout = new CachedLayout(layout, loop.getNanoTime() + MAX_LAYOUT_AGE.toNanos());
+    return layout;
+  }
+}

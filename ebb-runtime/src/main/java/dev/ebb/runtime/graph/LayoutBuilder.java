@@ -1,0 +1,339 @@
+package dev.ebb.runtime.graph;
+
+import dev.ebb.api.KeyType;
+import dev.ebb.api.Stage;
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.codec.Schema;
+import dev.ebb.api.state.BlobState;
+import dev.ebb.api.state.ListState;
+import dev.ebb.api.state.MapState;
+import dev.ebb.api.state.ValueState;
+import dev.ebb.cluster.metadata.Deployment;
+import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.cluster.metadata.Layout.Link;
+import dev.ebb.cluster.metadata.Layout.StageDescriptor;
+import dev.ebb.cluster.metadata.Layout.StateDescriptor;
+import dev.ebb.cluster.metadata.SchemaHistory;
+import dev.ebb.cluster.metadata.ShardCounts;
+import dev.ebb.runtime.schema.SchemaConversion;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Describes a graph as the version that follows a layout. It matches their parts by name. */
+public final class LayoutBuilder {
+  private final StageGraph graph;
+  private final Layout previous;
+  private final int version;
+
+  /** {@code graph} must have taken its chain numbers from {@code previous}. */
+  public LayoutBuilder(StageGraph graph, Layout previous) {
+    this.graph = graph;
+    this.previous = previous;
+    version = previous.version() + 1;
+  }
+
+  /** Derives the shard count of each new chain from {@code counts}. */
+  Layout buildLayout(ShardCounts counts) {
+    var stageStates = new StageStates(graph);
+    return StageHistories.markUnattributedStates(
+        graph,
+        stageStates,
+        new Layout(
+            version,
+            describeChains(counts),
+            describeStages(stageStates),
+            describeLinks(/* samplesKeys= */ true)));
+  }
+
+  List<Deployment.ChainDescriptor> describeChains(ShardCounts counts) {
+    return graph.getChains().stream().map(chain -> describeChain(chain, counts)).toList();
+  }
+
+  /** Runs no key selector, so each link keeps the sample keys that it has in {@code previous}. */
+  List<Link> describeLinks() {
+    return describeLinks(/* samplesKeys= */ false);
+  }
+
+  /**
+   * Returns {@code previous}, which must be the graph's own layout, with the states that its stages
+   * use. Earlier releases gave a stage all the descriptors of its class, and of several with one
+   * name possibly another stage's.
+   */
+  public Layout correctStates() {
+    var stageStates = new StageStates(graph);
+    var statesByIndex = new TreeMap<Integer, List<StateDescriptor>>();
+    for (Stage stage : graph.getStages()) {
+      if (StageGraph.getKind(stage) == Layout.Kind.KEYED) {
+        statesByIndex.put(
+            StageGraph.findStage(stage, previous).orElseThrow(), listStates(stage, stageStates));
+      }
+    }
+    List<StateDescriptor> allUsed = statesByIndex.values().stream().flatMap(List::stream).toList();
+    var stages = new ArrayList<>(previous.stages());
+    statesByIndex.forEach(
+        (index, used) -> {
+          var states = new LinkedHashMap<String, StateDescriptor>();
+          for (StateDescriptor stored : stages.get(index).states()) {
+            correctState(stored, selectStates(used, stored), selectStates(allUsed, stored))
+                .ifPresent(state -> states.put(state.name(), state));
+          }
+          used.forEach(state -> states.computeIfAbsent(state.name(), _ -> backdateState(state)));
+          stages.set(index, stages.get(index).withStates(List.copyOf(states.values())));
+        });
+    return StageHistories.markUnattributedStates(
+        graph,
+        stageStates,
+        new Layout(previous.version(), previous.chains(), List.copyOf(stages), previous.links()));
+  }
+
+  /** Returns nothing if {@code stored} belongs to another stage. */
+  private Optional<StateDescriptor> correctState(
+      StateDescriptor stored, List<StateDescriptor> own, List<StateDescriptor> all) {
+    if (own.isEmpty()) {
+      return stored.isRemoved() || all.isEmpty()
+          ? Optional.of(stored.markRemoved())
+          : Optional.empty();
+    }
+    StateDescriptor state = selectSuccessor(stored, own);
+    Predicate<StateDescriptor> hasStoredSchema =
+        each -> each.values().getLatest().equals(stored.values().getLatest());
+    return Optional.of(
+        !hasStoredSchema.test(state) && all.stream().anyMatch(hasStoredSchema)
+            ? backdateState(state)
+            : new StateDescriptor(
+                state.name(), state.key(), stored.values(), state.hasTtl(), false));
+  }
+
+  private static List<StateDescriptor> selectStates(
+      List<StateDescriptor> states, StateDescriptor namesake) {
+    return states.stream().filter(state -> state.name().equals(namesake.name())).toList();
+  }
+
+  /** Describes a state that {@code previous} uses, and whose history is unknown. */
+  private StateDescriptor backdateState(StateDescriptor state) {
+    SchemaHistory values =
+        SchemaHistory.EMPTY.addSchema(previous.version(), state.values().getLatest());
+    return new StateDescriptor(state.name(), state.key(), values, state.hasTtl(), false);
+  }
+
+  private List<Link> describeLinks(boolean samplesKeys) {
+    var links = new ArrayList<>(previous.links().stream().map(Link::markRemoved).toList());
+    for (Edge edge : graph.listHandoffEdges()) {
+      int index = graph.findLink(edge, previous).orElseGet(() -> findRenamedLink(edge));
+      if (index < 0) {
+        links.add(describeLink(edge, null, samplesKeys));
+      } else {
+        links.set(index, describeLink(edge, links.get(index), samplesKeys));
+      }
+    }
+    return List.copyOf(links);
+  }
+
+  private Deployment.ChainDescriptor describeChain(Chain chain, ShardCounts counts) {
+    List<Integer> downstreamChains =
+        graph.listEdgesFrom(chain.index()).stream()
+            .map(edge -> graph.getChainIndex(edge.target()))
+            .filter(index -> index != chain.index())
+            .distinct()
+            .sorted()
+            .toList();
+    return new Deployment.ChainDescriptor(
+        chain.stages().stream().map(Stage::name).toList(),
+        chain.index() < previous.chains().size()
+            ? previous.getShardCount(chain.index())
+            : chooseShardCount(chain, counts),
+        chain.isSource(),
+        downstreamChains);
+  }
+
+  private int chooseShardCount(Chain chain, ShardCounts counts) {
+    if (chain.isSource()) {
+      return counts.partitionCount();
+    }
+    if (!counts.hasIngressChains()) {
+      return counts.getDownstreamShardCount();
+    }
+    Stage first = chain.stages().getFirst();
+    // A sink that only the ingress chain's end has detached is the chain of the first key. Without
+    // a chain of that count, the layout would not show that it has ingress chains.
+    if (first.isTopic() && !isDetachedByIngressChain(first)) {
+      return counts.getOutputPartitionCount();
+    }
+    boolean assignsFirstKey =
+        graph.getEdges().stream()
+            .anyMatch(
+                edge ->
+                    edge.assignsFirstKey() && graph.getChainIndex(edge.target()) == chain.index());
+    return assignsFirstKey ? counts.shardCount() : counts.getDownstreamShardCount();
+  }
+
+  private boolean isDetachedByIngressChain(Stage sink) {
+    return graph.getEdges().stream()
+        .anyMatch(
+            edge ->
+                edge.target().index() == sink.index()
+                    && edge.assignsFirstKey()
+                    && !edge.input().startsNewChain()
+                    && graph.getChains().get(graph.getChainIndex(edge.upstream())).isSource());
+  }
+
+  /**
+   * A stage that is added or removed at the end of a chain renames the link after it. Returns that
+   * link's index if two chains lose exactly one link and gain exactly {@code edge}, and else -1.
+   */
+  private int findRenamedLink(Edge edge) {
+    int source = graph.getChainIndex(edge.upstream());
+    int target = graph.getChainIndex(edge.target());
+    List<Integer> matchedIndexes =
+        graph.listHandoffEdges().stream()
+            .filter(
+                other ->
+                    graph.getChainIndex(other.upstream()) == source
+                        && graph.getChainIndex(other.target()) == target)
+            .map(other -> graph.findLink(other, previous).orElse(-1))
+            .toList();
+    List<Link> links = previous.links();
+    int[] lostIndexes =
+        IntStream.range(0, links.size())
+            .filter(index -> links.get(index).connectsChains(source, target))
+            .filter(index -> !links.get(index).isRemoved() && !matchedIndexes.contains(index))
+            .toArray();
+    return lostIndexes.length == 1 && Collections.frequency(matchedIndexes, -1) == 1
+        ? lostIndexes[0]
+        : -1;
+  }
+
+  private Link describeLink(Edge edge, @Nullable Link earlier, boolean samplesKeys) {
+    int sourceChain = graph.getChainIndex(edge.upstream());
+    boolean carriesIngress =
+        graph.getChains().get(sourceChain).isSource() && edge.assignsFirstKey();
+    SchemaHistory records =
+        extendHistory(
+            earlier == null ? SchemaHistory.EMPTY : earlier.records(),
+            edge.input().codec().getSchema());
+    Map<Integer, String> earlierKeys = earlier == null ? Map.of() : earlier.sampleKeys();
+    return new Link(
+        edge.getOutputName(),
+        sourceChain,
+        graph.getChainIndex(edge.target()),
+        edge.getKeyType() != null && edge.input().keySelector() == null,
+        carriesIngress || (earlier != null && earlier.carriesIngress()),
+        records,
+        // The first schema gives every version the same samples.
+        samplesKeys
+            ? KeySampler.sampleKeys(edge, records.revisions().getFirst().schema())
+            : earlierKeys,
+        false);
+  }
+
+  private List<StageDescriptor> describeStages(StageStates stageStates) {
+    var stages =
+        new ArrayList<>(previous.stages().stream().map(StageDescriptor::markRemoved).toList());
+    for (Stage stage : graph.getStages()) {
+      List<StateDescriptor> states = listStates(stage, stageStates);
+      StageGraph.findStage(stage, previous)
+          .ifPresentOrElse(
+              index -> stages.set(index, describeStage(stage, states, stages.get(index).states())),
+              () -> stages.add(describeStage(stage, states, List.of())));
+    }
+    return List.copyOf(stages);
+  }
+
+  private StageDescriptor describeStage(
+      Stage stage, List<StateDescriptor> foundStates, List<StateDescriptor> earlierStates) {
+    var states = new LinkedHashMap<String, StateDescriptor>();
+    earlierStates.forEach(state -> states.put(state.name(), state.markRemoved()));
+    foundStates.stream()
+        .collect(Collectors.groupingBy(StateDescriptor::name, TreeMap::new, Collectors.toList()))
+        .forEach(
+            (name, found) ->
+                states.compute(
+                    name,
+                    (_, earlier) ->
+                        earlier == null ? found.getFirst() : continueState(earlier, found)));
+    KeyType<Object> keyType = stage.keyType();
+    return new StageDescriptor(
+        stage.name(),
+        StageGraph.getKind(stage),
+        graph.getChainIndex(stage),
+        keyType == null ? null : keyType.codec().getSchema(),
+        stage.describeTiming(),
+        List.copyOf(states.values()),
+        false);
+  }
+
+  private StateDescriptor continueState(StateDescriptor earlier, List<StateDescriptor> found) {
+    StateDescriptor state = selectSuccessor(earlier, found);
+    SchemaHistory values = extendHistory(earlier.values(), state.values().getLatest());
+    return new StateDescriptor(state.name(), state.key(), values, state.hasTtl(), false);
+  }
+
+  /** A function that branches between descriptors of one name may use the others elsewhere. */
+  private static StateDescriptor selectSuccessor(
+      StateDescriptor earlier, List<StateDescriptor> found) {
+    return found.stream()
+        .filter(
+            each ->
+                new SchemaConversion(earlier.values().getLatest(), each.values().getLatest())
+                    .findIncompatibility()
+                    .isEmpty())
+        .findFirst()
+        .orElse(found.getFirst());
+  }
+
+  private SchemaHistory extendHistory(SchemaHistory history, Schema schema) {
+    SchemaHistory extended = history.addSchema(version, schema);
+    return SchemaConversion.restoresField(history, schema)
+        ? extended.addProjection(history.getLatest())
+        : extended;
+  }
+
+  private List<StateDescriptor> listStates(Stage stage, StageStates stageStates) {
+    return switch (stage.operation()) {
+      case Stage.KeyedProcess _ ->
+          stageStates.listDescriptors(stage).stream().map(this::describeDescriptor).toList();
+      case Stage.Combine _ ->
+          List.of(describeState("buffer", "groups", null, stage.inputs().getFirst().codec(), null));
+      default -> List.of();
+    };
+  }
+
+  private StateDescriptor describeDescriptor(Object descriptor) {
+    return switch (descriptor) {
+      case ValueState.Descriptor<?> value ->
+          describeState("value", value.name(), null, value.codec(), value.ttl());
+      case ListState.Descriptor<?> list ->
+          describeState("list", list.name(), null, list.codec(), list.ttl());
+      case MapState.Descriptor<?, ?> map ->
+          describeState("map", map.name(), map.keyCodec(), map.valueCodec(), map.ttl());
+      case BlobState.Descriptor<?> blobs ->
+          describeState("blob", blobs.name(), blobs.nameCodec(), Codecs.BYTES, blobs.ttl());
+      default -> throw new IllegalArgumentException(descriptor + " is not a state descriptor");
+    };
+  }
+
+  private StateDescriptor describeState(
+      String kind,
+      String name,
+      @Nullable Codec<?> keyCodec,
+      Codec<?> valueCodec,
+      @Nullable Duration ttl) {
+    return new StateDescriptor(
+        StateDescriptor.formatName(kind, name),
+        keyCodec == null ? null : keyCodec.getSchema(),
+        SchemaHistory.EMPTY.addSchema(version, valueCodec.getSchema()),
+        ttl != null,
+        false);
+  }
+}

@@ -1,0 +1,21 @@
+package dev.ebb.runtime.graph;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** Correct user code may never return for a generated record, which no real input resembles. */
+public final class ProbeTimeout {
+  private static final Duration TIMEOUT = Duration.ofSeconds(8);
+
+  private ProbeTimeout() {}
+
+  /** Returns nothing, and abandons the thread of {@code call}, after {@link #TIMEOUT}. */
+  public static <T> Optional<T> callWithTimeout(Supplier<Optional<T>> call) {
+    return CompletableFuture.supplyAsync(call, task -> Thread.ofPlatform().daemon().start(task))
+        .completeOnTimeout(Optional.empty(), TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
+  }
+}

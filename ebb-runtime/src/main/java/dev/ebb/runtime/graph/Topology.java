@@ -1,0 +1,95 @@
+package dev.ebb.runtime.graph;
+
+import dev.ebb.api.InvalidPipelineException;
+import dev.ebb.api.Pipeline;
+import dev.ebb.api.Stage;
+import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.metadata.Deployment;
+import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.cluster.metadata.ShardCounts;
+import java.util.HashSet;
+import java.util.List;
+
+/** One instance of one version of a pipeline: its stages with their code, and its layout. */
+public record Topology(StageGraph graph, Layout layout) {
+  /**
+   * Returns the first version of a pipeline, whose input topics have {@code shardCount} partitions.
+   */
+  public static Topology createFirst(
+      List<Stage> stages, boolean isChainingEnabled, int shardCount) {
+    return createSuccessor(
+        stages, isChainingEnabled, Layout.EMPTY, new ShardCounts(shardCount, shardCount));
+  }
+
+  /**
+   * Returns the version after {@code previous}. {@code LayoutComparison} tells whether it may run.
+   */
+  public static Topology createSuccessor(
+      List<Stage> stages, boolean isChainingEnabled, Layout previous, ShardCounts requested) {
+    // Without keys, the source chains do all the work, and so need all the shards.
+    boolean isStateless =
+        previous.chains().isEmpty() && stages.stream().allMatch(stage -> stage.keyType() == null);
+    ShardCounts counts =
+        isStateless ? new ShardCounts(requested.shardCount(), requested.shardCount()) : requested;
+    var graph = new StageGraph(stages, isChainingEnabled, counts.hasIngressChains(), previous);
+    Layout layout = new LayoutBuilder(graph, previous).buildLayout(counts);
+    var topology = new Topology(graph, StageHistories.addEntries(graph, previous, layout));
+    topology.validateLinks();
+    return topology;
+  }
+
+  /** Returns an instance of {@code deployment}, whose code has just defined {@code pipeline}. */
+  public static Topology of(Pipeline pipeline, Deployment deployment) {
+    Layout layout = deployment.layout();
+    ShardCounts counts = layout.getShardCounts();
+    var graph =
+        new StageGraph(
+            pipeline.getStages(),
+            deployment.isChainingEnabled(),
+            counts.hasIngressChains(),
+            layout);
+    var builder = new LayoutBuilder(graph, layout);
+    if (!builder.describeChains(counts).equals(layout.chains())
+        || !builder.describeLinks().equals(layout.links())) {
+      throw new IllegalStateException(
+          "pipeline '"
+              + deployment.pipelineName()
+              + "' defined other stages here than at its deployment");
+    }
+    return new Topology(graph, layout);
+  }
+
+  public int getVersion() {
+    return layout.version();
+  }
+
+  public Chain getChain(TaskId task) {
+    return graph.getChains().get(task.chain());
+  }
+
+  public int getShardCount(int chainIndex) {
+    return layout.getShardCount(chainIndex);
+  }
+
+  /** Returns the index in {@link Layout#links} of {@code edge}, or -1 if it stays within a task. */
+  public int getLinkIndex(Edge edge) {
+    return graph.crossesTasks(edge) ? graph.findLink(edge, layout).orElseThrow() : -1;
+  }
+
+  private void validateLinks() {
+    List<Integer> acyclicChains = layout.sortChainsTopologically();
+    var usedLinks = new HashSet<Integer>();
+    for (Edge edge : graph.listHandoffEdges().reversed()) {
+      if (!acyclicChains.contains(graph.getChainIndex(edge.target()))) {
+        throw new InvalidPipelineException(
+            "the chains before stage '%s' feed each other; call startNewChain before it"
+                .formatted(edge.target().name()));
+      }
+      if (!usedLinks.add(getLinkIndex(edge))) {
+        throw new InvalidPipelineException(
+            "%s feeds stage '%s' and a later one of its chain; pass it through a map for one of them"
+                .formatted(edge.getOutputName(), edge.target().name()));
+      }
+    }
+  }
+}

@@ -1,0 +1,179 @@
+package dev.ebb.runtime.keyed;
+
+import dev.ebb.api.KeyType;
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.Encoder;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Assigns the entries of one task to the shards of another shard count. Each task has numbered its
+ * tables in the order of their first use, so the numbers in keys, rows and wakeups are replaced.
+ */
+public final class EntryResharder {
+  /** Receives what belongs to each new shard. The bytes are valid only during the call. */
+  public interface Output {
+    void addEntry(int shard, Bytes key, Bytes value);
+
+    /** Takes the arguments of {@link WakeupWriter#addWakeup}, whose order must be kept. */
+    void addWakeup(int shard, String queueName, long dueTimeMs, Bytes wakeup);
+  }
+
+  /** Builds the timer queues of a new shard. */
+  public static final class WakeupWriter {
+    private final TaskState state;
+    private final Map<String, WakeupQueue> queues = new HashMap<>();
+    private final Encoder encoded = new Encoder();
+
+    public WakeupWriter(TaskState state) {
+      this.state = state;
+    }
+
+    public void addWakeup(String queueName, long dueTimeMs, Bytes wakeup) {
+      encoded.clear();
+      encoded.writeRaw(wakeup.array(), wakeup.offset(), wakeup.length());
+      queues
+          .computeIfAbsent(queueName, name -> new WakeupQueue(state, name))
+          .add(dueTimeMs, encoded);
+    }
+  }
+
+  private static final Set<String> KEYED_KINDS =
+      Set.of("values", "value", "map", "list", "blob", "timers-value");
+
+  private final TaskState state;
+  private final boolean mayHaveInexactKeys;
+  private final KeyType<Object> keyType;
+  private final Codec<Object> keyCodec;
+  private final int shardCount;
+  private final Output output;
+  private final List<String> tableNames;
+  private final List<String> tableKinds;
+  private final int[] newTableNumbers;
+  private final ShardSelector shardSelector = new ShardSelector();
+  private final Encoder encoded = new Encoder();
+
+  /** Creates a resharder of {@code state} for shards with the tables {@code newTableNames}. */
+  public EntryResharder(
+      TaskState state,
+      List<String> newTableNames,
+      KeyType<Object> keyType,
+      int shardCount,
+      Output output) {
+    this.state = state;
+    this.keyType = keyType;
+    keyCodec = UnreadableKey.extendToRemovedVariants(state, keyType.codec());
+    this.shardCount = shardCount;
+    this.output = output;
+    mayHaveInexactKeys =
+        state.getSchemas().hasLegacyKeys() && KeyCodecs.mayUseFormat(keyType.codec());
+    tableNames = state.getTableNames();
+    tableKinds = tableNames.stream().map(EntryResharder::getKind).toList();
+    newTableNumbers = tableNames.stream().mapToInt(newTableNames::indexOf).toArray();
+  }
+
+  /**
+   * Returns the distinct table names of a chain's tasks, in an order for its new shards.
+   *
+   * @throws IllegalArgumentException if a row cannot name all their columns
+   */
+  public static List<String> mergeTableNames(List<List<String>> tableNamesByTask) {
+    List<String> tableNames = tableNamesByTask.stream().flatMap(List::stream).toList();
+    List<String> columns =
+        tableNames.stream().filter(name -> getKind(name).endsWith("column")).distinct().toList();
+    if (columns.size() > ValueRows.MAX_COLUMN) {
+      throw new IllegalArgumentException(
+          "a chain has %d small value states, but can change its shard count only with up to %d"
+              .formatted(columns.size(), ValueRows.MAX_COLUMN));
+    }
+    var merged = new LinkedHashSet<>(columns);
+    merged.addAll(tableNames);
+    merged.removeIf(KeyVariants::containsTable);
+    if (tableNamesByTask.stream().anyMatch(StateExpiry::hasUnrepairedDeadlines)) {
+      merged.remove(StateExpiry.REPAIRED_TABLE);
+    }
+    return List.copyOf(merged);
+  }
+
+  /**
+   * Returns false if release 0.1.0 has stored the entry {@code key} without a part that determines
+   * its shard, which the decoded key then shows by belonging to another than {@code oldShard}.
+   */
+  public boolean canMoveEntry(Bytes key, int oldShard, int oldShardCount) {
+    var decoder = new Decoder(key);
+    String kind = tableKinds.get((int) decoder.readVarLong());
+    if (!mayHaveInexactKeys || !KEYED_KINDS.contains(kind)) {
+      return true;
+    }
+    Object decoded = keyCodec.decode(decoder);
+    return decoded instanceof UnreadableKey
+        || shardSelector.selectShard(keyType, decoded, oldShardCount) == oldShard;
+  }
+
+  /** Passes on one entry of the task's store. */
+  public void moveEntry(Bytes key, Bytes value) {
+    var decoder = new Decoder(key);
+    int table = (int) decoder.readVarLong();
+    String kind = tableKinds.get(table);
+    switch (kind) {
+      case "values" ->
+          moveKeyedEntry(table, decoder, ValueRows.renumberColumns(value, newTableNumbers));
+      case "value", "map", "list", "blob", "ttl", "timers-value", "timer-overflow" ->
+          moveKeyedEntry(table, decoder, value);
+      case "timer-buckets" -> {
+        String queueName = tableNames.get(table).substring(kind.length() + 1);
+        long dueTimeMs = decoder.readVarLong();
+        new WakeupQueue(state, queueName)
+            .readBucket(dueTimeMs, chunk -> moveWakeups(queueName, dueTimeMs, chunk));
+      }
+      case "timer-chunks", "timer-times" -> {} // A queue is rebuilt from its buckets.
+      case KeyLengthProbe.TABLE_NAME -> {} // No wakeup of such a key is moved.
+      default ->
+          throw new IllegalStateException(
+              "table '" + tableNames.get(table) + "' has an unknown kind");
+    }
+  }
+
+  private void moveKeyedEntry(int table, Decoder key, Bytes value) {
+    Bytes suffix = key.readRaw(key.getRemaining());
+    Object decoded = keyCodec.decode(new Decoder(suffix));
+    if (decoded instanceof UnreadableKey) {
+      return; // It has no text form, and thus no shard.
+    }
+    encoded.clear();
+    encoded.writeVarLong(newTableNumbers[table]);
+    encoded.writeRaw(suffix.array(), suffix.offset(), suffix.length());
+    output.addEntry(selectShard(decoded), encoded.asBytes(), value);
+  }
+
+  private void moveWakeups(String queueName, long dueTimeMs, Bytes chunk) {
+    for (var decoder = new Decoder(chunk); decoder.getRemaining() > 0; ) {
+      WakeupKeys.Decoded decoded = WakeupKeys.decodeWithEncoding(keyCodec, decoder);
+      Object key = decoded.key();
+      encoded.clear();
+      decoded.writeTo(encoded);
+      if (queueName.equals(StateExpiry.QUEUE_NAME)) {
+        StateExpiry.copyWakeupEntry(decoder, encoded, newTableNumbers);
+      } else {
+        StageTimers.OVERFLOW_TIME_CODEC.encode(
+            StageTimers.OVERFLOW_TIME_CODEC.decode(decoder), encoded);
+      }
+      if (!(key instanceof UnreadableKey)) {
+        output.addWakeup(selectShard(key), queueName, dueTimeMs, encoded.asBytes());
+      }
+    }
+  }
+
+  private int selectShard(Object key) {
+    return shardSelector.selectShard(keyType, key, shardCount);
+  }
+
+  private static String getKind(String tableName) {
+    return tableName.split("/", 2)[0];
+  }
+}

@@ -1,0 +1,168 @@
+package dev.ebb.runtime.keyed;
+
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.Revision;
+import dev.ebb.api.codec.Schema;
+import dev.ebb.runtime.schema.Schemas;
+import dev.ebb.state.PrefixScan;
+import dev.ebb.state.StateUnavailableException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fills a task's {@link KeyVariants} and runs each {@link TimerRepair}, once. The result depends
+ * only on the store's content, so a replay repeats it.
+ */
+public final class KeyVariantScan {
+  private static final Set<String> KEYED_KINDS =
+      Set.of("values", "value", "timers-value", "timer-overflow", "map", "list", "blob");
+
+  /** A JSON record of these has had one encoding in all releases. */
+  private static final Set<String> PLAIN_TYPES =
+      Set.of("String", "int", "long", "boolean", "Integer", "Long", "Boolean", "UUID");
+
+  private final TaskState state;
+  private final @Nullable Codec<Object> keyCodec;
+  private final KeyVariants variants;
+  private final TaskState.Table marker;
+  private final ArrayDeque<String> tableNames = new ArrayDeque<>();
+  private final ArrayDeque<PrefixScan.Entry> entries = new ArrayDeque<>();
+  private final List<TimerRepair> timerRepairs = new ArrayList<>();
+  private @Nullable PrefixScan scan;
+  private boolean hasKeys;
+  private boolean hasStarted;
+
+  /** {@code keyCodec} is that of the chain's stages, or null if they have no key. */
+  public KeyVariantScan(TaskState state, @Nullable Codec<Object> keyCodec) {
+    this.state = state;
+    this.keyCodec = keyCodec == null ? null : KeyCodecs.toCanonical(keyCodec);
+    variants = new KeyVariants(state);
+    marker = state.getTable(KeyVariants.MARKER_TABLE_NAME);
+    hasKeys = keyCodec != null;
+    addKeyedTables();
+  }
+
+  private void addKeyedTables() {
+    Codec<Object> codec = keyCodec;
+    if (codec != null && !marker.exists()) {
+      state.getTableNames().stream()
+          .filter(name -> KEYED_KINDS.contains(getKind(name)))
+          .filter(name -> !tableNames.contains(name))
+          .filter(name -> mayHaveVariants(codec.getSchema()) || mayHaveNameVariants(name))
+          .forEach(tableNames::add);
+    }
+  }
+
+  /** Includes a table whose entries are named by {@code codec} alone. */
+  public void addTable(String tableName, Codec<?> codec) {
+    if (!marker.exists() && mayHaveVariants(codec.getSchema())) {
+      hasKeys = true;
+      tableNames.add(tableName);
+    }
+  }
+
+  /** Has the scan restore the wakeups of {@code timers} that earlier releases have dropped. */
+  public void addTimers(StageTimers timers) {
+    timerRepairs.add(timers.createRepair());
+  }
+
+  public boolean hasUnscannedTables() {
+    return !tableNames.isEmpty();
+  }
+
+  /** Returns false if {@code shouldYield} cut the scan short. Call it at the start of a block. */
+  public boolean continueScan(BooleanSupplier shouldYield) {
+    if (!hasKeys || marker.exists() || Revision.getCurrent().isBefore(Revision.V3)) {
+      return true;
+    }
+    if (!hasStarted) {
+      hasStarted = true;
+      addKeyedTables(); // The replay of an earlier release's log may have opened more.
+    }
+    while (hasUnscannedTables()) {
+      runStep(tableNames.getFirst());
+      if (shouldYield.getAsBoolean()) {
+        return false;
+      }
+    }
+    marker.open();
+    return true;
+  }
+
+  private void runStep(String tableName) {
+    if (scan == null) {
+      scan =
+          state
+              .getStore()
+              .openScan(Bytes.wrap(state.beginKey(state.openTable(tableName)).toByteArray()));
+    } else if (!entries.isEmpty()) {
+      try {
+        indexEntry(tableName, entries.getFirst());
+      } catch (StateUnavailableException e) {
+        state.getStore().rollback();
+        throw e;
+      }
+      state.getStore().commit();
+      entries.removeFirst();
+    } else if (scan.isFinished()) {
+      scan = null;
+      tableNames.removeFirst();
+    } else {
+      entries.addAll(scan.readEntries());
+    }
+  }
+
+  private void indexEntry(String tableName, PrefixScan.Entry entry) {
+    var decoder = new Decoder(entry.key());
+    decoder.readVarLong();
+    Bytes suffix = decoder.readRaw(decoder.getRemaining());
+    if (keyCodec == null || !KEYED_KINDS.contains(getKind(tableName))) {
+      variants.addEncoding(suffix);
+      return;
+    }
+    var rest = new Decoder(suffix);
+    Bytes canonical = KeyCodecs.tryEncodeKey(keyCodec, () -> keyCodec.decode(rest));
+    if (canonical == null) {
+      return; // The key has a constant that a deploy has removed.
+    }
+    var stored = new Bytes(suffix.array(), suffix.offset(), suffix.length() - rest.getRemaining());
+    var name = new Bytes(suffix.array(), suffix.offset() + stored.length(), rest.getRemaining());
+    timerRepairs.forEach(repair -> repair.repairEntry(tableName, stored, name, entry.value()));
+    // Only the index shows that a key has blobs.
+    if (mayHaveVariants(keyCodec.getSchema())
+        && (!stored.equals(canonical) || getKind(tableName).equals("blob"))) {
+      variants.addEncoding(stored);
+    }
+    if (mayHaveNameVariants(tableName) && rest.getRemaining() > 0 && rest.readByte() == 0) {
+      variants.addEncoding(rest.readRaw(rest.getRemaining()));
+    }
+  }
+
+  private boolean mayHaveNameVariants(String tableName) {
+    return state
+        .getSchemas()
+        .findKeySchema(tableName)
+        .filter(KeyVariantScan::mayHaveVariants)
+        .isPresent();
+  }
+
+  private static boolean mayHaveVariants(Schema schema) {
+    return Schemas.listParts(schema)
+        .anyMatch(
+            part ->
+                part instanceof Schema.Opaque
+                    || (part instanceof Schema.Document(var fieldTypes)
+                        && (fieldTypes.isEmpty()
+                            || !PLAIN_TYPES.containsAll(fieldTypes.values()))));
+  }
+
+  private static String getKind(String tableName) {
+    return tableName.split("/", 2)[0];
+  }
+}

@@ -1,0 +1,106 @@
+package dev.ebb.runtime.keyed;
+
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.codec.Encoder;
+import dev.ebb.state.AccessHistory;
+import dev.ebb.state.BulkRead;
+import dev.ebb.state.StateUnavailableException;
+import org.jspecify.annotations.Nullable;
+
+/** A table whose entries each belong to a key of the stream. */
+record KeyedTable(TaskState state, int table, BatchKeys keys, AccessHistory history) {
+  /** A call that has read fewer elements is cheap to repeat. */
+  private static final int MIN_ELEMENT_READS_FOR_WINDOW = 16;
+
+  KeyedTable(TaskState state, int table, BatchKeys keys) {
+    this(state, table, keys, AccessHistory.NONE);
+  }
+
+  /** Selects the entry that is named by the current key alone. */
+  TaskState select() {
+    keys.beginKey(table);
+    return state;
+  }
+
+  /** Selects one of the current key's entries. Each {@code section} has its own names. */
+  <N> TaskState select(int section, Codec<N> nameCodec, N name) {
+    encodeKey(section, nameCodec, name);
+    return state;
+  }
+
+  /** Like {@link #select(int, Codec, Object)}, and has the key's next batch prefetch the entry. */
+  <N> TaskState selectAndRecord(int section, Codec<N> nameCodec, N name, int valueOffset) {
+    history.recordAccess(
+        keys.getCurrent().hashCode(), encodeKey(section, nameCodec, name), valueOffset);
+    return state;
+  }
+
+  /** Returns whether the current key has {@code name} in section 0, and selects nothing. */
+  boolean containsName(Bytes name) {
+    var prefix = new Encoder();
+    prefix.writeVarLong(table);
+    keys.appendCurrentKey(prefix);
+    prefix.writeByte(0);
+    prefix.writeRaw(name.array(), name.offset(), name.length());
+    return state.containsEntry(prefix);
+  }
+
+  void countElementRead() {
+    keys.countElementRead(table);
+  }
+
+  /**
+   * Returns how many elements on each side of a missed one are worth loading with it. Each miss
+   * restarts the call, so the window grows with the reads that the restart repeats. That keeps the
+   * time of a loop over a collection linear.
+   */
+  long getReadWindow() {
+    int readCount = keys.getElementReadCount(table);
+    return readCount < MIN_ELEMENT_READS_FOR_WINDOW ? 0 : 2L * readCount;
+  }
+
+  /** After {@code miss}, has the entries of {@code section} with the given numbers loaded too. */
+  void requestEntries(StateUnavailableException miss, int section, long[] numbers) {
+    requestEntries(miss, section, numbers, null);
+  }
+
+  /** Also loads the entries of {@code referencedSection} that their values name. */
+  void requestEntries(
+      StateUnavailableException miss,
+      int section,
+      long[] numbers,
+      @Nullable Integer referencedSection) {
+    if (miss.isCacheFull()) {
+      return;
+    }
+    Bytes prefix = Bytes.wrap(keys.beginKey(table).toByteArray());
+    state
+        .getStore()
+        .requestEntries(
+            new BulkRead(
+                numbers.length,
+                // An int has the encoding of the equal long.
+                index ->
+                    createKey(prefix, section, Bytes.wrap(Codecs.LONG.toByteArray(numbers[index]))),
+                referencedSection == null
+                    ? null
+                    : name -> createKey(prefix, referencedSection, name)));
+  }
+
+  private static Bytes createKey(Bytes prefix, int section, Bytes name) {
+    var key = new Encoder(prefix.length() + 1 + name.length());
+    key.writeRaw(prefix.array(), prefix.offset(), prefix.length());
+    key.writeByte(section);
+    key.writeRaw(name.array(), name.offset(), name.length());
+    return key.asBytes();
+  }
+
+  private <N> Encoder encodeKey(int section, Codec<N> nameCodec, N name) {
+    Encoder key = keys.beginKey(table);
+    key.writeByte(section);
+    nameCodec.encode(name, key);
+    return key;
+  }
+}

@@ -1,0 +1,54 @@
+package dev.ebb.runtime.keyed;
+
+import dev.ebb.api.KeyType;
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.codec.Encoder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/** Maps keys to shards as Kafka's default partitioner maps their text form to partitions. */
+public final class ShardSelector {
+  /** The type of a message's key, whose text form is the key itself. */
+  public static final KeyType<Bytes> MESSAGE_KEY =
+      new KeyType<>(
+          Codecs.BYTES, (key, text) -> text.writeRaw(key.array(), key.offset(), key.length()));
+
+  private static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final int SEED = 0x9747b28c;
+  private static final int MULTIPLIER = 0x5bd1e995;
+
+  private final Encoder text = new Encoder();
+
+  public <K> int selectShard(KeyType<K> keyType, K key, int shardCount) {
+    return computeHash(keyType, key) % shardCount;
+  }
+
+  /** Returns the number whose remainder is the shard of {@code key}, for any shard count. */
+  public <K> int computeHash(KeyType<K> keyType, K key) {
+    text.clear();
+    keyType.textWriter().accept(key, text);
+    int length = text.getSize();
+    text.extend(Integer.BYTES); // The last bytes are read as a whole word.
+    return computeMurmur2(text.getArray(), length) & Integer.MAX_VALUE;
+  }
+
+  /** Kafka's own function takes only a whole array, which would cost an allocation per record. */
+  private static int computeMurmur2(byte[] data, int length) {
+    int hash = SEED ^ length;
+    int index = 0;
+    for (; index + Integer.BYTES <= length; index += Integer.BYTES) {
+      int word = (int) INT.get(data, index) * MULTIPLIER;
+      hash = (hash * MULTIPLIER) ^ ((word ^ (word >>> 24)) * MULTIPLIER);
+    }
+    if (index < length) {
+      hash =
+          (hash ^ ((int) INT.get(data, index) & ~(-1 << (Byte.SIZE * (length - index)))))
+              * MULTIPLIER;
+    }
+    hash = (hash ^ (hash >>> 13)) * MULTIPLIER;
+    return hash ^ (hash >>> 15);
+  }
+}

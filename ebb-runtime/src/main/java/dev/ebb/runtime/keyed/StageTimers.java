@@ -1,0 +1,234 @@
+package dev.ebb.runtime.keyed;
+
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.Encoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One stage's timers. They live in the store, so they are undone, checkpointed and migrated like
+ * any other state, and need not fit in memory.
+ *
+ * <p>A key's timers are in its row, and the queue only has a wakeup that is no later than the
+ * first. Setting a later timer, or postponing one, therefore touches nothing but the row.
+ *
+ * <p>A <em>deferred</em> timer's time has passed, but it must not fire yet. It waits in a second
+ * queue, and then enters the first at its own time, so that it fires in order with the others.
+ */
+public final class StageTimers {
+  /** A reason to look at a key. Only a timer that overflowed its row is named in it. */
+  public record Wakeup(Object key, long dueTimeMs, @Nullable Long overflowTimeMs) {}
+
+  /** Follows the key in a wakeup. */
+  static final Codec<@Nullable Long> OVERFLOW_TIME_CODEC = Codecs.ofNullable(Codecs.LONG);
+
+  static final String OVERFLOW_TABLE_PREFIX = "timer-overflow/";
+
+  private static final String DEFERRED_SUFFIX = "/deferred"; // No stage's name has a slash.
+
+  private final TaskState state;
+  private final String stageName;
+  private final BatchKeys keys;
+  private final Codec<Object> keyCodec;
+  private final StoredValue<KeyTimers> keyTimers;
+  private final KeyedTable overflowDueTimes;
+  private final WakeupQueue queue;
+  private final Encoder encodedWakeup = new Encoder();
+
+  /** Null until the stage has deferred a timer. */
+  private @Nullable WakeupQueue deferredQueue;
+
+  public StageTimers(TaskState state, String stageName, BatchKeys keys, Codec<Object> keyCodec) {
+    this.state = state;
+    this.stageName = stageName;
+    this.keys = keys;
+    this.keyCodec = UnreadableKey.extendCodec(state, keyCodec.getSchema(), keyCodec);
+    keyTimers =
+        new StoredValue<>(
+            state, keys, KeyTimers.TABLE_PREFIX, stageName, KeyTimers.CODEC, () -> KeyTimers.NONE);
+    overflowDueTimes =
+        new KeyedTable(state, state.openTable(OVERFLOW_TABLE_PREFIX + stageName), keys);
+    queue = new WakeupQueue(state, stageName);
+    if (WakeupQueue.hasTables(state, stageName + DEFERRED_SUFFIX)) {
+      openDeferredQueue();
+    }
+  }
+
+  TimerRepair createRepair() {
+    return new TimerRepair(state, this, stageName, queue);
+  }
+
+  /** Returns a time before which no wakeup is due, and no deferral ends. */
+  public long getEarliestDueTimeMs() {
+    return Math.min(
+        queue.getEarliestDueTimeMs(),
+        deferredQueue == null ? Long.MAX_VALUE : deferredQueue.getEarliestDueTimeMs());
+  }
+
+  /** Like {@link #getEarliestDueTimeMs}, but a replay gets the same result. */
+  public long findEarliestDueTimeMs() {
+    return Math.min(
+        queue.findEarliestDueTimeMs(),
+        deferredQueue == null ? Long.MAX_VALUE : deferredQueue.findEarliestDueTimeMs());
+  }
+
+  /** Adds a timer of the current key unless it exists. It is due at its time, also a past one. */
+  public void add(long timeMs) {
+    add(timeMs, /* nowMs= */ -1);
+  }
+
+  /** Like {@link #add(long)}, but the timer is due after {@code nowMs}. */
+  public void add(long timeMs, long nowMs) {
+    KeyTimers timers = keyTimers.get();
+    if (containsTimer(timers, timeMs)) {
+      return;
+    }
+    long dueTimeMs = Math.min(Math.max(timeMs, nowMs + 1), StoredTimeSet.MAX_TIME_MS);
+    if (timers.isFull()) {
+      addOverflowTimer(timers, timeMs, dueTimeMs, queue);
+    } else {
+      store(ensureWakeup(timers.addTimer(new KeyTimers.Timer(timeMs, dueTimeMs - timeMs))));
+    }
+  }
+
+  /** Like {@link #add(long)}, but the timer is deferred until after {@code nowMs}. */
+  public void addDeferred(long timeMs, long nowMs) {
+    KeyTimers timers = keyTimers.get();
+    if (!containsTimer(timers, timeMs)) {
+      addOverflowTimer(timers, timeMs, nowMs + 1, openDeferredQueue());
+    }
+  }
+
+  /**
+   * Ends a few of the deferrals that have passed at {@code nowMs}, and returns false if there were
+   * none. It commits, and replaces the batch's keys, so no record may be in the chain.
+   */
+  public boolean releaseDeferredTimers(long nowMs) {
+    if (deferredQueue == null || deferredQueue.getEarliestDueTimeMs() > nowMs) {
+      return false;
+    }
+    keys.clear();
+    List<Wakeup> wakeups = decodeWakeups(deferredQueue.takeDueChunk(nowMs));
+    wakeups.forEach(wakeup -> keys.add(wakeup.key));
+    for (int index = 0; index < wakeups.size(); index++) {
+      keys.select(index);
+      takeTimer(wakeups.get(index)).ifPresent(this::add);
+    }
+    keys.commit();
+    return !wakeups.isEmpty();
+  }
+
+  /** Removes a timer of the current key, if it exists. */
+  public void remove(long timeMs) {
+    KeyTimers timers = keyTimers.get();
+    int index = timers.findTimer(timeMs);
+    if (index >= 0) {
+      store(timers.removeTimer(index));
+    } else if (findOverflowDueTime(timers, timeMs) != null) {
+      selectOverflow(timeMs).remove();
+      store(timers.addOverflowCount(-1));
+    }
+  }
+
+  /**
+   * Removes and returns the next few wakeups that are due. The caller must pass each to {@link
+   * #takeTimer} within the same block. It must begin a transaction.
+   */
+  public List<Wakeup> takeDueWakeups(long nowMs) {
+    if (queue.getEarliestDueTimeMs() <= nowMs) {
+      keys.storeRows(); // KeyLengthProbe reads them from the store.
+    }
+    return decodeWakeups(queue.takeDueChunk(nowMs));
+  }
+
+  private List<Wakeup> decodeWakeups(WakeupQueue.@Nullable Chunk chunk) {
+    if (chunk == null) {
+      return List.of();
+    }
+    var wakeups = new ArrayList<Wakeup>();
+    for (var decoder = new Decoder(chunk.wakeups()); decoder.getRemaining() > 0; ) {
+      Object key = keys.getWakeupKeys().decodeKey(keyCodec, decoder);
+      Long overflowTimeMs = OVERFLOW_TIME_CODEC.decode(decoder);
+      wakeups.add(new Wakeup(key, chunk.dueTimeMs(), overflowTimeMs));
+    }
+    return wakeups;
+  }
+
+  /**
+   * Removes the next timer that {@code wakeup} finds due, and returns its time. Call it with the
+   * wakeup's key current, until it returns nothing.
+   */
+  public OptionalLong takeTimer(Wakeup wakeup) {
+
+    KeyTimers timers = keyTimers.get();
+    Long timeMs = wakeup.overflowTimeMs;
+    if (timeMs != null) {
+      if (!Objects.equals(findOverflowDueTime(timers, timeMs), wakeup.dueTimeMs)) {
+        return OptionalLong.empty();
+      }
+      remove(timeMs);
+      return OptionalLong.of(timeMs);
+    }
+    if (!timers.timers().isEmpty()
+        && timers.timers().getFirst().getDueTimeMs() <= wakeup.dueTimeMs) {
+      store(timers.removeTimer(0));
+      return OptionalLong.of(timers.timers().getFirst().timeMs());
+    }
+    store(ensureWakeup(timers.removeWakeupsThrough(wakeup.dueTimeMs)));
+    return OptionalLong.empty();
+  }
+
+  private KeyTimers ensureWakeup(KeyTimers timers) {
+    if (!timers.needsWakeup()) {
+      return timers;
+    }
+    long dueTimeMs = timers.timers().getFirst().getDueTimeMs();
+    addWakeup(queue, dueTimeMs, null);
+    return timers.addFirstWakeup(dueTimeMs);
+  }
+
+  private boolean containsTimer(KeyTimers timers, long timeMs) {
+    return timers.findTimer(timeMs) >= 0 || findOverflowDueTime(timers, timeMs) != null;
+  }
+
+  private void addOverflowTimer(KeyTimers timers, long timeMs, long dueTimeMs, WakeupQueue target) {
+    selectOverflow(timeMs).put(Codecs.LONG, dueTimeMs);
+    addWakeup(target, dueTimeMs, timeMs);
+    store(timers.addOverflowCount(1));
+  }
+
+  private WakeupQueue openDeferredQueue() {
+    if (deferredQueue == null) {
+      deferredQueue = new WakeupQueue(state, stageName + DEFERRED_SUFFIX);
+    }
+    return deferredQueue;
+  }
+
+  private void addWakeup(WakeupQueue target, long dueTimeMs, @Nullable Long overflowTimeMs) {
+    encodedWakeup.clear();
+    keys.appendWakeupKey(keyCodec, encodedWakeup);
+    OVERFLOW_TIME_CODEC.encode(overflowTimeMs, encodedWakeup);
+    target.add(dueTimeMs, encodedWakeup);
+  }
+
+  private @Nullable Long findOverflowDueTime(KeyTimers timers, long timeMs) {
+    return timers.overflowCount() == 0 ? null : selectOverflow(timeMs).get(Codecs.LONG);
+  }
+
+  private TaskState selectOverflow(long timeMs) {
+    return overflowDueTimes.select(0, Codecs.LONG, timeMs);
+  }
+
+  private void store(KeyTimers timers) {
+    if (timers.isEmpty()) {
+      keyTimers.clear();
+    } else {
+      keyTimers.set(timers);
+    }
+  }
+}

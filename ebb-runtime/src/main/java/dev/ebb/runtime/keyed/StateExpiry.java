@@ -1,0 +1,305 @@
+package dev.ebb.runtime.keyed;
+
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.DecodingException;
+import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.codec.Revision;
+import dev.ebb.api.state.BlobState;
+import dev.ebb.api.state.ListState;
+import dev.ebb.api.state.MapState;
+import dev.ebb.api.state.ValueState;
+import dev.ebb.state.AccessHistory;
+import dev.ebb.state.StateUnavailableException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Deletes the state entries of one task whose time to live has passed. It runs before a block's
+ * records and in time order with its timers, so a read needs no check, and the result depends only
+ * on logged time.
+ *
+ * <p>An entry has a deadline in a table of its state, and one wakeup that is no later. A further
+ * write moves only the deadline. Deletion needs no codec, as the stage may not have named the state
+ * since the task's restart.
+ */
+public final class StateExpiry {
+  /** The kinds of state. The names are stored. */
+  enum Kind {
+    VALUE,
+    MAP,
+    LIST,
+    BLOB
+  }
+
+  /** Keeps the deadlines of one state's entries. */
+  interface Ttl {
+    /** Runs {@code write}, which sets the current key's entry {@code encodedName}. */
+    void writeEntry(byte[] encodedName, BooleanSupplier isPresent, Runnable write);
+  }
+
+  /** Restarts an entry's time to live at each write. */
+  private final class ActiveTtl implements Ttl {
+    private final int deadlineTable;
+    private final long ttlMs;
+    private final AccessHistory history;
+
+    private ActiveTtl(int deadlineTable, long ttlMs, AccessHistory history) {
+      this.history = history;
+      this.deadlineTable = deadlineTable;
+      this.ttlMs = ttlMs;
+    }
+
+    @Override
+    public void writeEntry(byte[] encodedName, BooleanSupplier isPresent, Runnable write) {
+      write.run();
+      var entry = new Entry(deadlineTable, Bytes.wrap(encodedName));
+      long deadlineMs = clock.getAsLong() + ttlMs;
+      history.recordAccess(keys.getCurrent().hashCode(), encodeDeadlineKey(entry), 0);
+      Long previousMs = state.get(Codecs.LONG);
+      state.put(Codecs.LONG, deadlineMs);
+      if (previousMs == null || previousMs > deadlineMs) {
+        addWakeup(deadlineMs, entry);
+      }
+    }
+  }
+
+  private record Entry(int deadlineTable, Bytes encodedName) {}
+
+  static final String QUEUE_NAME = "/ttl"; // No stage's name has a slash.
+  private static final String TABLE_PREFIX = "ttl/";
+
+  /** A table without entries, which marks a task whose deadlines all have a wakeup. */
+  static final String REPAIRED_TABLE = "ttl-repaired";
+
+  private static final Codec<Entry> ENTRY_CODEC = Codecs.ofRecord(Entry.class);
+
+  /** Stands in for any codec whose value ends a store key or a stored value. */
+  static final Codec<Bytes> REMAINING_BYTES =
+      new Codec<>() {
+        @Override
+        public void encode(Bytes bytes, Encoder encoder) {
+          encoder.writeRaw(bytes.array(), bytes.offset(), bytes.length());
+        }
+
+        @Override
+        public Bytes decode(Decoder decoder) {
+          return decoder.readRaw(decoder.getRemaining());
+        }
+      };
+
+  private final TaskState state;
+  private final BatchKeys keys;
+  private final LongSupplier clock;
+  private final Map<Integer, Consumer<Bytes>> removersByTable = new HashMap<>();
+  private final Encoder wakeup = new Encoder();
+
+  /** Null until the task has a state with a time to live. */
+  private @Nullable WakeupQueue queue;
+
+  private @Nullable ExpiryRepair repair;
+
+  public StateExpiry(TaskState state, BatchKeys keys, LongSupplier clock) {
+    this.state = state;
+    this.keys = keys;
+    this.clock = clock;
+    List<String> deadlineTables =
+        state.getTableNames().stream().filter(name -> name.startsWith(TABLE_PREFIX)).toList();
+    if (!deadlineTables.isEmpty()) {
+      queue = new WakeupQueue(state, QUEUE_NAME);
+      if (hasUnrepairedDeadlines(state.getTableNames())) {
+        repair = new ExpiryRepair(state, keys, queue, deadlineTables);
+      }
+    }
+  }
+
+  /** Returns whether a task with {@code tableNames} may have a deadline without a wakeup. */
+  static boolean hasUnrepairedDeadlines(List<String> tableNames) {
+    return !tableNames.contains(REPAIRED_TABLE)
+        && tableNames.stream().anyMatch(name -> name.startsWith(TABLE_PREFIX));
+  }
+
+  public boolean needsRepair() {
+    return repair != null;
+  }
+
+  /**
+   * Continues the {@link ExpiryRepair}, and returns false if {@code shouldYield} cut that short.
+   * Call it at the start of a block.
+   */
+  public boolean repairWakeups(BooleanSupplier shouldYield) {
+    if (repair == null || Revision.getCurrent().isBefore(Revision.V3)) {
+      return true;
+    }
+    while (repair.runStep()) {
+      if (shouldYield.getAsBoolean()) {
+        return false;
+      }
+    }
+    repair = null;
+    state.openTable(REPAIRED_TABLE);
+    return true;
+  }
+
+  /** Returns a time before which nothing expires. */
+  public long getWakeupTimeMs() {
+    return queue == null ? Long.MAX_VALUE : queue.getEarliestDueTimeMs();
+  }
+
+  /**
+   * Handles a few wakeups that are due at {@code timeMs} in a transaction of its own, and returns
+   * false if there were none. Call it only when no record is in the chain.
+   */
+  public boolean deleteExpiredEntries(long timeMs) {
+    if (queue == null) {
+      return false;
+    }
+    // Otherwise clear() would commit the chunk's removal with the rows, before a read can miss.
+    keys.storeRows();
+    try {
+      WakeupQueue.Chunk chunk = queue.takeDueChunk(timeMs);
+      if (chunk == null) {
+        return false;
+      }
+      keys.clear();
+      for (var decoder = new Decoder(chunk.wakeups()); decoder.getRemaining() > 0; ) {
+        keys.select(keys.add(keys.getWakeupKeys().decodeKey(keys.getCodec(), decoder)));
+        expireEntry(ENTRY_CODEC.decode(decoder), timeMs);
+      }
+    } catch (StateUnavailableException e) {
+      keys.rollback();
+      throw e;
+    }
+    keys.commit();
+    return true;
+  }
+
+  /** Copies what follows the key in a wakeup, for a task whose tables have other numbers. */
+  static void copyWakeupEntry(Decoder source, Encoder target, int[] tableNumbers) {
+    Entry entry = ENTRY_CODEC.decode(source);
+    writeWakeupEntry(tableNumbers[entry.deadlineTable], entry.encodedName, target);
+  }
+
+  /** Returns whether {@code suffix}, as the rest of a wakeup, names a deadline of {@code key}. */
+  static boolean hasDeadline(TaskState state, Bytes key, Bytes suffix) {
+    try {
+      Entry entry = ENTRY_CODEC.decode(new Decoder(suffix));
+      if (!state.getTableNames().get(entry.deadlineTable).startsWith(TABLE_PREFIX)) {
+        return false;
+      }
+      Encoder storeKey = state.beginKey(entry.deadlineTable);
+      REMAINING_BYTES.encode(key, storeKey);
+      storeKey.writeBytes(entry.encodedName);
+      return state.containsEntry(storeKey);
+    } catch (DecodingException | IndexOutOfBoundsException _) {
+      return false;
+    }
+  }
+
+  /** Writes what follows the key in a wakeup. */
+  static void writeWakeupEntry(int deadlineTable, Bytes encodedName, Encoder target) {
+    ENTRY_CODEC.encode(new Entry(deadlineTable, encodedName), target);
+  }
+
+  Ttl openTtl(
+      Kind kind,
+      String stageName,
+      String stateName,
+      Duration ttl,
+      IntFunction<AccessHistory> historiesByTable) {
+    if (queue == null) {
+      queue = new WakeupQueue(state, QUEUE_NAME);
+      state.openTable(REPAIRED_TABLE);
+    }
+    int table = getDeadlineTable(kind, stageName, stateName).open();
+    return new ActiveTtl(table, ttl.toMillis(), historiesByTable.apply(table));
+  }
+
+  /**
+   * Returns null unless the state has had a time to live. A deadline outlives an entry that user
+   * code removes, and must not pass to a new entry of the same name.
+   */
+  @Nullable Ttl findRemovedTtl(Kind kind, String stageName, String stateName) {
+    TaskState.Table table = getDeadlineTable(kind, stageName, stateName);
+    if (!table.exists()) {
+      return null;
+    }
+    return (encodedName, isPresent, write) -> {
+      var entry = new Entry(table.getNumber(), Bytes.wrap(encodedName));
+      if (!Revision.getCurrent().isBefore(Revision.V3)
+          && selectDeadline(entry).getRaw() != null
+          && !isPresent.getAsBoolean()) {
+        selectDeadline(entry).remove();
+      }
+      write.run();
+    };
+  }
+
+  private TaskState.Table getDeadlineTable(Kind kind, String stageName, String stateName) {
+    return state.getTable(TABLE_PREFIX + kind.name() + "/" + stageName + "/" + stateName);
+  }
+
+  private void expireEntry(Entry entry, long timeMs) {
+    Long deadlineMs = selectDeadline(entry).get(Codecs.LONG);
+    if (deadlineMs == null) {
+      return;
+    }
+    if (deadlineMs > timeMs) {
+      addWakeup(deadlineMs, entry);
+    } else {
+      state.remove();
+      removersByTable
+          .computeIfAbsent(entry.deadlineTable, this::createRemover)
+          .accept(entry.encodedName);
+    }
+  }
+
+  private Consumer<Bytes> createRemover(int deadlineTable) {
+    String[] parts = state.getTableNames().get(deadlineTable).split("/", 4);
+    var stage = new StageState(state, parts[2], keys, this);
+    String name = parts[3];
+    return switch (Kind.valueOf(parts[1])) {
+      case VALUE -> {
+        var value =
+            stage.getHandle(new ValueState.Descriptor<>(name, REMAINING_BYTES, Bytes.EMPTY));
+        yield _ -> value.clear();
+      }
+      case MAP ->
+          stage.getHandle(new MapState.Descriptor<>(name, REMAINING_BYTES, REMAINING_BYTES))
+              ::remove;
+      case LIST -> {
+        var list = stage.openList(new ListState.Descriptor<>(name, REMAINING_BYTES));
+        yield position -> list.removeAt(Codecs.LONG.decode(new Decoder(position)));
+      }
+      case BLOB -> stage.getHandle(new BlobState.Descriptor<>(name, REMAINING_BYTES))::remove;
+    };
+  }
+
+  private void addWakeup(long dueTimeMs, Entry entry) {
+    wakeup.clear();
+    keys.appendWakeupKey(keys.getCodec(), wakeup);
+    ENTRY_CODEC.encode(entry, wakeup);
+    Objects.requireNonNull(queue).add(dueTimeMs, wakeup);
+  }
+
+  private TaskState selectDeadline(Entry entry) {
+    encodeDeadlineKey(entry);
+    return state;
+  }
+
+  private Encoder encodeDeadlineKey(Entry entry) {
+    Encoder key = keys.beginKey(entry.deadlineTable);
+    key.writeBytes(entry.encodedName);
+    return key;
+  }
+}

@@ -1,0 +1,67 @@
+package dev.ebb.runtime.keyed;
+
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.codec.Encoder;
+
+/**
+ * An ordered set of times in a store that cannot scan: a radix tree whose nodes are 64-bit maps of
+ * their non-empty children. Most changes touch one node, and a search reads one per level.
+ */
+record StoredTimeSet(TaskState state, int table) {
+  private static final int BITS_PER_LEVEL = 6;
+  private static final int LEVEL_COUNT = 8;
+
+  /** The latest time that the set can hold, in the year 10889. */
+  static final long MAX_TIME_MS = (1L << (BITS_PER_LEVEL * LEVEL_COUNT)) - 1;
+
+  void add(long timeMs) {
+    long child = timeMs;
+    for (int level = 0; level < LEVEL_COUNT; level++) {
+      long node = child >>> BITS_PER_LEVEL;
+      long children = selectNode(level, node).getOrDefault(Codecs.LONG, 0L);
+      state.put(Codecs.LONG, children | getBit(child));
+      if (children != 0) {
+        return;
+      }
+      child = node;
+    }
+  }
+
+  void remove(long timeMs) {
+    long child = timeMs;
+    for (int level = 0; level < LEVEL_COUNT; level++) {
+      long node = child >>> BITS_PER_LEVEL;
+      long children = selectNode(level, node).getExisting(Codecs.LONG) & ~getBit(child);
+      if (children != 0) {
+        state.put(Codecs.LONG, children);
+        return;
+      }
+      state.remove();
+      child = node;
+    }
+  }
+
+  /** Returns the earliest time, or {@link Long#MAX_VALUE} if the set is empty. */
+  long findFirst() {
+    long node = 0;
+    for (int level = LEVEL_COUNT - 1; level >= 0; level--) {
+      long children = selectNode(level, node).getOrDefault(Codecs.LONG, 0L);
+      if (children == 0) {
+        return Long.MAX_VALUE;
+      }
+      node = (node << BITS_PER_LEVEL) | Long.numberOfTrailingZeros(children);
+    }
+    return node;
+  }
+
+  private static long getBit(long child) {
+    return 1L << (child & (Long.SIZE - 1));
+  }
+
+  private TaskState selectNode(int level, long node) {
+    Encoder key = state.beginKey(table);
+    key.writeByte(level);
+    key.writeVarLong(node);
+    return state;
+  }
+}

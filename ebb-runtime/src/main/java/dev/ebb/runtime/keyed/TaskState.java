@@ -1,0 +1,228 @@
+package dev.ebb.runtime.keyed;
+
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.Encoder;
+import dev.ebb.cluster.metadata.SchemaHistory;
+import dev.ebb.runtime.schema.StateSchemas;
+import dev.ebb.state.StateUnavailableException;
+import dev.ebb.state.TaskStore;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A task's store, divided into named tables. Every key starts with its table's number.
+ *
+ * <p>An access takes two steps, so that it allocates no key: {@link #beginKey} and writes to the
+ * returned encoder build the current key, which the other methods then use.
+ */
+public final class TaskState {
+  /** A table, which gets its number when it is first opened. */
+  final class Table {
+    private final String name;
+    private int number;
+
+    private Table(String name) {
+      this.name = name;
+      number = tableNames.indexOf(name);
+    }
+
+    boolean exists() {
+      return number >= 0;
+    }
+
+    int getNumber() {
+      return number;
+    }
+
+    /** Returns the number, and creates the table if it does not exist. */
+    int open() {
+      if (number < 0) {
+        number = tableNames.size();
+        tableNames.add(name);
+      }
+      return number;
+    }
+  }
+
+  private final TaskStore store;
+  private final List<String> tableNames;
+  private final StateSchemas schemas;
+  private final Map<String, Table> tables = new HashMap<>();
+  private final Decoder decoder = Decoder.createCopying();
+  private final Encoder key = new Encoder();
+  private final Encoder value = new Encoder();
+  private boolean isAccessed;
+  private @Nullable StackProbe stackProbe;
+  private @Nullable StateUnavailableException miss;
+
+  public TaskState(TaskStore store, List<String> tableNames, Map<String, SchemaHistory> schemas) {
+    this.store = store;
+    this.tableNames = new ArrayList<>(tableNames);
+    this.schemas = new StateSchemas(schemas);
+  }
+
+  /** Returns a view of the same store whose new tables and schemas stay out of this one. */
+  public TaskState createDetachedView() {
+    return new TaskState(store, tableNames, schemas.takeSnapshot());
+  }
+
+  public StateSchemas getSchemas() {
+    return schemas;
+  }
+
+  public TaskStore getStore() {
+    return store;
+  }
+
+  /** Returns the names by table number, which a snapshot must keep with the store's content. */
+  public List<String> getTableNames() {
+    return List.copyOf(tableNames);
+  }
+
+  String getTableName(int table) {
+    return tableNames.get(table);
+  }
+
+  /** Returns the number of the table {@code name}, and creates the table at its first use. */
+  public int openTable(String name) {
+    return getTable(name).open();
+  }
+
+  Table getTable(String name) {
+    return tables.computeIfAbsent(name, Table::new);
+  }
+
+  /** Returns whether {@link #beginKey} was called since the last call. */
+  boolean takeAccessFlag() {
+    boolean wasAccessed = isAccessed;
+    isAccessed = false;
+    return wasAccessed;
+  }
+
+  /** Slows the accesses, so that a stack overflow of untried code leaves the store intact. */
+  public void enableStackProbe() {
+    stackProbe = new StackProbe();
+  }
+
+  public Encoder beginKey(int table) {
+    if (stackProbe != null) {
+      stackProbe.recordAccess();
+    }
+    isAccessed = true;
+    key.clear();
+    key.writeVarLong(table);
+    return key;
+  }
+
+  public <V> @Nullable V get(Codec<V> codec) {
+    if (!readValue()) {
+      return null;
+    }
+    decoder.reset(value.getArray(), 0, value.getSize());
+    return codec.decode(decoder);
+  }
+
+  /** Returns whether {@code otherKey} has an entry, and leaves the current key as it is. */
+  boolean containsEntry(Encoder otherKey) {
+    isAccessed = true;
+    return readRange(otherKey, 0, new byte[0], 0) >= 0;
+  }
+
+  /** Returns a copy of the stored bytes. */
+  public byte @Nullable [] getRaw() {
+    return readValue() ? value.toByteArray() : null;
+  }
+
+  public <V> V getOrDefault(Codec<V> codec, V defaultValue) {
+    V stored = get(codec);
+    return stored == null ? defaultValue : stored;
+  }
+
+  /** Reads an entry that another entry refers to. */
+  public <V> V getExisting(Codec<V> codec) {
+    return Objects.requireNonNull(get(codec), "a referenced state entry is absent");
+  }
+
+  /** See {@link TaskStore#read}. */
+  public int read(int offset, byte[] target, int length) {
+    return readRange(key, offset, target, length);
+  }
+
+  /** See {@link TaskStore#addPrefetch}. */
+  public void addPrefetch(int valueOffset) {
+    store.addPrefetch(key, valueOffset);
+  }
+
+  /** See {@link TaskStore#preload}. */
+  public void preload() {
+    store.preload(key);
+  }
+
+  public <V> void put(Codec<V> codec, V newValue) {
+    Encoder encoded = encodeValue(codec, newValue);
+    putRaw(encoded.getArray(), encoded.getSize());
+  }
+
+  /** Returns the encoding of {@code newValue}, which is valid until the next get or put. */
+  <V> Encoder encodeValue(Codec<V> codec, V newValue) {
+    value.clear();
+    codec.encode(newValue, value);
+    return value;
+  }
+
+  void putRaw(Bytes content) {
+    store.put(key, content.array(), content.offset(), content.length());
+  }
+
+  public void putRaw(byte[] content, int length) {
+    store.put(key, content, 0, length);
+  }
+
+  public void remove() {
+    store.remove(key);
+  }
+
+  /** Starts a call of user code, which must end with {@link #rethrowMiss}. */
+  public void clearMiss() {
+    if (miss != null) {
+      miss = null;
+    }
+  }
+
+  /**
+   * Throws if a read of the call has missed. User code may have caught or wrapped that error, as
+   * reflection does, and the call's outcome would then depend on the cache.
+   */
+  public void rethrowMiss() {
+    if (miss != null) {
+      throw miss;
+    }
+  }
+
+  StateUnavailableException recordMiss(StateUnavailableException newMiss) {
+    miss = newMiss;
+    return newMiss;
+  }
+
+  private boolean readValue() {
+    try {
+      return store.get(key, value);
+    } catch (StateUnavailableException e) {
+      throw recordMiss(e);
+    }
+  }
+
+  private int readRange(Encoder storeKey, int offset, byte[] target, int length) {
+    try {
+      return store.read(storeKey, offset, target, length);
+    } catch (StateUnavailableException e) {
+      throw recordMiss(e);
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package dev.ebb.runtime.keyed;
+
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.codec.Encoder;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The times at which a stage must look at a key's timers. Each millisecond has a bucket, whose
+ * wakeups are packed into chunks, so a wakeup needs no entry of its own. None is ever deleted.
+ */
+final class WakeupQueue {
+  private static final int CHUNK_BYTES = 256;
+
+  /** The bucket's full chunks are entries of their own, and {@code tail} follows them. */
+  private record Bucket(int firstChunk, int endChunk, Bytes tail) {}
+
+  private record ChunkName(long dueTimeMs, int index) {}
+
+  /** Some of the wakeups that are due at one time, in the order in which they were added. */
+  record Chunk(long dueTimeMs, Bytes wakeups) {}
+
+  private static final Codec<Bucket> BUCKET_CODEC = Codecs.ofRecord(Bucket.class);
+  private static final Codec<ChunkName> NAME_CODEC = Codecs.ofRecord(ChunkName.class);
+  private static final Bucket EMPTY_BUCKET = new Bucket(0, 0, Bytes.EMPTY);
+
+  private final TaskState state;
+  private final int bucketTable;
+  private final int chunkTable;
+  private final StoredTimeSet dueTimes;
+  private final Encoder tail = new Encoder();
+
+  /** No wakeup is due earlier. A rollback leaves it too low, which is harmless. */
+  private long earliestDueTimeMs = 0;
+
+  WakeupQueue(TaskState state, String stageName) {
+    this.state = state;
+    bucketTable = state.openTable("timer-buckets/" + stageName);
+    chunkTable = state.openTable("timer-chunks/" + stageName);
+    dueTimes = new StoredTimeSet(state, state.openTable("timer-times/" + stageName));
+  }
+
+  /** Returns whether a queue named {@code stageName} has ever been created in {@code state}. */
+  static boolean hasTables(TaskState state, String stageName) {
+    return state.getTable("timer-times/" + stageName).exists();
+  }
+
+  long getEarliestDueTimeMs() {
+    return earliestDueTimeMs;
+  }
+
+  /** Like {@link #getEarliestDueTimeMs}, but exact. It must not follow uncommitted writes. */
+  long findEarliestDueTimeMs() {
+    earliestDueTimeMs = dueTimes.findFirst();
+    return earliestDueTimeMs;
+  }
+
+  void add(long dueTimeMs, Encoder wakeup) {
+    Bucket stored = selectBucket(dueTimeMs).get(BUCKET_CODEC);
+    Bucket bucket = stored == null ? EMPTY_BUCKET : stored;
+    int endChunk = bucket.endChunk;
+    tail.clear();
+    if (bucket.tail.length() < CHUNK_BYTES) {
+      tail.writeRaw(bucket.tail.array(), bucket.tail.offset(), bucket.tail.length());
+    } else {
+      selectChunk(dueTimeMs, endChunk++).put(Codecs.BYTES, bucket.tail);
+    }
+    tail.writeRaw(wakeup.getArray(), 0, wakeup.getSize());
+    selectBucket(dueTimeMs)
+        .put(BUCKET_CODEC, new Bucket(bucket.firstChunk, endChunk, tail.asBytes()));
+    if (stored == null) {
+      dueTimes.add(dueTimeMs);
+    }
+    earliestDueTimeMs = Math.min(earliestDueTimeMs, dueTimeMs);
+  }
+
+  /** Removes and returns the first chunk, if it is due. It must begin a transaction. */
+  @Nullable Chunk takeDueChunk(long nowMs) {
+    if (earliestDueTimeMs <= nowMs) {
+      earliestDueTimeMs = dueTimes.findFirst();
+    }
+    long dueTimeMs = earliestDueTimeMs;
+    if (dueTimeMs > nowMs) {
+      return null;
+    }
+    Bucket bucket = selectBucket(dueTimeMs).getExisting(BUCKET_CODEC);
+    if (bucket.firstChunk == bucket.endChunk) {
+      state.remove();
+      dueTimes.remove(dueTimeMs);
+      return new Chunk(dueTimeMs, bucket.tail);
+    }
+    state.put(BUCKET_CODEC, new Bucket(bucket.firstChunk + 1, bucket.endChunk, bucket.tail));
+    Bytes wakeups = selectChunk(dueTimeMs, bucket.firstChunk).getExisting(Codecs.BYTES);
+    state.remove();
+    return new Chunk(dueTimeMs, wakeups);
+  }
+
+  /** Passes the wakeups that are due at {@code dueTimeMs} to {@code consumer}, chunk by chunk. */
+  void readBucket(long dueTimeMs, Consumer<Bytes> consumer) {
+    Bucket bucket = selectBucket(dueTimeMs).getExisting(BUCKET_CODEC);
+    for (int chunk = bucket.firstChunk; chunk < bucket.endChunk; chunk++) {
+      consumer.accept(selectChunk(dueTimeMs, chunk).getExisting(Codecs.BYTES));
+    }
+    consumer.accept(bucket.tail);
+  }
+
+  private TaskState selectBucket(long dueTimeMs) {
+    state.beginKey(bucketTable).writeVarLong(dueTimeMs);
+    return state;
+  }
+
+  private TaskState selectChunk(long dueTimeMs, int index) {
+    NAME_CODEC.encode(new ChunkName(dueTimeMs, index), state.beginKey(chunkTable));
+    return state;
+  }
+}

@@ -1,0 +1,63 @@
+package dev.ebb.runtime.operator;
+
+import dev.ebb.api.Pipeline;
+import dev.ebb.api.codec.Encoder;
+import dev.ebb.runtime.keyed.TaskState;
+import java.util.List;
+
+/**
+ * A chain's {@link OutputQueue}s. Dead letters have their own: their text may differ in a replay,
+ * and must not decide which block a handoff leaves with.
+ */
+public final class BoundedOutput implements ChainOutput {
+  /** What a block may send, unless it has logged a smaller share of its worker's budget. */
+  public static final int MAX_BLOCK_BYTES = 8 << 20;
+
+  private final OutputQueue records;
+  private final OutputQueue deadLetters;
+  private final List<OutputQueue> queues;
+
+  BoundedOutput(TaskState state, ChainOutput output, int version) {
+    records = new OutputQueue(state, "records", output, version);
+    deadLetters = new OutputQueue(state, "dead-letters", output, version);
+    queues = List.of(records, deadLetters);
+  }
+
+  /** Returns false if a task with {@code tableNames} has never queued an output. */
+  public static boolean hasQueueTable(List<String> tableNames) {
+    return tableNames.stream().anyMatch(name -> name.startsWith(OutputQueue.TABLE_PREFIX));
+  }
+
+  @Override
+  public void appendHandoff(int targetChain, int targetShard, Encoder record) {
+    records.appendHandoff(targetChain, targetShard, record);
+  }
+
+  @Override
+  public void appendMessage(String topic, long timestampMs, Encoder message) {
+    (topic.equals(Pipeline.DEAD_LETTER_TOPIC) ? deadLetters : records)
+        .appendMessage(topic, timestampMs, message);
+  }
+
+  List<OutputQueue> getQueues() {
+    return queues;
+  }
+
+  /** See {@link OutputQueue#storeFullChunks}. */
+  void storeFullChunks() {
+    records.storeFullChunks();
+    deadLetters.storeFullChunks();
+  }
+
+  boolean hasQueuedRecords() {
+    return !records.isEmpty() || !deadLetters.isEmpty();
+  }
+
+  int getMaxBlockBytes() {
+    return records.getMaxBlockBytes();
+  }
+
+  int getBlockVersion() {
+    return records.getBlockVersion();
+  }
+}

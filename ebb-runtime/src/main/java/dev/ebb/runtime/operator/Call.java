@@ -1,0 +1,38 @@
+package dev.ebb.runtime.operator;
+
+import dev.ebb.api.Message;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One call of user code.
+ *
+ * @param position names the call in every retry; see {@link RecordPositions}
+ * @param keyText the start of the key's text form, or null if the call has no key
+ */
+public record Call(String stageName, @Nullable String keyText, long position) {
+  private static final int MAX_KEY_LENGTH = 200;
+
+  /** Describes the call of {@code site} on the {@code record} at {@code recordPosition}. */
+  static Call create(
+      CallSite site,
+      String stageName,
+      @Nullable String keyText,
+      @Nullable Object record,
+      long recordPosition) {
+    String shownKey =
+        keyText == null && record instanceof Message message && message.key() != null
+            ? message.key().decodeUtf8()
+            : keyText;
+    return new Call(
+        stageName,
+        shownKey == null ? null : UserCode.truncateText(shownKey, MAX_KEY_LENGTH),
+        RecordPositions.derivePosition(recordPosition, site.getSiteId()));
+  }
+
+  @Override
+  public String toString() {
+    return "stage '"
+        + stageName
+        + (keyText == null ? "' without a key" : "' with key '" + keyText + "'");
+  }
+}

@@ -1,0 +1,287 @@
+package dev.ebb.runtime.operator;
+
+import dev.ebb.api.KeyType;
+import dev.ebb.api.Message;
+import dev.ebb.api.Pipeline;
+import dev.ebb.api.Stage;
+import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.codec.Revision;
+import dev.ebb.cluster.TaskId;
+import dev.ebb.runtime.graph.Edge;
+import dev.ebb.runtime.graph.Topology;
+import dev.ebb.runtime.keyed.BatchKeys;
+import dev.ebb.runtime.keyed.KeyVariantScan;
+import dev.ebb.runtime.keyed.ShardSelector;
+import dev.ebb.runtime.keyed.StateExpiry;
+import dev.ebb.runtime.keyed.TaskState;
+import dev.ebb.state.TaskStore;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** What the operators of one task share: the current block, and the exits from the chain. */
+final class ChainContext {
+  /** Keeps any record within a network message, with room for others beside it. */
+  static final int MAX_RECORD_BYTES = 16 << 20;
+
+  /** Leaves room for the other records of its chunk, which is one value in the store. */
+  private static final int MAX_DEAD_LETTER_BYTES = TaskStore.MAX_VALUE_BYTES - (1 << 20);
+
+  final TaskId task;
+  final Topology topology;
+  final TaskState state;
+
+  /** Null if the chain is not keyed. */
+  final @Nullable StateExpiry expiry;
+
+  /** Null unless the chain reads an input topic. */
+  final @Nullable SourceTable sources;
+
+  /** Null unless a connector has sent the current batch. */
+  @Nullable SourceReport sourceReport;
+
+  /** Whether every call is undone, and only serves to find out which state it reads. */
+  boolean isSpeculative;
+
+  /** The revision that first ran the current block, whose outputs a replay must repeat. */
+  Revision revision = Revision.LATEST;
+
+  /** Receives each key that a selector returns, with the selector's edge. */
+  @Nullable BiConsumer<Edge, Object> keyObserver;
+
+  final BoundedOutput output;
+  final KeyVariantScan keyScan;
+  IntFunction<@Nullable Topology> senderVersions = _ -> null;
+
+  /** Gives a record of {@link HeldRecords} to its stage. */
+  Consumer<Message> heldRecordReceiver = _ -> {};
+
+  CallGuard guard = new CallGuard(Runnable::run);
+  final Map<String, TableReplica> tablesByName = new HashMap<>();
+  final DeadLetters deadLetters = new DeadLetters(this);
+  final ShardSelector shardSelector = new ShardSelector();
+  int maxEventTimeCalls = EventTimeKeyedOperator.MAX_BLOCK_CALLS;
+  long blockNumber;
+  long timeMs;
+
+  /** The time through which timers are due. It steps through the due times up to {@code timeMs}. */
+  long timerClockMs;
+
+  private final @Nullable KeyType<Object> keyType;
+  private final @Nullable BatchKeys keys;
+  private final Encoder scratch = new Encoder();
+  private long watermarkRequestCount;
+  private long inputParentPosition;
+  private long nextInputIndex;
+
+  ChainContext(
+      TaskId task, Topology topology, TaskState state, ChainOutput output, boolean isSpeculative) {
+    this.task = task;
+    this.isSpeculative = isSpeculative;
+    this.topology = topology;
+    this.state = state;
+    this.output = new BoundedOutput(state, output, topology.getVersion());
+    state.getSchemas().setLayout(topology.layout());
+    sources = topology.getChain(task).isSource() ? new SourceTable(state) : null;
+    // The second release opens the sources before the rows, which only 0.1.0 can thus have opened.
+    List<String> tableNames = state.getTableNames();
+    if (sources != null
+        && tableNames.subList(0, tableNames.indexOf(SourceTable.TABLE_NAME)).contains("values")) {
+      state.getSchemas().markInheritedKeys();
+    }
+    keyType = topology.getChain(task).findKeyType();
+    keyScan = new KeyVariantScan(state, keyType == null ? null : keyType.codec());
+    keys = keyType == null ? null : new BatchKeys(state, keyType.codec());
+    expiry = keys == null ? null : new StateExpiry(state, keys, () -> timeMs);
+  }
+
+  List<SourceTable.Entry> listSources() {
+    return sources == null ? List.of() : sources.getEntries();
+  }
+
+  void storeSourceReport() {
+    if (sources != null && !isSpeculative) {
+      sources.applyReport(sourceReport, timeMs);
+    }
+  }
+
+  /** Has each stage send its watermark in the current block, changed or not. */
+  void requestWatermarkRepeat() {
+    if (!revision.isBefore(Revision.V3)) {
+      watermarkRequestCount++;
+    }
+  }
+
+  long getWatermarkRequestCount() {
+    return watermarkRequestCount;
+  }
+
+  /** Throws an exception if the call that {@code site} is about to make must be skipped. */
+  void checkCall(CallSite site) {
+    if (guard.hasSkips()) {
+      guard.checkCall(site, isSpeculative);
+    }
+  }
+
+  /**
+   * Undoes the call of {@code site}, and makes it again through {@code retry} unless it has no
+   * effect.
+   */
+  void handleOverflow(CallSite site, StackOverflowError overflow, Runnable retry) {
+    if (CallGuard.hasInterruptedEngine(overflow)) {
+      throw overflow;
+    }
+    site.abortCall();
+    if (!isSpeculative) {
+      // The retry may run on another thread, which lacks this one's scoped values.
+      guard.retryCall(
+          site,
+          overflow,
+          () ->
+              callInBlockScope(
+                  () -> {
+                    retry.run();
+                    return true;
+                  }));
+    }
+  }
+
+  /** Runs {@code step} with the semantics of the release that first ran the current block. */
+  <T> T callInBlockScope(Supplier<T> step) {
+    return revision.call(step);
+  }
+
+  Edge getEdge(int id) {
+    return topology.graph().getEdges().get(id);
+  }
+
+  /** Returns the keys of the current batch. Only a keyed chain has them. */
+  BatchKeys getKeys() {
+    return Objects.requireNonNull(keys);
+  }
+
+  @Nullable Object findKey(int keyIndex) {
+    return keyIndex == BatchKeys.NO_KEY ? null : getKeys().get(keyIndex);
+  }
+
+  /** Returns the text form of a key of this chain, or a description if that fails. */
+  @Nullable String formatKey(@Nullable Object key) {
+    return key == null
+        ? null
+        : UserCode.tryCall(() -> Objects.requireNonNull(keyType).formatKey(key))
+            .orElseGet(() -> UserCode.describeObject(key, MAX_RECORD_BYTES));
+  }
+
+  /** Returns the position of the timer for {@code timerTimeMs} of a key of {@code stage}. */
+  long getTimerPosition(Stage stage, Object key, long timerTimeMs) {
+    int keyHash =
+        UserCode.tryCall(() -> shardSelector.computeHash(Objects.requireNonNull(keyType), key))
+            .orElse(0);
+    return RecordPositions.derivePosition(
+        RecordPositions.Origin.TIMER.createPosition(stage.index(), keyHash), timerTimeMs);
+  }
+
+  void setInputPosition(long parent, long firstIndex) {
+    inputParentPosition = parent;
+    nextInputIndex = firstIndex;
+  }
+
+  /** Returns the position of the record that is being offered. */
+  long takeInputPosition() {
+    return RecordPositions.derivePosition(inputParentPosition, nextInputIndex++);
+  }
+
+  void reportKey(Edge edge, Object key) {
+    if (keyObserver != null && edge.input().keySelector() != null) {
+      keyObserver.accept(edge, key);
+    }
+  }
+
+  void rollback() {
+    if (keys == null) {
+      state.getStore().rollback();
+    } else {
+      keys.rollback();
+    }
+  }
+
+  void storeRows() {
+    if (keys != null) {
+      keys.storeRows();
+    }
+  }
+
+  void clearKeys() {
+    if (keys != null) {
+      keys.clear();
+    }
+  }
+
+  /** Returns the empty buffer for the record that {@link #sendHandoff} sends next. */
+  Encoder beginRecord() {
+    scratch.clear();
+    return scratch;
+  }
+
+  void sendHandoff(int targetChain, int targetShard, CRC32C checksum) {
+    sendHandoff(targetChain, targetShard, checksum, scratch);
+  }
+
+  /** {@code checksum} gets {@code checkedForm} in place of the record's bytes. */
+  void sendHandoff(int targetChain, int targetShard, CRC32C checksum, Encoder checkedForm) {
+    acceptScratch(checksum, checkedForm);
+    output.appendHandoff(targetChain, targetShard, scratch);
+  }
+
+  void sendMessage(Stage sink, @Nullable Object key, Message message, CRC32C checksum) {
+    long timestampMs = encodeMessage(message, sink.keyType(), key);
+    acceptScratch(checksum, scratch);
+    output.appendMessage(sink.name(), timestampMs, scratch);
+  }
+
+  /** Returns false if {@code deadLetter} cannot be encoded, or is too large to be stored. */
+  boolean tryAppendDeadLetter(Message deadLetter) {
+    Long timestampMs = UserCode.tryCall(() -> encodeMessage(deadLetter, null, null)).orElse(null);
+    if (timestampMs == null || scratch.getSize() > MAX_DEAD_LETTER_BYTES) {
+      return false;
+    }
+    output.appendMessage(Pipeline.DEAD_LETTER_TOPIC, timestampMs, scratch);
+    return true;
+  }
+
+  boolean ownsKey(KeyType<Object> keyType, Object key) {
+    return shardSelector.selectShard(keyType, key, topology.getShardCount(task.chain()))
+        == task.shard();
+  }
+
+  private long encodeMessage(
+      Message message, @Nullable KeyType<Object> keyType, @Nullable Object key) {
+    long timestampMs = message.timestampMs() < 0 ? timeMs : message.timestampMs();
+    scratch.clear();
+    Message.CODEC.encode(
+        new Message(message.key(), message.value(), message.headers(), timestampMs), scratch);
+    if (keyType != null && key != null) {
+      scratch.writeInt(shardSelector.computeHash(keyType, key));
+    } else if (message.key() != null) {
+      scratch.writeInt(shardSelector.computeHash(ShardSelector.MESSAGE_KEY, message.key()));
+    } else {
+      scratch.writeInt(task.shard());
+    }
+    return timestampMs;
+  }
+
+  private void acceptScratch(CRC32C checksum, Encoder checkedForm) {
+    if (scratch.getSize() > MAX_RECORD_BYTES) {
+      throw new IllegalArgumentException(
+          "record of " + scratch.getSize() + " bytes exceeds the limit of " + MAX_RECORD_BYTES);
+    }
+    checksum.update(checkedForm.getArray(), 0, checkedForm.getSize());
+  }
+}

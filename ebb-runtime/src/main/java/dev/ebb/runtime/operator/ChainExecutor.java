@@ -1,0 +1,558 @@
+package dev.ebb.runtime.operator;
+
+import dev.ebb.api.Message;
+import dev.ebb.api.Stage;
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.DecodingException;
+import dev.ebb.api.codec.Revision;
+import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.control.Counters;
+import dev.ebb.cluster.control.TaskProgress;
+import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.runtime.graph.Edge;
+import dev.ebb.runtime.graph.Topology;
+import dev.ebb.runtime.keyed.TaskState;
+import dev.ebb.state.StateUnavailableException;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The operators of one task. The caller offers a batch of inputs, and {@link #drain} runs it stage
+ * by stage. Draining can stop and resume anywhere without changing the result, so the outputs
+ * depend only on the blocks, and on how the caller divides them into batches.
+ */
+public final class ChainExecutor {
+  /** Enough records to overlap many reads, and few enough to stay in the CPU's cache. */
+  public static final int BATCH_SIZE = 256;
+
+  private static final String REMOVED_SOURCE_NAME = "removed input topic";
+
+  private final ChainContext chain;
+  private final Operator[] operators;
+  private final Map<Integer, Operator> operatorsByStage = new HashMap<>();
+  private final @Nullable HandoffReader[] readersByLink;
+  private final List<Partitioner> routers = new ArrayList<>();
+  private final DeadLetterReplayer replayer;
+  private final AbandonedRecords abandonedRecords;
+  private final boolean isSource;
+  private final @Nullable ParsePrefix prefix;
+  private final Decoder decoder = new Decoder(Bytes.EMPTY);
+  private final CombineStages combineStages;
+  private final List<StageWatermark> watermarks = new ArrayList<>();
+
+  /** The operators that wait in mid-batch for the later ones to take their outputs, ascending. */
+  private final IntArrayList pausedIndexes = new IntArrayList();
+
+  private boolean isLoaded;
+  private @Nullable Stall unappliedStall;
+  private Consumer<String> stageObserver = _ -> {};
+
+  public ChainExecutor(
+      TaskId task,
+      Topology topology,
+      TaskState state,
+      ChainOutput output,
+      List<CombineBuffer> combineBuffers) {
+    this(
+        new ChainContext(task, topology, state, output, /* isSpeculative= */ false),
+        combineBuffers);
+  }
+
+  /**
+   * Returns an executor that starts the remote reads of its inputs and has no other effect. It
+   * undoes each call, fires no timers, and never throws for state that is unavailable.
+   */
+  public static ChainExecutor createSpeculative(TaskId task, Topology topology, TaskState state) {
+    return new ChainExecutor(
+        new ChainContext(task, topology, state, ChainOutput.NONE, /* isSpeculative= */ true),
+        List.of());
+  }
+
+  private ChainExecutor(ChainContext chain, List<CombineBuffer> combineBuffers) {
+    this.chain = chain;
+    Topology topology = chain.topology;
+    operators =
+        topology.getChain(chain.task).stages().stream()
+            .map(stage -> createOperator(chain, stage))
+            .toArray(Operator[]::new);
+    for (Operator operator : operators) {
+      operatorsByStage.put(operator.stage.index(), operator);
+      operator.watermark = StageWatermark.createIfNeeded(chain, operator);
+      if (operator.watermark != null) {
+        watermarks.add(operator.watermark);
+      }
+    }
+    List<Layout.Link> links = topology.layout().links();
+    readersByLink = new HandoffReader[links.size()];
+    for (Edge edge : topology.graph().getEdges()) {
+      Operator upstream = operatorsByStage.get(edge.upstream().index());
+      Operator target = operatorsByStage.get(edge.target().index());
+      Operator sender = upstream != null ? upstream : target;
+      if (sender == null) {
+        continue;
+      }
+      var partitioner = new Partitioner(chain, edge, target, sender.checksum);
+      routers.add(partitioner);
+      if (upstream != null) {
+        upstream.addPartitioner(edge.input().tag(), partitioner);
+      }
+      int linkIndex = topology.getLinkIndex(edge);
+      if (target != null && linkIndex >= 0) {
+        readersByLink[linkIndex] = new HandoffReader(chain, edge, target, partitioner, linkIndex);
+      }
+    }
+    isSource = topology.getChain(chain.task).isSource();
+    prefix = isSource ? ParsePrefix.find(operators, topology.graph().getEdges()) : null;
+    replayer = new DeadLetterReplayer(chain, operatorsByStage, routers);
+    chain.heldRecordReceiver = replayer::replayRecord;
+    abandonedRecords = new AbandonedRecords(chain, operators);
+    combineStages = new CombineStages(chain, operators, combineBuffers);
+  }
+
+  public Topology getTopology() {
+    return chain.topology;
+  }
+
+  /** Sets the task's guard, which outlives its executors. */
+  public void setCallGuard(CallGuard guard) {
+    chain.guard = guard;
+  }
+
+  /** Sets the source of the earlier versions that have sent handoffs. It may return null. */
+  public void setSenderVersions(IntFunction<@Nullable Topology> senderVersions) {
+    chain.senderVersions = senderVersions;
+  }
+
+  /** Passes each key that a selector returns to {@code observer}, with the selector's edge. */
+  public void observeKeys(BiConsumer<Edge, Object> observer) {
+    chain.keyObserver = observer;
+  }
+
+  /** Passes a stage's name to {@code observer} whenever {@link #drain} has run it. */
+  public void observeStages(Consumer<String> observer) {
+    stageObserver = observer;
+  }
+
+  /** Sets the revision that the following blocks run with. */
+  public void setRevision(Revision revision) {
+    chain.revision = revision;
+    if (revision == Revision.V1) {
+      chain.state.getSchemas().markLegacyKeys();
+    }
+  }
+
+  /** Calls {@code step} with the codecs and formats of the release that first ran the block. */
+  public <T> T callInBlock(Supplier<T> step) {
+    return chain.callInBlockScope(step);
+  }
+
+  /** Starts a block. A {@link #drain} must precede its first input, so that time passes first. */
+  public void beginBlock(long blockNumber, long timeMs) {
+    chain.blockNumber = blockNumber;
+    chain.deadLetters.beginBlock();
+    chain.timeMs = timeMs;
+    chain.timerClockMs = timeMs;
+    boolean isBounded = !chain.isSpeculative && !chain.revision.isBefore(Revision.V3);
+    for (OutputQueue queue : chain.output.getQueues()) {
+      queue.beginBlock(isBounded);
+    }
+    limitOutputs(BoundedOutput.MAX_BLOCK_BYTES);
+    for (Operator operator : operators) {
+      operator.beginBlock();
+    }
+
+    combineStages.beginBlock();
+    routers.forEach(Partitioner::beginBlock);
+    for (HandoffReader reader : readersByLink) {
+      if (reader != null) {
+        reader.beginBlock();
+      }
+    }
+  }
+
+  /** Has the block that has just begun queue what it sends beyond {@code maxBytes}. */
+  public void limitOutputs(int maxBytes) {
+    chain.output.getQueues().forEach(queue -> queue.setMaxBlockBytes(maxBytes));
+  }
+
+  /** Lets a test postpone event-time timers after fewer calls of a stage in one block. */
+  public void limitEventTimeCalls(int maxCallCount) {
+    chain.maxEventTimeCalls = maxCallCount;
+  }
+
+  /**
+   * Leaves postponed event-time timers, which may be billions, to the tasks of a new shard count.
+   * Those that hold back another watermark of the chain still fire: a new shard takes the latest of
+   * the old watermarks, which would make their outputs late.
+   */
+  public void retainPostponedTimers() {
+    for (Operator operator : operators) {
+      if (operator instanceof EventTimeKeyedOperator keyed) {
+        keyed.retainPostponedTimers();
+      }
+    }
+  }
+
+  /** Lets the block that has just begun send queued outputs. It must get no inputs. */
+  public void releaseQueuedOutputs() {
+    chain.output.getQueues().forEach(OutputQueue::requestRelease);
+  }
+
+  /** Reports the stall before the block that has just begun. */
+  public void offerStall(Stall stall) {
+    unappliedStall = stall;
+  }
+
+  /** Has the block that has just begun send all watermarks, changed or not. */
+  public void repeatWatermarks() {
+    chain.requestWatermarkRepeat();
+  }
+
+  /** Ends a block whose last {@link #drain} has returned true. It may write dead letters. */
+  public void finishBlock() {
+    callInBlock(
+        () -> {
+          combineStages.finishBlock();
+          return true;
+        });
+    chain.output.getQueues().forEach(OutputQueue::storeAllChunks);
+  }
+
+  /**
+   * Gives the next offered records the positions from {@code firstIndex} on within {@code parent}.
+   */
+  public void setInputPosition(long parent, long firstIndex) {
+    chain.setInputPosition(parent, firstIndex);
+  }
+
+  /** Starts a batch whose records, if it has any, all come from the source of {@code report}. */
+  public void offerSourceReport(SourceReport report) {
+    chain.sourceReport = report;
+    if (prefix != null) {
+      prefix.recordNextBatch();
+    }
+  }
+
+  /** Offers dead letters of this task that have a {@link RedriveHeader}. */
+  public void offerDeadLetters(List<Message> deadLetters) {
+    replayer.offerDeadLetters(deadLetters);
+    if (prefix != null) {
+      prefix.discardRecording();
+    }
+  }
+
+  /** Offers a record of the input topic of a source chain. */
+  public void offerMessage(Message message) {
+    if (!isSource) {
+      chain.deadLetters.addOrphanedRecord(REMOVED_SOURCE_NAME, message);
+      return;
+    }
+    operators[0].addMessage(message, chain.takeInputPosition());
+  }
+
+  /** Returns null unless the chain starts with stages whose outputs can replace its inputs. */
+  public @Nullable ParsePrefix findParsePrefix() {
+    return prefix;
+  }
+
+  /** Offers one recorded batch, to be drained by itself, and returns its number of records. */
+  public int offerParsed(Bytes batch) {
+    return Objects.requireNonNull(prefix).restoreBatch(batch);
+  }
+
+  /** Offers a record that another task's {@link ChainOutput#appendHandoff} received. */
+  public void offerHandoff(Bytes encoded, int senderVersion) {
+    decoder.reset(encoded.array(), encoded.offset(), encoded.length());
+    long header = decoder.readVarLong();
+    int linkIndex = (int) HandoffHeader.getLinkIndex(header);
+    HandoffReader reader = readersByLink[linkIndex];
+    long position = chain.takeInputPosition();
+    if (reader == null) {
+      if (!HandoffHeader.isWatermark(header)) {
+        chain.deadLetters.addOrphanedRecord(
+            chain.topology.layout().links().get(linkIndex).name(), new Message(null, encoded));
+      }
+      return;
+    }
+    try {
+      if (HandoffHeader.isWatermark(header)) {
+        reader.readWatermark(decoder);
+      } else {
+        reader.readRecord(
+            encoded.array(),
+            encoded.offset() + encoded.length() - decoder.getRemaining(),
+            decoder.getRemaining(),
+            senderVersion,
+            position);
+      }
+    } catch (Exception | AssertionError e) {
+      reader.getTarget().rejectInput(encoded, e);
+    }
+  }
+
+  /** Keeps a producer's batch that cannot be decoded, as one dead letter. */
+  public void rejectBatch(Bytes payload, DecodingException cause) {
+    if (isSource) {
+      operators[0].rejectInput(payload, cause);
+    } else {
+      chain.deadLetters.addOrphanedRecord(REMOVED_SOURCE_NAME, new Message(null, payload));
+    }
+  }
+
+  /**
+   * Processes what was offered, then the timers that are due. Returns false if {@code shouldYield}
+   * cut that short. Nothing more may be offered until it has returned true.
+   *
+   * @throws StateUnavailableException if it must wait for a remote read
+   */
+  public boolean drain(BooleanSupplier shouldYield) {
+    // Others may read the store before the batch continues.
+    try {
+      boolean isDrained = callInBlock(() -> drainOperators(shouldYield));
+      chain.storeRows();
+      return isDrained;
+    } catch (StateUnavailableException e) {
+      chain.storeRows();
+      throw e;
+    }
+  }
+
+  private boolean drainOperators(BooleanSupplier shouldYield) {
+    if (!chain.isSpeculative) {
+      prepareBlock();
+      if (!chain.keyScan.continueScan(shouldYield)
+          || (chain.expiry != null && !chain.expiry.repairWakeups(shouldYield))) {
+        return false;
+      }
+    }
+    combineStages.restoreBuffers();
+    chain.storeSourceReport();
+    replayer.replayPending();
+
+    while (true) {
+      if (!drainRecords(shouldYield)) {
+        return false;
+      }
+      if (chain.isSpeculative || !fireTimers(shouldYield)) {
+        chain.clearKeys();
+        chain.sourceReport = null;
+        return true;
+      }
+      if (shouldYield.getAsBoolean()) {
+        return false;
+      }
+    }
+  }
+
+  /** Takes the steps that precede a block's first call, unless it has taken them. */
+  private void prepareBlock() {
+    if (!isLoaded) {
+      watermarks.forEach(StageWatermark::loadTime);
+      Arrays.stream(operators).forEach(Operator::loadState);
+      chain.output.getQueues().forEach(OutputQueue::loadBounds);
+      isLoaded = true;
+    }
+    chain.output.getQueues().forEach(OutputQueue::releaseRecords);
+    Stall stall = unappliedStall;
+    if (stall != null) {
+      watermarks.forEach(watermark -> watermark.applyStall(stall));
+      unappliedStall = null;
+    }
+  }
+
+  /** Runs the operators until no record is in the chain, and returns false if it has yielded. */
+  private boolean drainRecords(BooleanSupplier shouldYield) {
+    while (true) {
+      int firstIndex = pausedIndexes.isEmpty() ? 0 : pausedIndexes.topInt() + 1;
+      for (int index = firstIndex; index < operators.length; index++) {
+        if (operators[index].hasWork() && !runOperator(index, shouldYield)) {
+          return false;
+        }
+      }
+      chain.output.storeFullChunks();
+      if (pausedIndexes.isEmpty()) {
+        return true;
+      }
+      // Only the paused operators have records left, and none has a key before the first keyBy.
+      if (Arrays.stream(operators, 0, pausedIndexes.popInt() + 1)
+          .allMatch(operator -> operator.stage.keyType() == null)) {
+        chain.clearKeys();
+      }
+      if (shouldYield.getAsBoolean()) {
+        return false;
+      }
+    }
+  }
+
+  private boolean runOperator(int index, BooleanSupplier shouldYield) {
+    Operator operator = operators[index];
+    boolean isDrained = operator.drainInputs(shouldYield);
+    stageObserver.accept(operator.stage.name());
+    chain.output.storeFullChunks();
+    if (isDrained && operator.hasWork()) {
+      pausedIndexes.push(index);
+      if (prefix != null) {
+        prefix.discardRecording(); // A replay would run each part as a batch of its own.
+      }
+    }
+    return isDrained;
+  }
+
+  public boolean hasWatermarks() {
+    return !watermarks.isEmpty();
+  }
+
+  /** Returns whether outputs wait for {@link #releaseQueuedOutputs}. Call it between blocks. */
+  public boolean hasQueuedOutputs() {
+    return chain.output.hasQueuedRecords();
+  }
+
+  /** Returns whether the last block has left outputs or due timers to blocks without inputs. */
+  public boolean hasUnfinishedWork() {
+    for (Operator operator : operators) {
+      if (operator instanceof EventTimeKeyedOperator keyed && keyed.hasTimersForNextBlock()) {
+        return true;
+      }
+    }
+    return hasQueuedOutputs();
+  }
+
+  /** Returns the version of the pipeline that has encoded the current block's handoffs. */
+  public int getOutputVersion() {
+    return chain.output.getBlockVersion();
+  }
+
+  /** Returns a time before which a block without inputs has nothing to do. */
+  public long getWakeupTimeMs() {
+    if (hasUnfinishedWork()
+        || abandonedRecords.mayHaveRecords()
+        || combineStages.hasUnrestoredBuffers()
+        || chain.keyScan.hasUnscannedTables()
+        || (chain.expiry != null && chain.expiry.needsRepair())) {
+      return 0;
+    }
+    long earliest = getEarliestTimerMs();
+    for (StageWatermark watermark : watermarks) {
+      earliest = Math.min(earliest, watermark.getWakeupTimeMs());
+    }
+    return earliest;
+  }
+
+  /** Adds what the current block has counted to {@code target}. */
+  public void collectCounts(Counters target) {
+    for (Operator operator : operators) {
+      operator.collectCounts(target);
+    }
+  }
+
+  public List<TaskProgress.Source> describeSources(long nowMs) {
+    return chain.sources == null ? List.of() : chain.sources.describeProgress(nowMs);
+  }
+
+  public List<TaskProgress.StageWatermark> describeWatermarks() {
+    var described = new ArrayList<TaskProgress.StageWatermark>();
+    for (Operator operator : operators) {
+      if (operator.watermark != null) {
+        described.add(operator.watermark.describeProgress(operator.stage));
+      }
+    }
+    return described;
+  }
+
+  /** Returns, for each of the chain's stages, a checksum of what it sent in the current block. */
+  public int[] getChecksums() {
+    int[] checksums = new int[operators.length];
+    Arrays.setAll(checksums, index -> (int) operators[index].checksum.getValue());
+    return checksums;
+  }
+
+  /** Returns what the operators hold outside the store. Call it between blocks. */
+  public List<CombineBuffer> takeSnapshot() {
+    return combineStages.takeSnapshot();
+  }
+
+  /** Returns a time before which no state expires, and no timer of the task's time is due. */
+  private long getEarliestTimerMs() {
+    long earliest = chain.expiry == null ? Long.MAX_VALUE : chain.expiry.getWakeupTimeMs();
+    for (Operator operator : operators) {
+      earliest = Math.min(earliest, operator.getWakeupTimeMs());
+    }
+    return earliest;
+  }
+
+  /** Runs a batch of the earliest expiries or timers, if they were due before the block's time. */
+  private boolean fireOverdueTimers(BooleanSupplier shouldYield) {
+    for (long dueMs = getEarliestTimerMs(); dueMs < chain.timeMs; dueMs = getEarliestTimerMs()) {
+      chain.timerClockMs = dueMs;
+      if (deleteExpiredEntries()) {
+        return true;
+      }
+      for (Operator operator : operators) {
+        if (operator.getWakeupTimeMs() <= dueMs && operator.fireTimers(shouldYield)) {
+          return true;
+        }
+      }
+    }
+    chain.timerClockMs = chain.timeMs;
+    return false;
+  }
+
+  private boolean deleteExpiredEntries() {
+    return chain.expiry != null && chain.expiry.deleteExpiredEntries(chain.timerClockMs);
+  }
+
+  private boolean fireTimers(BooleanSupplier shouldYield) {
+    for (Operator operator : operators) {
+      if (operator.continueTimers(shouldYield)) {
+        return true;
+      }
+    }
+    if (abandonedRecords.releaseNextRecord()
+        || (chain.revision != Revision.V1 && fireOverdueTimers(shouldYield))
+        || deleteExpiredEntries()) {
+      return true;
+    }
+    long requestCount = chain.getWatermarkRequestCount();
+    for (Operator operator : operators) {
+      StageWatermark watermark = operator.watermark;
+      if (watermark != null) {
+        watermark.updateTime();
+      }
+      if (operator.fireTimers(shouldYield)) {
+        stageObserver.accept(operator.stage.name());
+        return true;
+      }
+      if (watermark != null) {
+        watermark.publishTime(operatorsByStage);
+      }
+    }
+    return chain.getWatermarkRequestCount() > requestCount; // Earlier stages have not seen it.
+  }
+
+  private static Operator createOperator(ChainContext chain, Stage stage) {
+    return switch (stage.operation()) {
+      case Stage.Source _ ->
+          new StatelessOperator(chain, stage, (message, context) -> context.emit(message));
+      case Stage.FlatMap flatMap -> new StatelessOperator(chain, stage, flatMap.function());
+      case Stage.KeyedProcess process when stage.usesEventTime() ->
+          new EventTimeKeyedOperator(chain, stage, process);
+      case Stage.KeyedProcess process -> new KeyedOperator(chain, stage, process);
+      case Stage.EventTime eventTime -> new EventTimeOperator(chain, stage, eventTime);
+      case Stage.Combine combine -> new CombineOperator(chain, stage, combine);
+      case Stage.Lookup lookup -> new LookupOperator(chain, stage, lookup);
+      case Stage.Sink sink -> new SinkOperator(chain, stage, sink);
+    };
+  }
+}

@@ -1,0 +1,26 @@
+package dev.ebb.runtime.operator;
+
+import dev.ebb.api.codec.Encoder;
+
+/** Takes the encoded records that leave a chain. The encoders are reused after each call. */
+public interface ChainOutput {
+  /** Discards everything. */
+  ChainOutput NONE =
+      new ChainOutput() {
+        @Override
+        public void appendHandoff(int targetChain, int targetShard, Encoder record) {}
+
+        @Override
+        public void appendMessage(String topic, long timestampMs, Encoder message) {}
+      };
+
+  /** Hands {@code record} to another task, whose {@link ChainExecutor#offerHandoff} reads it. */
+  void appendHandoff(int targetChain, int targetShard, Encoder record);
+
+  /**
+   * Appends a record to the task's partition of {@code topic}: a {@link Message} in its codec's
+   * form, then an int whose remainder is the record's shard after a restore with another shard
+   * count.
+   */
+  void appendMessage(String topic, long timestampMs, Encoder message);
+}

@@ -1,0 +1,164 @@
+package dev.ebb.runtime.operator;
+
+import dev.ebb.api.Stage;
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.Revision;
+import dev.ebb.api.codec.Schema;
+import dev.ebb.runtime.keyed.BatchKeys;
+import dev.ebb.runtime.operator.CombineGroups.Group;
+import dev.ebb.runtime.schema.SchemaConversion;
+import dev.ebb.runtime.schema.Schemas;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+
+/** Merges the records of each group, and emits all groups after a delay in logged time. */
+final class CombineOperator extends Operator {
+  private static final int MAX_GROUP_COUNT = 4096;
+
+  /** A larger buffer is due at once, since every checkpoint and handover holds all of it. */
+  private static final long MAX_BUFFER_BYTES = 4 << 20;
+
+  /** Ends the name of a buffer that describes unencodable groups. No stage's name has a slash. */
+  private static final String REJECTED_SUFFIX = "/rejected";
+
+  private final Stage.Combine combine;
+  private final Codec<Object> codec;
+  private final Schema schema;
+  private final String bufferName;
+  private final CombineGroups groups;
+  private long flushTimeMs = Long.MAX_VALUE;
+
+  CombineOperator(ChainContext chain, Stage stage, Stage.Combine combine) {
+    super(chain, stage);
+    this.combine = combine;
+    codec = stage.inputs().getFirst().codec();
+    schema = codec.getSchema();
+    // A schema omits nested JSON fields, so each version must encode such records again.
+    int version = chain.topology.getVersion();
+    bufferName =
+        version > 1 && Schemas.listParts(schema).anyMatch(Schema.Document.class::isInstance)
+            ? stage.name() + CombineBuffer.VERSION_SEPARATOR + version
+            : stage.name();
+    groups = new CombineGroups(chain, this, combine);
+  }
+
+  @Override
+  void process(Object record, int keyIndex) {
+    if (encodesGroups()) {
+      // A record that its codec rejects must fail alone, and not with the rest of its group.
+      codec.encode(record, chain.beginRecord());
+    }
+    groups.addInput(record, getCallPosition());
+    if (groups.getGroups().size() >= MAX_GROUP_COUNT) {
+      flushGroups();
+    } else if (flushTimeMs == Long.MAX_VALUE) {
+      flushTimeMs = chain.timeMs + combine.maxDelay().toMillis();
+    }
+  }
+
+  @Override
+  long getWakeupTimeMs() {
+    return flushTimeMs;
+  }
+
+  @Override
+  boolean fireTimers(BooleanSupplier shouldYield) {
+    if (flushTimeMs > chain.timerClockMs) {
+      return false;
+    }
+    flushGroups();
+    finishCall();
+    routeOutputs();
+    return true;
+  }
+
+  /** Returns whether the current block's revision encodes the groups at the block's end. */
+  boolean encodesGroups() {
+    return !chain.revision.isBefore(Revision.V3) && !chain.isSpeculative;
+  }
+
+  boolean hasUnencodedGroups() {
+    return groups.hasChanges();
+  }
+
+  void finishBlock() {
+    if (encodesGroups() && groups.hasChanges()) {
+      groups.encodeChangedGroups(getBufferPosition());
+      long sizeBytes = 0;
+      for (Group group : groups.getGroups()) {
+        sizeBytes += Objects.requireNonNull(group.encoded).length();
+      }
+      if (sizeBytes > MAX_BUFFER_BYTES) {
+        flushTimeMs = Math.min(flushTimeMs, chain.timeMs);
+      }
+    }
+  }
+
+  /** Only a block of an earlier revision leaves groups to encode here, or to describe. */
+  List<CombineBuffer> takeSnapshot() {
+    var records = new ArrayList<Bytes>(groups.getGroups().size());
+    var rejected = new ArrayList<Bytes>();
+    for (Group group : groups.getGroups()) {
+      if (group.encoded != null) {
+        records.add(group.encoded);
+      } else {
+        UserCode.tryCall(() -> Bytes.wrap(codec.toByteArray(group.record)))
+            .ifPresentOrElse(
+                records::add, () -> rejected.add(DeadLetters.describeRecord(group.record)));
+      }
+    }
+    var buffer = new CombineBuffer(bufferName, flushTimeMs, schema, records);
+    return rejected.isEmpty()
+        ? List.of(buffer)
+        : List.of(buffer, new CombineBuffer(stage.name() + REJECTED_SUFFIX, 0, schema, rejected));
+  }
+
+  void discardGroups() {
+    groups.clear();
+    flushTimeMs = Long.MAX_VALUE;
+  }
+
+  /** Restores {@code buffer}, or returns false if it is another stage's. */
+  boolean tryRestore(CombineBuffer buffer) {
+    if (buffer.stageName().equals(stage.name() + REJECTED_SUFFIX)) {
+      var cause = new IllegalArgumentException("the stage's codec rejects this merged record");
+      buffer.records().forEach(description -> rejectInput(description, cause));
+      return true;
+    }
+    if (!buffer.getNameWithoutVersion().equals(stage.name())) {
+      return false;
+    }
+    flushTimeMs = buffer.flushTimeMs();
+    boolean isConverted = !buffer.schema().equals(schema) || !buffer.stageName().equals(bufferName);
+    Function<Decoder, Object> reader = SchemaConversion.createReader(buffer.schema(), codec);
+    for (Bytes encoded : buffer.records()) {
+      try {
+        groups.addRestoredRecord(
+            Objects.requireNonNull(reader.apply(new Decoder(encoded))),
+            isConverted ? null : encoded);
+      } catch (Exception | AssertionError e) {
+        rejectInput(encoded, e);
+      }
+    }
+    return true;
+  }
+
+  private long getBufferPosition() {
+    return RecordPositions.Origin.COMBINE_BUFFER.createPosition(stage.index(), flushTimeMs);
+  }
+
+  private void flushGroups() {
+    long bufferPosition = getBufferPosition();
+    int index = 0;
+    for (Group group : groups.getGroups()) {
+      beginCall(BatchKeys.NO_KEY, CombineGroups.getPosition(group, bufferPosition, index++));
+      emit(group.record);
+    }
+    discardGroups();
+  }
+}

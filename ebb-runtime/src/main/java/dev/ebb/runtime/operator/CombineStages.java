@@ -1,0 +1,66 @@
+package dev.ebb.runtime.operator;
+
+import dev.ebb.api.Message;
+import java.util.Arrays;
+import java.util.List;
+
+/** The combining stages of a chain, and the snapshot that they have yet to restore. */
+final class CombineStages {
+  private final ChainContext chain;
+  private final List<CombineOperator> combiners;
+  private List<CombineBuffer> unrestoredBuffers;
+
+  CombineStages(ChainContext chain, Operator[] operators, List<CombineBuffer> buffers) {
+    this.chain = chain;
+    combiners =
+        Arrays.stream(operators)
+            .filter(CombineOperator.class::isInstance)
+            .map(CombineOperator.class::cast)
+            .toList();
+    unrestoredBuffers = buffers;
+  }
+
+  /** What a block of an earlier revision has left continues as its snapshot would. */
+  void beginBlock() {
+    for (CombineOperator combiner : combiners) {
+      if (combiner.hasUnencodedGroups() && combiner.encodesGroups()) {
+        unrestoredBuffers = takeSnapshot();
+        combiners.forEach(CombineOperator::discardGroups);
+      }
+    }
+  }
+
+  boolean hasUnrestoredBuffers() {
+    return !unrestoredBuffers.isEmpty();
+  }
+
+  /** Runs within a block, since it can cause dead letters. */
+  void restoreBuffers() {
+    unrestoredBuffers.forEach(this::restoreBuffer);
+    unrestoredBuffers = List.of();
+  }
+
+  void finishBlock() {
+    combiners.forEach(CombineOperator::finishBlock);
+  }
+
+  List<CombineBuffer> takeSnapshot() {
+    return hasUnrestoredBuffers()
+        ? unrestoredBuffers
+        : combiners.stream().flatMap(combiner -> combiner.takeSnapshot().stream()).toList();
+  }
+
+  private void restoreBuffer(CombineBuffer buffer) {
+    for (CombineOperator combiner : combiners) {
+      if (combiner.tryRestore(buffer)) {
+        return;
+      }
+    }
+    buffer
+        .records()
+        .forEach(
+            record ->
+                chain.deadLetters.addOrphanedRecord(
+                    buffer.getNameWithoutVersion(), new Message(null, record)));
+  }
+}

@@ -1,0 +1,154 @@
+package dev.ebb.runtime.operator;
+
+import dev.ebb.api.KeyType;
+import dev.ebb.api.Message;
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.Revision;
+import dev.ebb.api.codec.Schema;
+import dev.ebb.runtime.graph.Edge;
+import dev.ebb.runtime.keyed.BatchKeys;
+import dev.ebb.runtime.keyed.TaskState;
+import dev.ebb.runtime.schema.OutlineComparison;
+import dev.ebb.runtime.schema.OutlineComparison.Role;
+import dev.ebb.runtime.schema.SchemaConversion;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Gives dead letters back to their stages. It stores their ids, so a second replay has no effect.
+ */
+final class DeadLetterReplayer {
+  static final String TABLE_NAME = "replayed-dead-letters/";
+
+  private final ChainContext chain;
+  private final Map<Integer, Operator> operatorsByStage;
+  private final List<Partitioner> routers;
+  private final ArrayDeque<Message> pending = new ArrayDeque<>();
+
+  DeadLetterReplayer(
+      ChainContext chain, Map<Integer, Operator> operatorsByStage, List<Partitioner> routers) {
+    this.chain = chain;
+    this.operatorsByStage = operatorsByStage;
+    this.routers = routers;
+  }
+
+  void offerDeadLetters(List<Message> deadLetters) {
+    if (!chain.isSpeculative) {
+      pending.addAll(deadLetters);
+    }
+  }
+
+  /** Call it again after a {@link dev.ebb.state.StateUnavailableException}. */
+  void replayPending() {
+    while (!pending.isEmpty()) {
+      Message deadLetter = pending.getFirst();
+      RedriveHeader header = RedriveHeader.find(deadLetter).orElseThrow();
+      if (tryMarkReplayed(header.id())) {
+        replayRecord(deadLetter);
+      }
+      pending.removeFirst();
+    }
+  }
+
+  /** Gives {@code deadLetter} to its stage, or else writes it to the dead-letter topic. */
+  void replayRecord(Message deadLetter) {
+    RedriveHeader header = RedriveHeader.find(deadLetter).orElseThrow();
+    try {
+      deliverRecord(deadLetter, header);
+    } catch (Exception | AssertionError e) {
+      chain.deadLetters.addFailedReplay(deadLetter, header, e);
+    }
+  }
+
+  private boolean tryMarkReplayed(RedriveHeader.Id id) {
+    TaskState state = chain.state;
+    RedriveHeader.Id.CODEC.encode(id, state.beginKey(state.openTable(TABLE_NAME)));
+    if (state.get(Codecs.BOOLEAN) != null) {
+      return false;
+    }
+    state.put(Codecs.BOOLEAN, true);
+    state.getStore().commit();
+    return true;
+  }
+
+  private void deliverRecord(Message deadLetter, RedriveHeader header) {
+    List<Edge> edges = new RedriveInputs(chain).listCandidates(header);
+    Edge edge = edges.getFirst();
+    if (header.schema() != null
+        && !chain.revision.isBefore(Revision.V3)
+        && !isCheckedByDeploys(header.schema(), edge)) {
+      requireNoReplacement(
+          header.schema(), edge, header.hasOutlines() ? Role.RECORD : Role.LEGACY_RECORD);
+    }
+    Object record =
+        header.schema() == null
+            ? header.removeFailureHeaders(deadLetter)
+            : SchemaConversion.createReader(header.schema(), edge.input().codec())
+                .apply(new Decoder(Objects.requireNonNull(deadLetter.value())));
+    if (header.key() == null) {
+      RedriveInputs.requireOneKey(edges, record, header);
+    }
+    KeyType<Object> keyType = edge.getKeyType();
+    Object key =
+        header.key() == null || keyType == null
+            ? null
+            : keyType.codec().decode(new Decoder(header.key()));
+    Operator target = operatorsByStage.get(edge.target().index());
+    var batch = new RecordBatch(1);
+    batch.add(
+        record,
+        key == null ? BatchKeys.NO_KEY : chain.getKeys().add(key),
+        getPosition(header.id()),
+        edge);
+    if (target != null && (keyType == null || (key != null && chain.ownsKey(keyType, key)))) {
+      target.addInputs(batch, edge, /* isLastReader= */ true);
+    } else {
+      routers.stream()
+          .filter(
+              partitioner ->
+                  partitioner.getEdge().id() == edge.id()
+                      && chain.topology.graph().crossesTasks(edge))
+          .filter(partitioner -> partitioner.hasLocalUpstream() || canReroute(edge))
+          .findAny()
+          .orElseThrow(chain.deadLetters::createOrphanError)
+          .route(batch, /* isLastReader= */ true);
+    }
+  }
+
+  /** A deploy compares the records of a handoff, but not those within a chain. */
+  private boolean isCheckedByDeploys(Schema written, Edge edge) {
+    int linkIndex = chain.topology.getLinkIndex(edge);
+    return linkIndex >= 0
+        && chain.topology.layout().links().get(linkIndex).records().revisions().stream()
+            .anyMatch(revision -> revision.schema().equals(written));
+  }
+
+  /** Throws if the codec of {@code edge} would read defaults instead of the record's values. */
+  private static void requireNoReplacement(Schema written, Edge edge, Role role) {
+    Schema expected = edge.input().codec().getSchema();
+    var replacements =
+        new ArrayList<>(new SchemaConversion(written, expected).getProbableRecordRenames());
+    replacements.addAll(OutlineComparison.compare(written, expected, role).getReplacements());
+    if (!replacements.isEmpty()) {
+      throw new IllegalStateException(
+          replacements.getFirst()
+              + "; deploy a version with the record's earlier type and fields, and replay this dead"
+              + " letter");
+    }
+  }
+
+  /** Returns whether a task of the target's chain can select a record's key on {@code edge}. */
+  private boolean canReroute(Edge edge) {
+    return edge.input().keySelector() != null && !chain.revision.isBefore(Revision.V3);
+  }
+
+  private static long getPosition(RedriveHeader.Id id) {
+    return RecordPositions.derivePosition(
+        RecordPositions.Origin.DEAD_LETTER.createPosition(id.shard(), id.blockNumber()),
+        id.index());
+  }
+}

@@ -1,0 +1,205 @@
+package dev.ebb.runtime.operator;
+
+import dev.ebb.api.Message;
+import dev.ebb.api.Stage;
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Revision;
+import dev.ebb.runtime.graph.Edge;
+import java.util.Arrays;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.function.Supplier;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes a task's failed records to the dead-letter topic. That cannot fail: a record that cannot
+ * be stored whole is described instead. An exception's text may vary in a replay.
+ */
+final class DeadLetters {
+  private static final int MAX_FRAME_COUNT = 30;
+  private static final int MAX_STACK_LENGTH = 32_000;
+
+  /** Applies to the key and to the value of a dead letter that only describes its record. */
+  private static final int MAX_EXCERPT_BYTES = 64 << 10;
+
+  private final ChainContext chain;
+  private int countInBlock;
+
+  DeadLetters(ChainContext chain) {
+    this.chain = chain;
+  }
+
+  void beginBlock() {
+    countInBlock = 0;
+  }
+
+  /** Writes a record that failed on {@code edge} or in its target, so that it can be replayed. */
+  void addRecord(Edge edge, @Nullable Object key, Object record, Throwable cause, CRC32C checksum) {
+    if (chain.isSpeculative) {
+      return;
+    }
+    Stage stage = edge.target();
+    checksum.update(stage.index());
+    String keyText = chain.formatKey(key);
+    Bytes messageKey = keyText == null ? null : Bytes.encodeUtf8(keyText);
+    if (CallGuard.hasDeadLetterFailed(cause)) {
+      Bytes className = Bytes.encodeUtf8(record.getClass().getName());
+      writeDeadLetter(stage.name(), new Message(messageKey, className), cause, () -> null);
+      return;
+    }
+    Codec<Object> codec = edge.input().codec();
+    Message original =
+        record instanceof Message message
+            ? message
+            : UserCode.tryCall(() -> new Message(messageKey, Bytes.wrap(codec.toByteArray(record))))
+                .orElse(null);
+    if (original == null) {
+      writeDeadLetter(
+          stage.name(), new Message(messageKey, describeRecord(record)), cause, () -> null);
+      return;
+    }
+    writeDeadLetter(stage.name(), original, cause, () -> createHeader(edge, key, record));
+  }
+
+  /** Returns a record of {@code edge} in the form that {@link DeadLetterReplayer} reads. */
+  Message createReplayableMessage(Edge edge, Object key, Object record) {
+    Message original =
+        record instanceof Message message
+            ? message
+            : new Message(null, Bytes.wrap(edge.input().codec().toByteArray(record)));
+    return createHeader(edge, key, record).appendTo(original);
+  }
+
+  /** Writes {@code original}, which is no record that {@code stage} could take again. */
+  void addMessage(Stage stage, Message original, Throwable cause, CRC32C checksum) {
+    if (!chain.isSpeculative) {
+      checksum.update(stage.index());
+      writeDeadLetter(stage.name(), original, cause, () -> null);
+    }
+  }
+
+  /** Writes a record whose stage or link this version lacks. */
+  void addOrphanedRecord(String removedName, Message original) {
+    writeDeadLetter(removedName, original, createOrphanError(), () -> null);
+  }
+
+  /** Writes a dead letter again that could not be given to its stage. */
+  void addFailedReplay(Message deadLetter, RedriveHeader header, Throwable cause) {
+    writeDeadLetter(
+        header.stage(),
+        header.removeFailureHeaders(deadLetter),
+        cause,
+        () -> header.withId(createId()));
+  }
+
+  IllegalStateException createOrphanError() {
+    return new IllegalStateException(
+        "version " + chain.topology.getVersion() + " has no stage that reads this record");
+  }
+
+  /** Returns the value of the dead letter of a record that its codec rejects. */
+  static Bytes describeRecord(Object record) {
+    return Bytes.encodeUtf8(UserCode.describeObject(record, ChainContext.MAX_RECORD_BYTES));
+  }
+
+  /** Writes the first form that can be stored: replayable, whole, without headers, an excerpt. */
+  private void writeDeadLetter(
+      String stageName,
+      Message original,
+      Throwable cause,
+      Supplier<@Nullable RedriveHeader> headerFactory) {
+    Throwable failure = UserCode.copyFailure(cause);
+    Message whole =
+        UserCode.tryCall(() -> describeFailure(stageName, original, failure)).orElse(null);
+    if (whole != null) {
+      Message replayable =
+          UserCode.tryCall(headerFactory)
+              .flatMap(header -> UserCode.tryCall(() -> header.appendTo(whole)))
+              .orElse(null);
+      if ((replayable != null && chain.tryAppendDeadLetter(replayable))
+          || chain.tryAppendDeadLetter(whole)) {
+        return;
+      }
+    }
+    if (!chain.tryAppendDeadLetter(describeFailure(stageName, removeHeaders(original), failure))
+        && !chain.tryAppendDeadLetter(
+            describeFailure(stageName, createExcerpt(original), failure))) {
+      throw new IllegalStateException("cannot encode a dead letter of stage '" + stageName + "'");
+    }
+  }
+
+  private RedriveHeader createHeader(Edge edge, @Nullable Object key, Object record) {
+    Stage stage = edge.target();
+    Bytes encodedKey =
+        key == null || stage.keyType() == null
+            ? null
+            : Bytes.wrap(stage.keyType().codec().toByteArray(key));
+    return new RedriveHeader(
+        createId(),
+        stage.name(),
+        RedriveInputs.describeInput(edge),
+        encodedKey,
+        record instanceof Message ? null : edge.input().codec().getSchema(),
+        record instanceof Message message ? message.headers().size() : 0,
+        key == null ? new RedriveInputs(chain).listExcludedStages(edge) : null,
+        chain.revision.isBefore(Revision.V3) ? null : stage.isTopic());
+  }
+
+  private RedriveHeader.Id createId() {
+    return new RedriveHeader.Id(
+        chain.task.shard(), chain.blockNumber, chain.timeMs, countInBlock++);
+  }
+
+  private static Message removeHeaders(Message original) {
+    return new Message(original.key(), original.value(), List.of(), original.timestampMs())
+        .withHeader("omitted", "the record's headers");
+  }
+
+  private static Message createExcerpt(Message original) {
+    return new Message(
+            truncateBytes(original.key()),
+            truncateBytes(original.value()),
+            List.of(),
+            original.timestampMs())
+        .withHeader(
+            "omitted",
+            "the record's headers, and its key and value after " + MAX_EXCERPT_BYTES + " bytes");
+  }
+
+  private static @Nullable Bytes truncateBytes(@Nullable Bytes bytes) {
+    return bytes == null
+        ? null
+        : new Bytes(bytes.array(), bytes.offset(), Math.min(bytes.length(), MAX_EXCERPT_BYTES));
+  }
+
+  private static Message describeFailure(String stageName, Message original, Throwable failure) {
+    return original
+        .withHeader("stage", stageName)
+        .withHeader("error", failure.toString())
+        .withHeader("stack", UserCode.truncateText(formatStack(failure), MAX_STACK_LENGTH));
+  }
+
+  /** Omits the engine's frames below the call, which differ in a replay. */
+  private static String formatStack(Throwable failure) {
+    var lines = new StringJoiner("\n");
+    Arrays.stream(failure.getStackTrace())
+        .limit(MAX_FRAME_COUNT)
+        .takeWhile(frame -> !frame.getClassName().startsWith(DeadLetters.class.getPackageName()))
+        .forEach(
+            frame ->
+                lines.add(
+                    "at %s.%s(%s:%s)"
+                        .formatted(
+                            frame.getClassName(),
+                            frame.getMethodName(),
+                            frame.getFileName(),
+                            frame.getLineNumber())));
+    Throwable cause = failure.getCause();
+    if (cause != null) {
+      lines.add("Caused by: " + cause).add(formatStack(cause));
+    }
+    return lines.toString().stripTrailing();
+  }
+}

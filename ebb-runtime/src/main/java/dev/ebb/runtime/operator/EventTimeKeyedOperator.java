@@ -1,0 +1,146 @@
+package dev.ebb.runtime.operator;
+
+import dev.ebb.api.Stage;
+import dev.ebb.api.codec.Revision;
+import java.util.BitSet;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** A keyed stage whose timers follow its watermark instead of the task's time. */
+final class EventTimeKeyedOperator extends KeyedOperator {
+  /**
+   * Further due timers wait for the next block, so that a periodic one that starts in 1970 cannot
+   * prevent checkpoints and deploys. Records then wait in {@link HeldRecords}, which is slow.
+   */
+  static final int MAX_BLOCK_CALLS = 4_000_000;
+
+  private final HeldRecords heldRecords;
+  private long postponedTimeMs = Long.MAX_VALUE;
+  private boolean retainsPostponedTimers;
+
+  /** The watermark at which the next held record has arrived, or the largest long. */
+  private long heldWatermarkMs = Long.MAX_VALUE;
+
+  /** The held record whose turn has come. */
+  private @Nullable RecordBatch releasedBatch;
+
+  EventTimeKeyedOperator(ChainContext chain, Stage stage, Stage.KeyedProcess process) {
+    super(chain, stage, process);
+    heldRecords = new HeldRecords(chain, stage.name());
+  }
+
+  /** See {@link ChainExecutor#retainPostponedTimers}. */
+  void retainPostponedTimers() {
+    retainsPostponedTimers = !precedesEventTimeStageInChain();
+  }
+
+  boolean hasTimersForNextBlock() {
+    return postponedTimeMs != Long.MAX_VALUE && !retainsPostponedTimers;
+  }
+
+  @Override
+  void loadState() {
+    heldRecords.loadBounds();
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality")
+  boolean tryHoldRecord(RecordBatch batch, int index) {
+    if (!heldRecords.isActive() || batch == releasedBatch) {
+      return false;
+    }
+    heldRecords.addRecord(
+        chain.deadLetters.createReplayableMessage(
+            chain.getEdge(batch.getEdgeId(index)),
+            chain.getKeys().get(batch.getKeyIndex(index)),
+            batch.getRecord(index)),
+        Objects.requireNonNull(watermark).getTimeMs());
+    return true;
+  }
+
+  @Override
+  public long getWatermarkMs() {
+    return Math.min(Objects.requireNonNull(watermark).getTimeMs(), heldWatermarkMs);
+  }
+
+  @Override
+  boolean continueTimers(BooleanSupplier shouldYield) {
+    return isFiringTimers() && super.fireTimers(shouldYield);
+  }
+
+  @Override
+  boolean fireTimers(BooleanSupplier shouldYield) {
+    postponedTimeMs = Long.MAX_VALUE;
+    releasedBatch = null;
+    HeldRecords.Entry next = heldRecords.findFirstEntry();
+    heldWatermarkMs = next == null ? Long.MAX_VALUE : next.watermarkMs();
+    if (chain.revision.isBefore(Revision.V3) || !mustPostponeTimers()) {
+      if (releaseDeferredTimers() || super.fireTimers(shouldYield)) {
+        return true;
+      }
+      if (heldRecords.releaseFirstRecord()) {
+        releasedBatch = hasWork() ? getInputs() : null;
+        return true;
+      }
+    } else {
+      long dueTimeMs = findEarliestDueTimeMs();
+      if (dueTimeMs <= getWatermarkMs() || next != null) {
+        postponedTimeMs = Math.min(dueTimeMs - 1, getWatermarkMs()) + 1;
+        heldRecords.activateQueue();
+        return false;
+      }
+    }
+    heldRecords.deactivateQueue();
+    return false;
+  }
+
+  @Override
+  long getPostponedTimeMs() {
+    return postponedTimeMs;
+  }
+
+  @Override
+  long getTimerClockMs() {
+    return getWatermarkMs();
+  }
+
+  @Override
+  long getReachedTimeMs() {
+    return getWatermarkMs();
+  }
+
+  @Override
+  boolean mustDeferSuccessors() {
+    return false;
+  }
+
+  @Override
+  long getPassedTimeMs(long timeMs) {
+    return getWatermarkMs();
+  }
+
+  @Override
+  long getWakeupTimeMs() {
+    return Long.MAX_VALUE;
+  }
+
+  private boolean mustPostponeTimers() {
+    return getCallNumber() >= chain.maxEventTimeCalls
+        || (retainsPostponedTimers && heldRecords.isActive());
+  }
+
+  private boolean precedesEventTimeStageInChain() {
+    var reachedIndexes = new BitSet();
+    reachedIndexes.set(stage.index());
+    for (Stage later : chain.topology.getChain(chain.task).stages()) {
+      if (later.inputs().stream().anyMatch(input -> reachedIndexes.get(input.upstreamIndex()))) {
+        if (later.usesEventTime() || later.operation() instanceof Stage.EventTime) {
+          return true;
+        }
+        reachedIndexes.set(later.index());
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,64 @@
+package dev.ebb.runtime.operator;
+
+import dev.ebb.api.Stage;
+import java.math.BigInteger;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+
+/** The tables in which a task tracks event time. Each has one value, which belongs to no key. */
+public final class EventTimeTables {
+  private EventTimeTables() {}
+
+  public static boolean containsTable(String tableName) {
+    return tableName.equals(SourceTable.TABLE_NAME)
+        || tableName.startsWith(EventTimeOperator.TABLE_PREFIX)
+        || tableName.startsWith(WatermarkMerger.TABLE_PREFIX)
+        || tableName.startsWith(WatermarkBroadcaster.TABLE_PREFIX);
+  }
+
+  /**
+   * Returns the value of a table of the {@code stages} in {@code shard}, after a change of the
+   * shard count.
+   */
+  public static Optional<byte[]> mergeValues(
+      List<Stage> stages,
+      String tableName,
+      Map<Integer, byte[]> valuesByOldShard,
+      int oldShardCount,
+      int shard,
+      int shardCount) {
+    if (tableName.startsWith(WatermarkBroadcaster.TABLE_PREFIX)) {
+      return Optional.empty(); // The new shard has broadcast nothing yet.
+    }
+    if (tableName.equals(SourceTable.TABLE_NAME)) {
+      return Optional.of(
+          SourceTable.selectStoredEntries(valuesByOldShard.values(), shard, shardCount));
+    }
+    // A key's old and new shards are congruent modulo this number.
+    int divisor = BigInteger.valueOf(shardCount).gcd(BigInteger.valueOf(oldShardCount)).intValue();
+    List<byte[]> values = selectValues(valuesByOldShard, old -> old % divisor == shard % divisor);
+    if (tableName.startsWith(EventTimeOperator.TABLE_PREFIX)) {
+      List<byte[]> heldValues = selectValues(valuesByOldShard, old -> old % shardCount == shard);
+      return Optional.of(
+          EventTimeOperator.mergeStoredValues(values, heldValues, valuesByOldShard.values()));
+    }
+    // A stage that only passes a watermark on has closed no window, and starts anew at its inputs.
+    boolean isPassedOn =
+        stages.stream()
+            .anyMatch(
+                stage ->
+                    tableName.equals(WatermarkMerger.TABLE_PREFIX + stage.name())
+                        && !stage.usesEventTime());
+    return isPassedOn ? Optional.empty() : Optional.of(WatermarkMerger.mergeStoredValues(values));
+  }
+
+  private static List<byte[]> selectValues(
+      Map<Integer, byte[]> valuesByShard, IntPredicate isSelected) {
+    return valuesByShard.entrySet().stream()
+        .filter(entry -> isSelected.test(entry.getKey()))
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+}

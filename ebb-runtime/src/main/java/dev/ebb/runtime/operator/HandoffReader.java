@@ -1,0 +1,176 @@
+package dev.ebb.runtime.operator;
+
+import dev.ebb.api.KeyType;
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.Revision;
+import dev.ebb.runtime.graph.Edge;
+import dev.ebb.runtime.graph.Topology;
+import dev.ebb.runtime.keyed.BatchKeys;
+import dev.ebb.runtime.schema.HistoryDecoder;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes the handoffs of one link, and gives them to the stage that reads it. */
+final class HandoffReader implements CallSite {
+  private final ChainContext chain;
+  private final Edge edge;
+  private final Operator target;
+  private final Partitioner partitioner;
+  private final @Nullable KeyType<Object> keyType;
+  private final @Nullable Function<Object, Object> keySelector;
+  private final Codec<Object> codec;
+  private final int version;
+  private final int linkIndex;
+  private final HistoryDecoder<Object> earlierRecords;
+  private final Decoder decoder = new Decoder(Bytes.EMPTY);
+  private long callNumber;
+
+  // The current record.
+  private byte[] array = new byte[0];
+  private int offset;
+  private int length;
+  private long position;
+
+  HandoffReader(
+      ChainContext chain, Edge edge, Operator target, Partitioner partitioner, int linkIndex) {
+    this.chain = chain;
+    this.edge = edge;
+    this.target = target;
+    this.partitioner = partitioner;
+    this.linkIndex = linkIndex;
+    keyType = edge.getKeyType();
+    keySelector = edge.input().keySelector();
+    codec = edge.input().codec();
+    version = chain.topology.getVersion();
+    earlierRecords = HistoryDecoder.forLink(chain.topology.layout(), linkIndex, codec);
+  }
+
+  Operator getTarget() {
+    return target;
+  }
+
+  @Override
+  public int getSiteId() {
+    return Kind.HANDOFF_READER.getSiteId(edge.id());
+  }
+
+  @Override
+  public long getCallNumber() {
+    return callNumber;
+  }
+
+  @Override
+  public Call describeCall() {
+    return Call.create(this, edge.target().name(), null, null, position);
+  }
+
+  void beginBlock() {
+    callNumber = 0;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  void readRecord(
+      byte[] source, int sourceOffset, int sourceLength, int senderVersion, long recordPosition) {
+    if (array != source) {
+      array = source; // The store costs a write barrier.
+    }
+    offset = sourceOffset;
+    length = sourceLength;
+    position = recordPosition;
+    chain.guard.enterSite(this);
+    try {
+      decodeRecord(senderVersion);
+    } catch (StackOverflowError e) {
+      chain.handleOverflow(this, e, () -> decodeRecord(senderVersion));
+    } finally {
+      callNumber++;
+    }
+  }
+
+  private void decodeRecord(int senderVersion) {
+    chain.checkCall(this);
+    decoder.reset(array, offset, length);
+    // Selecting a key again costs less than sending and logging it.
+    Object key = keyType == null || keySelector != null ? null : keyType.codec().decode(decoder);
+    Object record =
+        Objects.requireNonNull(
+            senderVersion == version
+                ? codec.decode(decoder)
+                : earlierRecords.decode(senderVersion, decoder));
+    if (keySelector != null) {
+      if (senderVersion != version && !chain.revision.isBefore(Revision.V3)) {
+        rerouteRecord(record, senderVersion);
+        return;
+      }
+      key = Objects.requireNonNull(keySelector.apply(record));
+      chain.reportKey(edge, key);
+      if (senderVersion != version) {
+        requireOwnKey(key);
+      }
+    }
+    target
+        .getInputs()
+        .add(record, key == null ? BatchKeys.NO_KEY : chain.getKeys().add(key), position, edge);
+  }
+
+  void readWatermark(Decoder handoff) {
+    // An earlier version may have used event time where this one does not.
+    if (target.watermark != null) {
+      target.watermark.offerHandoff(edge, handoff);
+    }
+  }
+
+  /** The sender's version may have selected another key, and thus another task. */
+  private void rerouteRecord(Object record, int senderVersion) {
+    try {
+      Object senderKey = findSenderKey(record, senderVersion);
+      if (senderKey == null || !chain.ownsKey(Objects.requireNonNull(keyType), senderKey)) {
+        partitioner.routeRecord(record, BatchKeys.NO_KEY, position);
+      } else {
+        target.getInputs().add(record, chain.getKeys().add(senderKey), position, edge);
+      }
+    } catch (Exception | AssertionError e) {
+      target.rejectInput(edge, null, record, e);
+    }
+  }
+
+  /**
+   * Returns the sender's key if the record must keep it: the task of its new key may have closed
+   * its window. A watermark keeps its order only with the records of its own channel.
+   */
+  private @Nullable Object findSenderKey(Object record, int senderVersion) {
+    Topology sender = chain.senderVersions.apply(senderVersion);
+    KeyType<Object> ownKeyType = Objects.requireNonNull(keyType);
+    if (sender == null
+        || !chain.topology.graph().carriesWatermarks(edge)
+        || chain.ownsKey(ownKeyType, Objects.requireNonNull(keySelector).apply(record))) {
+      return null;
+    }
+    for (Edge sent : sender.graph().listHandoffEdges()) {
+      Function<Object, Object> selector = sent.input().keySelector();
+      if (selector != null && sender.getLinkIndex(sent) == linkIndex) {
+        decoder.reset(array, offset, length);
+        Object key = selector.apply(sent.input().codec().decode(decoder));
+        // The versions have different classes, but a key's encoding cannot change.
+        return ownKeyType
+            .codec()
+            .fromByteArray(Objects.requireNonNull(sent.getKeyType()).codec().toByteArray(key));
+      }
+    }
+    return null;
+  }
+
+  private void requireOwnKey(Object key) {
+    if (!chain.ownsKey(Objects.requireNonNull(keyType), key)) {
+      throw new IllegalStateException(
+          "version "
+              + version
+              + " selects the key "
+              + chain.formatKey(key)
+              + ", which differs from the sender's");
+    }
+  }
+}

@@ -1,0 +1,29 @@
+package dev.ebb.runtime.operator;
+
+/**
+ * The event times that a partition has from before a change of the shard count. Its own clock
+ * starts at the earliest of the old partitions whose records it may get, and cannot stand for both.
+ *
+ * @param holdMs its event time until its first record, or 0 after that
+ * @param latestMs its event time at least while it is idle, when a stage may take the latest one
+ */
+record InheritedTime(long holdMs, long latestMs, LaggingInputs lagging) {
+  static final InheritedTime NONE = new InheritedTime(0, 0, LaggingInputs.NONE);
+
+  InheritedTime releaseHold() {
+    return holdMs == 0 ? this : new InheritedTime(0, latestMs, lagging);
+  }
+
+  InheritedTime withLagging(LaggingInputs updated) {
+    return new InheritedTime(holdMs, latestMs, updated);
+  }
+
+  Watermark adjustWatermark(Watermark own, long disorderMs) {
+    long timeMs = (own.isIdle() ? latestMs : holdMs) - disorderMs;
+    Watermark raised =
+        timeMs <= own.timeMs()
+            ? own
+            : new Watermark(timeMs, own.isIdle(), own.isSkewed(), own.caughtUpTimeMs());
+    return lagging.limitWatermark(raised, disorderMs);
+  }
+}

@@ -1,0 +1,302 @@
+package dev.ebb.runtime.operator;
+
+import dev.ebb.api.KeyedContext;
+import dev.ebb.api.KeyedProcessFunction;
+import dev.ebb.api.Message;
+import dev.ebb.api.Stage;
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Revision;
+import dev.ebb.api.state.BlobState;
+import dev.ebb.api.state.ListState;
+import dev.ebb.api.state.MapState;
+import dev.ebb.api.state.ValueState;
+import dev.ebb.runtime.keyed.BatchKeys;
+import dev.ebb.runtime.keyed.KeyCodecs;
+import dev.ebb.runtime.keyed.StageState;
+import dev.ebb.runtime.keyed.StageTimers;
+import dev.ebb.runtime.keyed.UnreadableKey;
+import dev.ebb.state.StateUnavailableException;
+import dev.ebb.state.TaskStore;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a {@link KeyedProcessFunction} on records and timers. */
+sealed class KeyedOperator extends Operator implements KeyedContext<Object, Object>
+    permits EventTimeKeyedOperator {
+  /** Checkpoints and migrations wait for a block, so timers catch up only this far in one. */
+  private static final int MAX_CATCH_UP_CALLS = 100_000;
+
+  private final KeyedProcessFunction<Object, Object, Object> function;
+  private final boolean hasHints;
+  private final TaskStore store;
+  private final BatchKeys keys;
+  private final StageState state;
+  private final StageTimers timers;
+  private final TimerPositions timerPositions;
+  private final @Nullable SplitKeyCheck splitKeys;
+  private List<StageTimers.Wakeup> wakeups = List.of();
+  private int nextWakeupIndex;
+  private long firingTimeMs;
+  private int prefetchIndex = -1;
+
+  KeyedOperator(ChainContext chain, Stage stage, Stage.KeyedProcess process) {
+    super(chain, stage);
+    function = process.function();
+    hasHints = overridesPrefetchState(function);
+    Codec<Object> keyCodec = Objects.requireNonNull(stage.keyType()).codec();
+    store = chain.state.getStore();
+    keys = chain.getKeys();
+    state = new StageState(chain.state, stage.name(), keys, Objects.requireNonNull(chain.expiry));
+    timers = new StageTimers(chain.state, stage.name(), keys, keyCodec);
+    chain.keyScan.addTimers(timers);
+    timerPositions = new TimerPositions(chain, stage);
+    splitKeys = KeyCodecs.mayUseFormat(keyCodec) ? new SplitKeyCheck(chain, stage.name()) : null;
+  }
+
+  @Override
+  void process(Object record, int keyIndex) {
+    keys.select(keyIndex);
+    if (splitKeys != null) {
+      splitKeys.checkCurrentKey();
+    }
+    timerPositions.beginCall();
+    chain.state.clearMiss();
+    try {
+      function.process(record, this);
+    } finally {
+      chain.state.rethrowMiss();
+    }
+    if (chain.isSpeculative) {
+      keys.rollback();
+    } else {
+      keys.commit();
+    }
+  }
+
+  @Override
+  void prepareBatch(RecordBatch batch) {
+    try {
+      state.prefetchRecentEntries(
+          batch.size(),
+          index -> {
+            prefetchIndex = index;
+            return keys.get(batch.getKeyIndex(index)).hashCode();
+          });
+      boolean hasOwnEntries = state.hasOwnEntries();
+      for (int index = 0; index < batch.size() && (hasHints || hasOwnEntries); index++) {
+        keys.select(batch.getKeyIndex(index));
+        prefetchIndex = index;
+        function.prefetchState(batch.getRecord(index), state);
+        if (hasOwnEntries) {
+          state.prefetchOwnEntries();
+        }
+      }
+    } catch (Exception | AssertionError | StackOverflowError ignored) {
+      // A hint must not change the outcome. If the record is at fault, its call fails too.
+    }
+    prefetchIndex = -1;
+    store.runPrefetches();
+  }
+
+  @Override
+  public @Nullable Call describeCall() {
+    if (nextWakeupIndex < wakeups.size()) {
+      return Call.create(
+          this, stage.name(), chain.formatKey(keys.get(nextWakeupIndex)), null, getCallPosition());
+    }
+    return prefetchIndex < 0 ? super.describeCall() : describeInput(prefetchIndex);
+  }
+
+  @Override
+  long getWakeupTimeMs() {
+    return timers.getEarliestDueTimeMs();
+  }
+
+  @Override
+  boolean continueTimers(BooleanSupplier shouldYield) {
+    return isFiringTimers() ? fireTimers(shouldYield) : releaseDeferredTimers();
+  }
+
+  @Override
+  boolean fireTimers(BooleanSupplier shouldYield) {
+    try {
+      if (wakeups.isEmpty() && !takeDueWakeups()) {
+        return false;
+      }
+      chain.guard.enterSite(this);
+      while (nextWakeupIndex < wakeups.size()) {
+        try {
+          fireNextTimer();
+        } catch (StackOverflowError e) {
+          chain.handleOverflow(this, e, this::fireNextTimer);
+        }
+        if (routeIfLarge() || shouldYield.getAsBoolean()) {
+          return true;
+        }
+      }
+    } catch (StateUnavailableException e) {
+      abortCall();
+      throw e;
+    }
+    wakeups = List.of();
+    routeOutputs();
+    return true;
+  }
+
+  @Override
+  public Object getKey() {
+    return keys.getCurrent();
+  }
+
+  @Override
+  public <V> ValueState<V> getState(ValueState.Descriptor<V> descriptor) {
+    return state.getHandle(descriptor);
+  }
+
+  @Override
+  public <M, V> MapState<M, V> getState(MapState.Descriptor<M, V> descriptor) {
+    return state.getHandle(descriptor);
+  }
+
+  @Override
+  public <V> ListState<V> getState(ListState.Descriptor<V> descriptor) {
+    return state.getHandle(descriptor);
+  }
+
+  @Override
+  public <M> BlobState<M> getState(BlobState.Descriptor<M> descriptor) {
+    return state.getHandle(descriptor);
+  }
+
+  @Override
+  public void setTimer(long timeMs) {
+    if (chain.revision.isBefore(Revision.V3)) {
+      timers.add(timeMs, getPassedTimeMs(timeMs));
+    } else if (mustDeferTimer(timeMs)) {
+      timers.addDeferred(timeMs, getReachedTimeMs());
+    } else {
+      timers.add(timeMs);
+      if (timeMs <= chain.timeMs && !stage.usesEventTime() && !chain.isSpeculative) {
+        timerPositions.addImmediateTimer(getKey(), timeMs, getCallPosition());
+      }
+    }
+  }
+
+  @Override
+  public void deleteTimer(long timeMs) {
+    timers.remove(timeMs);
+  }
+
+  long getTimerClockMs() {
+    return chain.timerClockMs;
+  }
+
+  /** Returns the time through which all timers are due by the end of the batch. */
+  long getReachedTimeMs() {
+    return chain.timeMs;
+  }
+
+  /** Returns whether the overdue timers that timers set wait for the next block. */
+  boolean mustDeferSuccessors() {
+    return hasReachedCallLimit();
+  }
+
+  /** Returns the time after which a timer is due that a block before {@link Revision#V3} sets. */
+  long getPassedTimeMs(long timeMs) {
+    return timeMs > chain.timerClockMs && !hasReachedCallLimit()
+        ? chain.timerClockMs
+        : chain.timeMs;
+  }
+
+  private boolean hasReachedCallLimit() {
+    return getCallNumber() >= MAX_CATCH_UP_CALLS;
+  }
+
+  final boolean isFiringTimers() {
+    return !wakeups.isEmpty();
+  }
+
+  final long findEarliestDueTimeMs() {
+    return timers.findEarliestDueTimeMs();
+  }
+
+  final boolean releaseDeferredTimers() {
+    try {
+      return timers.releaseDeferredTimers(getReachedTimeMs());
+    } catch (StateUnavailableException e) {
+      keys.rollback();
+      throw e;
+    }
+  }
+
+  /** A timer that sets one for no later a time would otherwise keep its block from ending. */
+  private boolean mustDeferTimer(long timeMs) {
+    return isFiringTimers()
+        && timeMs <= getReachedTimeMs()
+        && (timeMs <= firingTimeMs || mustDeferSuccessors());
+  }
+
+  private static boolean overridesPrefetchState(KeyedProcessFunction<?, ?, ?> function) {
+    return Arrays.stream(function.getClass().getMethods())
+        .anyMatch(
+            method ->
+                method.getName().equals("prefetchState")
+                    && method.getDeclaringClass() != KeyedProcessFunction.class);
+  }
+
+  private boolean takeDueWakeups() {
+    List<StageTimers.Wakeup> due = timers.takeDueWakeups(getTimerClockMs());
+    if (due.isEmpty()) {
+      return false;
+    }
+    keys.commit();
+    wakeups = due;
+    nextWakeupIndex = 0;
+    keys.clear(); // Timers fire only when no record is left in the chain.
+    due.forEach(wakeup -> keys.add(wakeup.key()));
+    return true;
+  }
+
+  private void fireNextTimer() {
+    keys.select(nextWakeupIndex);
+    OptionalLong timeMs = timers.takeTimer(wakeups.get(nextWakeupIndex));
+    if (timeMs.isPresent()) {
+      runTimer(timeMs.getAsLong());
+    } else {
+      nextWakeupIndex++;
+    }
+    keys.commit();
+    finishCall();
+  }
+
+  private void runTimer(long timeMs) {
+    firingTimeMs = timeMs;
+    beginCall(nextWakeupIndex, timerPositions.getPosition(getKey(), timeMs));
+    try {
+      chain.checkCall(this);
+      if (getKey() instanceof UnreadableKey key) {
+        throw key.failure();
+      }
+      timerPositions.beginCall();
+      chain.state.clearMiss();
+      try {
+        function.onTimer(timeMs, this);
+      } finally {
+        chain.state.rethrowMiss();
+      }
+    } catch (Exception | AssertionError e) {
+      abortCall();
+      keys.select(nextWakeupIndex);
+      timers.remove(timeMs);
+      var failed =
+          new Message(Bytes.encodeUtf8(Objects.requireNonNull(chain.formatKey(getKey()))), null)
+              .withHeader("timer", Long.toString(timeMs));
+      chain.deadLetters.addMessage(stage, failed, e, checksum);
+    }
+  }
+}

@@ -1,0 +1,435 @@
+package dev.ebb.runtime.operator;
+
+import dev.ebb.api.Context;
+import dev.ebb.api.LateRecordException;
+import dev.ebb.api.Message;
+import dev.ebb.api.OutputTag;
+import dev.ebb.api.Stage;
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Revision;
+import dev.ebb.cluster.control.Counters;
+import dev.ebb.runtime.graph.Edge;
+import dev.ebb.runtime.keyed.BatchKeys;
+import dev.ebb.state.StateUnavailableException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One stage in one task. It calls user code on each record of a batch as a transaction, so that a
+ * failed call leaves no trace, and then routes the outputs of the whole batch, or of a part if they
+ * are large.
+ */
+abstract class Operator implements Context<Object>, CallSite {
+  private static final int RECORDS_PER_CLOCK_READ = 32;
+
+  /** A stage holds at most this fraction of what its block may send. */
+  private static final double MAX_UNROUTED_SHARE = 0.25;
+
+  private static final int RECORDS_PER_ESTIMATE = 8;
+
+  final ChainContext chain;
+  final Stage stage;
+
+  /** Covers the records that leave the task from this stage, in the current block. */
+  final CRC32C checksum = new CRC32C();
+
+  /** Null unless this stage or a later one uses event time. */
+  @Nullable StageWatermark watermark;
+
+  private final OutputLimit outputLimit;
+  private final OutputPort mainOutput = new OutputPort();
+  private final Map<String, OutputPort> sideOutputs = new LinkedHashMap<>();
+  private @Nullable RecordBatch inputs;
+  private int inputCapacity;
+  private int nextInputIndex;
+  private int remainingCheckedCalls = RECORDS_PER_CLOCK_READ;
+  private int uncheckedCallCount;
+  private int keyIndex = BatchKeys.NO_KEY;
+  private long callPosition;
+  private int callOutputCount;
+  private int unroutedCount;
+  private int nextEstimateCount = RECORDS_PER_ESTIMATE;
+  private long callNumber;
+  private long failureCount;
+  private boolean mustRoute;
+  private @Nullable Runnable outputObserver;
+  private @Nullable RandomGenerator random;
+  private @Nullable StageCounters counters;
+
+  Operator(ChainContext chain, Stage stage) {
+    this.chain = chain;
+    this.stage = stage;
+    outputLimit = new OutputLimit(chain);
+  }
+
+  /** Calls the user's function, which may throw anything, and commits what it wrote. */
+  abstract void process(Object record, int keyIndex);
+
+  /** Reads what the stage must know before a new executor makes any call. */
+  void loadState() {}
+
+  /** Returns true if it has stored the record at {@code index} for a later call. */
+  boolean tryHoldRecord(RecordBatch batch, int index) {
+    return false;
+  }
+
+  /** Prepares for the calls of a batch. It must have no visible effect. */
+  void prepareBatch(RecordBatch batch) {}
+
+  /** Returns a time before which {@link #fireTimers} has nothing to do. */
+  long getWakeupTimeMs() {
+    return Long.MAX_VALUE;
+  }
+
+  /**
+   * Fires a batch of the timers that are due in the current block, and routes their outputs. It may
+   * stop early, and {@link #continueTimers} then continues that batch.
+   *
+   * @return false if no timer was due
+   */
+  boolean fireTimers(BooleanSupplier shouldYield) {
+    return false;
+  }
+
+  /** Takes a step that must precede all timers of the chain, and returns false if there is none. */
+  boolean continueTimers(BooleanSupplier shouldYield) {
+    return false;
+  }
+
+  /** Returns when the first timer was due that waits for a later block, or the largest long. */
+  long getPostponedTimeMs() {
+    return Long.MAX_VALUE;
+  }
+
+  final void addPartitioner(@Nullable OutputTag<?> tag, Partitioner partitioner) {
+    (tag == null ? mainOutput : sideOutputs.computeIfAbsent(tag.name(), _ -> new OutputPort()))
+        .addPartitioner(partitioner);
+  }
+
+  /** Returns the batch to which upstream stages add this one's inputs. */
+  final RecordBatch getInputs() {
+    if (inputs == null) {
+      inputs = new RecordBatch(inputCapacity);
+    }
+    return inputs;
+  }
+
+  /** Adds an upstream stage's outputs, and takes the batch itself if {@code isLastReader}. */
+  final void addInputs(RecordBatch outputs, Edge edge, boolean isLastReader) {
+    if (inputs == null && isLastReader) {
+      inputs = outputs;
+      outputs.setEdge(0, edge);
+    } else {
+      getInputs().addAll(outputs, edge);
+    }
+  }
+
+  final void beginBlock() {
+    callNumber = 0;
+    outputLimit.resetCount();
+    checksum.reset();
+    counters = null;
+  }
+
+  final boolean hasWork() {
+    return inputs != null || mustRoute;
+  }
+
+  /**
+   * Processes the queued records, and returns false if {@code shouldYield} cut that short. Call it
+   * only if {@link #hasWork}. That stays true if the later stages must first take large outputs.
+   *
+   * @throws StateUnavailableException after undoing the call that needs a remote read
+   */
+  final boolean drainInputs(BooleanSupplier shouldYield) {
+    RecordBatch batch = inputs;
+    if (batch == null) {
+      routeOutputs();
+      return true;
+    }
+    chain.guard.enterSite(this);
+    if (nextInputIndex == 0 && !chain.guard.hasSkips()) {
+      prepareBatch(batch);
+    }
+    while (nextInputIndex < batch.size()) {
+      call(batch, nextInputIndex);
+      finishCall();
+      chain.output.storeFullChunks(); // A sink's messages can be far larger than its inputs.
+      if (++nextInputIndex < batch.size() && routeIfLarge()) {
+        return true;
+      }
+      if (checkYield(shouldYield)) {
+        return false;
+      }
+    }
+    inputs = null;
+    inputCapacity = batch.suggestCapacity();
+    nextInputIndex = 0;
+    routeOutputs();
+    return true;
+  }
+
+  /**
+   * A yield may be due to slow calls, of which {@link #RECORDS_PER_CLOCK_READ} would block the loop
+   * for seconds. So each of the next calls is checked, until that many have passed without a yield.
+   * So is each of the first calls. The count spans batches, since those of slow calls are small.
+   */
+  private boolean checkYield(BooleanSupplier shouldYield) {
+    if (remainingCheckedCalls > 0) {
+      remainingCheckedCalls--;
+    } else if (++uncheckedCallCount % RECORDS_PER_CLOCK_READ != 0) {
+      return false;
+    }
+    boolean isYielding = shouldYield.getAsBoolean();
+    if (isYielding) {
+      remainingCheckedCalls = RECORDS_PER_CLOCK_READ;
+    }
+    return isYielding;
+  }
+
+  /** Starts a call whose outputs carry the key at {@code newKeyIndex}. */
+  final void beginCall(int newKeyIndex, long position) {
+    keyIndex = newKeyIndex;
+    callPosition = position;
+    callOutputCount = 0;
+  }
+
+  /** Returns the position from which those of the current call's outputs derive. */
+  final long getCallPosition() {
+    return callPosition;
+  }
+
+  @Override
+  public final int getSiteId() {
+    return Kind.STAGE.getSiteId(stage.index());
+  }
+
+  @Override
+  public @Nullable Call describeCall() {
+    return describeInput(nextInputIndex);
+  }
+
+  final @Nullable Call describeInput(int index) {
+    RecordBatch batch = inputs;
+    return batch == null || index >= batch.size()
+        ? null
+        : Call.create(
+            this,
+            stage.name(),
+            chain.formatKey(chain.findKey(batch.getKeyIndex(index))),
+            batch.getRecord(index),
+            batch.getPositionOnEdge(index));
+  }
+
+  @Override
+  public final long getCallNumber() {
+    return callNumber;
+  }
+
+  final void finishCall() {
+    callNumber++;
+    dropRandom();
+  }
+
+  @Override
+  public final void abortCall() {
+    chain.guard.recordAbort();
+    chain.rollback();
+    if (counters != null) {
+      counters.undoCall(callNumber);
+    }
+    outputLimit.resetCount();
+    mainOutput.undoCall(callNumber);
+    sideOutputs.values().forEach(port -> port.undoCall(callNumber));
+    unroutedCount = mainOutput.size();
+    sideOutputs.values().forEach(port -> unroutedCount += port.size());
+    dropRandom();
+  }
+
+  /** Adds a record of the input topic to the outputs of its source stage. */
+  final void addMessage(Message message, long position) {
+    mainOutput.add(message, BatchKeys.NO_KEY, position, callNumber);
+    routeAtNextDrain();
+  }
+
+  /** Has outputs that came from outside a call routed when it is this stage's turn. */
+  final void routeAtNextDrain() {
+    mustRoute = true;
+  }
+
+  /** Runs {@code observer} before each batch of outputs is routed. */
+  final void observeOutputs(@Nullable Runnable observer) {
+    outputObserver = observer;
+  }
+
+  final List<OutputPort> listOutputs() {
+    var ports = new ArrayList<>(List.of(mainOutput));
+    ports.addAll(sideOutputs.values());
+    return ports;
+  }
+
+  /** Returns how many of the stage's inputs have become dead letters. */
+  final long getFailureCount() {
+    return failureCount;
+  }
+
+  final void rejectInput(Edge edge, @Nullable Object key, Object record, Throwable cause) {
+    failureCount++;
+    if (cause instanceof LateRecordException) {
+      incrementCounter(LateRecordException.COUNTER_NAME, 1);
+    }
+    chain.deadLetters.addRecord(edge, key, record, cause, checksum);
+  }
+
+  final void rejectInput(Bytes undecodable, Throwable cause) {
+    failureCount++;
+    chain.deadLetters.addMessage(stage, new Message(null, undecodable), cause, checksum);
+  }
+
+  /** Routes the outputs of the finished calls if they are large, and returns whether it has. */
+  final boolean routeIfLarge() {
+    if (unroutedCount < nextEstimateCount || chain.revision.isBefore(Revision.V3)) {
+      return false;
+    }
+    nextEstimateCount = unroutedCount + RECORDS_PER_ESTIMATE;
+    long byteCount = mainOutput.estimateBatchBytes(chain.beginRecord());
+    for (OutputPort port : sideOutputs.values()) {
+      byteCount += port.estimateBatchBytes(chain.beginRecord());
+    }
+    if (byteCount < MAX_UNROUTED_SHARE * chain.output.getMaxBlockBytes()) {
+      return false;
+    }
+    routeOutputs();
+    return true;
+  }
+
+  final void routeOutputs() {
+    mustRoute = false;
+    unroutedCount = 0;
+    nextEstimateCount = RECORDS_PER_ESTIMATE;
+    if (outputObserver != null) {
+      outputObserver.run();
+    }
+    mainOutput.routeBatch();
+    sideOutputs.values().forEach(OutputPort::routeBatch);
+  }
+
+  @Override
+  public final void emit(Object record) {
+    addOutput(mainOutput, requireRecord(record));
+  }
+
+  @Override
+  public final <S> void emit(OutputTag<S> tag, S record) {
+    OutputPort port = sideOutputs.get(tag.name());
+    Object checked = requireRecord(record);
+    if (port != null) {
+      addOutput(port, checked);
+    }
+  }
+
+  @Override
+  public final long getTimeMs() {
+    return chain.timeMs;
+  }
+
+  @Override
+  public final void incrementCounter(String name, long amount) {
+    if (counters == null) {
+      counters = new StageCounters();
+    }
+    counters.incrementCounter(name, amount, callNumber);
+  }
+
+  final void collectCounts(Counters target) {
+    if (counters != null) {
+      counters.collectCounts(stage.name(), target);
+    }
+  }
+
+  /** The seed names the call, so a call that is undone and repeated draws the same numbers. */
+  @Override
+  public final RandomGenerator getRandom() {
+    if (random == null) {
+      long seed = 0;
+      for (long part :
+          new long[] {
+            chain.timeMs, chain.blockNumber, chain.task.shard(), stage.index(), callNumber
+          }) {
+        seed = new SplittableRandom(seed ^ part).nextLong();
+      }
+      random = new SplittableRandom(seed);
+    }
+    return random;
+  }
+
+  private void addOutput(OutputPort port, Object record) {
+    unroutedCount++;
+    long position = RecordPositions.derivePosition(callPosition, callOutputCount++);
+    if (port.add(record, keyIndex, position, callNumber) > OutputLimit.UNMEASURED_RECORD_COUNT) {
+      outputLimit.addRecord(record, port, callNumber);
+    }
+  }
+
+  private void call(RecordBatch batch, int index) {
+    beginCall(batch.getKeyIndex(index), batch.getPositionOnEdge(index));
+    try {
+      chain.checkCall(this);
+      if (!tryHoldRecord(batch, index)) {
+        process(batch.getRecord(index), keyIndex);
+      }
+    } catch (StateUnavailableException e) {
+      abortCall();
+      if (!chain.isSpeculative) {
+        startReads(batch, index);
+        throw e;
+      }
+    } catch (Exception | AssertionError e) {
+      abortCall();
+      rejectInput(
+          chain.getEdge(batch.getEdgeId(index)),
+          chain.findKey(keyIndex),
+          batch.getRecord(index),
+          e);
+    } catch (StackOverflowError e) {
+      chain.handleOverflow(this, e, () -> call(batch, index));
+    } catch (OutOfMemoryError e) {
+      mainOutput.discardBatch(); // The report of the crash needs memory.
+      sideOutputs.clear();
+      throw e;
+    }
+  }
+
+  /** Runs the rest of a stalled batch without effect, so that its remote reads overlap. */
+  private void startReads(RecordBatch batch, int stalledIndex) {
+    chain.isSpeculative = true;
+    try {
+      // The field lets describeCall name the record if one of these calls fails.
+      for (nextInputIndex = stalledIndex + 1; nextInputIndex < batch.size(); nextInputIndex++) {
+        call(batch, nextInputIndex);
+        abortCall();
+      }
+      nextInputIndex = stalledIndex;
+    } finally {
+      chain.isSpeculative = false;
+    }
+  }
+
+  private void dropRandom() {
+    if (random != null) {
+      random = null;
+    }
+  }
+
+  private static Object requireRecord(@Nullable Object record) {
+    return Objects.requireNonNull(record, "the emitted record is null");
+  }
+}

@@ -1,0 +1,110 @@
+package dev.ebb.runtime.operator;
+
+import dev.ebb.api.Stage;
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.Encoder;
+import dev.ebb.runtime.graph.Edge;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stateless stages that begin a source chain, if they form a line. They usually parse, so their
+ * outputs are a smaller account of a block than its inputs, and the log can hold those instead. A
+ * replay then skips these stages, and gives the outputs back to the last of them to route.
+ */
+public final class ParsePrefix {
+  private final List<Operator> operators;
+  private final Operator last;
+  private final boolean isReplayExact;
+  private @Nullable List<Bytes> recordedBatches;
+  private long failureCountAtStart;
+  private int previousBatchBytes;
+
+  private ParsePrefix(List<Operator> operators) {
+    this.operators = operators;
+    last = operators.getLast();
+    isReplayExact = last.listOutputs().stream().allMatch(OutputPort::preservesOrder);
+  }
+
+  /** Returns the prefix of a source chain with {@code operators}, or null if it has none. */
+  static @Nullable ParsePrefix find(Operator[] operators, List<Edge> edges) {
+    int length = 1;
+    while (length < operators.length
+        && isOnlyReader(operators[length].stage, operators[length - 1].stage, edges)) {
+      length++;
+    }
+    return length > 1 ? new ParsePrefix(List.of(operators).subList(0, length)) : null;
+  }
+
+  /** Starts to record the outputs of each batch. */
+  public void startRecording() {
+    recordedBatches = isReplayExact ? new ArrayList<>() : null;
+    failureCountAtStart = countFailures();
+    last.observeOutputs(this::recordBatch);
+  }
+
+  /** Returns the encoded outputs of each batch, or null if they do not tell all that happened. */
+  public @Nullable List<Bytes> finishRecording() {
+    last.observeOutputs(null);
+    List<Bytes> batches = recordedBatches;
+    recordedBatches = null;
+    return countFailures() == failureCountAtStart ? batches : null;
+  }
+
+  void discardRecording() {
+    recordedBatches = null;
+  }
+
+  /** Makes a recording include the next batch even if that has no outputs. */
+  void recordNextBatch() {
+    last.routeAtNextDrain();
+  }
+
+  /** Gives one recorded batch to the last stage, and returns its number of records. */
+  int restoreBatch(Bytes batch) {
+    var decoder = new Decoder(batch);
+    int recordCount = 0;
+    for (OutputPort port : last.listOutputs()) {
+      recordCount += port.decodeBatch(decoder, last.chain::takeInputPosition);
+    }
+    if (decoder.getRemaining() > 0) {
+      last.chain.sourceReport = SourceReport.CODEC.decode(decoder);
+    }
+    last.routeAtNextDrain();
+    return recordCount;
+  }
+
+  private void recordBatch() {
+    List<Bytes> batches = recordedBatches;
+    if (batches == null) {
+      return;
+    }
+    var encoder = new Encoder(previousBatchBytes + 64);
+    if (!UserCode.tryRun(() -> last.listOutputs().forEach(port -> port.encodeBatch(encoder)))) {
+      recordedBatches = null; // Only a handoff may fail for a codec.
+      return;
+    }
+    if (last.chain.sourceReport != null) {
+      SourceReport.CODEC.encode(last.chain.sourceReport, encoder);
+    }
+    previousBatchBytes = encoder.getSize();
+    batches.add(encoder.asBytes());
+  }
+
+  private long countFailures() {
+    return operators.stream().mapToLong(Operator::getFailureCount).sum();
+  }
+
+  private static boolean isOnlyReader(Stage stage, Stage upstream, List<Edge> edges) {
+    return stage.operation() instanceof Stage.FlatMap
+        && stage.keyType() == null
+        && stage.inputs().size() == 1
+        && edges.stream()
+            .filter(edge -> edge.upstream().index() == upstream.index())
+            .map(edge -> edge.target().index())
+            .toList()
+            .equals(List.of(stage.index()));
+  }
+}

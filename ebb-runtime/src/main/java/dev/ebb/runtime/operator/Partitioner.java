@@ -1,0 +1,188 @@
+package dev.ebb.runtime.operator;
+
+import dev.ebb.api.KeyType;
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.codec.Revision;
+import dev.ebb.api.codec.SinkEncoding;
+import dev.ebb.api.codec.UnorderedContainer;
+import dev.ebb.runtime.graph.Edge;
+import dev.ebb.runtime.keyed.KeyCodecs;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** Carries one task's records along one edge: by a queue within the task, or else by a handoff. */
+final class Partitioner implements CallSite {
+  private final ChainContext chain;
+  private final Edge edge;
+  private final @Nullable Operator localTarget;
+  private final CRC32C checksum;
+  private final @Nullable Function<Object, Object> keySelector;
+  private final @Nullable KeyType<Object> keyType;
+  private final Codec<Object> codec;
+  private final boolean mayUseFormat;
+  private final int header;
+  private final int targetChain;
+  private final int shardCount;
+  private final @Nullable LegacyTimeCheck legacyTimes;
+  private @Nullable RecordBatch currentBatch;
+  private int currentIndex;
+  private long firstCallNumber;
+
+  /** {@code localTarget} is the edge's target in this task, or null if it is in another chain. */
+  Partitioner(ChainContext chain, Edge edge, @Nullable Operator localTarget, CRC32C checksum) {
+    this.chain = chain;
+    this.edge = edge;
+    this.localTarget = localTarget;
+    this.checksum = checksum;
+    keySelector = edge.input().keySelector();
+    keyType = edge.getKeyType();
+    codec = edge.input().codec();
+    mayUseFormat =
+        KeyCodecs.mayUseFormat(codec)
+            || (keyType != null && keySelector == null && KeyCodecs.mayUseFormat(keyType.codec()));
+    header = HandoffHeader.ofRecord(chain.topology.getLinkIndex(edge));
+    targetChain = chain.topology.graph().getChainIndex(edge.target());
+    shardCount = chain.topology.getShardCount(targetChain);
+    legacyTimes = LegacyTimeCheck.createIfNeeded(chain, edge);
+  }
+
+  Edge getEdge() {
+    return edge;
+  }
+
+  Codec<Object> getCodec() {
+    return codec;
+  }
+
+  /** Returns whether the edge starts in this task's chain, and does not only end there. */
+  boolean hasLocalUpstream() {
+    return chain.topology.graph().getChainIndex(edge.upstream()) == chain.task.chain();
+  }
+
+  @Override
+  public int getSiteId() {
+    return Kind.ROUTER.getSiteId(edge.id());
+  }
+
+  @Override
+  public long getCallNumber() {
+    return firstCallNumber + currentIndex;
+  }
+
+  @Override
+  public @Nullable Call describeCall() {
+    RecordBatch batch = currentBatch;
+    return batch == null
+        ? null
+        : Call.create(
+            this,
+            edge.target().name(),
+            chain.formatKey(chain.findKey(batch.getKeyIndex(currentIndex))),
+            batch.getRecord(currentIndex),
+            batch.getPosition(currentIndex));
+  }
+
+  void beginBlock() {
+    firstCallNumber = 0;
+  }
+
+  void route(RecordBatch batch, boolean isLastReader) {
+    if (localTarget != null && keySelector == null) {
+      localTarget.addInputs(batch, edge, isLastReader);
+      return;
+    }
+    chain.guard.enterSite(this);
+    currentBatch = batch;
+    for (int index = 0; index < batch.size(); index++) {
+      currentIndex = index;
+      tryRouteRecord(batch.getRecord(index), batch.getKeyIndex(index), batch.getPosition(index));
+      if (edge.isBroadcast()) {
+        chain.output.storeFullChunks();
+      }
+    }
+    currentBatch = null;
+    firstCallNumber += batch.size();
+  }
+
+  private void tryRouteRecord(Object record, int keyIndex, long position) {
+    try {
+      chain.checkCall(this);
+      routeRecord(record, keyIndex, position);
+    } catch (Exception | AssertionError e) {
+      chain.deadLetters.addRecord(
+          edge, keySelector == null ? chain.findKey(keyIndex) : null, record, e, checksum);
+    } catch (StackOverflowError e) {
+      chain.handleOverflow(this, e, () -> tryRouteRecord(record, keyIndex, position));
+    }
+  }
+
+  /** Routes one record within the caller's call, which must handle any failure. */
+  void routeRecord(Object record, int keyIndex, long position) {
+    if (keyType == null) {
+      routeUnkeyedRecord(record);
+      return;
+    }
+    Object key = keySelector == null ? chain.findKey(keyIndex) : keySelector.apply(record);
+    Objects.requireNonNull(key, "the key is null");
+    chain.reportKey(edge, key);
+    if (legacyTimes != null) {
+      legacyTimes.checkKey(record, key, shardCount);
+    }
+    int shard = chain.shardSelector.selectShard(keyType, key, shardCount);
+    if (localTarget != null && shard == chain.task.shard()) {
+      localTarget.getInputs().add(record, chain.getKeys().add(key), position, edge);
+    } else {
+      sendHandoff(keySelector == null ? key : null, record, shard, shard + 1);
+    }
+  }
+
+  private void routeUnkeyedRecord(Object record) {
+    if (edge.isBroadcast()) {
+      sendHandoff(null, record, 0, shardCount);
+    } else {
+      int shard = chain.task.shard() % shardCount;
+      sendHandoff(null, record, shard, shard + 1);
+    }
+  }
+
+  private void sendHandoff(@Nullable Object sentKey, Object record, int firstShard, int endShard) {
+    boolean mayNormalize = mayUseFormat && !chain.revision.isBefore(Revision.V3);
+    long hashTableCount = mayNormalize ? UnorderedContainer.HASHED.getWriteCount() : 0;
+    Encoder handoff = chain.beginRecord();
+    encodeHandoff(sentKey, record, handoff);
+    Encoder checkedForm =
+        mayNormalize && UnorderedContainer.HASHED.getWriteCount() != hashTableCount
+            ? encodeNormalizedHandoff(sentKey, record)
+            : handoff;
+    for (int shard = firstShard; shard < endShard; shard++) {
+      chain.sendHandoff(targetChain, shard, checksum, checkedForm);
+      if (mayNormalize) {
+        // An order may change a key's text or a record's size, and thus the slice that has it.
+        checksum.update(shard);
+        checksum.update(shard >>> Byte.SIZE);
+        checksum.update(handoff.getSize());
+      }
+    }
+  }
+
+  /**
+   * A replay may fill a hash table in another order. Either order serves the target, which logs the
+   * one that it gets. Sending the normalized order would change the keys that show it.
+   */
+  private Encoder encodeNormalizedHandoff(@Nullable Object sentKey, Object record) {
+    var normalized = new Encoder();
+    SinkEncoding.runStep(() -> encodeHandoff(sentKey, record, normalized));
+    return normalized;
+  }
+
+  private void encodeHandoff(@Nullable Object sentKey, Object record, Encoder handoff) {
+    handoff.writeVarLong(header);
+    if (sentKey != null) {
+      Objects.requireNonNull(keyType).codec().encode(sentKey, handoff);
+    }
+    codec.encode(record, handoff);
+  }
+}

@@ -1,0 +1,119 @@
+package dev.ebb.runtime.operator;
+
+import dev.ebb.api.Message;
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.codec.Schema;
+import dev.ebb.cluster.io.VersionedCodec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a dead letter needs to be decoded, and to be replayed by any later version.
+ *
+ * @param input the stage's input on which the record arrived
+ * @param key in the form of the stage's key codec, or null if the record had none yet
+ * @param schema that of the dead letter's value, or null if the record is the message itself
+ * @param headerCount the number of the record's own headers, which come first
+ * @param excludedStages the stages that a replay must not give the record to again. Null unless a
+ *     keyBy failed, and in the dead letters of earlier releases.
+ * @param isTopic whether {@code stage} names an output topic, since a stage may have the same name.
+ *     Null in the dead letters of earlier releases.
+ */
+public record RedriveHeader(
+    Id id,
+    String stage,
+    String input,
+    @Nullable Bytes key,
+    @Nullable Schema schema,
+    int headerCount,
+    @Nullable List<String> excludedStages,
+    @Nullable Boolean isTopic) {
+  public static final String NAME = "replay";
+
+  private static final Codec<Prefix> PREFIX_CODEC =
+      new VersionedCodec<>("a replay header", 1, Codecs.ofRecord(Prefix.class));
+  private static final Codec<Suffix> SUFFIX_CODEC = Codecs.ofRecord(Suffix.class);
+
+  /** The fields that every release reads. Earlier releases ignore the bytes after them. */
+  private record Prefix(
+      Id id,
+      String stage,
+      String input,
+      @Nullable Bytes key,
+      @Nullable Schema schema,
+      int headerCount) {
+    RedriveHeader toHeader(
+        @Nullable List<String> excludedStages,
+        @Nullable Boolean isTopic,
+        List<StoredOutline> outlines) {
+      Schema outlined = schema == null ? null : StoredOutline.attachOutlines(schema, outlines);
+      return new RedriveHeader(
+          id, stage, input, key, outlined, headerCount, excludedStages, isTopic);
+    }
+  }
+
+  private record Suffix(
+      @Nullable List<String> excludedStages, boolean isTopic, List<StoredOutline> outlines) {}
+
+  /** Unique within a chain. Unlike an offset, it is the same after a restore. */
+  public record Id(int shard, long blockNumber, long timeMs, int index) {
+    public static final Codec<Id> CODEC = Codecs.ofRecord(Id.class);
+  }
+
+  /** Returns nothing if {@code deadLetter} holds no record of a stage, as for a failed timer. */
+  public static Optional<RedriveHeader> find(Message deadLetter) {
+    return deadLetter.headers().reversed().stream()
+        .limit(1)
+        .filter(header -> header.name().equals(NAME))
+        .findAny()
+        .map(Message.Header::value)
+        .map(value -> decodeHeader(new Decoder(value)));
+  }
+
+  private static RedriveHeader decodeHeader(Decoder decoder) {
+    Prefix prefix = PREFIX_CODEC.decode(decoder);
+    if (decoder.getRemaining() == 0) {
+      return prefix.toHeader(null, null, List.of());
+    }
+    Suffix suffix = SUFFIX_CODEC.decode(decoder);
+    return prefix.toHeader(suffix.excludedStages(), suffix.isTopic(), suffix.outlines());
+  }
+
+  /** Returns whether the documents in {@code schema} have their outlines. */
+  public boolean hasOutlines() {
+    return isTopic != null;
+  }
+
+  public Message appendTo(Message deadLetter) {
+    var encoder = new Encoder();
+    PREFIX_CODEC.encode(new Prefix(id, stage, input, key, schema, headerCount), encoder);
+    if (isTopic != null) {
+      List<StoredOutline> outlines =
+          schema == null ? List.of() : StoredOutline.listOutlines(schema);
+      SUFFIX_CODEC.encode(new Suffix(excludedStages, isTopic, outlines), encoder);
+    }
+    var headers = new ArrayList<>(deadLetter.headers());
+    headers.add(new Message.Header(NAME, Bytes.wrap(encoder.toByteArray())));
+    return new Message(deadLetter.key(), deadLetter.value(), headers, deadLetter.timestampMs());
+  }
+
+  /** Returns {@code deadLetter} without the headers that describe its failure. */
+  public Message removeFailureHeaders(Message deadLetter) {
+    return new Message(
+        deadLetter.key(),
+        deadLetter.value(),
+        deadLetter.headers().stream().limit(Math.max(0, headerCount)).toList(),
+        deadLetter.timestampMs());
+  }
+
+  public RedriveHeader withId(Id newId) {
+    return new RedriveHeader(
+        newId, stage, input, key, schema, headerCount, excludedStages, isTopic);
+  }
+}

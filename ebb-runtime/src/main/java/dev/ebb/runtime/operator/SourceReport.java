@@ -1,0 +1,31 @@
+package dev.ebb.runtime.operator;
+
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Codecs;
+
+/**
+ * What a connector states about one source, such as a Kafka partition, with each of its batches.
+ *
+ * @param id the source's producer id
+ * @param name the upstream topic
+ * @param partition the upstream partition, whose remainder selects the input partition
+ * @param caughtUpTimeMs earlier batches have delivered all that the source held at this time, by
+ *     the cluster's clock; 0 if no such time is known
+ * @param lagRecords the offsets that follow this batch in the source
+ * @param maxTimestampMs the latest timestamp of this batch's records, or 0
+ * @param isRetired whether an operator has declared that the source has ended
+ */
+public record SourceReport(
+    long id,
+    String name,
+    int partition,
+    long caughtUpTimeMs,
+    long lagRecords,
+    long maxTimestampMs,
+    boolean isRetired) {
+  public static final Codec<SourceReport> CODEC = Codecs.ofRecord(SourceReport.class);
+
+  public static SourceReport createRetirement(long id) {
+    return new SourceReport(id, "", 0, 0, 0, 0, /* isRetired= */ true);
+  }
+}

@@ -1,0 +1,83 @@
+package dev.ebb.runtime.operator;
+
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.cluster.control.TaskProgress;
+import dev.ebb.cluster.io.VersionedCodec;
+import dev.ebb.runtime.keyed.TaskState;
+import dev.ebb.runtime.keyed.TaskValue;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sources that connectors copy into one input partition, from their first report until they are
+ * retired.
+ */
+final class SourceTable {
+  static final String TABLE_NAME = "sources/";
+
+  /** A source's latest report, and the latest {@link SourceReport#caughtUpTimeMs} of all. */
+  record Entry(SourceReport report, long reportTimeMs, long caughtUpTimeMs) {
+    TaskProgress.Source describeProgress(long nowMs) {
+      return new TaskProgress.Source(
+          report.id(),
+          report.name(),
+          report.partition(),
+          report.lagRecords(),
+          Math.max(0, nowMs - reportTimeMs),
+          caughtUpTimeMs == 0 ? null : Math.max(0, nowMs - caughtUpTimeMs));
+    }
+  }
+
+  private static final Codec<List<Entry>> CODEC =
+      new VersionedCodec<>("the source table", 1, Codecs.ofList(Codecs.ofRecord(Entry.class)));
+
+  private final TaskValue<List<Entry>> entries;
+
+  SourceTable(TaskState state) {
+    entries = new TaskValue<>(state, TABLE_NAME, CODEC, List.of());
+  }
+
+  /** Returns the stored value of {@code shard}, given the {@code values} of all old shards. */
+  static byte[] selectStoredEntries(Collection<byte[]> values, int shard, int shardCount) {
+    return CODEC.toByteArray(
+        values.stream()
+            .flatMap(value -> CODEC.fromByteArray(value).stream())
+            .filter(entry -> entry.report.partition() % shardCount == shard)
+            .toList());
+  }
+
+  List<Entry> getEntries() {
+    return entries.get();
+  }
+
+  /** Reads no state, so it finds no source before the first {@link #getEntries}. */
+  List<TaskProgress.Source> describeProgress(long nowMs) {
+    List<Entry> loaded = Objects.requireNonNullElse(entries.peek(), List.of());
+    return loaded.stream().map(entry -> entry.describeProgress(nowMs)).toList();
+  }
+
+  /** Loads the table, and stores {@code report}. Repeating the call has no further effect. */
+  void applyReport(@Nullable SourceReport report, long timeMs) {
+    List<Entry> previous = entries.get();
+    if (report == null) {
+      return;
+    }
+    var updated = new ArrayList<Entry>();
+    long caughtUpTimeMs = Math.min(report.caughtUpTimeMs(), timeMs);
+    for (Entry entry : previous) {
+      if (entry.report.id() == report.id()) {
+        caughtUpTimeMs = Math.max(caughtUpTimeMs, entry.caughtUpTimeMs);
+      } else {
+        updated.add(entry);
+      }
+    }
+    if (!report.isRetired()) {
+      updated.add(new Entry(report, timeMs, caughtUpTimeMs));
+    }
+    entries.set(updated);
+  }
+}

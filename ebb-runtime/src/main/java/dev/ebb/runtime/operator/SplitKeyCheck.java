@@ -1,0 +1,35 @@
+package dev.ebb.runtime.operator;
+
+import dev.ebb.api.codec.Revision;
+import dev.ebb.runtime.schema.RestoredFields;
+
+/**
+ * Stops a task before a record ignores one of several states that earlier releases have stored for
+ * its key. No rule can merge them, so the operator must accept the loss, by a deploy.
+ */
+final class SplitKeyCheck {
+  private final ChainContext chain;
+  private final String stageName;
+  private final boolean isLossAccepted;
+
+  SplitKeyCheck(ChainContext chain, String stageName) {
+    this.chain = chain;
+    this.stageName = stageName;
+    isLossAccepted = RestoredFields.isDeployedAfterSecondRelease(chain.topology.layout());
+  }
+
+  void checkCurrentKey() {
+    if (isLossAccepted
+        || chain.isSpeculative
+        || chain.keyObserver != null
+        || chain.revision.isBefore(Revision.V3)
+        || !chain.getKeys().hasUnreachableState()) {
+      return;
+    }
+    throw new LegacyTimeCheck.ChangedKeyError(
+        ("stage '%s' gets the key '%s', for which earlier releases have stored several states"
+                + " that cannot be merged. To continue each such key with one of its states, deploy"
+                + " the pipeline again. To start without state, give the stage another name")
+            .formatted(stageName, chain.formatKey(chain.getKeys().getCurrent())));
+  }
+}

@@ -1,0 +1,42 @@
+package dev.ebb.runtime.operator;
+
+/**
+ * A current event time amid a backlog, which is either a stray record or the backlog's end. It
+ * counts for the watermark only after a period in which the backlog has not gained on the task's
+ * time. The periods grow, so the end of a backlog delays windows by about as long as it went on.
+ *
+ * @param arrivalTimeMs when the first such record arrived
+ * @param checkTimeMs when the current period ends
+ * @param requiredTimeMs the event time that the backlog must exceed by then
+ */
+record TimeJump(long eventTimeMs, long arrivalTimeMs, long checkTimeMs, long requiredTimeMs) {
+  private static final long FIRST_PERIOD_MS = 3000;
+
+  /**
+   * Returns a jump from {@code backlogTimeMs}, whose first period is at most {@code maxPeriodMs}.
+   */
+  static TimeJump create(long eventTimeMs, long backlogTimeMs, long maxPeriodMs, long nowMs) {
+    return new TimeJump(eventTimeMs, nowMs, 0, 0).startPeriod(backlogTimeMs, maxPeriodMs, nowMs);
+  }
+
+  TimeJump startPeriod(long backlogTimeMs, long maxPeriodMs, long nowMs) {
+    long periodMs = Math.min(maxPeriodMs, Math.max(FIRST_PERIOD_MS, nowMs - arrivalTimeMs));
+    return new TimeJump(
+        eventTimeMs,
+        arrivalTimeMs,
+        nowMs + periodMs,
+        backlogTimeMs + periodMs + EventClock.getMaxDriftMs(periodMs));
+  }
+
+  TimeJump addEventTime(long timeMs) {
+    return new TimeJump(Math.max(eventTimeMs, timeMs), arrivalTimeMs, checkTimeMs, requiredTimeMs);
+  }
+
+  TimeJump applyStall(Stall stall, long idleTimeoutMs, long nowMs) {
+    long delayedMs = Math.min(checkTimeMs + stall.durationMs(), nowMs + idleTimeoutMs);
+    if (stall.restartsIdleTime()) {
+      delayedMs = Math.max(delayedMs, nowMs + Math.min(FIRST_PERIOD_MS, idleTimeoutMs));
+    }
+    return new TimeJump(eventTimeMs, arrivalTimeMs, delayedMs, requiredTimeMs);
+  }
+}

@@ -1,0 +1,24 @@
+package dev.ebb.runtime.operator;
+
+/** Decides one stage's watermark in one task, from the task's state and blocks alone. */
+interface WatermarkSource {
+  /** Returns the watermark that the previous block has left. */
+  Watermark loadWatermark();
+
+  /** Keeps {@code stall} from counting as idle time. Call it after {@link #loadWatermark}. */
+  void applyStall(Stall stall);
+
+  /** Returns the watermark after the batch so far. Call it when no record is in the chain. */
+  Watermark updateWatermark();
+
+  /**
+   * Returns what the stage's readers learn of {@code current}. Idle tasks that have had the same
+   * inputs must report the same time, since a difference means that one of them is behind.
+   */
+  default Watermark createReport(Watermark current) {
+    return current;
+  }
+
+  /** Returns a time before which only an input can change the watermark. */
+  long getUpdateTimeMs();
+}

@@ -1,0 +1,43 @@
+package dev.ebb.runtime.schema;
+
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.StaleFields;
+import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.cluster.metadata.SchemaHistory;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+
+/** Decodes the values of all versions in a history, with the codec of the current version. */
+public final class HistoryDecoder<T> {
+  private final IntFunction<Function<Decoder, T>> readerFactory;
+  private final Map<Integer, Function<Decoder, T>> readersByVersion = new HashMap<>();
+
+  HistoryDecoder(IntFunction<Function<Decoder, T>> readerFactory) {
+    this.readerFactory = readerFactory;
+  }
+
+  /** Returns a decoder of the records that have passed a link of {@code layout}. */
+  public static <T> HistoryDecoder<T> forLink(Layout layout, int linkIndex, Codec<T> codec) {
+    SchemaHistory history = layout.links().get(linkIndex).records();
+    return new HistoryDecoder<>(
+        version -> {
+          StaleFields staleFields = RestoredFields.findStaleFields(layout, version);
+          Function<Decoder, T> reader =
+              SchemaConversion.createReader(
+                  history.getSchema(version),
+                  history.listSchemasAfter(version),
+                  history.listProjections(version),
+                  StaleFields.NONE,
+                  codec);
+          return decoder -> staleFields.callDecoder(() -> reader.apply(decoder));
+        });
+  }
+
+  /** Reads a value that {@code version} of the pipeline wrote. */
+  public T decode(int version, Decoder decoder) {
+    return readersByVersion.computeIfAbsent(version, readerFactory::apply).apply(decoder);
+  }
+}

@@ -1,0 +1,32 @@
+package dev.ebb.runtime.keyed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ebb.api.KeyType;
+import java.nio.charset.StandardCharsets;
+import java.util.Random;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.Test;
+
+class ShardSelectorTest {
+  private final ShardSelector selector = new ShardSelector();
+
+  @Test
+  void agreesWithKafkaDefaultPartitioner() {
+    var random = new Random(1);
+    for (int step = 0; step < 10_000; step++) {
+      long number = random.nextLong() >> random.nextInt(Long.SIZE);
+      assertAgrees(KeyType.LONG, number);
+      assertAgrees(KeyType.INT, (int) number);
+      assertAgrees(KeyType.STRING, "é".repeat(step % 5) + number);
+    }
+    assertAgrees(KeyType.LONG, Long.MIN_VALUE);
+    assertAgrees(KeyType.STRING, "");
+  }
+
+  private <K> void assertAgrees(KeyType<K> keyType, K key) {
+    int expected =
+        Utils.toPositive(Utils.murmur2(key.toString().getBytes(StandardCharsets.UTF_8))) % 997;
+    assertThat(selector.selectShard(keyType, key, 997)).as("key %s", key).isEqualTo(expected);
+  }
+}

@@ -1,0 +1,122 @@
+package dev.ebb.runtime.packing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.DecodingException;
+import dev.ebb.api.codec.Encoder;
+import java.util.Random;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class RecordPackerTest {
+  private final Random random = new Random(1);
+
+  @Test
+  void storesEachColumnInTheBitsOfItsRange() {
+    byte[] packed =
+        packAndVerify(
+            256,
+            record -> {
+              record.writeSignedVarLong(1_767_225_600_000L + random.nextInt(1 << 14));
+              record.writeSignedVarLong(-87_000_000 - random.nextInt(1 << 18));
+              record.writeByte(1);
+            });
+
+    assertThat(packed).hasSizeBetween(4 * 256, 4 * 256 + 64);
+  }
+
+  @Test
+  void keepsAColumnNarrowDespiteOutliers() {
+    byte[] packed =
+        packAndVerify(
+            1000,
+            record ->
+                record.writeVarLong(random.nextLong(random.nextInt(100) == 0 ? 1L << 50 : 256)));
+
+    assertThat(packed).hasSizeBetween(1000, 1400);
+  }
+
+  @Test
+  void findsWordsBetweenVarintsAndStoresRepeatsOnce() {
+    long[] hashes = random.longs(256).toArray();
+    byte[] packed =
+        packAndVerify(
+            4000,
+            record -> {
+              record.writeVarLong(random.nextInt(1 << 20));
+              record.writeLong(hashes[random.nextInt(hashes.length)]);
+              record.writeVarLong(random.nextInt(16));
+            });
+
+    assertThat(packed).hasSizeBetween(4 * 4000 + 8 * 256, 5 * 4000);
+  }
+
+  @Test
+  void padsToAQuarterOfTheRecords() {
+    assertThat(packAndVerify(10_000, record -> record.writeVarLong(1 << 20)))
+        .hasSizeBetween(10_000, 10_010);
+  }
+
+  @Test
+  void restoresAnyMixOfNumbersAndOtherBytes() {
+    for (int batch = 0; batch < 3000; batch++) {
+      packRandomRecords(random.nextInt(batch % 100 == 0 ? 10_000 : 200));
+    }
+  }
+
+  @Test
+  void throwsOnlyDecodingExceptionForCorruptInput() {
+    int rejectedCount = 0;
+    for (int batch = 0; batch < 20_000; batch++) {
+      byte[] packed = packRandomRecords(random.nextInt(30));
+      packed[random.nextInt(1 + random.nextInt(packed.length))] = (byte) random.nextInt();
+      try {
+        UnpackedRecords.readRecords(new Decoder(Bytes.wrap(packed)));
+      } catch (DecodingException _) {
+        rejectedCount++;
+      }
+    }
+
+    assertThat(rejectedCount).isPositive();
+  }
+
+  private byte[] packRandomRecords(int recordCount) {
+    int[] shifts = random.ints(random.nextInt(1 + random.nextInt(40)), -8, Long.SIZE).toArray();
+    return packAndVerify(
+        recordCount,
+        record -> {
+          for (int shift : random.nextInt(20) == 0 ? new int[0] : shifts) {
+            if (shift < 0) {
+              record.writeLong(random.nextLong());
+            } else {
+              record.writeSignedVarLong(random.nextLong() >> shift);
+            }
+          }
+          if (random.nextInt(10) == 0) {
+            random
+                .ints(random.nextInt(1 + random.nextInt(300)), 0, 256)
+                .forEach(value -> record.writeByte(value & 0x81));
+          }
+        });
+  }
+
+  private static byte[] packAndVerify(int recordCount, Consumer<Encoder> recordWriter) {
+    var records = new Encoder();
+    for (int index = 0; index < recordCount; index++) {
+      var record = new Encoder();
+      recordWriter.accept(record);
+      records.writeBytes(record.asBytes());
+    }
+    var packed = new Encoder();
+    RecordPacker packer = RecordPacker.getEmptyPacker();
+    packer.addRecords(records.asBytes());
+    packer.writeRecords(packed);
+    var decoder = new Decoder(Bytes.wrap(packed.toByteArray()));
+    assertThat(UnpackedRecords.readRecords(decoder).getRecords(0, recordCount))
+        .isEqualTo(records.asBytes());
+    assertThat(decoder.getRemaining()).isZero();
+    return packed.toByteArray();
+  }
+}

@@ -1,5 +1,0 @@
-/** Logs what a block has changed in place of its slices, where that is much smaller. */
-@NullMarked
-package dev.ebb.worker.effects;
-
-import org.jspecify.annotations.NullMarked;

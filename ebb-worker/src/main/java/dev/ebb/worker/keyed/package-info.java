@@ -1,5 +1,0 @@
-/** Typed state and timers, built from the point operations of a task's store. */
-@NullMarked
-package dev.ebb.worker.keyed;
-
-import org.jspecify.annotations.NullMarked;

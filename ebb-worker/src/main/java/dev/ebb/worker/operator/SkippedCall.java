@@ -1,8 +1,0 @@
-package dev.ebb.worker.operator;
-
-/**
- * The logged decision to turn a call's record into a dead letter.
- *
- * @param callNumber counts the calls of the site within the block
- */
-public record SkippedCall(int siteId, long callNumber, String reason) {}

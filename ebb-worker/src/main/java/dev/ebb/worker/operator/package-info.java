@@ -1,5 +1,0 @@
-/** Runs a chain's user code on one task's inputs, deterministically. */
-@NullMarked
-package dev.ebb.worker.operator;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,149 @@
+package dev.ebb.worker.serving;
+
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.state.ListState;
+import dev.ebb.api.state.MapState;
+import dev.ebb.api.state.ValueState;
+import dev.ebb.runtime.graph.ConstantScanner;
+import dev.ebb.runtime.graph.StateFinder;
+import dev.ebb.runtime.keyed.IndexedMap;
+import dev.ebb.runtime.keyed.StageState;
+import java.time.temporal.Temporal;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the current key's states into values, lists and maps of a bounded size. */
+record StateFormatter(StageState state) {
+  /** A larger map or list would hold up the worker's loop, so only its size is read. */
+  private static final int MAX_ELEMENT_COUNT = 10_000;
+
+  private static final int MAX_COLLECTION_BYTES = 8 << 20;
+
+  /** A descriptor that the stage may use, with whether the task has used its name. */
+  private record Candidate(
+      String kind,
+      String name,
+      boolean isUsed,
+      boolean hasCurrentSchema,
+      Supplier<@Nullable Object> reader) {}
+
+  /** Returns the states of {@code function} by name. */
+  Map<String, @Nullable Object> readStates(Object function) {
+    // A read records its schema, so all candidates are classified first.
+    Map<String, List<Candidate>> candidatesByName =
+        Stream.concat(
+                streamCandidates(StateFinder.findDescriptors(function)),
+                streamCandidates(ConstantScanner.findDescriptors(function))
+                    .filter(Candidate::isUsed))
+            .collect(Collectors.groupingBy(Candidate::name));
+    var states = new TreeMap<String, @Nullable Object>();
+    candidatesByName.forEach(
+        (name, candidates) -> {
+          List<Candidate> selected = selectCandidates(candidates);
+          for (Candidate candidate : selected) {
+            String label = selected.size() == 1 ? name : name + " (" + candidate.kind + ")";
+            states.put(label, candidate.reader.get());
+          }
+        });
+    return states;
+  }
+
+  /** Selects one descriptor per used kind. The others of that name belong to other stages. */
+  private static List<Candidate> selectCandidates(List<Candidate> candidates) {
+    var selectedByKind = new TreeMap<String, Candidate>();
+    candidates.stream()
+        .filter(Candidate::isUsed)
+        .sorted(Comparator.comparing(Candidate::hasCurrentSchema).reversed())
+        .forEach(candidate -> selectedByKind.putIfAbsent(candidate.kind, candidate));
+    return selectedByKind.isEmpty()
+        ? List.of(candidates.getFirst())
+        : List.copyOf(selectedByKind.values());
+  }
+
+  private Stream<Candidate> streamCandidates(List<Object> descriptors) {
+    return descriptors.stream().flatMap(descriptor -> findCandidate(descriptor).stream());
+  }
+
+  private Optional<Candidate> findCandidate(Object descriptor) {
+    return switch (descriptor) {
+      case ValueState.Descriptor<?> value ->
+          Optional.of(
+              createCandidate("value", value.name(), value.codec(), () -> state.findValue(value)));
+      case ListState.Descriptor<?> list ->
+          Optional.of(createCandidate("list", list.name(), list.codec(), () -> readList(list)));
+      case MapState.Descriptor<?, ?> map ->
+          Optional.of(createCandidate("map", map.name(), map.valueCodec(), () -> readMap(map)));
+      default -> Optional.empty();
+    };
+  }
+
+  private Candidate createCandidate(
+      String kind, String name, Codec<?> codec, Supplier<@Nullable Object> reader) {
+    var current = state.findCurrentSchema(kind, name);
+    return new Candidate(
+        kind, name, current.isPresent(), current.equals(Optional.of(codec.getSchema())), reader);
+  }
+
+  private <V> Object readList(ListState.Descriptor<V> descriptor) {
+    ListState<V> list = state.getHandle(descriptor);
+    int size = list.size();
+    if (size > MAX_ELEMENT_COUNT) {
+      return Map.of("size", size);
+    }
+    var elements = new ArrayList<V>();
+    long sizeBytes = 0;
+    for (int index = 0; index < size; index++) {
+      V element = list.get(index);
+      sizeBytes += descriptor.codec().toByteArray(element).length;
+      if (sizeBytes > MAX_COLLECTION_BYTES) {
+        return Map.of("size", size);
+      }
+      elements.add(element);
+    }
+    return elements;
+  }
+
+  private <M, V> Object readMap(MapState.Descriptor<M, V> descriptor) {
+    var map = (IndexedMap<M, V>) state.getHandle(descriptor);
+    if (map.size() > MAX_ELEMENT_COUNT) {
+      return Map.of("size", map.size());
+    }
+    var entries = new ArrayList<Map<String, @Nullable Object>>();
+    var valuesByText = new LinkedHashMap<String, @Nullable Object>();
+    long sizeBytes = 0;
+    for (int index = 0; index < map.size(); index++) {
+      M key = map.getKey(index);
+      V value = map.get(key);
+      sizeBytes += descriptor.keyCodec().toByteArray(key).length;
+      sizeBytes += value == null ? 0 : descriptor.valueCodec().toByteArray(value).length;
+      if (sizeBytes > MAX_COLLECTION_BYTES) {
+        return Map.of("size", map.size());
+      }
+      var entry = new LinkedHashMap<String, @Nullable Object>();
+      entry.put("key", key);
+      entry.put("value", value);
+      entries.add(entry);
+      if (isScalar(key)) {
+        valuesByText.put(key.toString(), value);
+      }
+    }
+    return valuesByText.size() == entries.size() ? valuesByText : entries;
+  }
+
+  private static boolean isScalar(Object key) {
+    return switch (key) {
+      case String _, Number _, Boolean _, Character _, Enum<?> _, UUID _, Temporal _ -> true;
+      default -> false;
+    };
+  }
+}
