@@ -1,6 +1,7 @@
 package dev.ebb.runtime.operator;
 
 import dev.ebb.api.Stage;
+import dev.ebb.runtime.watermark.Watermark;
 
 /**
  * The event times of one source, or of a partition's ordinary producers, against the task's time. A

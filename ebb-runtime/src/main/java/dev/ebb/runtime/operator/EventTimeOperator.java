@@ -4,6 +4,10 @@ import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Revision;
 import dev.ebb.runtime.keyed.TaskValue;
+import dev.ebb.runtime.watermark.EventTimeCodec;
+import dev.ebb.runtime.watermark.MergedWatermark;
+import dev.ebb.runtime.watermark.Watermark;
+import dev.ebb.runtime.watermark.compat.LegacyMergedWatermark;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -22,7 +26,7 @@ final class EventTimeOperator extends Operator implements WatermarkSource {
       ProducerClock producers,
       IdleTimer idleTimer,
       Map<Long, EventClock> clocksBySource,
-      MergedWatermark merged,
+      LegacyMergedWatermark merged,
       InheritedTime inherited,
       long disconnectTimeMs) {
     /** Returns whether its producers held back the watermark. */
@@ -45,9 +49,9 @@ final class EventTimeOperator extends Operator implements WatermarkSource {
       EventClock producers,
       IdleTimer idleTimer,
       Map<Long, EventClock> clocksBySource,
-      MergedWatermark merged) {
+      LegacyMergedWatermark merged) {
     static Version1Progress create(EventClock producers, IdleTimer idleTimer) {
-      return new Version1Progress(producers, idleTimer, Map.of(), MergedWatermark.INITIAL);
+      return new Version1Progress(producers, idleTimer, Map.of(), LegacyMergedWatermark.INITIAL);
     }
 
     Progress upgrade() {
@@ -144,7 +148,7 @@ final class EventTimeOperator extends Operator implements WatermarkSource {
             ProducerClock.of(producers),
             IdleTimer.UNSTARTED,
             clocksBySource,
-            MergedWatermark.INITIAL,
+            LegacyMergedWatermark.INITIAL,
             new InheritedTime(
                 holdMs,
                 latestMs,
@@ -216,7 +220,7 @@ final class EventTimeOperator extends Operator implements WatermarkSource {
             previous.producers.applyStall(stall, idleTimeoutMs, chain.timeMs),
             previous.idleTimer.applyStall(stall, idleTimeoutMs, chain.timeMs),
             previous.clocksBySource,
-            previous.merged.applyStall(stall, limits, chain.timeMs),
+            previous.merged.applyStall(stall.durationMs(), limits, chain.timeMs),
             previous.inherited.withLagging(
                 previous
                     .inherited
@@ -278,9 +282,9 @@ final class EventTimeOperator extends Operator implements WatermarkSource {
     if (producers.clock().hasRecords()) {
       inputs.add(producerWatermark);
     }
-    MergedWatermark merged =
+    LegacyMergedWatermark merged =
         clocksBySource.isEmpty()
-            ? new MergedWatermark(producerWatermark, 0)
+            ? new LegacyMergedWatermark(producerWatermark, 0)
             : previous.merged.mergeInputs(inputs, limits, chain.timeMs);
     progress.set(
         new Progress(producers, idleTimer, clocksBySource, merged, inherited, disconnectTimeMs));

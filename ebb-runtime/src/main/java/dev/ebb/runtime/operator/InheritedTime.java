@@ -1,5 +1,7 @@
 package dev.ebb.runtime.operator;
 
+import dev.ebb.runtime.watermark.Watermark;
+
 /**
  * The event times that a partition has from before a change of the shard count. Its own clock
  * starts at the earliest of the old partitions whose records it may get, and cannot stand for both.
@@ -23,7 +25,7 @@ record InheritedTime(long holdMs, long latestMs, LaggingInputs lagging) {
     Watermark raised =
         timeMs <= own.timeMs()
             ? own
-            : new Watermark(timeMs, own.isIdle(), own.isSkewed(), own.caughtUpTimeMs());
+            : new Watermark(timeMs, own.isIdle(), own.isSkewed(), own.confirmedTimeMs());
     return lagging.limitWatermark(raised, disorderMs);
   }
 }

@@ -1,5 +1,6 @@
 package dev.ebb.runtime.operator;
 
+import dev.ebb.runtime.watermark.Watermark;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,7 +72,7 @@ record LaggingInputs(List<Input> inputs, long leadingTimeMs) {
             Math.clamp(input.timeMs - disorderMs, 0, own.timeMs()),
             /* isIdle= */ false,
             own.isSkewed(),
-            own.caughtUpTimeMs());
+            own.confirmedTimeMs());
       }
     }
     return own;

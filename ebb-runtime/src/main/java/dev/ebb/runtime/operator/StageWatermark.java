@@ -6,6 +6,8 @@ import dev.ebb.api.codec.Revision;
 import dev.ebb.cluster.control.TaskProgress;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.StageGraph;
+import dev.ebb.runtime.watermark.Watermark;
+import dev.ebb.runtime.watermark.compat.BasicWatermark;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -34,7 +36,7 @@ final class StageWatermark {
   private final List<Edge> outgoingEdges;
   private final WatermarkBroadcaster broadcaster;
   private final TaskProgress.@Nullable Tracker tracker;
-  private Watermark current = Watermark.INITIAL;
+  private Watermark current = BasicWatermark.INITIAL;
 
   private StageWatermark(ChainContext chain, Operator operator, List<Edge> outgoingEdges) {
     this.chain = chain;
@@ -78,7 +80,8 @@ final class StageWatermark {
 
   /** Takes what a {@link WatermarkBroadcaster} wrote after the edge's id. */
   void offerHandoff(Edge edge, Decoder decoder) {
-    offerWatermark(edge, Math.toIntExact(decoder.readVarLong()), Watermark.decodeHandoff(decoder));
+    offerWatermark(
+        edge, Math.toIntExact(decoder.readVarLong()), BasicWatermark.decodeHandoff(decoder));
   }
 
   /** Reads the stored watermark, which a new executor must have before it makes any call. */
@@ -120,7 +123,7 @@ final class StageWatermark {
                 Math.max(0, postponedTimeMs - 1),
                 /* isIdle= */ false,
                 /* isSkewed= */ false,
-                current.caughtUpTimeMs());
+                current.confirmedTimeMs());
     return fired.withTime(windowLag.applyAsLong(fired.timeMs()));
   }
 

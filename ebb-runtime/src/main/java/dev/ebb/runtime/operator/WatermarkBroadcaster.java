@@ -5,6 +5,9 @@ import dev.ebb.api.codec.Encoder;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.StageGraph;
 import dev.ebb.runtime.keyed.TaskValue;
+import dev.ebb.runtime.watermark.EventTimeCodec;
+import dev.ebb.runtime.watermark.Watermark;
+import dev.ebb.runtime.watermark.compat.BasicWatermark;
 import java.util.List;
 
 /** Hands one stage's watermark to all other tasks that read the stage, behind its records. */
@@ -16,7 +19,7 @@ final class WatermarkBroadcaster {
 
   private record Broadcast(Watermark watermark, long timeMs, int version) {}
 
-  private record LegacyBroadcast(Watermark.Basic watermark, long timeMs, int version) {
+  private record LegacyBroadcast(BasicWatermark watermark, long timeMs, int version) {
     Broadcast upgrade() {
       return new Broadcast(watermark.extend(), timeMs, version);
     }
@@ -43,7 +46,7 @@ final class WatermarkBroadcaster {
             chain.state,
             TABLE_PREFIX + operator.stage.name(),
             CODEC,
-            new Broadcast(Watermark.INITIAL, 0, chain.topology.getVersion()));
+            new Broadcast(BasicWatermark.INITIAL, 0, chain.topology.getVersion()));
   }
 
   long getDueTimeMs() {
@@ -77,7 +80,7 @@ final class WatermarkBroadcaster {
     Encoder handoff = chain.beginRecord();
     handoff.writeVarLong(HandoffHeader.ofWatermark(chain.topology.getLinkIndex(edge)));
     handoff.writeVarLong(chain.task.shard());
-    watermark.encodeHandoff(handoff);
+    BasicWatermark.encodeHandoff(watermark, handoff);
     for (int shard = 0; shard < chain.topology.getShardCount(targetChain); shard++) {
       if (targetChain != chain.task.chain() || shard != chain.task.shard()) {
         chain.sendHandoff(targetChain, shard, operator.checksum);

@@ -5,6 +5,11 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Revision;
 import dev.ebb.runtime.graph.StageGraph;
 import dev.ebb.runtime.keyed.TaskValue;
+import dev.ebb.runtime.watermark.EventTimeCodec;
+import dev.ebb.runtime.watermark.MergedWatermark;
+import dev.ebb.runtime.watermark.Watermark;
+import dev.ebb.runtime.watermark.compat.BasicWatermark;
+import dev.ebb.runtime.watermark.compat.LegacyMergedWatermark;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -23,21 +28,22 @@ final class WatermarkMerger implements WatermarkSource {
    * theirs.
    */
   private record Progress(
-      int version, List<Watermark> inputs, MergedWatermark merged, InputOutage outage) {}
+      int version, List<Watermark> inputs, LegacyMergedWatermark merged, InputOutage outage) {}
 
-  private record Version1Progress(int version, List<Watermark> inputs, MergedWatermark merged) {
+  private record Version1Progress(
+      int version, List<Watermark> inputs, LegacyMergedWatermark merged) {
     Progress upgrade() {
       return new Progress(version, inputs, merged, InputOutage.NONE);
     }
   }
 
   private record LegacyProgress(
-      int version, List<Watermark.Basic> inputs, Watermark.Basic merged, long holdEndMs) {
+      int version, List<BasicWatermark> inputs, BasicWatermark merged, long holdEndMs) {
     Version1Progress upgrade() {
       return new Version1Progress(
           version,
-          inputs.stream().map(Watermark.Basic::extend).toList(),
-          new MergedWatermark(merged.extend(), holdEndMs));
+          inputs.stream().map(BasicWatermark::extend).toList(),
+          new LegacyMergedWatermark(merged.extend(), holdEndMs));
     }
   }
 
@@ -87,7 +93,7 @@ final class WatermarkMerger implements WatermarkSource {
             chain.state,
             TABLE_PREFIX + stage.name(),
             PROGRESS_CODEC,
-            new Progress(version, List.of(), MergedWatermark.INITIAL, InputOutage.NONE));
+            new Progress(version, List.of(), LegacyMergedWatermark.INITIAL, InputOutage.NONE));
   }
 
   /**
@@ -100,7 +106,7 @@ final class WatermarkMerger implements WatermarkSource {
             .mapToLong(value -> PROGRESS_CODEC.fromByteArray(value).merged.current().timeMs())
             .max()
             .orElse(0);
-    var merged = new MergedWatermark(new Watermark.Basic(timeMs, false).extend(), 0);
+    var merged = new LegacyMergedWatermark(new BasicWatermark(timeMs, false).extend(), 0);
     return PROGRESS_CODEC.toByteArray(new Progress(0, List.of(), merged, InputOutage.NONE));
   }
 
@@ -124,7 +130,7 @@ final class WatermarkMerger implements WatermarkSource {
         new Progress(
             previous.version,
             previous.inputs,
-            previous.merged.applyStall(stall, limits, chain.timeMs),
+            previous.merged.applyStall(stall.durationMs(), limits, chain.timeMs),
             isInputDown && skipsIdleInput
                 ? previous.outage.renewExpiry(chain.timeMs)
                 : previous.outage));
@@ -138,14 +144,14 @@ final class WatermarkMerger implements WatermarkSource {
           new ArrayList<>(
               previous.version == version && previous.inputs.size() == inputCount
                   ? previous.inputs
-                  : Collections.nCopies(inputCount, Watermark.INITIAL));
+                  : Collections.nCopies(inputCount, BasicWatermark.INITIAL));
       offered.forEach(inputs::set);
       InputOutage outage = previous.outage.advanceTime(chain.timeMs);
       List<Watermark> branches = mergeSiblings(inputs);
       if (outage.holdsWatermark(chain.timeMs)) {
-        branches = branches.stream().map(Watermark::markUnconfirmed).toList();
+        branches = branches.stream().map(branch -> branch.limitConfirmedTime(0)).toList();
       }
-      MergedWatermark merged = previous.merged.mergeInputs(branches, limits, chain.timeMs);
+      LegacyMergedWatermark merged = previous.merged.mergeInputs(branches, limits, chain.timeMs);
       if (merged.isHolding() && !previous.merged.isHolding()) {
         chain.requestWatermarkRepeat(); // It reveals an idle partition's task that is down.
       }
@@ -182,12 +188,28 @@ final class WatermarkMerger implements WatermarkSource {
     for (Senders edge : senders) {
       List<Watermark> watermarks = inputs.subList(edge.firstIndex, edge.endIndex);
       if (edge.areSiblings) {
-        Watermark branch = Watermark.mergeSiblings(watermarks);
+        Watermark branch = mergeBranch(watermarks);
         boolean isIdle = branch.isIdle() && !isBehindOtherBranch(edge, branch.timeMs(), inputs);
         merged.add(
-            new Watermark(branch.timeMs(), isIdle, branch.isSkewed(), branch.caughtUpTimeMs()));
+            new Watermark(branch.timeMs(), isIdle, branch.isSkewed(), branch.confirmedTimeMs()));
       } else {
         merged.addAll(watermarks);
+      }
+    }
+    return merged;
+  }
+
+  /** Tasks that read the same inputs differ only while some are behind, and may seem idle. */
+  private static Watermark mergeBranch(List<Watermark> watermarks) {
+    Watermark merged = watermarks.getFirst();
+    for (Watermark other : watermarks) {
+      if (!other.equals(merged)) {
+        merged =
+            new Watermark(
+                Math.min(merged.timeMs(), other.timeMs()),
+                merged.isIdle() && other.isIdle() && merged.timeMs() == other.timeMs(),
+                merged.isSkewed() && other.isSkewed(),
+                Math.min(merged.confirmedTimeMs(), other.confirmedTimeMs()));
       }
     }
     return merged;

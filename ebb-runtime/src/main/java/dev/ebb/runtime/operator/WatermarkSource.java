@@ -1,5 +1,7 @@
 package dev.ebb.runtime.operator;
 
+import dev.ebb.runtime.watermark.Watermark;
+
 /** Decides one stage's watermark in one task, from the task's state and blocks alone. */
 interface WatermarkSource {
   /** Returns the watermark that the previous block has left. */

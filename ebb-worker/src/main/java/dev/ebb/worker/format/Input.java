@@ -3,8 +3,10 @@ package dev.ebb.worker.format;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.runtime.operator.Stall;
+import dev.ebb.runtime.watermark.LinkWatermark;
 import dev.ebb.worker.input.BlockCompactor;
 import dev.ebb.worker.topic.ProducerBatch;
+import java.util.List;
 
 /** What a task admits and logs as a unit. */
 public sealed interface Input {
@@ -86,4 +88,7 @@ public sealed interface Input {
 
   /** Precedes the admitted inputs of a block that may send less than usual. */
   record OutputShare(int maxBytes) implements Derived {}
+
+  /** Precedes the admitted inputs. Earlier blocks have all records before these watermarks. */
+  record Watermarks(List<LinkWatermark> links) implements Derived {}
 }

@@ -1,4 +1,4 @@
-package dev.ebb.runtime.operator;
+package dev.ebb.runtime.watermark;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
@@ -12,17 +12,17 @@ import java.util.function.Function;
  * The stored form of an event-time table's value. Those of release 0.1.0 have no version, and start
  * with a number from 0, so the version is stored negated.
  */
-record EventTimeCodec<V>(int version, Codec<V> content, Function<Bytes, V> earlierDecoder)
+public record EventTimeCodec<V>(int version, Codec<V> content, Function<Bytes, V> earlierDecoder)
     implements Codec<V> {
   /** Returns the codec of version 1. */
-  static <V extends Record, L extends Record> EventTimeCodec<V> of(
+  public static <V extends Record, L extends Record> EventTimeCodec<V> of(
       Class<V> type, Class<L> legacyType, Function<L, V> upgrade) {
     Codec<L> legacyContent = Codecs.ofRecord(legacyType);
     return new EventTimeCodec<>(
         1, Codecs.ofRecord(type), value -> upgrade.apply(legacyContent.decode(new Decoder(value))));
   }
 
-  <N extends Record> EventTimeCodec<N> addVersion(Class<N> type, Function<V, N> upgrade) {
+  public <N extends Record> EventTimeCodec<N> addVersion(Class<N> type, Function<V, N> upgrade) {
     return new EventTimeCodec<>(
         version + 1, Codecs.ofRecord(type), value -> upgrade.apply(decode(new Decoder(value))));
   }
