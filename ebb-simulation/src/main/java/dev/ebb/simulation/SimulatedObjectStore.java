@@ -11,6 +11,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
@@ -83,6 +84,21 @@ public final class SimulatedObjectStore implements ObjectStore {
     file.read(ByteBuffer.wrap(content), 0);
     pacer.accept(content.length);
     put(name, content);
+  }
+
+  @Override
+  public Optional<String> putIfMatch(String name, byte[] content, @Nullable String expectedEtag)
+      throws IOException {
+    if (!findTagged(name).map(TaggedContent::etag).equals(Optional.ofNullable(expectedEtag))) {
+      return Optional.empty();
+    }
+    put(name, content);
+    return Optional.of(TaggedContent.tagWithHash(content).etag());
+  }
+
+  @Override
+  public Optional<TaggedContent> findTagged(String name) throws IOException {
+    return Optional.ofNullable(getObjects().get(name)).map(TaggedContent::tagWithHash);
   }
 
   @Override

@@ -8,9 +8,11 @@ import dev.ebb.cluster.io.ReadableFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Counts a worker's calls of the object store. */
 final class CountingObjectStore implements ObjectStore {
@@ -39,6 +41,19 @@ final class CountingObjectStore implements ObjectStore {
   public void upload(String name, ReadableFile file, IntConsumer pacer) throws IOException {
     writeCount.incrementAndGet();
     store.upload(name, file, pacer);
+  }
+
+  @Override
+  public Optional<String> putIfMatch(String name, byte[] content, @Nullable String expectedEtag)
+      throws IOException {
+    writeCount.incrementAndGet();
+    return store.putIfMatch(name, content, expectedEtag);
+  }
+
+  @Override
+  public Optional<TaggedContent> findTagged(String name) throws IOException {
+    readCount.incrementAndGet();
+    return store.findTagged(name);
   }
 
   @Override

@@ -85,10 +85,24 @@ final class FaultyS3Server implements AutoCloseable {
     String checksum = exchange.getRequestHeaders().getFirst("Content-MD5");
     if (checksum != null && !checksum.equals(Md5Utils.md5AsBase64(content))) {
       sendResponse(exchange, 400, "<Error><Code>BadDigest</Code></Error>");
+    } else if (!meetsPrecondition(exchange, objects.get(key))) {
+      sendResponse(exchange, 412, "<Error><Code>PreconditionFailed</Code></Error>");
     } else {
       objects.put(key, content);
+      exchange.getResponseHeaders().add("ETag", computeEtag(content));
       sendResponse(exchange, 200, "");
     }
+  }
+
+  private static boolean meetsPrecondition(HttpExchange exchange, byte[] content) {
+    String expectedEtag = exchange.getRequestHeaders().getFirst("If-Match");
+    return expectedEtag != null
+        ? content != null && expectedEtag.equals(computeEtag(content))
+        : content == null || !exchange.getRequestHeaders().containsKey("If-None-Match");
+  }
+
+  private static String computeEtag(byte[] content) {
+    return '"' + Md5Utils.md5AsBase64(content) + '"';
   }
 
   private void getObject(HttpExchange exchange, String key) throws IOException {
@@ -97,6 +111,7 @@ final class FaultyS3Server implements AutoCloseable {
     if (content == null) {
       sendResponse(exchange, 404, "<Error><Code>NoSuchKey</Code></Error>");
     } else if (range == null) {
+      exchange.getResponseHeaders().add("ETag", computeEtag(content));
       sendResponse(exchange, 200, content);
     } else {
       String[] bounds = range.split("[=-]", 3);

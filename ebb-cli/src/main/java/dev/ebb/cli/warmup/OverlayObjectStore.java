@@ -8,11 +8,13 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the objects of {@code base}, and confines all changes and listings to {@code scratch}. */
 final class OverlayObjectStore implements ObjectStore {
@@ -40,6 +42,17 @@ final class OverlayObjectStore implements ObjectStore {
   public void upload(String name, ReadableFile file, IntConsumer pacer) throws IOException {
     scratch.upload(name, file, pacer);
     writtenNames.add(name);
+  }
+
+  @Override
+  public Optional<String> putIfMatch(String name, byte[] content, @Nullable String expectedEtag)
+      throws IOException {
+    throw new UnsupportedOperationException("a warm-up cannot write " + name + " conditionally");
+  }
+
+  @Override
+  public Optional<TaggedContent> findTagged(String name) throws IOException {
+    return selectStore(name).findTagged(name);
   }
 
   @Override

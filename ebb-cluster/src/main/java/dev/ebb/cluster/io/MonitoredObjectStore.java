@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Notices that calls of a store fail or hang. Its clock counts the calls of {@link #pollProblem},
@@ -106,6 +107,17 @@ public final class MonitoredObjectStore implements ObjectStore {
           store.upload(name, file, byteCount -> call.paceChunk(pacer, byteCount));
           return name;
         });
+  }
+
+  @Override
+  public Optional<String> putIfMatch(String name, byte[] content, @Nullable String expectedEtag)
+      throws IOException {
+    return monitorCall(UPLOAD, _ -> store.putIfMatch(name, content, expectedEtag));
+  }
+
+  @Override
+  public Optional<TaggedContent> findTagged(String name) throws IOException {
+    return monitorCall(READ, _ -> store.findTagged(name));
   }
 
   @Override

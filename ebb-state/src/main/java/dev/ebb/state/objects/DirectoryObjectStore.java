@@ -18,7 +18,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An object store in a directory, which several processes may share.
@@ -79,6 +82,42 @@ public final class DirectoryObjectStore implements ObjectStore {
             writeFully(channel, buffer.rewind());
           }
         });
+  }
+
+  /**
+   * Takes no lock, which a paused process would hold forever. A writer stores a proposal beside the
+   * object, deletes all others, checks the precondition, and renames its proposal. So of two
+   * writers, the later one either prevents the other's rename, or sees its result.
+   */
+  @Override
+  public Optional<String> putIfMatch(String name, byte[] content, @Nullable String expectedEtag)
+      throws IOException {
+    Path target = resolvePath(name);
+    while (true) {
+      Path proposal = target.resolveSibling(getProposalPrefix(target) + UUID.randomUUID());
+      try {
+        writeFile(proposal, channel -> writeFully(channel, ByteBuffer.wrap(content)));
+        deleteOtherProposals(target, proposal);
+        if (!findTagged(name).map(TaggedContent::etag).equals(Optional.ofNullable(expectedEtag))) {
+          return Optional.empty();
+        }
+        if (tryRename(proposal, target)) {
+          confirmWrite(target);
+          return Optional.of(TaggedContent.tagWithHash(content).etag());
+        }
+      } finally {
+        Files.deleteIfExists(proposal);
+      }
+    }
+  }
+
+  @Override
+  public Optional<TaggedContent> findTagged(String name) throws IOException {
+    try {
+      return Optional.of(TaggedContent.tagWithHash(get(name)));
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    }
   }
 
   @Override
@@ -150,13 +189,44 @@ public final class DirectoryObjectStore implements ObjectStore {
     }
   }
 
+  private static String getProposalPrefix(Path target) {
+    return "." + target.getFileName() + ".proposal-";
+  }
+
+  private static void deleteOtherProposals(Path target, Path proposal) throws IOException {
+    String prefix = getProposalPrefix(target);
+    try (var others =
+        Files.newDirectoryStream(
+            Objects.requireNonNull(target.getParent()),
+            file -> file.getFileName().toString().startsWith(prefix) && !file.equals(proposal))) {
+      for (Path other : others) {
+        Files.deleteIfExists(other);
+      }
+    } catch (DirectoryIteratorException failure) {
+      throw failure.getCause();
+    }
+  }
+
+  /** Returns false if another writer has deleted {@code proposal}. */
+  private static boolean tryRename(Path proposal, Path target) throws IOException {
+    try {
+      Files.move(proposal, target, StandardCopyOption.ATOMIC_MOVE);
+      return true;
+    } catch (NoSuchFileException _) {
+      return false;
+    }
+  }
+
   private void writeObject(String name, ContentWriter writer) throws IOException {
     Path target = resolvePath(name);
-    Path directory = Objects.requireNonNull(target.getParent());
-    Path stagingDirectory = root.resolve(STAGING_DIRECTORY);
+    writeFile(target, writer);
+    confirmWrite(target);
+  }
+
+  private void writeFile(Path target, ContentWriter writer) throws IOException {
     checkMounted();
-    createDirectoryDurably(directory);
-    createDirectoryDurably(stagingDirectory);
+    createDirectoryDurably(Objects.requireNonNull(target.getParent()));
+    createDirectoryDurably(root.resolve(STAGING_DIRECTORY));
     staging.runUpload(
         staged -> {
           try (var channel =
@@ -165,13 +235,17 @@ public final class DirectoryObjectStore implements ObjectStore {
             channel.force(true);
           }
           Files.move(staged, target, StandardCopyOption.ATOMIC_MOVE);
-          FileOperations.syncFile(directory);
         });
+  }
+
+  private void confirmWrite(Path target) throws IOException {
+    FileOperations.syncFile(Objects.requireNonNull(target.getParent()));
     // The file system may have been unmounted after the first check, and even mounted again.
     checkMounted();
     if (!Files.exists(target)) {
       throw new IOException(
-          "object " + name + " has disappeared from " + root + " after its write");
+          "object %s has disappeared from %s after its write"
+              .formatted(root.relativize(target), root));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.ebb.state.objects;
 
+import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.cluster.io.ObjectStore;
@@ -23,6 +24,7 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.core.ResponseBytes;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.RetryableException;
@@ -33,6 +35,7 @@ import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
@@ -125,6 +128,47 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     String contentMd5 = Md5Utils.md5AsBase64(new DiskFileInputStream(file, size, _ -> {}));
     // Each attempt gets a new stream, so that a retry starts at position 0.
     putObject(name, () -> new DiskFileInputStream(file, size, pacer), size, contentMd5);
+  }
+
+  @Override
+  public Optional<String> putIfMatch(String name, byte[] content, @Nullable String expectedEtag)
+      throws IOException {
+    try {
+      return Optional.ofNullable(
+          client
+              .putObject(
+                  request ->
+                      request
+                          .bucket(bucket)
+                          .key(keyPrefix + name)
+                          .contentMD5(Md5Utils.md5AsBase64(content))
+                          .ifMatch(expectedEtag)
+                          .ifNoneMatch(expectedEtag == null ? "*" : null),
+                  RequestBody.fromBytes(content))
+              .eTag());
+    } catch (SdkException e) {
+      // If-Match on an absent object gives status 404.
+      if (e instanceof NoSuchKeyException
+          || (e instanceof S3Exception failure
+              && failure.statusCode() == HttpURLConnection.HTTP_PRECON_FAILED)) {
+        return Optional.empty();
+      }
+      throw translateException("put", name, e);
+    }
+  }
+
+  @Override
+  public Optional<TaggedContent> findTagged(String name) throws IOException {
+    try {
+      ResponseBytes<GetObjectResponse> object =
+          client.getObjectAsBytes(createGetRequest(name).build());
+      return Optional.of(
+          new TaggedContent(Bytes.wrap(object.asByteArrayUnsafe()), object.response().eTag()));
+    } catch (NoSuchKeyException _) {
+      return Optional.empty();
+    } catch (SdkException e) {
+      throw translateException("get", name, e);
+    }
   }
 
   @Override

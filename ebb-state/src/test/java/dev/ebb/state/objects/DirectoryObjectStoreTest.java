@@ -21,7 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-final class DirectoryObjectStoreTest {
+final class DirectoryObjectStoreTest implements ConditionalWriteContract {
   @TempDir private Path directory;
   private ObjectStore store;
 
@@ -29,6 +29,11 @@ final class DirectoryObjectStoreTest {
   void createStore() throws IOException {
     store = new DirectoryObjectStore(directory.resolve("objects"));
     store.initialize();
+  }
+
+  @Override
+  public ObjectStore getStore() {
+    return store;
   }
 
   @Test

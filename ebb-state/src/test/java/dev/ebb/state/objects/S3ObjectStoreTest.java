@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import dev.ebb.cluster.io.DiskFile;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.ObjectRange;
+import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.system.NettyEventLoop;
 import java.io.EOFException;
 import java.io.IOException;
@@ -32,7 +33,7 @@ import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.utils.Md5Utils;
 
-class S3ObjectStoreTest {
+class S3ObjectStoreTest implements ConditionalWriteContract {
   private static SeaweedServer server;
   private static S3ObjectStore store;
 
@@ -50,6 +51,11 @@ class S3ObjectStoreTest {
     if (server != null) {
       server.close();
     }
+  }
+
+  @Override
+  public ObjectStore getStore() {
+    return store;
   }
 
   @Test
