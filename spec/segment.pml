@@ -27,8 +27,7 @@
 
 mtype:Rule = {
   SYNC_BEFORE_ACKNOWLEDGING, WAIT_FOR_ALL_REPLICAS, REFUSE_AFTER_SEAL, REFUSE_AFTER_RESTART,
-  DISTRUST_ONE_RESTARTED, TAKE_LONGEST_RESTARTED, IGNORE_COPIED_FILES, REQUIRE_SECOND_COPY,
-  STOP_WAITING_FOR_THIRD
+  DISTRUST_RESTARTED, TAKE_LONGEST_RESTARTED, IGNORE_COPIED_FILES, REQUIRE_SECOND_COPY
 };
 
 hidden byte keepsAcknowledgedEntries, keepsEntriesReadable, decidesWithEnoughResponses;
@@ -159,8 +158,7 @@ inline decideExtent() {
   if
   :: shortestUnrestarted != NONE -> decidedLength = shortestUnrestarted
   :: shortestUnrestarted == NONE &&
-       (responseCount == REPLICA_COUNT || !APPLIES(DISTRUST_ONE_RESTARTED) ||
-        (restartedCount >= 2 && APPLIES(STOP_WAITING_FOR_THIRD))) ->
+       (responseCount == REPLICA_COUNT || !APPLIES(DISTRUST_RESTARTED)) ->
      decidedLength = longestRestarted
   :: else -> decidedLength = NONE
   fi
@@ -176,8 +174,8 @@ inline sealSegment() {
   sealedLength == NONE;
   decideExtent();
   CHECK(decidesWithEnoughResponses,
-    IMPLIES(shortestUnrestarted != NONE || (responseCount == REPLICA_COUNT && diskFaultCount <= 1) ||
-      (responseCount >= 2 && diskFaultCount == 0), decidedLength != NONE));
+    IMPLIES(shortestUnrestarted != NONE || (responseCount == REPLICA_COUNT && diskFaultCount <= 1),
+      decidedLength != NONE));
   count = 0;
   FOR_EACH_NODE { count = count + (responses[node].length >= decidedLength) }
   if

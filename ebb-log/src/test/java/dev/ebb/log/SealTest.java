@@ -86,13 +86,32 @@ class SealTest {
   }
 
   @Test
-  void takesLongestOfTwoRestartedReplicasWhenThirdIsGone() throws IOException {
+  void twoOldDisksAndALateThirdLoseNothing() throws IOException {
+    waitForRecordedEnd();
+    Map<String, byte[]> firstFiles = firstPeer.copyFiles();
+    Map<String, byte[]> secondFiles = secondPeer.copyFiles();
+    cluster.runForMs(100);
+    cluster.nodes.forEach(TestCluster.Node::crashAndFence);
+    firstPeer.replaceFiles(firstFiles);
+    secondPeer.replaceFiles(secondFiles);
+    firstPeer.start();
+    secondPeer.start();
+    cluster.runForMs(30_000);
+    List<String> waits = cluster.describeWaits();
+    writerNode.start();
+
+    cluster.assertAcknowledgedEntriesAreReadable(writer);
+    assertThat(waits.getFirst()).contains("node-0 does not respond", "empty directory");
+  }
+
+  @Test
+  void takesLongestOfTwoRestartedReplicasWhenThirdReturnsEmpty() throws IOException {
     Map<String, byte[]> oldFiles = firstPeer.copyFiles();
     cluster.runForMs(2000);
     cluster.nodes.forEach(TestCluster.Node::crashAndFence);
     firstPeer.replaceFiles(oldFiles);
-    firstPeer.start();
-    secondPeer.start();
+    writerNode.machine.wipeDisks();
+    cluster.nodes.forEach(TestCluster.Node::start);
     cluster.waitUntilSealed(writer);
     secondPeer.crashAndFence();
 
@@ -186,9 +205,7 @@ class SealTest {
       value = "the disks and the metadata are the same as after a crash 100 ms earlier",
       withExceptions = AssertionError.class)
   void waitsWhenAllDisksLackOnlyEntriesAfterTheRecordedEnd() throws IOException {
-    long recordedEndIndex = cluster.getLog(writer).durableEndIndex();
-    cluster.simulation.runUntil(
-        () -> cluster.getLog(writer).durableEndIndex() > recordedEndIndex, TestCluster.TIMEOUT);
+    waitForRecordedEnd();
     List<Map<String, byte[]>> oldFiles = new ArrayList<>();
     for (TestCluster.Node node : cluster.nodes) {
       oldFiles.add(node.copyFiles());
@@ -235,5 +252,11 @@ class SealTest {
     cluster.nodes.forEach(TestCluster.Node::start);
 
     cluster.assertAcknowledgedEntriesAreReadable(writer);
+  }
+
+  private void waitForRecordedEnd() {
+    long recordedEndIndex = cluster.getLog(writer).durableEndIndex();
+    cluster.simulation.runUntil(
+        () -> cluster.getLog(writer).durableEndIndex() > recordedEndIndex, TestCluster.TIMEOUT);
   }
 }

@@ -131,7 +131,7 @@ public final class TestCluster {
   /** One node across its restarts. */
   public final class Node {
     final NodeId id;
-    final Machine machine;
+    public final Machine machine;
     private final boolean isWorker;
     Incarnation incarnation;
     TestWriter writer;

@@ -35,9 +35,6 @@ final class LogSealer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LogSealer.class);
   private static final Duration POLL_PERIOD = Duration.ofMillis(100);
 
-  /** How long a silent replica gets to restart, when two others have restarted. */
-  private static final int MAX_SILENT_POLLS = 50;
-
   /** Responses are refreshed, because a node may die, or return with another disk. */
   private static final int POLLS_PER_REFRESH = 10;
 
@@ -144,8 +141,7 @@ final class LogSealer implements AutoCloseable {
     waitReasons.clear();
     var closedSegments = new ArrayList<Segment>();
     for (Segment segment : openSegments) {
-      Segment.Extent extent =
-          SealRules.decideExtent(segment, responses, pollCount >= MAX_SILENT_POLLS);
+      Segment.Extent extent = SealRules.decideExtent(segment, responses);
       if (isLossAccepted && (extent == null || listHolders(segment, extent).isEmpty())) {
         extent = SealRules.findLongestExtent(segment, responses);
       }
@@ -294,11 +290,18 @@ final class LogSealer implements AutoCloseable {
   }
 
   private String describeUndecided(Segment segment) {
+    boolean hasCopy =
+        responses.values().stream()
+            .anyMatch(response -> response.findOriginalExtent(segment.number()) != null);
+    String remedy =
+        hasCopy
+            ? "; start each node that does not respond, with an empty directory if its disk is lost"
+            : "";
     return segment.replicas().stream()
         .map(replica -> replica.node() + " " + describeReplica(segment, replica.node()))
         .collect(
             Collectors.joining(
-                ", ", "the end of segment " + segment.number() + " is unknown: ", ""));
+                ", ", "the end of segment " + segment.number() + " is unknown: ", remedy));
   }
 
   private String describeReplica(Segment segment, NodeId node) {

@@ -20,13 +20,9 @@ final class SealRules {
   /**
    * Returns an extent that includes every entry acknowledged in {@code segment}, or null if the
    * {@code responses} are too few to be sure.
-   *
-   * @param hasSilentReplicaTimedOut whether to stop waiting for a third replica
    */
   static Segment.@Nullable Extent decideExtent(
-      Segment segment,
-      Map<NodeId, RecoveryMessage.Sealed> responses,
-      boolean hasSilentReplicaTimedOut) {
+      Segment segment, Map<NodeId, RecoveryMessage.Sealed> responses) {
     var unrestarted = new ArrayList<Segment.Extent>();
     var restarted = new ArrayList<Segment.Extent>();
     int responseCount = 0;
@@ -53,12 +49,8 @@ final class SealRules {
       // Each has every acknowledged entry, and the shortest extent needs the least copying.
       return Collections.min(unrestarted, BY_LENGTH);
     }
-    // Any one restarted replica may have an old disk.
-    boolean isDecidable =
-        responseCount == segment.replicas().size()
-            ? !restarted.isEmpty()
-            : hasSilentReplicaTimedOut && restarted.size() >= 2;
-    return isDecidable
+    // Each restarted replica may have an old disk, so a silent one may hold the only current copy.
+    return responseCount == segment.replicas().size() && !restarted.isEmpty()
         ? extendOverCorruption(Collections.max(restarted, BY_LENGTH), recoverableEndIndex)
         : null;
   }

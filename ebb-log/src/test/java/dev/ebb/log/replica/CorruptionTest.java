@@ -49,12 +49,13 @@ class CorruptionTest {
 
   @ParameterizedTest
   @ValueSource(ints = {2, 3})
-  void sealsAndRepairsRestartedReplicasThatAreAllCorrupt(int restartCount) throws IOException {
+  void sealsAndRepairsRestartedReplicasThatAreAllCorrupt(int diskCount) throws IOException {
     cluster.nodes.forEach(TestCluster.Node::crashAndFence);
     corruptEntries(0, 0, 50, 90);
     corruptEntries(1, 10, 60);
     corruptEntries(2, 20, 50);
-    cluster.nodes.subList(0, restartCount).forEach(TestCluster.Node::start);
+    cluster.nodes.subList(diskCount, 3).forEach(node -> node.machine.wipeDisks());
+    cluster.nodes.forEach(TestCluster.Node::start);
 
     cluster.assertAcknowledgedEntriesAreReadable(writer);
 
