@@ -3,7 +3,7 @@ package dev.ebb.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.Revision;
 import org.junit.jupiter.api.Test;
 
 class FormatTest {

@@ -1,8 +1,9 @@
 package dev.ebb.json;
 
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.DecodingException;
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.api.codec.StaleFields;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -41,7 +42,7 @@ final class Binding<T> {
 
   private final Function<Bytes, JsonParser> parserFactory;
 
-  /** Replaces the reader and the writer under {@link Revision#V1}. */
+  /** Replaces the reader and the writer under {@link ReplayRules#PLAIN_JSON_MAPPER}. */
   private final ObjectMapper legacyMapper;
 
   private Binding(
@@ -93,7 +94,7 @@ final class Binding<T> {
       return value;
     } catch (JacksonException | NumberFormatException e) {
       String message = "malformed " + type.getSimpleName() + ": " + e.getMessage();
-      if (!Revision.getCurrent().isBefore(Revision.V3)) {
+      if (!ReplayRules.RAW_JSON_ERRORS.isActive()) {
         // Jackson may quote half of a surrogate pair, which no header can carry.
         throw new DecodingException(Bytes.encodeUtf8(message).decodeUtf8());
       }
@@ -107,7 +108,7 @@ final class Binding<T> {
   }
 
   byte[] writeValue(T value) {
-    if (Revision.getCurrent() == Revision.V1) {
+    if (ReplayRules.PLAIN_JSON_MAPPER.isActive()) {
       return legacyMapper.writerFor(type).writeValueAsBytes(value);
     }
     return (value == null || value.getClass() == type ? writer : subclassWriter)
@@ -128,13 +129,13 @@ final class Binding<T> {
   }
 
   private @Nullable T readValueOrNull(Bytes json, StaleFields staleFields) {
-    if (Revision.getCurrent() == Revision.V1) {
+    if (ReplayRules.PLAIN_JSON_MAPPER.isActive()) {
       return legacyMapper.readValue(json.toByteArray(), type);
     }
     try (JsonParser parser = new ExactDecimalParser(parserFactory.apply(json))) {
       return (staleFields.isEmpty() ? reader : getFilteringReader(staleFields)).readValue(parser);
     } catch (JacksonException e) {
-      if (Revision.getCurrent().isBefore(Revision.V3) || !hasReplacedDefaultTyping()) {
+      if (ReplayRules.CONFLICTING_TYPE_TAGS.isActive() || !hasReplacedDefaultTyping()) {
         throw e;
       }
       try {

@@ -1,9 +1,10 @@
 package dev.ebb.json;
 
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.Format;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.KeyEncoding;
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.api.codec.StaleFields;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -67,10 +68,10 @@ final class Bindings<T> {
   }
 
   private Binding<T> getCurrent() {
-    if (KeyEncoding.isActive() && Revision.getCurrent() == Revision.LATEST) {
+    if (KeyEncoding.isActive() && !ReplayRules.PRESENTED_JSON.isActive()) {
       return getKeyBinding();
     }
-    if (Revision.getCurrent() != Revision.V2) {
+    if (!ReplayRules.SECOND_RELEASE_JSON_MAPPER.isActive()) {
       return latest; // It also has the plain mapper of V1.
     }
     Binding<T> binding = secondRelease;

@@ -1,6 +1,7 @@
 package dev.ebb.json;
 
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.ReplayRules;
+import dev.ebb.api.compat.Revision;
 import java.math.BigDecimal;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -36,7 +37,7 @@ final class ExactDecimalParser extends JsonParserDelegate {
     try {
       return needsBigDecimal() ? getDecimalValue() : super.getNumberValueDeferred();
     } catch (NumberFormatException e) {
-      if (Revision.getCurrent().isBefore(Revision.V3)) {
+      if (ReplayRules.RAW_JSON_ERRORS.isActive()) {
         throw e;
       }
       return getString(); // The exponent overflows, which matters only if the field is read.

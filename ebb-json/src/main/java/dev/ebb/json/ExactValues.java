@@ -1,7 +1,8 @@
 package dev.ebb.json;
 
+import dev.ebb.api.compat.ReplayRules;
 import com.fasterxml.jackson.annotation.JsonInclude;
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.Revision;
 import java.math.BigDecimal;
 import java.sql.Time;
 import java.sql.Timestamp;
@@ -124,7 +125,7 @@ final class ExactValues {
           new StdConverter<Object, Object>() {
             @Override
             public Object convert(Object map) {
-              if (map instanceof SortedMap && !Revision.getCurrent().isBefore(Revision.V3)) {
+              if (map instanceof SortedMap && !ReplayRules.RESORTED_DECIMAL_MAPS.isActive()) {
                 return map;
               }
               var sorted =

@@ -1,6 +1,7 @@
 package dev.ebb.json;
 
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.ReplayRules;
+import dev.ebb.api.compat.Revision;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.function.Function;
@@ -17,10 +18,10 @@ final class Integers {
   /** Returns the modules that read {@code 17.0} and {@code 0.17e2} as 17. */
   static List<JacksonModule> createModules() {
     return List.of(
-        createModule(Integer.class, BigDecimal::intValueExact, Revision.V2),
-        createModule(Long.class, BigDecimal::longValueExact, Revision.V2),
-        createModule(Short.class, BigDecimal::shortValueExact, Revision.V3),
-        createModule(Byte.class, BigDecimal::byteValueExact, Revision.V3));
+        createModule(Integer.class, BigDecimal::intValueExact, ReplayRules.STRICT_INT_SYNTAX),
+        createModule(Long.class, BigDecimal::longValueExact, ReplayRules.STRICT_INT_SYNTAX),
+        createModule(Short.class, BigDecimal::shortValueExact, ReplayRules.STRICT_SHORT_SYNTAX),
+        createModule(Byte.class, BigDecimal::byteValueExact, ReplayRules.STRICT_SHORT_SYNTAX));
   }
 
   /** Returns a module that rejects a byte from 128 to 255, which Jackson reads as negative. */
@@ -50,14 +51,14 @@ final class Integers {
   }
 
   private static <N extends Number> JacksonModule createModule(
-      Class<N> type, Function<BigDecimal, N> exactConverter, Revision firstRevision) {
+      Class<N> type, Function<BigDecimal, N> exactConverter, ReplayRules strictSyntax) {
     return ExtraForm.createModule(
         type.getName(),
         type,
         parser -> {
           try {
             return parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT)
-                    && !Revision.getCurrent().isBefore(firstRevision)
+                    && !strictSyntax.isActive()
                 ? exactConverter.apply(parser.getDecimalValue())
                 : null;
           } catch (ArithmeticException _) {

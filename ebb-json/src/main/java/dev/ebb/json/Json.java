@@ -1,8 +1,9 @@
 package dev.ebb.json;
 
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.Format;
 import dev.ebb.api.codec.DocumentOutline;
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.Revision;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -139,7 +140,7 @@ public final class Json {
 
   private static ObjectMapper createMessageMapper(Class<?> type, ObjectMapper base) {
     MapperBuilder<?, ?> builder = base.rebuild();
-    if (!Revision.getCurrent().isBefore(Revision.V3)) {
+    if (!ReplayRules.PRESENTED_JSON.isActive()) {
       builder.addModules(
           ContainerOrder.createModule(type, /* isStored= */ false),
           TimePatterns.createModule(/* isStored= */ false, usesTimeZone(base)),
@@ -156,7 +157,7 @@ public final class Json {
       PatternedTimes times) {
     MapperBuilder<?, ?> builder = base.rebuild();
     UnaryOperator<ValueSerializer<Object>> annotatedWrapper = UnaryOperator.identity();
-    if (!Revision.getCurrent().isBefore(Revision.V3)) {
+    if (!ReplayRules.PRESENTED_JSON.isActive()) {
       AnnotatedReaders.register(builder);
       PresentationRules.registerReaders(builder);
       if (!isKey) {

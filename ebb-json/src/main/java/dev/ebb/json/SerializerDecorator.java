@@ -1,7 +1,8 @@
 package dev.ebb.json;
 
+import dev.ebb.api.compat.ReplayRules;
 import com.fasterxml.jackson.annotation.JsonFormat;
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.Revision;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.SerializationConfig;
 import tools.jackson.databind.ValueSerializer;
@@ -18,7 +19,7 @@ abstract class SerializerDecorator extends DelegatingSerializer {
   public @Nullable ValueSerializer<?> withFormatOverrides(
       SerializationConfig config, JsonFormat.Value overrides) {
     return _delegatee.withFormatOverrides(config, overrides) == null
-            && !Revision.getCurrent().isBefore(Revision.V3)
+            && !ReplayRules.PRESENTED_JSON.isActive()
         ? null
         : super.withFormatOverrides(config, overrides);
   }

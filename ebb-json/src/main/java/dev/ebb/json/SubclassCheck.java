@@ -1,7 +1,8 @@
 package dev.ebb.json;
 
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.codec.DecodingException;
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.Revision;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Date;
@@ -189,7 +190,7 @@ final class SubclassCheck {
       }
       if (TypeTags.isTagWriter(typeSerializer)
           && !supportsTypeIds(_delegatee)
-          && !Revision.getCurrent().isBefore(Revision.V3)) {
+          && !ReplayRules.CONFLICTING_TYPE_TAGS.isActive()) {
         super.serialize(value, generator, context);
       } else {
         super.serializeWithType(value, generator, context, typeSerializer);

@@ -1,6 +1,7 @@
 package dev.ebb.json;
 
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.ReplayRules;
+import dev.ebb.api.compat.Revision;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -212,7 +213,7 @@ final class TypeTags {
     /** Jackson calls it for a type that is mapped to another, and the superclass throws. */
     @Override
     public StdTypeResolverBuilder withDefaultImpl(Class<?> defaultClass) {
-      return Revision.getCurrent().isBefore(Revision.V3)
+      return ReplayRules.CONFLICTING_TYPE_TAGS.isActive()
           ? super.withDefaultImpl(defaultClass)
           : this;
     }
@@ -298,7 +299,7 @@ final class TypeTags {
     /** The tag has replaced the type ID that a polymorphic class would have. */
     private static Object readTaggedValue(
         JsonParser parser, JavaType type, DeserializationContext context) {
-      return Revision.getCurrent().isBefore(Revision.V3) || parser.hasToken(JsonToken.VALUE_NULL)
+      return ReplayRules.CONFLICTING_TYPE_TAGS.isActive() || parser.hasToken(JsonToken.VALUE_NULL)
           ? context.readValue(parser, type)
           : context.findContextualValueDeserializer(type, null).deserialize(parser, context);
     }

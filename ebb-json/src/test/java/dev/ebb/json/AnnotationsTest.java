@@ -13,7 +13,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.ebb.api.Format;
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.Revision;
 import java.math.BigDecimal;
 import java.sql.Timestamp;
 import java.time.Instant;

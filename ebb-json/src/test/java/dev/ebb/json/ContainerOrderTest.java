@@ -15,7 +15,7 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import dev.ebb.api.Format;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.KeyEncoding;
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.api.codec.SinkEncoding;
 import dev.ebb.api.codec.UnorderedContainer;
 import java.math.BigDecimal;

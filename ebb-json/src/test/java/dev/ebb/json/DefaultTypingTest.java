@@ -4,7 +4,7 @@ import static dev.ebb.json.JsonTexts.storeAndRead;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.Format;
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.Revision;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

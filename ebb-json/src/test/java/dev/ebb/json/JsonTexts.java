@@ -4,7 +4,7 @@ import dev.ebb.api.Format;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.KeyEncoding;
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.Revision;
 
 /** Converts values to and from the text of their JSON forms. */
 final class JsonTexts {

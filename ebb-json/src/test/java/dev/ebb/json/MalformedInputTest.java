@@ -9,7 +9,7 @@ import dev.ebb.api.Format;
 import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.DecodingException;
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.Revision;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;

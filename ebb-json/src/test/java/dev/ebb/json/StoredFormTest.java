@@ -10,7 +10,7 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.ebb.api.Format;
 import dev.ebb.api.codec.Codecs;
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.Revision;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.sql.Timestamp;

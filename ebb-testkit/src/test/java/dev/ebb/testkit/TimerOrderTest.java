@@ -8,7 +8,7 @@ import dev.ebb.api.KeyedContext;
 import dev.ebb.api.KeyedProcessFunction;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.codec.Codecs;
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
 import java.time.Duration;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.ebb.testkit;
 
 import dev.ebb.api.Pipeline;
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.deploy.PipelineSource;
 import java.io.IOException;

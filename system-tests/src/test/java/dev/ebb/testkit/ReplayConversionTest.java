@@ -10,7 +10,7 @@ import dev.ebb.api.Pipeline;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.json.Json;
 import dev.ebb.runtime.graph.Topology;
@@ -74,14 +74,14 @@ class ReplayConversionTest {
   private static final Payment PAYMENT = new Payment(1000);
 
   @ParameterizedTest
-  @EnumSource(names = {"V2", "V3"})
+  @EnumSource(names = {"V2", "V3", "V4"})
   void rejectsRenamedField(Revision revision) {
     assertRejected(
         revision, PAYMENT, Codecs.ofRecord(Payment.class), Codecs.ofRecord(Renamed.Payment.class));
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"V2", "V3"})
+  @EnumSource(names = {"V2", "V3", "V4"})
   void rejectsOtherJsonFieldsOrFormat(Revision revision) {
     Codec<Payment> written = Json.createFormat(Payment.class);
     assertRejected(revision, PAYMENT, written, Json.createFormat(Renamed.Payment.class));
@@ -90,7 +90,7 @@ class ReplayConversionTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"V2", "V3"})
+  @EnumSource(names = {"V2", "V3", "V4"})
   void rejectsPlainClassForSubtypes(Revision revision) {
     Codec<Event> written = Json.createUnionFormat(Event.class, "type", null);
     assertRejected(revision, new Refund(1000), written, Json.createFormat(Money.class));
@@ -98,7 +98,7 @@ class ReplayConversionTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"V2", "V3"})
+  @EnumSource(names = {"V2", "V3", "V4"})
   void rejectsClassForMap(Revision revision) {
     assertRejected(
         revision,
@@ -110,7 +110,7 @@ class ReplayConversionTest {
   @Test
   void rejectsNestedClassWithoutACommonField() {
     assertRejected(
-        Revision.V3,
+        Revision.LATEST,
         new Account(new Invoice(PAYMENT)),
         Json.createFormat(Account.class),
         Json.createFormat(Replaced.Account.class));
@@ -119,26 +119,26 @@ class ReplayConversionTest {
   @Test
   void rejectsChangesThatOnlyTheOutlineShows() {
     Codec<Payment> written = Json.createFormat(Payment.class);
-    assertRejected(Revision.V3, PAYMENT, written, Json.createFormat(RenamedInJson.Payment.class));
-    assertRejected(Revision.V3, PAYMENT, written, Json.createFormat(TaxedPayment.class));
+    assertRejected(Revision.LATEST, PAYMENT, written, Json.createFormat(RenamedInJson.Payment.class));
+    assertRejected(Revision.LATEST, PAYMENT, written, Json.createFormat(TaxedPayment.class));
     assertRejected(
-        Revision.V3,
+        Revision.LATEST,
         List.of(new Invoice(PAYMENT)),
         Codecs.ofList(Json.createFormat(Invoice.class)),
         Codecs.ofList(Json.createFormat(Renamed.Invoice.class)));
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"V2", "V3"})
+  @EnumSource(names = {"V2", "V3", "V4"})
   void convertsAddedOrAliasedField(Revision revision) {
     Message deadLetter = failRecord(revision, PAYMENT, Json.createFormat(Payment.class));
 
     assertThat(
-            replayRecord(Revision.V3, deadLetter, Json.createFormat(Extended.Payment.class))
+            replayRecord(Revision.LATEST, deadLetter, Json.createFormat(Extended.Payment.class))
                 .outputs)
         .containsExactly("Payment[amount=1000, tax=0]");
     assertThat(
-            replayRecord(Revision.V3, deadLetter, Json.createFormat(Aliased.Payment.class)).outputs)
+            replayRecord(Revision.LATEST, deadLetter, Json.createFormat(Aliased.Payment.class)).outputs)
         .containsExactly("Payment[cents=1000]");
   }
 
@@ -165,12 +165,12 @@ class ReplayConversionTest {
 
   private static <T> void assertRejected(
       Revision revision, T record, Codec<T> written, Codec<?> expected) {
-    RecordingTask task = replayRecord(Revision.V3, failRecord(revision, record, written), expected);
+    RecordingTask task = replayRecord(Revision.LATEST, failRecord(revision, record, written), expected);
 
     assertThat(task.outputs).isEmpty();
     assertThat(task.deadLetters).hasSize(1);
-    assertThat(replayRecord(Revision.V3, task.deadLetters.getFirst(), expected).outputs).isEmpty();
-    assertThat(replayRecord(Revision.V3, task.deadLetters.getFirst(), written).outputs)
+    assertThat(replayRecord(Revision.LATEST, task.deadLetters.getFirst(), expected).outputs).isEmpty();
+    assertThat(replayRecord(Revision.LATEST, task.deadLetters.getFirst(), written).outputs)
         .containsExactly(record.toString());
   }
 

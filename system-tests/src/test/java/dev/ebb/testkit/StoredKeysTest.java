@@ -11,7 +11,7 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.MapState;
 import dev.ebb.api.state.ValueState;
@@ -63,8 +63,8 @@ class StoredKeysTest {
       SingleTask task = createTask(1, List.of(), Tags.class, key -> key);
       task.runBlock(revision, FIRST_ORDER);
       task.faults = new Random(seed);
-      task.runBlock(Revision.V3, SECOND_ORDER);
-      task.runBlock(Revision.V3, FIRST_ORDER);
+      task.runBlock(Revision.LATEST, SECOND_ORDER);
+      task.runBlock(Revision.LATEST, FIRST_ORDER);
       task.advanceTime(2000);
 
       assertThat(task.getTexts("counts")).containsExactly("1 1 1", "2 2 2", "3 3 3", "timer 3");
@@ -76,8 +76,8 @@ class StoredKeysTest {
   void findsStateUnderAnyOrderOfUntypedSet(Revision revision) {
     SingleTask task = createTask(1, List.of(), UntypedTags.class, key -> key);
     task.runBlock(revision, FIRST_ORDER);
-    task.runBlock(Revision.V3, SECOND_ORDER);
-    task.runBlock(Revision.V3, FIRST_ORDER);
+    task.runBlock(Revision.LATEST, SECOND_ORDER);
+    task.runBlock(Revision.LATEST, FIRST_ORDER);
     task.advanceTime(2000);
 
     assertThat(task.getTexts("counts")).containsExactly("1 1 1", "2 2 2", "3 3 3", "timer 3");
@@ -89,7 +89,7 @@ class StoredKeysTest {
   void findsStateThatReplayHasJustCreated(Revision revision) {
     SingleTask task = createTask(1, List.of(), Tags.class, key -> key);
     task.runBlock(revision, FIRST_ORDER);
-    task.runBlockWithoutRestart(Revision.V3, SECOND_ORDER);
+    task.runBlockWithoutRestart(Revision.LATEST, SECOND_ORDER);
     task.advanceTime(2000);
 
     assertThat(task.getTexts("counts")).containsExactly("1 1 1", "2 2 2", "timer 2");
@@ -100,7 +100,7 @@ class StoredKeysTest {
     SingleTask task = createTask(1, List.of(), Tags.class, key -> key);
     task.runBlock(Revision.V2, FIRST_ORDER);
     task.runBlock(Revision.V2, SECOND_ORDER);
-    task.runBlock(Revision.V3, SECOND_ORDER);
+    task.runBlock(Revision.LATEST, SECOND_ORDER);
     task.advanceTime(2000);
 
     assertThat(task.getTexts("counts")).endsWith("2 2 2", "timer 1", "timer 2");
@@ -124,7 +124,7 @@ class StoredKeysTest {
                       .sinkTo("reminders", Format.TEXT::toMessage));
       task.runBlock(Revision.V2, "a,b,c", "c,b,a", "b,a,c");
       task.faults = new Random(seed);
-      task.runBlock(Revision.V3, "c,b,a");
+      task.runBlock(Revision.LATEST, "c,b,a");
       task.advanceTime(1500);
       task.advanceTime(1500);
 
@@ -139,7 +139,7 @@ class StoredKeysTest {
     for (int seed = 0; seed < 10; seed++) {
       SingleTask task = createSplitKeyTask(revision);
       task.faults = new Random(seed);
-      task.runBlock(Revision.V3, "abc timer", "cba timer", "bac timer");
+      task.runBlock(Revision.LATEST, "abc timer", "cba timer", "bac timer");
       task.advanceTime(1500);
       task.advanceTime(1500);
 
@@ -154,9 +154,9 @@ class StoredKeysTest {
     for (int seed = 0; seed < 10; seed++) {
       SingleTask task = createSplitKeyTask(revision);
       task.faults = new Random(seed);
-      task.runBlock(Revision.V3, "abc count", "cba count", "bac count", "cba count");
+      task.runBlock(Revision.LATEST, "abc count", "cba count", "bac count", "cba count");
       task.advanceTime(5000);
-      task.runBlock(Revision.V3, "abc count", "cba count", "bac count");
+      task.runBlock(Revision.LATEST, "abc count", "cba count", "bac count");
 
       assertThat(task.getTexts("results")).containsExactly("1", "1", "1", "2", "1", "1", "1");
     }
@@ -169,7 +169,7 @@ class StoredKeysTest {
   void mergesKeyThatEarlierReleaseHasSplit() {
     SingleTask task = createTask(1, List.of(), Tags.class, key -> key);
     task.runBlock(Revision.V2, FIRST_ORDER, SECOND_ORDER);
-    task.runBlock(Revision.V3, FIRST_ORDER);
+    task.runBlock(Revision.LATEST, FIRST_ORDER);
 
     assertThat(task.getTexts("counts")).endsWith("3 3 3");
   }
@@ -188,8 +188,8 @@ class StoredKeysTest {
   void continuesOnlyStateOfSetWithoutOrder() {
     SingleTask task = createUnorderedKeyTask();
     task.runBlock(Revision.V2, FIRST_ORDER);
-    task.runBlock(Revision.V3, SECOND_ORDER);
-    task.runBlock(Revision.V3, FIRST_ORDER);
+    task.runBlock(Revision.LATEST, SECOND_ORDER);
+    task.runBlock(Revision.LATEST, FIRST_ORDER);
 
     assertThat(task.getTexts("counts")).containsExactly("1 1 1", "2 2 2", "3 3 3");
   }
@@ -208,7 +208,7 @@ class StoredKeysTest {
       assertThat(task.getTexts("results")).isEmpty();
 
       task.faults = new Random(seed);
-      task.runBlockWithoutRestart(Revision.V3, order + " set 1500");
+      task.runBlockWithoutRestart(Revision.LATEST, order + " set 1500");
       task.advanceTime(1000);
 
       assertThat(task.getTexts("results"))
@@ -225,7 +225,7 @@ class StoredKeysTest {
     SingleTask task = createTimerTask();
     task.runBlock(Revision.V2, "cba set 1", "bca set 1");
     task.advanceTime(Revision.V2, 1000);
-    task.runBlock(Revision.V3, "z count");
+    task.runBlock(Revision.LATEST, "z count");
 
     assertThat(task.getTexts("results")).containsOnlyOnce("timer 1");
   }
@@ -237,7 +237,7 @@ class StoredKeysTest {
     task.runBlock(Revision.V2, timerOrder + " set 1", valueOrder + " count");
     task.advanceTime(Revision.V2, 1000);
     task.faults = new Random(0);
-    task.runBlock(Revision.V3, "abc count");
+    task.runBlock(Revision.LATEST, "abc count");
 
     assertThat(task.getTexts("results")).containsExactly("1", "timer 1", "2");
   }
@@ -249,7 +249,7 @@ class StoredKeysTest {
     task.runBlock(
         Revision.V2, timerOrder + " set 1", timerOrder + " delete 1", valueOrder + " count");
     task.faults = new Random(0);
-    task.runBlock(Revision.V3, "ab count");
+    task.runBlock(Revision.LATEST, "ab count");
     task.advanceTime(1000);
 
     assertThat(task.getTexts("results")).containsExactly("1", "2");
@@ -262,7 +262,7 @@ class StoredKeysTest {
     SingleTask task = createTimerTask();
     task.runBlock(Revision.V2, timerOrder + " set 1", valueOrder + " count");
     assertStopsAndDeploy(task, "ab count");
-    task.runBlock(Revision.V3, "ab count");
+    task.runBlock(Revision.LATEST, "ab count");
     task.advanceTime(1000);
 
     assertThat(task.getTexts("results")).containsExactly("1", "2", "timer 1");
@@ -285,7 +285,7 @@ class StoredKeysTest {
         createTask(1, List.of(), format, switchCodec(format, isFirstRelease), key -> key);
     task.runBlock(Revision.V2, "{\"time\":1000}");
     isFirstRelease.set(false);
-    task.runBlock(Revision.V3, "{\"time\":1000}");
+    task.runBlock(Revision.LATEST, "{\"time\":1000}");
 
     assertThat(task.getTexts("counts")).containsExactly("1 1 1", "2 2 2");
   }
@@ -304,7 +304,7 @@ class StoredKeysTest {
             _ -> new Untyped(7L));
     task.runBlock(Revision.V2, "{}");
     isFirstRelease.set(false);
-    task.runBlock(Revision.V3, "{}");
+    task.runBlock(Revision.LATEST, "{}");
 
     assertThat(task.getTexts("counts"))
         .containsExactly("1 1 1", hasFirstReleaseTables ? "2 2 2" : "1 1 1");
@@ -314,7 +314,7 @@ class StoredKeysTest {
   void findsTimeThatFirstReleaseParsedAsUtc() {
     SingleTask task = createTask(1, List.of(), Local.class, key -> key);
     task.runBlock(Revision.V1, formatTime("+02:00"));
-    task.runBlock(Revision.V3, formatTime("+02:00"));
+    task.runBlock(Revision.LATEST, formatTime("+02:00"));
 
     assertThat(task.getTexts("counts")).containsExactly("1 1 1", "2 2 2");
   }
@@ -323,21 +323,21 @@ class StoredKeysTest {
   void stopsAtTimeWhoseStateIsInAnotherTask() {
     SingleTask task = createTask(64, List.of(), Local.class, key -> key);
     task.runBlock(Revision.V1, formatTime("+02:00"));
-    task.runBlock(Revision.V3, formatTime("Z"));
+    task.runBlock(Revision.LATEST, formatTime("Z"));
 
-    assertThatThrownBy(() -> task.runBlock(Revision.V3, formatTime("+02:00")))
+    assertThatThrownBy(() -> task.runBlock(Revision.LATEST, formatTime("+02:00")))
         .isInstanceOf(Error.class)
         .hasMessageContainingAll("stage 'count'", "convert the time to UTC");
   }
 
   private static void assertStopsUntilDeploy(SingleTask task, String key) {
     assertStopsAndDeploy(task, key);
-    task.runBlock(Revision.V3, key);
+    task.runBlock(Revision.LATEST, key);
     assertThat(task.getTexts("counts")).containsExactly("1 1 1", "1 1 1", "2 2 2");
   }
 
   private static void assertStopsAndDeploy(SingleTask task, String key) {
-    assertThatThrownBy(() -> task.runBlock(Revision.V3, key))
+    assertThatThrownBy(() -> task.runBlock(Revision.LATEST, key))
         .isInstanceOf(Error.class)
         .hasMessageContainingAll("stage 'count'", "deploy");
 
@@ -352,7 +352,7 @@ class StoredKeysTest {
     Function<String, Tags> selector =
         text -> {
           var names = new LinkedHashSet<>(List.of(text.split(" ", 2)[0].split("")));
-          return new Tags(Revision.getCurrent() == Revision.V3 ? Set.copyOf(names) : names);
+          return new Tags(Revision.getCurrent() == Revision.LATEST ? Set.copyOf(names) : names);
         };
     return new SingleTask(
         1,
@@ -374,7 +374,7 @@ class StoredKeysTest {
         1,
         List.of(),
         Tags.class,
-        key -> Revision.getCurrent() == Revision.V3 ? new Tags(Set.copyOf(key.names())) : key);
+        key -> Revision.getCurrent() == Revision.LATEST ? new Tags(Set.copyOf(key.names())) : key);
   }
 
   private static String formatTime(String offset) {

@@ -12,7 +12,7 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.api.state.ValueState;
 import java.time.Duration;
 import java.util.List;
@@ -71,7 +71,7 @@ class UndecodableKeysTest {
   void turnsTimerThatIsDueAtOnceIntoDeadLetter() {
     SingleTask task = createTask(CUSTOM_CODEC, key -> key);
     task.advanceTime(2000);
-    task.runBlock(Revision.V3, "a timer", "bad timer", "b timer");
+    task.runBlock(Revision.LATEST, "a timer", "bad timer", "b timer");
 
     assertThat(task.getTexts("results")).containsExactly("a", "b");
     assertThat(task.getTexts(Pipeline.DEAD_LETTER_TOPIC)).hasSize(1);
@@ -80,7 +80,7 @@ class UndecodableKeysTest {
   @Test
   void turnsTimerIntoDeadLetterIfConstructorRejectsKey() {
     SingleTask task = createTask(Codecs.ofRecord(Name.class), Name::new);
-    task.runBlock(Revision.V3, "bad timer", "b timer");
+    task.runBlock(Revision.LATEST, "bad timer", "b timer");
     ScopedValue.where(IS_VALIDATING, true).run(() -> task.advanceTime(2000));
 
     assertThat(task.getTexts("results")).containsExactly("Name[text=b]");
@@ -90,7 +90,7 @@ class UndecodableKeysTest {
   @Test
   void ignoresWakeupsThatOutliveAllEntriesOfKey() {
     SingleTask task = createTask(CUSTOM_CODEC, key -> key);
-    task.runBlock(Revision.V3, "bad cancel", "b timer");
+    task.runBlock(Revision.LATEST, "bad cancel", "b timer");
     task.advanceTime(1000);
     task.advanceTime(1000);
 
@@ -116,7 +116,7 @@ class UndecodableKeysTest {
           }
         };
     SingleTask task = createTask(codec, Name::new);
-    task.runBlock(Revision.V3, "bad cancel", "b timer");
+    task.runBlock(Revision.LATEST, "bad cancel", "b timer");
     task.advanceTime(1000);
 
     assertThatCode(() -> ScopedValue.where(IS_VALIDATING, true).run(() -> task.advanceTime(1000)))
@@ -132,7 +132,7 @@ class UndecodableKeysTest {
       task.faults = new Random(0);
       task.advanceTime(5000);
       task.getTexts("results").clear();
-      task.runBlock(Revision.V3, "bad count", "b count");
+      task.runBlock(Revision.LATEST, "bad count", "b count");
 
       assertThat(task.getTexts("results")).containsExactly("1", "1");
       assertThat(task.getTexts(Pipeline.DEAD_LETTER_TOPIC)).isEmpty();

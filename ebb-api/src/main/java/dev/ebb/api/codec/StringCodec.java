@@ -1,5 +1,6 @@
 package dev.ebb.api.codec;
 
+import dev.ebb.api.compat.ReplayRules;
 import java.nio.charset.StandardCharsets;
 
 /**
@@ -24,7 +25,7 @@ record StringCodec() implements Codec<String> {
       return;
     }
     encoder.truncate(startSize);
-    boolean isUtf8 = findUnpairedSurrogate(text, 0) < 0 || Revision.getCurrent() == Revision.V1;
+    boolean isUtf8 = findUnpairedSurrogate(text, 0) < 0 || ReplayRules.REPLACED_SURROGATES.isActive();
     encoder.writeBytes(isUtf8 ? Bytes.encodeUtf8(text) : encodeWithSurrogates(text));
   }
 

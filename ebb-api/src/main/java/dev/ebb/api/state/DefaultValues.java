@@ -1,8 +1,9 @@
 package dev.ebb.api.state;
 
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.Revision;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
@@ -75,12 +76,12 @@ final class DefaultValues {
   @SuppressWarnings("unchecked") // A copy has the class of its original.
   static <V> Supplier<V> createFactory(V value, Codec<V> codec) {
     Supplier<V> factory = createCopyFactory(value, codec);
-    if (isImmutable(value) || !isImmutable(value, Revision.V2)) {
+    if (isImmutable(value) || !isImmutable(value, /* isShallow= */ true)) {
       return factory;
     }
     // Earlier releases shared this value. Changes by their replays must not reach later copies.
     return () -> {
-      if (Revision.getCurrent().isBefore(Revision.V3)) {
+      if (ReplayRules.SHARED_DEFAULT_PARTS.isActive()) {
         FACTORIES_BY_SHARED_VALUE.computeIfAbsent(
             value, _ -> createCopyFactory(factory.get(), codec));
         return value;
@@ -96,9 +97,8 @@ final class DefaultValues {
         .orElseGet(
             () -> {
               boolean isConstant = hasOnlyConstantFields(value);
-              // The second release copied such a value too, which broke a comparison with ==.
               return () ->
-                  isConstant && Revision.getCurrent() != Revision.V2
+                  isConstant && !ReplayRules.COPIED_CONSTANT_DEFAULTS.isActive()
                       ? value
                       : codec.fromByteArray(codec.toByteArray(value));
             });
@@ -148,22 +148,22 @@ final class DefaultValues {
   }
 
   private static boolean isImmutable(Object value) {
-    return isImmutable(value, Revision.LATEST);
+    return isImmutable(value, /* isShallow= */ false);
   }
 
-  /** V2 inspected neither a map's values nor the field behind a record's accessor. */
+  /** With {@code isShallow}, inspects neither a map's values nor the field behind a record's accessor. */
   @SuppressWarnings("ReferenceEquality") // List.copyOf returns an unmodifiable list itself.
-  private static boolean isImmutable(Object value, Revision revision) {
+  private static boolean isImmutable(Object value, boolean isShallow) {
     return switch (value) {
       case null -> true;
       case Enum<?> _ -> true;
       case List<?> list ->
-          list.stream().allMatch(element -> element != null && isImmutable(element, revision))
+          list.stream().allMatch(element -> element != null && isImmutable(element, isShallow))
               && List.copyOf(list) == list;
       case Map<?, ?> map when map.getClass() == UNMODIFIABLE_MAP_CLASS ->
-          revision == Revision.V2 || isConstantMapValue(map);
+          isShallow || isConstantMapValue(map);
       case Record record ->
-          listComponents(record, revision).stream().allMatch(part -> isImmutable(part, revision));
+          listComponents(record, isShallow).stream().allMatch(part -> isImmutable(part, isShallow));
       default ->
           IMMUTABLE_CLASSES.contains(value.getClass())
               || value.getClass().getPackageName().equals("java.time")
@@ -190,7 +190,7 @@ final class DefaultValues {
                   .allMatch(entry -> entry.getKey() != null && isConstantMapValue(entry.getValue()))
               && (CONSTANT_COLLECTION_CLASSES.contains(map.getClass()) || Map.copyOf(map) == map);
       case Record record when !isImmutable(record) ->
-          listComponents(record, Revision.LATEST).stream()
+          listComponents(record, /* isShallow= */ false).stream()
               .allMatch(part -> part == null || isConstantMapValue(part));
       default -> isImmutable(value) || hasOnlyConstantFields(value);
     };
@@ -223,7 +223,7 @@ final class DefaultValues {
             .map(RecordComponent::getType)
             .toArray(Class<?>[]::new);
     return combineParts(
-        listComponents(record, Revision.LATEST),
+        listComponents(record, /* isShallow= */ false),
         components -> {
           try {
             Constructor<?> constructor = record.getClass().getDeclaredConstructor(types);
@@ -235,7 +235,7 @@ final class DefaultValues {
         });
   }
 
-  private static List<Object> listComponents(Record record, Revision revision) {
+  private static List<Object> listComponents(Record record, boolean isShallow) {
     var components = new ArrayList<Object>();
     for (RecordComponent component : record.getClass().getRecordComponents()) {
       Method accessor = component.getAccessor();
@@ -247,7 +247,7 @@ final class DefaultValues {
         Object result = accessor.invoke(record);
         // An accessor may return an unmodifiable copy of a field that another method modifies.
         components.add(
-            revision != Revision.V2 && Objects.equals(fieldValue, result) ? fieldValue : result);
+            !isShallow && Objects.equals(fieldValue, result) ? fieldValue : result);
       } catch (ReflectiveOperationException e) {
         throw new IllegalArgumentException("cannot read the default value " + record, e);
       }

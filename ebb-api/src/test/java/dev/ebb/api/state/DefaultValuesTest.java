@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ebb.api.Format;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.Revision;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;

@@ -11,7 +11,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives every stored deadline a wakeup, since {@link dev.ebb.api.codec.Revision#V2} could lose one
+ * Gives every stored deadline a wakeup, since the second release could lose one
  * in a cold read. A second wakeup of an entry is harmless. The result depends only on the store's
  * content, so a replay repeats it.
  */

@@ -1,9 +1,10 @@
 package dev.ebb.runtime.keyed;
 
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.runtime.schema.Schemas;
 import dev.ebb.state.PrefixScan;
@@ -78,7 +79,7 @@ public final class KeyVariantScan {
 
   /** Returns false if {@code shouldYield} cut the scan short. Call it at the start of a block. */
   public boolean continueScan(BooleanSupplier shouldYield) {
-    if (!hasKeys || marker.exists() || Revision.getCurrent().isBefore(Revision.V3)) {
+    if (!hasKeys || marker.exists() || ReplayRules.SINGLE_KEY_ENCODING.isActive()) {
       return true;
     }
     if (!hasStarted) {

@@ -1,10 +1,11 @@
 package dev.ebb.runtime.keyed;
 
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.api.codec.UnorderedContainer;
 import dev.ebb.runtime.schema.Schemas;
@@ -107,7 +108,7 @@ public final class LegacyKeyCodec<K> implements Codec<K> {
         mayUseFormat
             ? schemas.hasLegacyKeys() || !variants.isEmpty()
             : schemas.hasLegacyKeys() && mayContainSurrogate(encoder, start);
-    if (!mayHaveOtherEncoding || Revision.getCurrent().isBefore(Revision.V3)) {
+    if (!mayHaveOtherEncoding || ReplayRules.SINGLE_KEY_ENCODING.isActive()) {
       return;
     }
     Candidates candidates =

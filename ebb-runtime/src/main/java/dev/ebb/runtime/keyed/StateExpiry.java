@@ -1,12 +1,13 @@
 package dev.ebb.runtime.keyed;
 
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
@@ -138,7 +139,7 @@ public final class StateExpiry {
    * Call it at the start of a block.
    */
   public boolean repairWakeups(BooleanSupplier shouldYield) {
-    if (repair == null || Revision.getCurrent().isBefore(Revision.V3)) {
+    if (repair == null || ReplayRules.UNREPAIRED_DEADLINES.isActive()) {
       return true;
     }
     while (repair.runStep()) {
@@ -236,7 +237,7 @@ public final class StateExpiry {
     }
     return (encodedName, isPresent, write) -> {
       var entry = new Entry(table.getNumber(), Bytes.wrap(encodedName));
-      if (!Revision.getCurrent().isBefore(Revision.V3)
+      if (!ReplayRules.UNREPAIRED_DEADLINES.isActive()
           && selectDeadline(entry).getRaw() != null
           && !isPresent.getAsBoolean()) {
         selectDeadline(entry).remove();

@@ -1,11 +1,12 @@
 package dev.ebb.runtime.keyed;
 
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.api.state.ListState;
 import dev.ebb.state.StateUnavailableException;
 import java.util.ArrayList;
@@ -130,7 +131,7 @@ record StoredList<V>(KeyedTable table, Codec<V> codec) implements ListState<V> {
       return;
     }
     // Earlier revisions also removed all elements before it.
-    while (Revision.getCurrent().isBefore(Revision.V3) && header.start() < position) {
+    while (ReplayRules.LIST_PREFIX_EXPIRY.isActive() && header.start() < position) {
       header = removeElement(header, header.start());
     }
     removeElement(header, position);

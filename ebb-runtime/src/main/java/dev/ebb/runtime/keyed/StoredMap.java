@@ -1,11 +1,12 @@
 package dev.ebb.runtime.keyed;
 
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.state.StateUnavailableException;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -62,7 +63,7 @@ final class StoredMap<M, V> implements IndexedMap<M, V> {
   @Override
   public void put(M mapKey, V value) {
     Mapping<?> previous =
-        decodesUnreadEntries()
+        ReplayRules.DECODED_UNREAD_ENTRIES.isActive()
             ? findMapping(mapKey, mappingCodec)
             : findMapping(mapKey, RAW_MAPPING_CODEC);
     int slot = previous == null ? size() : previous.slot;
@@ -77,7 +78,7 @@ final class StoredMap<M, V> implements IndexedMap<M, V> {
   public void remove(M mapKey) {
     table.countElementRead();
     try {
-      if (decodesUnreadEntries()) {
+      if (ReplayRules.DECODED_UNREAD_ENTRIES.isActive()) {
         removeMapping(mapKey, keyCodec, mappingCodec);
       } else {
         removeMapping(mapKey, StateExpiry.REMAINING_BYTES, RAW_MAPPING_CODEC);
@@ -141,7 +142,7 @@ final class StoredMap<M, V> implements IndexedMap<M, V> {
 
   @Override
   public void clear() {
-    Codec<?> nameCodec = decodesUnreadEntries() ? keyCodec : StateExpiry.REMAINING_BYTES;
+    Codec<?> nameCodec = ReplayRules.DECODED_UNREAD_ENTRIES.isActive() ? keyCodec : StateExpiry.REMAINING_BYTES;
     removeMappings(nameCodec);
   }
 
@@ -154,13 +155,7 @@ final class StoredMap<M, V> implements IndexedMap<M, V> {
     setSize(0);
   }
 
-  /**
-   * Earlier releases decoded the entries that a write replaces or moves, which fails for a constant
-   * that a deploy has removed.
-   */
-  private static boolean decodesUnreadEntries() {
-    return Revision.getCurrent().isBefore(Revision.V3);
-  }
+
 
   private <T> @Nullable Mapping<T> findMapping(M mapKey, Codec<Mapping<T>> codec) {
     table.countElementRead();

@@ -1,7 +1,8 @@
 package dev.ebb.runtime.keyed;
 
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.codec.Codec;
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.api.state.ValueState;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -101,7 +102,7 @@ final class StoredValue<V> implements ValueState<V> {
 
   private boolean isSetToNull(int cell) {
     return (cell != ValueRows.NO_CELL || selectOwnEntry().getRaw() != null)
-        && Revision.getCurrent() != Revision.V1;
+        && !ReplayRules.NULL_AS_DEFAULT.isActive();
   }
 
   private void removeFromRow() {

@@ -1,11 +1,12 @@
 package dev.ebb.runtime.operator;
 
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.KeyType;
 import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.Topology;
@@ -112,9 +113,12 @@ final class ChainContext {
     }
   }
 
-  /** Has each stage send its watermark in the current block, changed or not. */
+  /** Returns whether the current block is the replay of one that ran with {@code rule}. */
+boolean follows(ReplayRules rule) { return rule.isActiveIn(revision); }
+
+/** Has each stage send its watermark in the current block, changed or not. */
   void requestWatermarkRepeat() {
-    if (!revision.isBefore(Revision.V3)) {
+    if (!follows(ReplayRules.UNREPEATED_WATERMARKS)) {
       watermarkRequestCount++;
     }
   }

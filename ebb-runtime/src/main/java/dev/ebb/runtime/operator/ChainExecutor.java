@@ -1,11 +1,12 @@
 package dev.ebb.runtime.operator;
 
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.Message;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.Counters;
 import dev.ebb.cluster.control.TaskProgress;
@@ -148,7 +149,7 @@ public final class ChainExecutor {
   /** Sets the revision that the following blocks run with. */
   public void setRevision(Revision revision) {
     chain.revision = revision;
-    if (revision == Revision.V1) {
+    if (chain.follows(ReplayRules.LOSSY_KEYS)) {
       chain.state.getSchemas().markLegacyKeys();
     }
   }
@@ -164,7 +165,7 @@ public final class ChainExecutor {
     chain.deadLetters.beginBlock();
     chain.timeMs = timeMs;
     chain.timerClockMs = timeMs;
-    boolean isBounded = !chain.isSpeculative && !chain.revision.isBefore(Revision.V3);
+    boolean isBounded = !chain.isSpeculative && !chain.follows(ReplayRules.UNBOUNDED_OUTPUT);
     for (OutputQueue queue : chain.output.getQueues()) {
       queue.beginBlock(isBounded);
     }
@@ -520,7 +521,7 @@ public final class ChainExecutor {
       }
     }
     if (abandonedRecords.releaseNextRecord()
-        || (chain.revision != Revision.V1 && fireOverdueTimers(shouldYield))
+        || (!chain.follows(ReplayRules.UNFIRED_OVERDUE_TIMERS) && fireOverdueTimers(shouldYield))
         || deleteExpiredEntries()) {
       return true;
     }

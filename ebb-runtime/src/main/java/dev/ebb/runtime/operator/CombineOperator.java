@@ -1,10 +1,11 @@
 package dev.ebb.runtime.operator;
 
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.runtime.keyed.BatchKeys;
 import dev.ebb.runtime.operator.CombineGroups.Group;
@@ -79,7 +80,7 @@ final class CombineOperator extends Operator {
 
   /** Returns whether the current block's revision encodes the groups at the block's end. */
   boolean encodesGroups() {
-    return !chain.revision.isBefore(Revision.V3) && !chain.isSpeculative;
+    return !chain.follows(ReplayRules.UNENCODED_COMBINE_GROUPS) && !chain.isSpeculative;
   }
 
   boolean hasUnencodedGroups() {

@@ -1,10 +1,11 @@
 package dev.ebb.runtime.operator;
 
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.KeyType;
 import dev.ebb.api.Message;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.keyed.BatchKeys;
@@ -79,7 +80,7 @@ final class DeadLetterReplayer {
     List<Edge> edges = new RedriveInputs(chain).listCandidates(header);
     Edge edge = edges.getFirst();
     if (header.schema() != null
-        && !chain.revision.isBefore(Revision.V3)
+        && !chain.follows(ReplayRules.UNCHECKED_REPLAY_SCHEMA)
         && !isCheckedByDeploys(header.schema(), edge)) {
       requireNoReplacement(
           header.schema(), edge, header.hasOutlines() ? Role.RECORD : Role.LEGACY_RECORD);
@@ -143,7 +144,7 @@ final class DeadLetterReplayer {
 
   /** Returns whether a task of the target's chain can select a record's key on {@code edge}. */
   private boolean canReroute(Edge edge) {
-    return edge.input().keySelector() != null && !chain.revision.isBefore(Revision.V3);
+    return edge.input().keySelector() != null && !chain.follows(ReplayRules.NO_REROUTING);
   }
 
   private static long getPosition(RedriveHeader.Id id) {

@@ -1,10 +1,11 @@
 package dev.ebb.runtime.operator;
 
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.Message;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.runtime.graph.Edge;
 import java.util.Arrays;
 import java.util.List;
@@ -144,7 +145,7 @@ final class DeadLetters {
         record instanceof Message ? null : edge.input().codec().getSchema(),
         record instanceof Message message ? message.headers().size() : 0,
         key == null ? new RedriveInputs(chain).listExcludedStages(edge) : null,
-        chain.revision.isBefore(Revision.V3) ? null : stage.isTopic());
+        chain.follows(ReplayRules.REPLAY_TARGET_BY_NAME) ? null : stage.isTopic());
   }
 
   private RedriveHeader.Id createId() {

@@ -1,7 +1,8 @@
 package dev.ebb.runtime.operator;
 
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.Stage;
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.Revision;
 import java.util.BitSet;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -75,7 +76,7 @@ final class EventTimeKeyedOperator extends KeyedOperator {
     releasedBatch = null;
     HeldRecords.Entry next = heldRecords.findFirstEntry();
     heldWatermarkMs = next == null ? Long.MAX_VALUE : next.watermarkMs();
-    if (chain.revision.isBefore(Revision.V3) || !mustPostponeTimers()) {
+    if (chain.follows(ReplayRules.UNPOSTPONED_TIMERS) || !mustPostponeTimers()) {
       if (releaseDeferredTimers() || super.fireTimers(shouldYield)) {
         return true;
       }

@@ -1,8 +1,9 @@
 package dev.ebb.runtime.operator;
 
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Codec;
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.runtime.keyed.TaskValue;
 import dev.ebb.runtime.watermark.EventTimeCodec;
 import dev.ebb.runtime.watermark.MergedWatermark;
@@ -192,7 +193,7 @@ final class EventTimeOperator extends Operator implements WatermarkSource {
   @Override
   void process(Object record, int keyIndex) {
     long timeMs = Math.max(0, settings.timeSelector().applyAsLong(record));
-    if (timeMs - chain.timeMs <= maxSkewMs || chain.revision == Revision.V1) {
+    if (timeMs - chain.timeMs <= maxSkewMs || chain.follows(ReplayRules.UNLIMITED_SKEW)) {
       timeMs = Math.min(timeMs, chain.timeMs);
       batchMaxTimeMs = Math.max(batchMaxTimeMs, timeMs);
       SourceReport source = chain.sourceReport;
@@ -240,7 +241,7 @@ final class EventTimeOperator extends Operator implements WatermarkSource {
     if (chain.sourceReport == null && isBatchPlausible(producers.clock())) {
       boolean wasIdle = previous.idleTimer.hasExpired(idleTimeoutMs);
       producers =
-          chain.revision.isBefore(Revision.V3)
+          chain.follows(ReplayRules.UNTRACKED_PRODUCER_SKEW)
               ? ProducerClock.of(addBatch(producers.clock(), wasIdle))
               : producers.addBatch(batchTimesMs, wasIdle, settings, chain.timeMs);
       idleTimer = IdleTimer.start(chain.timeMs);
@@ -341,6 +342,6 @@ final class EventTimeOperator extends Operator implements WatermarkSource {
   }
 
   private long getMaxLagMs() {
-    return chain.revision == Revision.V1 ? Long.MAX_VALUE : limits.maxLagMs();
+    return chain.follows(ReplayRules.UNLIMITED_SKEW) ? Long.MAX_VALUE : limits.maxLagMs();
   }
 }

@@ -1,10 +1,11 @@
 package dev.ebb.runtime.operator;
 
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.KeyType;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.BatchKeys;
@@ -101,7 +102,7 @@ final class HandoffReader implements CallSite {
                 ? codec.decode(decoder)
                 : earlierRecords.decode(senderVersion, decoder));
     if (keySelector != null) {
-      if (senderVersion != version && !chain.revision.isBefore(Revision.V3)) {
+      if (senderVersion != version && !chain.follows(ReplayRules.NO_REROUTING)) {
         rerouteRecord(record, senderVersion);
         return;
       }

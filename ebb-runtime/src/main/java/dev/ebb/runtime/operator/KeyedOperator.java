@@ -1,12 +1,13 @@
 package dev.ebb.runtime.operator;
 
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.KeyedContext;
 import dev.ebb.api.KeyedProcessFunction;
 import dev.ebb.api.Message;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
@@ -175,7 +176,7 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
 
   @Override
   public void setTimer(long timeMs) {
-    if (chain.revision.isBefore(Revision.V3)) {
+    if (chain.follows(ReplayRules.ONE_TIMER_PER_ADVANCE)) {
       timers.add(timeMs, getPassedTimeMs(timeMs));
     } else if (mustDeferTimer(timeMs)) {
       timers.addDeferred(timeMs, getReachedTimeMs());
@@ -206,7 +207,7 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
     return hasReachedCallLimit();
   }
 
-  /** Returns the time after which a timer is due that a block before {@link Revision#V3} sets. */
+  /** Returns the time after which a timer is due under {@link ReplayRules#ONE_TIMER_PER_ADVANCE}. */
   long getPassedTimeMs(long timeMs) {
     return timeMs > chain.timerClockMs && !hasReachedCallLimit()
         ? chain.timerClockMs

@@ -1,10 +1,11 @@
 package dev.ebb.runtime.operator;
 
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.KeyType;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.DocumentOutline;
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.StageGraph;
@@ -56,7 +57,7 @@ public final class LegacyTimeCheck {
   void checkKey(Object record, Object key, int shardCount) {
     if (chain.isSpeculative
         || chain.keyObserver != null
-        || chain.revision.isBefore(Revision.V3)
+        || chain.follows(ReplayRules.SINGLE_KEY_ENCODING)
         || !chain.state.getSchemas().hasSkippedSecondRelease()) {
       return;
     }

@@ -1,12 +1,13 @@
 package dev.ebb.runtime.operator;
 
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.Context;
 import dev.ebb.api.LateRecordException;
 import dev.ebb.api.Message;
 import dev.ebb.api.OutputTag;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.control.Counters;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.keyed.BatchKeys;
@@ -296,7 +297,7 @@ abstract class Operator implements Context<Object>, CallSite {
 
   /** Routes the outputs of the finished calls if they are large, and returns whether it has. */
   final boolean routeIfLarge() {
-    if (unroutedCount < nextEstimateCount || chain.revision.isBefore(Revision.V3)) {
+    if (unroutedCount < nextEstimateCount || chain.follows(ReplayRules.UNBOUNDED_OUTPUT)) {
       return false;
     }
     nextEstimateCount = unroutedCount + RECORDS_PER_ESTIMATE;

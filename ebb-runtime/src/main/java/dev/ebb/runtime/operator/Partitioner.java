@@ -1,9 +1,10 @@
 package dev.ebb.runtime.operator;
 
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.KeyType;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.api.codec.SinkEncoding;
 import dev.ebb.api.codec.UnorderedContainer;
 import dev.ebb.runtime.graph.Edge;
@@ -149,7 +150,7 @@ final class Partitioner implements CallSite {
   }
 
   private void sendHandoff(@Nullable Object sentKey, Object record, int firstShard, int endShard) {
-    boolean mayNormalize = mayUseFormat && !chain.revision.isBefore(Revision.V3);
+    boolean mayNormalize = mayUseFormat && !chain.follows(ReplayRules.HASH_ORDER_CHECKSUMS);
     long hashTableCount = mayNormalize ? UnorderedContainer.HASHED.getWriteCount() : 0;
     Encoder handoff = chain.beginRecord();
     encodeHandoff(sentKey, record, handoff);

@@ -1,6 +1,7 @@
 package dev.ebb.runtime.operator;
 
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.ReplayRules;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.runtime.schema.RestoredFields;
 
 /**
@@ -22,7 +23,7 @@ final class SplitKeyCheck {
     if (isLossAccepted
         || chain.isSpeculative
         || chain.keyObserver != null
-        || chain.revision.isBefore(Revision.V3)
+        || chain.follows(ReplayRules.SINGLE_KEY_ENCODING)
         || !chain.getKeys().hasUnreachableState()) {
       return;
     }

@@ -1,8 +1,9 @@
 package dev.ebb.runtime.operator;
 
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Decoder;
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.control.TaskProgress;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.StageGraph;
@@ -112,7 +113,7 @@ final class StageWatermark {
 
   /** Returns a watermark that no later output of the stage precedes. */
   private Watermark getOutputWatermark() {
-    if (chain.revision.isBefore(Revision.V3)) {
+    if (chain.follows(ReplayRules.UNPOSTPONED_TIMERS)) {
       return current;
     }
     long postponedTimeMs = operator.getPostponedTimeMs();

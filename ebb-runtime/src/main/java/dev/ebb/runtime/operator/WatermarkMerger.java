@@ -1,8 +1,9 @@
 package dev.ebb.runtime.operator;
 
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Codec;
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.runtime.graph.StageGraph;
 import dev.ebb.runtime.keyed.TaskValue;
 import dev.ebb.runtime.watermark.EventTimeCodec;
@@ -181,7 +182,7 @@ final class WatermarkMerger implements WatermarkSource {
   }
 
   private List<Watermark> mergeSiblings(List<Watermark> inputs) {
-    if (chain.revision.isBefore(Revision.V3)) {
+    if (chain.follows(ReplayRules.UNMERGED_SIBLING_WATERMARKS)) {
       return inputs;
     }
     var merged = new ArrayList<Watermark>();

@@ -1,11 +1,12 @@
 package dev.ebb.runtime.schema;
 
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.api.codec.Schema.Document;
 import dev.ebb.api.codec.Schema.ListOf;
@@ -118,7 +119,7 @@ public final class SchemaConversion {
         revision ->
             createReaderForCurrentRevision(
                 written,
-                revision.isBefore(Revision.V3) ? List.of() : laterSchemas,
+                ReplayRules.DIRECT_CONVERSION.isActiveIn(revision) ? List.of() : laterSchemas,
                 projections,
                 staleFields,
                 codec);
@@ -337,7 +338,7 @@ public final class SchemaConversion {
 
   private Transcoder compareUnions(UnionOf written, UnionOf expected) {
     int[] tags =
-        Revision.getCurrent().isBefore(Revision.V3)
+        ReplayRules.VARIANTS_BY_SIMPLE_NAME.isActive()
             ? matchNames(written.variants(), expected.variants())
             : VariantMatcher.matchVariants(written, expected);
     checkOrder(tags, expected);
@@ -361,7 +362,7 @@ public final class SchemaConversion {
     Transcoder key = compareSchemas(written.key(), expected.key(), location);
     // Distinct keys could become equal, but not through a loss, which makes their values
     // unreadable.
-    boolean allowsLoss = !Revision.getCurrent().isBefore(Revision.V3);
+    boolean allowsLoss = !ReplayRules.FIXED_KEY_SCHEMAS.isActive();
     return changes.stream()
             .skip(previousChangeCount)
             .anyMatch(change -> !allowsLoss || change.severity() != Severity.LOSSY)

@@ -1,9 +1,10 @@
 package dev.ebb.runtime.schema;
 
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.api.codec.StaleFields;
 import dev.ebb.cluster.metadata.Layout;
@@ -130,7 +131,7 @@ public final class StateSchemas {
       return;
     }
     List<Change> changes =
-        Revision.getCurrent().isBefore(Revision.V3)
+        ReplayRules.FIXED_KEY_SCHEMAS.isActive()
             ? new SchemaConversion(stored, schema).getChanges()
             : KeySchemas.listEncodingChanges(stored, schema);
     if (!changes.isEmpty()) {

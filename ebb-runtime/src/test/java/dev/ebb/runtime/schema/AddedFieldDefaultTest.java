@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.metadata.Layout;
 import java.util.List;
 import java.util.Map;

@@ -7,7 +7,7 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.Revision;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 

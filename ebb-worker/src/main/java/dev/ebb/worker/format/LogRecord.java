@@ -3,7 +3,7 @@ package dev.ebb.worker.format;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.runtime.operator.SkippedCall;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,6 @@
 package dev.ebb.worker.task;
 
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.RecoveryOverride;
 import dev.ebb.runtime.graph.Chain;

@@ -8,7 +8,7 @@ import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.Stream;
 import dev.ebb.api.codec.Codecs;
-import dev.ebb.api.codec.Revision;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.metadata.ShardCounts;
 import dev.ebb.runtime.graph.Topology;
@@ -31,7 +31,7 @@ class RedriveTargetTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"V2", "V3"})
+  @EnumSource(names = {"V2", "V3", "V4"})
   void replaysIntoTheSinkBehindAnAddedStage(Revision revision) {
     Message deadLetter = failRecord(defineSequence(Failure.SINK), revision);
 
@@ -40,7 +40,7 @@ class RedriveTargetTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"V2", "V3"})
+  @EnumSource(names = {"V2", "V3", "V4"})
   void replaysIntoTheKeyByBehindAnAddedStage(Revision revision) {
     Message deadLetter = failRecord(defineSequence(Failure.SELECTOR), revision);
 
@@ -49,7 +49,7 @@ class RedriveTargetTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"V2", "V3"})
+  @EnumSource(names = {"V2", "V3", "V4"})
   void replaysIntoTheStageIfTheSinkHasTheSameInput(Revision revision) {
     Message deadLetter = failRecord(defineBranches(Failure.STAGE), revision);
 
@@ -60,7 +60,7 @@ class RedriveTargetTest {
   @ParameterizedTest
   @EnumSource(names = {"SELECTOR", "SINK"})
   void distinguishesRecordsWithoutAKeyByTheStoredKind(Failure failure) {
-    Message deadLetter = failRecord(defineBranches(failure), Revision.V3);
+    Message deadLetter = failRecord(defineBranches(failure), Revision.LATEST);
 
     assertThat(replayDeadLetter(deadLetter, defineBranches(Failure.NONE)).outputs)
         .containsExactly(failure == Failure.SINK ? "alice" : "booked alice");

@@ -1,11 +1,10 @@
-package dev.ebb.api.codec;
+package dev.ebb.api.compat;
 
 import java.util.function.Supplier;
 
 /**
- * A generation of the behavior that determines a block's outputs. The log records the revision that
- * ran each block, and a replay follows it, defects included, so as to repeat those outputs.
- * Pipelines have no use for this class.
+ * A generation of the engine's behavior and stored formats. The log records the revision that ran
+ * each block, and a replay follows that revision's {@link ReplayRules}.
  */
 public enum Revision {
   // The log stores the ordinal, in the byte that V2 always wrote as 0. Append new constants.
@@ -16,10 +15,13 @@ public enum Revision {
   /** Release 0.1.0. */
   V1(1),
 
-  V3(3);
+  /** The third release. */
+  V3(3),
+
+  V4(4);
 
   /** The revision of everything but the replay of a block that an earlier release ran. */
-  public static final Revision LATEST = V3;
+  public static final Revision LATEST = V4;
 
   private static final ScopedValue<Revision> CURRENT = ScopedValue.newInstance();
 
@@ -34,7 +36,7 @@ public enum Revision {
     return CURRENT.orElse(LATEST);
   }
 
-  public boolean isBefore(Revision other) {
+  boolean isBefore(Revision other) {
     return number < other.number;
   }
 

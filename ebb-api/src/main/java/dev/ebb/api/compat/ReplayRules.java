@@ -1,0 +1,146 @@
+package dev.ebb.api.compat;
+
+/**
+ * The behaviors that the engine no longer has. The replay of a block follows those of the {@link
+ * Revision} that first ran it, defects included, so that it repeats the block's outputs.
+ */
+public enum ReplayRules {
+  // Codecs and default values
+
+  /** An unpaired surrogate is encoded as a question mark. */
+  REPLACED_SURROGATES(Revision.V1),
+
+  /** Keys share a default value that is mutable through a map's values or a record's field. */
+  SHARED_DEFAULT_PARTS(Revision.V2),
+
+  /** A default value with only constant fields is copied, which breaks a comparison with ==. */
+  COPIED_CONSTANT_DEFAULTS(Revision.V2, Revision.V2),
+
+  // JSON
+
+  /** JSON is read and written by Jackson's unmodified mapper. */
+  PLAIN_JSON_MAPPER(Revision.V1),
+
+  /** JSON is read and written by the mappers of the second release. */
+  SECOND_RELEASE_JSON_MAPPER(Revision.V2, Revision.V2),
+
+  /** Stored JSON and keys follow the presentation annotations and the iteration order. */
+  PRESENTED_JSON(Revision.V2),
+
+  /** A number's error is thrown unwrapped, even if its field is not read, and a message may have an unpaired surrogate. */
+  RAW_JSON_ERRORS(Revision.V2),
+
+  /** Type tags conflict with Jackson's type ids, type mappings and default typing. */
+  CONFLICTING_TYPE_TAGS(Revision.V2),
+
+  /** A sorted map with decimal keys is written in their natural order. */
+  RESORTED_DECIMAL_MAPS(Revision.V2),
+
+  /** {@code 17.0} is not read exactly as an int or a long. */
+  STRICT_INT_SYNTAX(Revision.V1),
+
+  /** {@code 17.0} is not read exactly as a short or a byte. */
+  STRICT_SHORT_SYNTAX(Revision.V2),
+
+  // Stored keys
+
+  /** A key's encoding loses time zones and unpaired surrogates. */
+  LOSSY_KEYS(Revision.V1),
+
+  /** A key has only its current encoding: no earlier one is looked up or checked. */
+  SINGLE_KEY_ENCODING(Revision.V2),
+
+  // Schemas
+
+  /** A conversion ignores the schemas between the written one and the latest. */
+  DIRECT_CONVERSION(Revision.V2),
+
+  /** The variants of a union match by their simple names alone. */
+  VARIANTS_BY_SIMPLE_NAME(Revision.V2),
+
+  /** A map key's schema cannot change, even if its encoding stays. */
+  FIXED_KEY_SCHEMAS(Revision.V2),
+
+  // Keyed state
+
+  /** A value that was set to null reads as the default value. */
+  NULL_AS_DEFAULT(Revision.V1),
+
+  /** An expiring list element also removes all elements before it. */
+  LIST_PREFIX_EXPIRY(Revision.V2),
+
+  /** A map decodes the entries that a write replaces or moves, which fails for a constant that a deploy has removed. */
+  DECODED_UNREAD_ENTRIES(Revision.V2),
+
+  /** A deadline may lack its wakeup, and outlives its removed entry. */
+  UNREPAIRED_DEADLINES(Revision.V2),
+
+  // Timers
+
+  /** Overdue timers do not fire between batches. */
+  UNFIRED_OVERDUE_TIMERS(Revision.V1),
+
+  /** A timer for a time that has passed waits for the clock's next advance. */
+  ONE_TIMER_PER_ADVANCE(Revision.V2),
+
+  /** Event-time timers are never postponed, and do not hold back the output watermark. */
+  UNPOSTPONED_TIMERS(Revision.V2),
+
+  // Event time
+
+  /** Every event time moves the watermark, however far it is from the clock. */
+  UNLIMITED_SKEW(Revision.V1),
+
+  /** A partition's clock follows only the greatest event time of each batch. */
+  UNTRACKED_PRODUCER_SKEW(Revision.V2),
+
+  /** The watermarks of the senders on one edge are not merged first. */
+  UNMERGED_SIBLING_WATERMARKS(Revision.V2),
+
+  /** A request to repeat the watermarks is ignored. */
+  UNREPEATED_WATERMARKS(Revision.V2),
+
+  // Outputs and handoffs
+
+  /** A block's outputs are routed and sent at once, whatever their size. */
+  UNBOUNDED_OUTPUT(Revision.V2),
+
+  /** A combining stage keeps its groups as objects beyond a block's end. */
+  UNENCODED_COMBINE_GROUPS(Revision.V2),
+
+  /** A handoff's checksum depends on the iteration order of hash tables. */
+  HASH_ORDER_CHECKSUMS(Revision.V2),
+
+  /** A record whose key now belongs to another task is not forwarded to that task. */
+  NO_REROUTING(Revision.V2),
+
+  // Dead letters
+
+  /** A dead letter identifies its target by the stage's name alone. */
+  REPLAY_TARGET_BY_NAME(Revision.V2),
+
+  /** A dead letter is replayed although its record's type has been replaced. */
+  UNCHECKED_REPLAY_SCHEMA(Revision.V2);
+
+  private final Revision first;
+  private final Revision last;
+
+  /** Describes a behavior of all revisions up to {@code last}. */
+  ReplayRules(Revision last) {
+    this(Revision.V1, last);
+  }
+
+  ReplayRules(Revision first, Revision last) {
+    this.first = first;
+    this.last = last;
+  }
+
+  /** Returns whether {@link Revision#getCurrent} has this behavior. */
+  public boolean isActive() {
+    return isActiveIn(Revision.getCurrent());
+  }
+
+  public boolean isActiveIn(Revision revision) {
+    return revision != Revision.LATEST && !revision.isBefore(first) && !last.isBefore(revision);
+  }
+}
