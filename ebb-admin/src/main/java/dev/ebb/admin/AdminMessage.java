@@ -10,7 +10,7 @@ import java.util.Map;
 
 /** What an admin server and a coordinator say to each other: one request per connection. */
 public sealed interface AdminMessage {
-  Protocol<AdminMessage> PROTOCOL = new Protocol<>("admin", 4, Codecs.ofSealed(AdminMessage.class));
+  Protocol<AdminMessage> PROTOCOL = new Protocol<>("admin", 5, Codecs.ofSealed(AdminMessage.class));
 
   record GetStatus() implements AdminMessage {}
 

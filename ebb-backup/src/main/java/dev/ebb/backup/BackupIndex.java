@@ -1,5 +1,7 @@
 package dev.ebb.backup;
 
+import dev.ebb.cluster.metadata.compat.MetadataDecoders;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.ObjectFormat;
@@ -18,7 +20,7 @@ public record BackupIndex(
     ClusterDescription cluster, List<String> contentHashes, Map<TaskId, String> manifestHashes) {
   static final String NAME = "backup.index";
   private static final ObjectFormat<BackupIndex> FORMAT =
-      new ObjectFormat<>(NAME, 1, Codecs.ofRecord(BackupIndex.class));
+      new ObjectFormat<>(NAME, 2, Codecs.ofRecord(BackupIndex.class), Map.of(1, MetadataDecoders.createCodec(BackupIndex.class, Revision.V3)::decode));
 
   static BackupIndex readIndex(ObjectStore backup) throws IOException {
     try {

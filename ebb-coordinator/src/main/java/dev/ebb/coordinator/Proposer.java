@@ -1,5 +1,8 @@
 package dev.ebb.coordinator;
 
+import java.util.Map;
+import dev.ebb.cluster.metadata.compat.MetadataDecoders;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.Incarnation;
@@ -34,7 +37,7 @@ import org.slf4j.LoggerFactory;
 final class Proposer implements MetadataClient, AutoCloseable {
   static final Codec<List<Command>> ENTRY_CODEC =
       new VersionedCodec<>(
-          "coordinator log entry", 7, Codecs.ofList(Codecs.ofSealed(Command.class)));
+          "coordinator log entry", 8, Codecs.ofList(Codecs.ofSealed(Command.class)), Map.of(7, Codecs.ofList(MetadataDecoders.createCodec(Command.class, Revision.V3))::decode));
   static final Codec<List<Outcome>> RESULT_CODEC = Codecs.ofList(Codecs.ofSealed(Outcome.class));
 
   private static final Logger LOG = LoggerFactory.getLogger(Proposer.class);

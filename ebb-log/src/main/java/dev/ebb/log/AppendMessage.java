@@ -7,7 +7,7 @@ import dev.ebb.cluster.io.Protocol;
 /** What a writer and a replica send each other, over one lasting connection. */
 public sealed interface AppendMessage {
   Protocol<AppendMessage> PROTOCOL =
-      new Protocol<>("log-append", 2, Codecs.ofSealed(AppendMessage.class));
+      new Protocol<>("log-append", 3, Codecs.ofSealed(AppendMessage.class));
 
   /** The size from which a writer continues in a new segment. */
   long MAX_SEGMENT_BYTES = 64 << 20;

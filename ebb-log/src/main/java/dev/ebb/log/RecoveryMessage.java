@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** The requests that seal, read and copy segments, and their responses: one pair per connection. */
 public sealed interface RecoveryMessage {
   Protocol<RecoveryMessage> PROTOCOL =
-      new Protocol<>("log-recovery", 2, Codecs.ofSealed(RecoveryMessage.class));
+      new Protocol<>("log-recovery", 3, Codecs.ofSealed(RecoveryMessage.class));
 
   /** Stops all further acknowledgements in the segments of {@code writer} with these numbers. */
   record Seal(Incarnation writer, List<Long> numbers) implements RecoveryMessage {}

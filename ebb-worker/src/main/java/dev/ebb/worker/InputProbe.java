@@ -24,7 +24,7 @@ import java.util.function.Supplier;
  */
 final class InputProbe implements AutoCloseable {
   private static final Protocol<Message> PROTOCOL =
-      new Protocol<>("input-survey", 1, Codecs.ofSealed(Message.class));
+      new Protocol<>("input-survey", 2, Codecs.ofSealed(Message.class));
 
   /** An election or a late heartbeat does not justify a connection to every owner. */
   private static final long START_DELAY_MS = 2000;

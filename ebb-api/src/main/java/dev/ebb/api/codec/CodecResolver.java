@@ -1,5 +1,6 @@
 package dev.ebb.api.codec;
 
+import dev.ebb.api.compat.Revision;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
@@ -26,8 +27,14 @@ import java.util.function.Supplier;
 final class CodecResolver {
   private final Map<Class<?>, Supplier<Codec<?>>> codecs = new HashMap<>();
   private final Set<Class<?>> visitedTypes = new HashSet<>();
+private final Revision revision;
 
   CodecResolver(Map<Class<?>, Codec<?>> customCodecs) {
+this(customCodecs, Revision.LATEST);
+}
+
+CodecResolver(Map<Class<?>, Codec<?>> customCodecs, Revision revision) {
+this.revision = revision;
     codecs.put(String.class, () -> Codecs.STRING);
     codecs.put(Bytes.class, () -> Codecs.BYTES);
     codecs.put(byte[].class, () -> Codecs.BYTE_ARRAY);
@@ -75,15 +82,22 @@ final class CodecResolver {
 
   private Supplier<CodecHandles> deriveComponent(RecordComponent component) {
     Class<?> type = component.getType();
+    Supplier<CodecHandles> handles = deriveStoredComponent(component);
+return revision.hasComponent(component) ? handles :
+ () -> CodecHandles.ofCodec(new RevisionCodec.OmittedComponent<>(handles.get().compile(type)), type);
+}
+
+private Supplier<CodecHandles> deriveStoredComponent(RecordComponent component) {
+    Class<?> type = component.getType();
     if (type.isPrimitive() && !codecs.containsKey(type)) {
       return () -> Primitives.findHandles(type);
     }
     String location = component.getDeclaringRecord().getName() + "." + component.getName();
     Supplier<Codec<?>> codec = resolveUse(component.getAnnotatedType(), location);
     return () -> CodecHandles.ofCodec(codec.get(), type);
-  }
+}
 
-  private Supplier<Codec<?>> deriveSealed(Class<?> type) {
+private Supplier<Codec<?>> deriveSealed(Class<?> type) {
     var subtypes = new ArrayList<SealedCodec.Subtype>();
     for (Class<?> subtype : type.getPermittedSubclasses()) {
       Supplier<Codec<?>> codec = resolveClass(subtype, "a subtype of " + type.getName());

@@ -1,5 +1,6 @@
 package dev.ebb.api.compat;
 
+import java.lang.reflect.RecordComponent;
 import java.util.function.Supplier;
 
 /**
@@ -36,7 +37,13 @@ public enum Revision {
     return CURRENT.orElse(LATEST);
   }
 
-  boolean isBefore(Revision other) {
+  /** Returns false if {@code component} exists only {@link Since} a later revision. */
+public boolean hasComponent(RecordComponent component) {
+  Since since = component.getAnnotation(Since.class);
+  return since == null || !isBefore(since.value());
+}
+
+boolean isBefore(Revision other) {
     return number < other.number;
   }
 

@@ -7,7 +7,7 @@ import dev.ebb.cluster.io.Protocol;
 /** What the leader and the supervisor of {@code ebb local} say: one request per connection. */
 public sealed interface ProvisioningMessage {
   Protocol<ProvisioningMessage> PROTOCOL =
-      new Protocol<>("provisioning", 1, Codecs.ofSealed(ProvisioningMessage.class));
+      new Protocol<>("provisioning", 2, Codecs.ofSealed(ProvisioningMessage.class));
 
   record StartWorker(NodeId node) implements ProvisioningMessage {}
 

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed interface ControlMessage {
   Protocol<ControlMessage> PROTOCOL =
-      new Protocol<>("control", 11, Codecs.ofSealed(ControlMessage.class));
+      new Protocol<>("control", 12, Codecs.ofSealed(ControlMessage.class));
 
   /** The period of a node's {@link Heartbeat}s. */
   Duration HEARTBEAT_INTERVAL = Duration.ofMillis(500);

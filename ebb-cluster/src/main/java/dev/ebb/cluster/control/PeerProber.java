@@ -36,7 +36,7 @@ final class PeerProber implements AutoCloseable {
   /** A probe, which the peer sends back. */
   sealed interface ProbeMessage {
     Protocol<ProbeMessage> PROTOCOL =
-        new Protocol<>("probe", 1, Codecs.ofSealed(ProbeMessage.class));
+        new Protocol<>("probe", 2, Codecs.ofSealed(ProbeMessage.class));
 
     record Echo() implements ProbeMessage {}
   }

@@ -1,5 +1,8 @@
 package dev.ebb.cluster.metadata;
 
+import java.util.Map;
+import dev.ebb.cluster.metadata.compat.MetadataDecoders;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.catalog.Catalog;
 import dev.ebb.cluster.io.ObjectFormat;
@@ -8,5 +11,5 @@ import dev.ebb.cluster.io.ObjectFormat;
 public record ClusterDescription(
     String clusterId, long timeMs, Deployment deployment, Catalog.Snapshot catalog) {
   public static final ObjectFormat<ClusterDescription> FORMAT =
-      new ObjectFormat<>("the cluster's description", 1, Codecs.ofRecord(ClusterDescription.class));
+      new ObjectFormat<>("the cluster's description", 2, Codecs.ofRecord(ClusterDescription.class), Map.of(1, MetadataDecoders.createCodec(ClusterDescription.class, Revision.V3)::decode));
 }

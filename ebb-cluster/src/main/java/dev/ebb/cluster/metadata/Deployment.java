@@ -1,5 +1,7 @@
 package dev.ebb.cluster.metadata;
 
+import dev.ebb.cluster.metadata.compat.MetadataDecoders;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.TaskId;
@@ -24,7 +26,7 @@ public record Deployment(
     @Nullable String previousHash,
     Layout layout) {
   public static final Codec<Deployment> CODEC =
-      new VersionedCodec<>("deployment", 1, Codecs.ofRecord(Deployment.class));
+      new VersionedCodec<>("deployment", 2, Codecs.ofRecord(Deployment.class), Map.of(1, MetadataDecoders.createCodec(Deployment.class, Revision.V3)::decode));
 
   /** The largest encoded size. A Raft entry must hold it. */
   public static final int MAX_BYTES = 1 << 20;

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** How a coordinator that has just started learns the Raft positions of the others. */
 sealed interface ProbeMessage {
   Protocol<ProbeMessage> PROTOCOL =
-      new Protocol<>("raft-survey", 1, Codecs.ofSealed(ProbeMessage.class));
+      new Protocol<>("raft-survey", 2, Codecs.ofSealed(ProbeMessage.class));
 
   record Query() implements ProbeMessage {}
 

@@ -5,7 +5,7 @@ import dev.ebb.cluster.io.Protocol;
 
 /** One of Ratis's calls, or its answer. The payloads are Ratis's Protobuf messages. */
 sealed interface RaftMessage {
-  Protocol<RaftMessage> PROTOCOL = new Protocol<>("raft", 2, Codecs.ofSealed(RaftMessage.class));
+  Protocol<RaftMessage> PROTOCOL = new Protocol<>("raft", 3, Codecs.ofSealed(RaftMessage.class));
 
   enum Method {
     REQUEST_VOTE,

@@ -1,5 +1,8 @@
 package dev.ebb.coordinator.state;
 
+import dev.ebb.api.compat.Since;
+import dev.ebb.cluster.metadata.compat.MetadataDecoders;
+import dev.ebb.api.compat.Revision;
 import static dev.ebb.coordinator.state.Outcomes.ACCEPTED;
 import static dev.ebb.coordinator.state.Outcomes.reject;
 
@@ -34,10 +37,11 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterState {
   private static final VersionedCodec<Snapshot> SNAPSHOT_CODEC =
       new VersionedCodec<>(
-          "coordinator snapshot",
-          9,
+          "coordinator snapshot", 10,
           Codecs.ofRecord(Snapshot.class),
-          Map.of(7, EarlierSnapshots.VERSION_7::decode, 8, EarlierSnapshots.VERSION_8::decode));
+          Map.of(7, MetadataDecoders.createCodec(Snapshot.class, Revision.V1)::decode,
+8, MetadataDecoders.createCodec(Snapshot.class, Revision.V2)::decode,
+9, MetadataDecoders.createCodec(Snapshot.class, Revision.V3)::decode));
 
   private final Membership membership;
   private final LogDirectory logs;
@@ -72,9 +76,7 @@ public final class ClusterState {
       @Nullable Integer fixedWorkerCount,
       RecordUsage usage,
       RateHistory rateHistory,
-      Command.RecordCosts costs,
-      RetentionClock retentionClock,
-      Renumbering renumbering) {}
+      @Since(Revision.V2) Command.RecordCosts costs, @Since(Revision.V3) RetentionClock retentionClock, @Since(Revision.V3) Renumbering renumbering) {}
 
   /** Creates the state of a new cluster. */
   public ClusterState() {

@@ -1,5 +1,8 @@
 package dev.ebb.coordinator.timeline;
 
+import java.util.Map;
+import dev.ebb.api.codec.RevisionCodec;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.io.ObjectFormat;
 import dev.ebb.cluster.io.ObjectStore;
@@ -17,7 +20,7 @@ import java.util.stream.Collectors;
 record PageStore(ObjectStore objectStore) {
   private static final String PREFIX = "timeline/";
   private static final ObjectFormat<Page> FORMAT =
-      new ObjectFormat<>("a page of the history", 1, Codecs.ofRecord(Page.class));
+      new ObjectFormat<>("a page of the history", 2, Codecs.ofRecord(Page.class), Map.of(1, new RevisionCodec<>(Page.class, Revision.V3)::decode));
 
   void writePage(Page page, long revision) throws IOException {
     objectStore.put(formatName(page, revision), FORMAT.encode(page));

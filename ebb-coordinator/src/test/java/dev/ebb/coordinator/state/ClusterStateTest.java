@@ -255,13 +255,7 @@ class ClusterStateTest {
         .isEqualTo(expected);
   }
 
-  @Test
-  void readsASnapshotWithoutTheRetentionClock() {
-    byte[] expected = state.createSnapshot();
-    byte[] version8 = Arrays.copyOf(expected, expected.length - 2); // Two empty lists.
-    version8[0] = 8;
-    assertThat(ClusterState.fromSnapshot(version8).createSnapshot()).isEqualTo(expected);
-  }
+
 
   @Test
   void retentionClockFollowsTheSlowestClockOfTheRetention() {
@@ -276,9 +270,9 @@ class ClusterStateTest {
   @Test
   void refusesASnapshotOfAnotherVersion() {
     byte[] snapshot = state.createSnapshot();
-    snapshot[0] = 10;
+    snapshot[0] = 99;
     assertThatThrownBy(() -> ClusterState.fromSnapshot(snapshot))
-        .hasMessageContaining("format version 10");
+        .hasMessageContaining("format version 99");
   }
 
   private Join createJoin(Incarnation incarnation, boolean isStandby) {

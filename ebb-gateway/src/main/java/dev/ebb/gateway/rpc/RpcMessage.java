@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** The protocol between a {@link TopicClient} and a {@link TopicServer}. */
 public record RpcMessage(long requestId, Body body) {
   static final Protocol<RpcMessage> PROTOCOL =
-      new Protocol<>("topics", 5, Codecs.ofRecord(RpcMessage.class));
+      new Protocol<>("topics", 6, Codecs.ofRecord(RpcMessage.class));
 
   /** A request, or the answer to it. */
   public sealed interface Body {}

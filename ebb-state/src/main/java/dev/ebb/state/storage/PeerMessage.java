@@ -8,7 +8,7 @@ import java.util.List;
 
 /** Reads of another worker's local files. The reader verifies the checksums. */
 public sealed interface PeerMessage {
-  Protocol<PeerMessage> PROTOCOL = new Protocol<>("state", 2, Codecs.ofSealed(PeerMessage.class));
+  Protocol<PeerMessage> PROTOCOL = new Protocol<>("state", 3, Codecs.ofSealed(PeerMessage.class));
 
   int MAX_RANGE_COUNT = 128;
 

@@ -1,5 +1,7 @@
 package dev.ebb.worker.format;
 
+import dev.ebb.api.codec.RevisionCodec;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
@@ -24,9 +26,9 @@ public record BlockChangelog(
     Bytes handoffs,
     Bytes messages,
     List<CombineContent> combineBuffers) {
-  static final Codec<BlockChangelog> CODEC =
-      Codecs.ofRecord(BlockChangelog.class, Map.of(Bytes.class, new PackedRecordsCodec()));
-
   /** The parts of a {@link dev.ebb.runtime.operator.CombineBuffer} that a block changes. */
   public record CombineContent(long flushTimeMs, Bytes records) {}
+
+static Codec<BlockChangelog> createCodec(Revision revision) {
+return new RevisionCodec<>(BlockChangelog.class, revision, Map.of(Bytes.class, new PackedRecordsCodec()));}
 }

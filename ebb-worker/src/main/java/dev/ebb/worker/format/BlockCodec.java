@@ -1,5 +1,7 @@
 package dev.ebb.worker.format;
 
+import dev.ebb.api.codec.RevisionCodec;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
@@ -13,10 +15,13 @@ import java.util.List;
  * The form of a block in the log: its slices, its producer batches, and the order of all inputs.
  */
 final class BlockCodec implements Codec<Block> {
-  private static final Codec<Input.Derived> DERIVED_CODEC = Codecs.ofSealed(Input.Derived.class);
   private static final int NEXT_SLICE = 0;
   private static final int NEXT_BATCH = 1;
   private static final int DERIVED = 2;
+
+private final Codec<Input.Derived> derivedCodec;
+
+BlockCodec(Revision revision) { derivedCodec = new RevisionCodec<>(Input.Derived.class, revision); }
 
   @Override
   public void encode(Block block, Encoder encoder) {
@@ -31,7 +36,7 @@ final class BlockCodec implements Codec<Block> {
         case Input.Produced _ -> encoder.writeByte(NEXT_BATCH);
         case Input.Derived derived -> {
           encoder.writeByte(DERIVED);
-          DERIVED_CODEC.encode(derived, encoder);
+          derivedCodec.encode(derived, encoder);
         }
       }
     }
@@ -50,7 +55,7 @@ final class BlockCodec implements Codec<Block> {
           switch (kind) {
             case NEXT_SLICE -> slices.next();
             case NEXT_BATCH -> batches.next();
-            case DERIVED -> DERIVED_CODEC.decode(decoder);
+            case DERIVED -> derivedCodec.decode(decoder);
             default -> throw new DecodingException("a block has an input of unknown kind " + kind);
           });
     }

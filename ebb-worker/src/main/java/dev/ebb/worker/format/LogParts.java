@@ -1,5 +1,8 @@
 package dev.ebb.worker.format;
 
+import dev.ebb.worker.format.compat.Version4RecordDecoder;
+import dev.ebb.api.codec.RevisionCodec;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
@@ -21,7 +24,7 @@ import java.util.function.UnaryOperator;
  * <p>A part is the format version, and then each record after its task's tag and its length.
  */
 public final class LogParts {
-  private static final int FORMAT_VERSION = 6;
+  private static final int FORMAT_VERSION = 7;
 
   /** A larger part compresses no better. */
   private static final int FULL_PART_BYTES = 32 << 10;
@@ -30,11 +33,10 @@ public final class LogParts {
   private static final int LARGE_RECORD_BYTES = 8 << 10;
 
   private static final Codec<LogRecord> CODEC =
-      Codecs.ofRecord(
-          LogRecord.class,
-          Map.of(Block.class, new BlockCodec(), BlockChangelog.class, BlockChangelog.CODEC));
+      createCodec(Revision.LATEST);
+private static final Codec<LogRecord> VERSION_6_CODEC = createCodec(Revision.V3);
 
-  private final UnaryOperator<Bytes> compressor;
+private final UnaryOperator<Bytes> compressor;
   private final List<LogPart> parts = new ArrayList<>();
   private Encoder openPart = new Encoder();
   private Encoder separatePart = new Encoder();
@@ -59,9 +61,10 @@ public final class LogParts {
       var decoder = new Decoder(Compression.decompress(payload));
       int version = decoder.readByte();
       switch (version) {
-        case FORMAT_VERSION -> decodePart(decoder, getTag(task), records);
-        case LogRecord.LEGACY_FORMAT_VERSION -> records.add(LogRecord.decodeLegacy(decoder));
-        default ->
+        case FORMAT_VERSION -> decodePart(decoder, CODEC, getTag(task), records);
+case 6 -> decodePart(decoder, VERSION_6_CODEC, getTag(task), records);
+case 4 -> records.add(Version4RecordDecoder.decodeRecord(decoder));
+default ->
             throw new DecodingException(
                 "log part has format version " + version + ", expected " + FORMAT_VERSION);
       }
@@ -132,12 +135,16 @@ public final class LogParts {
     }
   }
 
-  private static void decodePart(Decoder part, long tag, List<LogRecord> records) {
+  private static Codec<LogRecord> createCodec(Revision revision) {
+return new RevisionCodec<>(LogRecord.class, revision, Map.of(Block.class, new BlockCodec(revision), BlockChangelog.class, BlockChangelog.createCodec(revision)));
+}
+
+private static void decodePart(Decoder part, Codec<LogRecord> codec, long tag, List<LogRecord> records) {
     while (part.getRemaining() > 0) {
       long recordTag = part.readVarLong();
       Bytes encoded = part.readBytes();
       if (recordTag == tag) {
-        records.add(CODEC.decode(new Decoder(encoded)));
+        records.add(codec.decode(new Decoder(encoded)));
       }
     }
   }

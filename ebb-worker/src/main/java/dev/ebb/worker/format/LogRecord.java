@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record LogRecord(List<Block> blocks, List<Checksums> checksums) {
 
-  static final int LEGACY_FORMAT_VERSION = 4;
+  
 
   /**
    * A checksum of each stage's outputs from one block, and the version of the pipeline that ran it.
@@ -29,25 +29,6 @@ public record LogRecord(List<Block> blocks, List<Checksums> checksums) {
       List<SkippedCall> skippedCalls,
       Revision revision,
       @Nullable BlockChangelog effects) {}
-
-  private record LegacyChecksums(long blockNumber, int version, int[] values) {
-    Checksums upgrade() {
-      return new Checksums(
-          blockNumber, version, values, List.of(), Revision.V1, /* effects= */ null);
-    }
-  }
-
-  private record LegacyRecord(List<Block> blocks, List<LegacyChecksums> checksums) {
-    static final Codec<LegacyRecord> CODEC = Codecs.ofRecord(LegacyRecord.class);
-
-    LogRecord upgrade() {
-      return new LogRecord(blocks, checksums.stream().map(LegacyChecksums::upgrade).toList());
-    }
-  }
-
-  static LogRecord decodeLegacy(Decoder decoder) {
-    return LegacyRecord.CODEC.decode(decoder).upgrade();
-  }
 
   public boolean isEmpty() {
     return blocks.isEmpty() && checksums.isEmpty();

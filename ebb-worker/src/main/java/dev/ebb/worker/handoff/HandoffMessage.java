@@ -10,7 +10,7 @@ import java.util.Map;
 /** The messages of one link, whose frames both sides number from 0. */
 sealed interface HandoffMessage {
   Protocol<HandoffMessage> PROTOCOL =
-      new Protocol<>("handoff", 7, Codecs.ofSealed(HandoffMessage.class));
+      new Protocol<>("handoff", 8, Codecs.ofSealed(HandoffMessage.class));
 
   /** The id of a link whose acks no frame may carry. */
   long NO_LINK_ID = 0;

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** The messages of one migration, which has a connection of its own. Closing it aborts. */
 sealed interface MigrationMessage {
   Protocol<MigrationMessage> PROTOCOL =
-      new Protocol<>("migration", 8, Codecs.ofSealed(MigrationMessage.class));
+      new Protocol<>("migration", 9, Codecs.ofSealed(MigrationMessage.class));
 
   /**
    * Asks the target to open the task's store. It can fetch the runs from {@code source}.

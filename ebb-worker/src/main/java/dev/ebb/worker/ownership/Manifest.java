@@ -1,5 +1,6 @@
 package dev.ebb.worker.ownership;
 
+import dev.ebb.worker.ownership.compat.ManifestDecoders;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.io.ObjectFormat;
 import dev.ebb.cluster.io.ObjectRange;
@@ -19,9 +20,7 @@ public record Manifest(TaskSnapshot snapshot, List<RunFile> runs, List<ObjectRan
   private static final ObjectFormat<Manifest> FORMAT =
       new ObjectFormat<>(
           "the manifest",
-          5,
-          Codecs.ofRecord(Manifest.class),
-          Map.of(4, Version4Manifest::decodeManifest));
+          6, Codecs.ofRecord(Manifest.class), ManifestDecoders.BY_VERSION);
 
   public Manifest(TaskSnapshot snapshot, List<RunFile> runs) {
     this(snapshot, runs, List.of());

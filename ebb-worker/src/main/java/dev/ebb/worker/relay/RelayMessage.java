@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What a worker sends to a neighbor on the grid. */
 sealed interface RelayMessage {
-  Protocol<RelayMessage> PROTOCOL = new Protocol<>("relay", 3, Codecs.ofSealed(RelayMessage.class));
+  Protocol<RelayMessage> PROTOCOL = new Protocol<>("relay", 4, Codecs.ofSealed(RelayMessage.class));
 
   /**
    * The packets of all tunnels that cross one link. A bundle that has packets and a turn announces

@@ -9,7 +9,7 @@ import java.util.List;
 /** The messages by which a new worker gets an {@link InputSample} from a running one. */
 sealed interface SampleMessage {
   Protocol<SampleMessage> PROTOCOL =
-      new Protocol<>("sample", 1, Codecs.ofSealed(SampleMessage.class));
+      new Protocol<>("sample", 2, Codecs.ofSealed(SampleMessage.class));
 
   record Request(TaskId task) implements SampleMessage {}
 

@@ -1,5 +1,8 @@
-package dev.ebb.worker.ownership;
+package dev.ebb.worker.ownership.compat;
 
+import dev.ebb.api.codec.RevisionCodec;
+import dev.ebb.api.compat.Revision;
+import dev.ebb.worker.ownership.Manifest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.codec.Bytes;
@@ -15,7 +18,7 @@ class Version4ManifestTest {
   @Test
   void passesLegacyKeysOnToLaterManifests() throws IOException {
     byte[] stored =
-        Codecs.ofRecord(Version4Manifest.class)
+        new RevisionCodec<>(Version4Manifest.class, Revision.V1)
             .toByteArray(new Version4Manifest(TaskSnapshot.EMPTY, List.of()));
     Manifest upgraded = Version4Manifest.decodeManifest(new Decoder(Bytes.wrap(stored)));
 

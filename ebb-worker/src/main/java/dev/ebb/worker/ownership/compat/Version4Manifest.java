@@ -1,5 +1,9 @@
-package dev.ebb.worker.ownership;
+package dev.ebb.worker.ownership.compat;
 
+import dev.ebb.worker.ownership.Manifest;
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.RevisionCodec;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.runtime.schema.StateSchemas;
@@ -9,10 +13,12 @@ import java.util.List;
 
 /** A manifest of release 0.1.0, in which every run is an object by itself. */
 record Version4Manifest(TaskSnapshot snapshot, List<Run> runs) {
-  record Run(String name, long sizeBytes, int indexBytes, int indexChecksum) {}
+  private static final Codec<Version4Manifest> CODEC = new RevisionCodec<>(Version4Manifest.class, Revision.V1);
+
+record Run(String name, long sizeBytes, int indexBytes, int indexChecksum) {}
 
   static Manifest decodeManifest(Decoder decoder) {
-    Version4Manifest stored = Codecs.ofRecord(Version4Manifest.class).decode(decoder);
+    Version4Manifest stored = CODEC.decode(decoder);
     var schemas = new StateSchemas(stored.snapshot.stateSchemas());
     schemas.markLegacyKeys();
     return new Manifest(
