@@ -1,12 +1,12 @@
 package dev.ebb.backup;
 
-import dev.ebb.cluster.metadata.compat.MetadataDecoders;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.ObjectFormat;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.metadata.ClusterDescription;
+import dev.ebb.cluster.metadata.compat.MetadataDecoders;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
@@ -20,7 +20,11 @@ public record BackupIndex(
     ClusterDescription cluster, List<String> contentHashes, Map<TaskId, String> manifestHashes) {
   static final String NAME = "backup.index";
   private static final ObjectFormat<BackupIndex> FORMAT =
-      new ObjectFormat<>(NAME, 2, Codecs.ofRecord(BackupIndex.class), Map.of(1, MetadataDecoders.createCodec(BackupIndex.class, Revision.V3)::decode));
+      new ObjectFormat<>(
+          NAME,
+          2,
+          Codecs.ofRecord(BackupIndex.class),
+          Map.of(1, MetadataDecoders.createCodec(BackupIndex.class, Revision.V3)::decode));
 
   static BackupIndex readIndex(ObjectStore backup) throws IOException {
     try {

@@ -1,15 +1,15 @@
 package dev.ebb.backup;
 
-import java.util.Map;
-import dev.ebb.cluster.metadata.compat.MetadataDecoders;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.io.ObjectFormat;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.metadata.ClusterSeed;
+import dev.ebb.cluster.metadata.compat.MetadataDecoders;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** The objects by which a restore tells a new cluster what to start from. */
@@ -18,7 +18,11 @@ public record RestoredStore(ObjectStore store) {
   private static final String START_MARKER = PREFIX + "started";
   private static final String SEED = PREFIX + "seed";
   private static final ObjectFormat<ClusterSeed> FORMAT =
-      new ObjectFormat<>(SEED, 2, Codecs.ofRecord(ClusterSeed.class), Map.of(1, MetadataDecoders.createCodec(ClusterSeed.class, Revision.V3)::decode));
+      new ObjectFormat<>(
+          SEED,
+          2,
+          Codecs.ofRecord(ClusterSeed.class),
+          Map.of(1, MetadataDecoders.createCodec(ClusterSeed.class, Revision.V3)::decode));
 
   /**
    * Returns the metadata that a restore has left, or nothing if none has written to the store.

@@ -1,6 +1,7 @@
 package dev.ebb.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.RevisionCodec;
@@ -9,12 +10,17 @@ import dev.ebb.api.codec.Schema.Member;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.catalog.CommittedOffset;
 import dev.ebb.cluster.catalog.GroupRecord;
+import dev.ebb.cluster.metadata.ClassHistory;
+import dev.ebb.cluster.metadata.Deployment;
+import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.cluster.metadata.Layout.StateDescriptor;
 import dev.ebb.coordinator.state.ClusterState;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -26,21 +32,51 @@ class StoredFormatsTest {
     ClusterState state = ClusterState.fromSnapshot(readResource("snapshot-" + version + ".bin"));
 
     assertThat(state.getClusterId()).isEqualTo("cluster");
-    assertThat(state.getCatalog().createSnapshot().groups()).flatMap(GroupRecord::offsets)
+    assertThat(state.getCatalog().createSnapshot().groups())
+        .flatMap(GroupRecord::offsets)
         .containsExactly(new CommittedOffset("out", 1, 42, ""));
     assertThat(state.getFixedWorkerCount()).isEqualTo(5);
   }
 
+  @Test
+  void readsHistoriesThatWereStoredAsRemovedStates() throws IOException {
+    Layout layout = Deployment.CODEC.fromByteArray(readResource("deployment-1.bin")).layout();
+
+    assertThat(layout.classHistory())
+        .isEqualTo(new ClassHistory("abc", true, Map.of("Order", Map.of("price", 2))));
+    assertThat(layout.stages().getFirst().states()).isEmpty();
+    Layout.StageDescriptor stage = layout.stages().getLast();
+    assertThat(stage.earlierKeys()).containsExactly(Schema.Scalar.BYTES);
+    assertThat(stage.copyVersions()).isEqualTo(Map.of(1, 3));
+    assertThat(stage.states())
+        .extracting(
+            StateDescriptor::name, StateDescriptor::earlierKeys, StateDescriptor::isUnattributed)
+        .containsExactly(
+            tuple("map state 'seen'", List.of(Schema.Scalar.SHORT), false),
+            tuple("value state 'total'", List.of(), true));
+  }
+
   /** Fails if a new component lacks {@code @Since}, or if a new variant is not the last. */
   @ParameterizedTest
-  @ValueSource(strings = {
-    "dev.ebb.backup.BackupIndex", "dev.ebb.cluster.metadata.ClusterSeed", "dev.ebb.cluster.metadata.Command",
-    "dev.ebb.coordinator.state.ClusterState$Snapshot", "dev.ebb.coordinator.timeline.Page",
-    "dev.ebb.worker.format.LogRecord", "dev.ebb.worker.ownership.Manifest"})
+  @ValueSource(
+      strings = {
+        "dev.ebb.backup.BackupIndex",
+        "dev.ebb.cluster.metadata.ClusterSeed",
+        "dev.ebb.cluster.metadata.Command",
+        "dev.ebb.coordinator.state.ClusterState$Snapshot",
+        "dev.ebb.coordinator.timeline.Page",
+        "dev.ebb.worker.format.LogRecord",
+        "dev.ebb.worker.ownership.Manifest"
+      })
   void readsEveryValueOfThirdRelease(Class<?> type) throws IOException {
-    Map<String, Schema> schemas = Codecs.ofMap(Codecs.STRING, Codecs.ofSealed(Schema.class)).fromByteArray(readResource("schemas-V3.bin"));
+    Map<String, Schema> schemas =
+        Codecs.ofMap(Codecs.STRING, Codecs.ofSealed(Schema.class))
+            .fromByteArray(readResource("schemas-V3.bin"));
 
-    assertReadable(type.getSimpleName(), Objects.requireNonNull(schemas.get(type.getSimpleName())), new RevisionCodec<>(type, Revision.V3).getSchema());
+    assertReadable(
+        type.getSimpleName(),
+        Objects.requireNonNull(schemas.get(type.getSimpleName())),
+        new RevisionCodec<>(type, Revision.V3).getSchema());
   }
 
   private static void assertReadable(String path, Schema written, Schema read) {
@@ -64,11 +100,13 @@ class StoredFormatsTest {
 
   private static List<Member> listParts(Schema schema) {
     return switch (schema) {
-      case Schema.RecordOf(_, var fields) -> fields.stream().filter(StoredFormatsTest::takesBytes).toList();
+      case Schema.RecordOf(_, var fields) ->
+          fields.stream().filter(StoredFormatsTest::takesBytes).toList();
       case Schema.UnionOf(_, var variants) -> variants;
       case Schema.NullableOf(var value) -> List.of(new Member("value", value));
       case Schema.ListOf(var element) -> List.of(new Member("element", element));
-      case Schema.MapOf(var key, var value) -> List.of(new Member("key", key), new Member("value", value));
+      case Schema.MapOf(var key, var value) ->
+          List.of(new Member("key", key), new Member("value", value));
       default -> List.of();
     };
   }
@@ -78,7 +116,8 @@ class StoredFormatsTest {
   }
 
   private static byte[] readResource(String name) throws IOException {
-    try (InputStream input = StoredFormatsTest.class.getResourceAsStream("/stored-formats/" + name)) {
+    try (InputStream input =
+        StoredFormatsTest.class.getResourceAsStream("/stored-formats/" + name)) {
       return Objects.requireNonNull(input, name).readAllBytes();
     }
   }

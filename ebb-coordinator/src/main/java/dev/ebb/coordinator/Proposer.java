@@ -1,10 +1,8 @@
 package dev.ebb.coordinator;
 
-import java.util.Map;
-import dev.ebb.cluster.metadata.compat.MetadataDecoders;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.Outcome;
@@ -15,6 +13,7 @@ import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.LogCommand;
 import dev.ebb.cluster.metadata.LogMetadata;
 import dev.ebb.cluster.metadata.Member;
+import dev.ebb.cluster.metadata.compat.MetadataDecoders;
 import dev.ebb.coordinator.consensus.Consensus;
 import dev.ebb.coordinator.state.ClusterState;
 import java.time.Duration;
@@ -22,6 +21,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -37,7 +37,11 @@ import org.slf4j.LoggerFactory;
 final class Proposer implements MetadataClient, AutoCloseable {
   static final Codec<List<Command>> ENTRY_CODEC =
       new VersionedCodec<>(
-          "coordinator log entry", 8, Codecs.ofList(Codecs.ofSealed(Command.class)), Map.of(7, Codecs.ofList(MetadataDecoders.createCodec(Command.class, Revision.V3))::decode));
+          "coordinator log entry",
+          8,
+          Codecs.ofList(Codecs.ofSealed(Command.class)),
+          Map.of(
+              7, Codecs.ofList(MetadataDecoders.createCodec(Command.class, Revision.V3))::decode));
   static final Codec<List<Outcome>> RESULT_CODEC = Codecs.ofList(Codecs.ofSealed(Outcome.class));
 
   private static final Logger LOG = LoggerFactory.getLogger(Proposer.class);

@@ -7,7 +7,6 @@ import dev.ebb.cluster.metadata.Layout.Link;
 import dev.ebb.cluster.metadata.Layout.StageDescriptor;
 import dev.ebb.cluster.metadata.Layout.StateDescriptor;
 import dev.ebb.cluster.metadata.SchemaHistory;
-import dev.ebb.runtime.graph.StageHistories;
 import dev.ebb.runtime.schema.Change;
 import dev.ebb.runtime.schema.Change.Severity;
 import dev.ebb.runtime.schema.KeySchemas;
@@ -110,20 +109,17 @@ public final class LayoutComparison {
           subject + " changes from " + before.timing() + " to " + after.timing());
     }
     checkKey(after);
-    if (after.kind().isTopic()) {
-      return; // Its only states are the class histories.
-    }
     comparePairs(
         before.states(),
         after.states(),
-        (earlier, later) -> compareStates(before, after, earlier, later),
+        (earlier, later) -> compareStates(before, earlier, later),
         _ -> {});
     compareTableCopies(after);
   }
 
   private void compareTableCopies(StageDescriptor stage) {
     for (int chain = 0; chain < next.chains().size(); chain++) {
-      if (stage.states().contains(StageHistories.describeNewCopy(chain, next.version()))) {
+      if (stage.copyVersions().getOrDefault(chain, 0) == next.version()) {
         addChange(
             Severity.COMPATIBLE,
             "table '%s' starts empty in the chain of stage '%s', so send its content again"
@@ -174,10 +170,7 @@ public final class LayoutComparison {
               && !other.name().equals(stage.name())
               && KeySchemas.listEncodingChanges(other.key(), stage.key()).isEmpty();
       compareStateKeys(
-          subject,
-          StageHistories.listEarlierKeys(other),
-          isLost ? stage.key() : other.key(),
-          stage.key());
+          subject, other.earlierKeys(), isLost ? stage.key() : other.key(), stage.key());
     }
   }
 
@@ -193,13 +186,10 @@ public final class LayoutComparison {
     }
   }
 
-  private void compareStates(
-      StageDescriptor stage,
-      StageDescriptor nextStage,
-      StateDescriptor before,
-      StateDescriptor after) {
+  private void compareStates(StageDescriptor stage, StateDescriptor before, StateDescriptor after) {
+
     String subject = after.name() + " of " + describeStage(stage);
-    if (!before.isRemoved() && losesState(stage, nextStage, after)) {
+    if (!before.isRemoved() && losesState(before, after)) {
       addChange(Severity.LOSSY, subject + " is removed");
     }
     if (after.isRemoved()) {
@@ -209,19 +199,15 @@ public final class LayoutComparison {
       addChange(Severity.LOSSY, subject + " loses its TTL, but its existing entries still expire");
     }
     if (before.key() != null && after.key() != null) {
-      compareStateKeys(
-          "the key of " + subject,
-          StageHistories.listEarlierKeys(stage, before),
-          before.key(),
-          after.key());
+      compareStateKeys("the key of " + subject, before.earlierKeys(), before.key(), after.key());
     }
     compareHistories(subject, before.values(), after.values());
   }
 
   /** An unattributed state may be an unused constant, or belong to another stage. */
-  private boolean losesState(StageDescriptor before, StageDescriptor after, StateDescriptor state) {
-    if (!StageHistories.isUnattributed(before, state)) {
-      return state.isRemoved() || StageHistories.isUnattributed(after, state);
+  private boolean losesState(StateDescriptor earlier, StateDescriptor state) {
+    if (!earlier.isUnattributed()) {
+      return state.isRemoved() || state.isUnattributed();
     }
     return next.stages().stream()
         .flatMap(stage -> stage.states().stream())

@@ -16,7 +16,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -152,9 +151,9 @@ public record PipelineSource(
 
   private static ClassCatalog readCatalog(Deployment deployment, ContentReader reader)
       throws IOException {
-    Optional<String> hash = RestoredFields.findCatalogHash(deployment.layout());
-    if (hash.isPresent()) {
-      return ClassCatalog.CODEC.fromByteArray(reader.getContent(hash.get()));
+    String hash = deployment.layout().classHistory().catalogHash();
+    if (hash != null) {
+      return ClassCatalog.CODEC.fromByteArray(reader.getContent(hash));
     }
     ClassCatalog previous =
         deployment.previousHash() == null

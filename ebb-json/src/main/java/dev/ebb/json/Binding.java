@@ -1,10 +1,9 @@
 package dev.ebb.json;
 
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.DecodingException;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.api.codec.StaleFields;
+import dev.ebb.api.compat.ReplayRules;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;

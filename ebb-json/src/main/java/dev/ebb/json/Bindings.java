@@ -1,11 +1,11 @@
 package dev.ebb.json;
 
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.Format;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.KeyEncoding;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.api.codec.StaleFields;
+import dev.ebb.api.compat.ReplayRules;
+import dev.ebb.api.compat.Revision;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

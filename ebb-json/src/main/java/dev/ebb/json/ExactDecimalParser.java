@@ -1,7 +1,6 @@
 package dev.ebb.json;
 
 import dev.ebb.api.compat.ReplayRules;
-import dev.ebb.api.compat.Revision;
 import java.math.BigDecimal;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;

@@ -1,8 +1,7 @@
 package dev.ebb.json;
 
-import dev.ebb.api.compat.ReplayRules;
 import com.fasterxml.jackson.annotation.JsonInclude;
-import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.ReplayRules;
 import java.math.BigDecimal;
 import java.sql.Time;
 import java.sql.Timestamp;

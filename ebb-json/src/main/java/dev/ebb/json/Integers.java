@@ -1,7 +1,6 @@
 package dev.ebb.json;
 
 import dev.ebb.api.compat.ReplayRules;
-import dev.ebb.api.compat.Revision;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.function.Function;
@@ -57,8 +56,7 @@ final class Integers {
         type,
         parser -> {
           try {
-            return parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT)
-                    && !strictSyntax.isActive()
+            return parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT) && !strictSyntax.isActive()
                 ? exactConverter.apply(parser.getDecimalValue())
                 : null;
           } catch (ArithmeticException _) {

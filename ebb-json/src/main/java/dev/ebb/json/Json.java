@@ -1,9 +1,8 @@
 package dev.ebb.json;
 
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.Format;
 import dev.ebb.api.codec.DocumentOutline;
-import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.ReplayRules;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -1,8 +1,7 @@
 package dev.ebb.json;
 
-import dev.ebb.api.compat.ReplayRules;
 import com.fasterxml.jackson.annotation.JsonFormat;
-import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.ReplayRules;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.SerializationConfig;
 import tools.jackson.databind.ValueSerializer;

@@ -1,8 +1,7 @@
 package dev.ebb.json;
 
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.codec.DecodingException;
-import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.ReplayRules;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Date;

@@ -143,7 +143,8 @@ class JsonChangesIT {
 
     PipelineSource.Draft rollback = selectClass("Full").draftNextVersion(current, contents::get);
 
-    assertThat(rollback.deployment().layout().getClassHistories()).containsKey("Demo$Both;b");
+    assertThat(rollback.deployment().layout().classHistory().restoredFields().get("Demo$Both"))
+        .containsKey("b");
     assertThat(rollback.changes()).anyMatch(change -> change.severity() == Severity.LOSSY);
   }
 

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.ebb.cli.client.AdminClient;
 import dev.ebb.cli.client.UrlOption;
+import dev.ebb.cluster.metadata.ClassHistory;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.deploy.PipelineSource;
 import java.nio.file.Path;
@@ -213,7 +214,8 @@ class RollbackIT {
         client.uploadContent(content);
       }
       Deployment next = draft.deployment();
-      client.proposeDeployment(next.withLayout(next.layout().withClassHistories(Map.of())), false);
+      client.proposeDeployment(
+          next.withLayout(next.layout().withClassHistory(ClassHistory.EMPTY)), false);
       await()
           .atMost(EbbProcesses.TIMEOUT)
           .until(

@@ -2,12 +2,12 @@ package dev.ebb.testkit;
 
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.compat.Revision;
+import dev.ebb.cluster.metadata.ClassHistory;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.deploy.PipelineSource;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 
 /** A {@link SingleTask} whose versions come from jars, and pass the checks of a deploy. */
 final class DeployedTask implements AutoCloseable {
@@ -38,7 +38,7 @@ final class DeployedTask implements AutoCloseable {
     task.setTopology(
         versions.loadDraft(
             new PipelineSource.Draft(
-                next.withLayout(next.layout().withClassHistories(Map.of())),
+                next.withLayout(next.layout().withClassHistory(ClassHistory.EMPTY)),
                 draft.contents(),
                 List.of())));
   }

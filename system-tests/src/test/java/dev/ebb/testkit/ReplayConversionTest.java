@@ -119,7 +119,8 @@ class ReplayConversionTest {
   @Test
   void rejectsChangesThatOnlyTheOutlineShows() {
     Codec<Payment> written = Json.createFormat(Payment.class);
-    assertRejected(Revision.LATEST, PAYMENT, written, Json.createFormat(RenamedInJson.Payment.class));
+    assertRejected(
+        Revision.LATEST, PAYMENT, written, Json.createFormat(RenamedInJson.Payment.class));
     assertRejected(Revision.LATEST, PAYMENT, written, Json.createFormat(TaxedPayment.class));
     assertRejected(
         Revision.LATEST,
@@ -138,7 +139,8 @@ class ReplayConversionTest {
                 .outputs)
         .containsExactly("Payment[amount=1000, tax=0]");
     assertThat(
-            replayRecord(Revision.LATEST, deadLetter, Json.createFormat(Aliased.Payment.class)).outputs)
+            replayRecord(Revision.LATEST, deadLetter, Json.createFormat(Aliased.Payment.class))
+                .outputs)
         .containsExactly("Payment[cents=1000]");
   }
 
@@ -165,11 +167,13 @@ class ReplayConversionTest {
 
   private static <T> void assertRejected(
       Revision revision, T record, Codec<T> written, Codec<?> expected) {
-    RecordingTask task = replayRecord(Revision.LATEST, failRecord(revision, record, written), expected);
+    RecordingTask task =
+        replayRecord(Revision.LATEST, failRecord(revision, record, written), expected);
 
     assertThat(task.outputs).isEmpty();
     assertThat(task.deadLetters).hasSize(1);
-    assertThat(replayRecord(Revision.LATEST, task.deadLetters.getFirst(), expected).outputs).isEmpty();
+    assertThat(replayRecord(Revision.LATEST, task.deadLetters.getFirst(), expected).outputs)
+        .isEmpty();
     assertThat(replayRecord(Revision.LATEST, task.deadLetters.getFirst(), written).outputs)
         .containsExactly(record.toString());
   }

@@ -27,14 +27,14 @@ import java.util.function.Supplier;
 final class CodecResolver {
   private final Map<Class<?>, Supplier<Codec<?>>> codecs = new HashMap<>();
   private final Set<Class<?>> visitedTypes = new HashSet<>();
-private final Revision revision;
+  private final Revision revision;
 
   CodecResolver(Map<Class<?>, Codec<?>> customCodecs) {
-this(customCodecs, Revision.LATEST);
-}
+    this(customCodecs, Revision.LATEST);
+  }
 
-CodecResolver(Map<Class<?>, Codec<?>> customCodecs, Revision revision) {
-this.revision = revision;
+  CodecResolver(Map<Class<?>, Codec<?>> customCodecs, Revision revision) {
+    this.revision = revision;
     codecs.put(String.class, () -> Codecs.STRING);
     codecs.put(Bytes.class, () -> Codecs.BYTES);
     codecs.put(byte[].class, () -> Codecs.BYTE_ARRAY);
@@ -83,11 +83,14 @@ this.revision = revision;
   private Supplier<CodecHandles> deriveComponent(RecordComponent component) {
     Class<?> type = component.getType();
     Supplier<CodecHandles> handles = deriveStoredComponent(component);
-return revision.hasComponent(component) ? handles :
- () -> CodecHandles.ofCodec(new RevisionCodec.OmittedComponent<>(handles.get().compile(type)), type);
-}
+    return revision.hasComponent(component)
+        ? handles
+        : () ->
+            CodecHandles.ofCodec(
+                new RevisionCodec.OmittedComponent<>(handles.get().compile(type)), type);
+  }
 
-private Supplier<CodecHandles> deriveStoredComponent(RecordComponent component) {
+  private Supplier<CodecHandles> deriveStoredComponent(RecordComponent component) {
     Class<?> type = component.getType();
     if (type.isPrimitive() && !codecs.containsKey(type)) {
       return () -> Primitives.findHandles(type);
@@ -95,9 +98,9 @@ private Supplier<CodecHandles> deriveStoredComponent(RecordComponent component) 
     String location = component.getDeclaringRecord().getName() + "." + component.getName();
     Supplier<Codec<?>> codec = resolveUse(component.getAnnotatedType(), location);
     return () -> CodecHandles.ofCodec(codec.get(), type);
-}
+  }
 
-private Supplier<Codec<?>> deriveSealed(Class<?> type) {
+  private Supplier<Codec<?>> deriveSealed(Class<?> type) {
     var subtypes = new ArrayList<SealedCodec.Subtype>();
     for (Class<?> subtype : type.getPermittedSubclasses()) {
       Supplier<Codec<?>> codec = resolveClass(subtype, "a subtype of " + type.getName());

@@ -7,9 +7,9 @@ import java.util.Map;
 
 /**
  * The form in which a {@link Revision} stores one of the engine's records or sealed interfaces. At
- * any depth, it omits the components that exist only {@link Since} a later revision. These decode as
- * 0, false, null, empty, the first variant, or a record of such values. Pipelines have no use for
- * this class.
+ * any depth, it omits the components that exist only {@link Since} a later revision. These decode
+ * as 0, false, null, empty, the first variant, or a record of such values. Pipelines have no use
+ * for this class.
  */
 public final class RevisionCodec<T> implements Codec<T> {
   /** Most processes never read an earlier form. */

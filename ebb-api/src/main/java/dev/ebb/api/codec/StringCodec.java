@@ -25,7 +25,8 @@ record StringCodec() implements Codec<String> {
       return;
     }
     encoder.truncate(startSize);
-    boolean isUtf8 = findUnpairedSurrogate(text, 0) < 0 || ReplayRules.REPLACED_SURROGATES.isActive();
+    boolean isUtf8 =
+        findUnpairedSurrogate(text, 0) < 0 || ReplayRules.REPLACED_SURROGATES.isActive();
     encoder.writeBytes(isUtf8 ? Bytes.encodeUtf8(text) : encodeWithSurrogates(text));
   }
 

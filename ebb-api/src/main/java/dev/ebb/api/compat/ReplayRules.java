@@ -27,7 +27,10 @@ public enum ReplayRules {
   /** Stored JSON and keys follow the presentation annotations and the iteration order. */
   PRESENTED_JSON(Revision.V2),
 
-  /** A number's error is thrown unwrapped, even if its field is not read, and a message may have an unpaired surrogate. */
+  /**
+   * A number's error is thrown unwrapped, even if its field is not read, and a message may have an
+   * unpaired surrogate.
+   */
   RAW_JSON_ERRORS(Revision.V2),
 
   /** Type tags conflict with Jackson's type ids, type mappings and default typing. */
@@ -69,7 +72,10 @@ public enum ReplayRules {
   /** An expiring list element also removes all elements before it. */
   LIST_PREFIX_EXPIRY(Revision.V2),
 
-  /** A map decodes the entries that a write replaces or moves, which fails for a constant that a deploy has removed. */
+  /**
+   * A map decodes the entries that a write replaces or moves, which fails for a constant that a
+   * deploy has removed.
+   */
   DECODED_UNREAD_ENTRIES(Revision.V2),
 
   /** A deadline may lack its wakeup, and outlives its removed entry. */

@@ -38,12 +38,12 @@ public enum Revision {
   }
 
   /** Returns false if {@code component} exists only {@link Since} a later revision. */
-public boolean hasComponent(RecordComponent component) {
-  Since since = component.getAnnotation(Since.class);
-  return since == null || !isBefore(since.value());
-}
+  public boolean hasComponent(RecordComponent component) {
+    Since since = component.getAnnotation(Since.class);
+    return since == null || !isBefore(since.value());
+  }
 
-boolean isBefore(Revision other) {
+  boolean isBefore(Revision other) {
     return number < other.number;
   }
 

@@ -1,9 +1,8 @@
 package dev.ebb.api.state;
 
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
-import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.ReplayRules;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
@@ -151,7 +150,10 @@ final class DefaultValues {
     return isImmutable(value, /* isShallow= */ false);
   }
 
-  /** With {@code isShallow}, inspects neither a map's values nor the field behind a record's accessor. */
+  /**
+   * With {@code isShallow}, inspects neither a map's values nor the field behind a record's
+   * accessor.
+   */
   @SuppressWarnings("ReferenceEquality") // List.copyOf returns an unmodifiable list itself.
   private static boolean isImmutable(Object value, boolean isShallow) {
     return switch (value) {
@@ -246,8 +248,7 @@ final class DefaultValues {
         Object fieldValue = field.get(record);
         Object result = accessor.invoke(record);
         // An accessor may return an unmodifiable copy of a field that another method modifies.
-        components.add(
-            !isShallow && Objects.equals(fieldValue, result) ? fieldValue : result);
+        components.add(!isShallow && Objects.equals(fieldValue, result) ? fieldValue : result);
       } catch (ReflectiveOperationException e) {
         throw new IllegalArgumentException("cannot read the default value " + record, e);
       }

@@ -15,12 +15,18 @@ class RevisionCodecTest {
 
   private record Owner(@Nullable String name, List<String> groups, boolean isShared) {}
 
-  private record Entry(String name, @Since(Revision.V4) long timeMs, @Since(Revision.V3) int count, @Since(Revision.V4) Owner owner) {}
+  private record Entry(
+      String name,
+      @Since(Revision.V4) long timeMs,
+      @Since(Revision.V3) int count,
+      @Since(Revision.V4) Owner owner) {}
 
   private record Table(List<Entry> entries) {}
 
-  private static final Table TABLE = new Table(List.of(new Entry("a", 9, 3, new Owner("b", List.of("c"), true))));
-  private static final byte[] OLD_BYTES = Codecs.ofRecord(OldTable.class).toByteArray(new OldTable(List.of(new OldEntry("a", 3))));
+  private static final Table TABLE =
+      new Table(List.of(new Entry("a", 9, 3, new Owner("b", List.of("c"), true))));
+  private static final byte[] OLD_BYTES =
+      Codecs.ofRecord(OldTable.class).toByteArray(new OldTable(List.of(new OldEntry("a", 3))));
 
   @Test
   void decodesLaterComponentsAsZeros() {
@@ -30,7 +36,9 @@ class RevisionCodecTest {
 
   @Test
   void encodesTheFormOfEachRevision() {
-    assertThat(new RevisionCodec<>(Table.class, Revision.V3).toByteArray(TABLE)).isEqualTo(OLD_BYTES);
-    assertThat(new RevisionCodec<>(Table.class, Revision.V4).toByteArray(TABLE)).isEqualTo(Codecs.ofRecord(Table.class).toByteArray(TABLE));
+    assertThat(new RevisionCodec<>(Table.class, Revision.V3).toByteArray(TABLE))
+        .isEqualTo(OLD_BYTES);
+    assertThat(new RevisionCodec<>(Table.class, Revision.V4).toByteArray(TABLE))
+        .isEqualTo(Codecs.ofRecord(Table.class).toByteArray(TABLE));
   }
 }

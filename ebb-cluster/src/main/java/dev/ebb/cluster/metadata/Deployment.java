@@ -1,11 +1,11 @@
 package dev.ebb.cluster.metadata;
 
-import dev.ebb.cluster.metadata.compat.MetadataDecoders;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.VersionedCodec;
+import dev.ebb.cluster.metadata.compat.MetadataDecoders;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +26,11 @@ public record Deployment(
     @Nullable String previousHash,
     Layout layout) {
   public static final Codec<Deployment> CODEC =
-      new VersionedCodec<>("deployment", 2, Codecs.ofRecord(Deployment.class), Map.of(1, MetadataDecoders.createCodec(Deployment.class, Revision.V3)::decode));
+      new VersionedCodec<>(
+          "deployment",
+          2,
+          Codecs.ofRecord(Deployment.class),
+          Map.of(1, MetadataDecoders.createCodec(Deployment.class, Revision.V3)::decode));
 
   /** The largest encoded size. A Raft entry must hold it. */
   public static final int MAX_BYTES = 1 << 20;

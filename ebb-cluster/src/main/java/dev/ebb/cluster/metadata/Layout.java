@@ -1,8 +1,9 @@
 package dev.ebb.cluster.metadata;
 
 import dev.ebb.api.codec.Schema;
+import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.Since;
 import dev.ebb.cluster.TaskId;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.IntSummaryStatistics;
@@ -10,7 +11,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -26,9 +26,18 @@ public record Layout(
     int version,
     List<Deployment.ChainDescriptor> chains,
     List<StageDescriptor> stages,
-    List<Link> links) {
+    List<Link> links,
+    @Since(Revision.V4) ClassHistory classHistory) {
   /** What precedes version 1. */
   public static final Layout EMPTY = new Layout(0, List.of(), List.of(), List.of());
+
+  public Layout(
+      int version,
+      List<Deployment.ChainDescriptor> chains,
+      List<StageDescriptor> stages,
+      List<Link> links) {
+    this(version, chains, stages, links, ClassHistory.EMPTY);
+  }
 
   /** What a stage keeps between two records. */
   public enum Kind {
@@ -48,6 +57,9 @@ public record Layout(
    *
    * @param key null if its records have no key
    * @param timing what the times of its timers mean
+   * @param earlierKeys the earlier schemas of {@code key} that had variants which it lacks
+   * @param copyVersions for a table, the version in which each chain last began a new copy of it. A
+   *     chain that has had the same copy since the table was added is absent.
    */
   public record StageDescriptor(
       String name,
@@ -56,13 +68,36 @@ public record Layout(
       @Nullable Schema key,
       String timing,
       List<StateDescriptor> states,
-      boolean isRemoved) {
+      boolean isRemoved,
+      @Since(Revision.V4) List<Schema> earlierKeys,
+      @Since(Revision.V4) Map<Integer, Integer> copyVersions) {
+
+    /** Describes a stage without a history. */
+    public StageDescriptor(
+        String name,
+        Kind kind,
+        int chain,
+        @Nullable Schema key,
+        String timing,
+        List<StateDescriptor> states,
+        boolean isRemoved) {
+      this(name, kind, chain, key, timing, states, isRemoved, List.of(), Map.of());
+    }
+
     public StageDescriptor markRemoved() {
-      return new StageDescriptor(name, kind, chain, key, timing, states, true);
+      return new StageDescriptor(
+          name, kind, chain, key, timing, states, true, earlierKeys, copyVersions);
     }
 
     public StageDescriptor withStates(List<StateDescriptor> newStates) {
-      return new StageDescriptor(name, kind, chain, key, timing, newStates, isRemoved);
+      return new StageDescriptor(
+          name, kind, chain, key, timing, newStates, isRemoved, earlierKeys, copyVersions);
+    }
+
+    public StageDescriptor withHistory(
+        List<Schema> newEarlierKeys, Map<Integer, Integer> newCopyVersions) {
+      return new StageDescriptor(
+          name, kind, chain, key, timing, states, isRemoved, newEarlierKeys, newCopyVersions);
     }
   }
 
@@ -71,15 +106,39 @@ public record Layout(
    *
    * @param name includes the kind, as in {@code map state 'seen'}
    * @param key the keys of a map, or the names of blobs
+   * @param earlierKeys the earlier schemas of {@code key} that had variants which it lacks
+   * @param isUnattributed whether the stage's class has the descriptor, but no stage visibly uses
+   *     it
    */
   public record StateDescriptor(
-      String name, @Nullable Schema key, SchemaHistory values, boolean hasTtl, boolean isRemoved) {
+      String name,
+      @Nullable Schema key,
+      SchemaHistory values,
+      boolean hasTtl,
+      boolean isRemoved,
+      @Since(Revision.V4) List<Schema> earlierKeys,
+      @Since(Revision.V4) boolean isUnattributed) {
+
+    public StateDescriptor(
+        String name, @Nullable Schema key, SchemaHistory values, boolean hasTtl) {
+      this(name, key, values, hasTtl, false, List.of(), false);
+    }
+
     public static String formatName(String kind, String stateName) {
       return kind + " state '" + stateName + "'";
     }
 
     public StateDescriptor markRemoved() {
-      return new StateDescriptor(name, key, values, hasTtl, true);
+      return new StateDescriptor(name, key, values, hasTtl, true, earlierKeys, false);
+    }
+
+    public StateDescriptor markUnattributed() {
+      return new StateDescriptor(name, key, values, hasTtl, isRemoved, earlierKeys, true);
+    }
+
+    public StateDescriptor withHistory(SchemaHistory newValues, List<Schema> newEarlierKeys) {
+      return new StateDescriptor(
+          name, key, newValues, hasTtl, isRemoved, newEarlierKeys, isUnattributed);
     }
   }
 
@@ -158,39 +217,20 @@ public record Layout(
                       chain.downstreamChains());
                 })
             .toList();
-    return new Layout(version, resharded, stages, links);
+    return new Layout(version, resharded, stages, links, classHistory);
   }
 
-  /**
-   * Returns the entries that describe how the pipeline's classes have changed, by name. They are
-   * stored as removed states of the first stage, an input topic, which keeps the format of release
-   * 0.1.0.
-   */
-  public Map<String, SchemaHistory> getClassHistories() {
-    return stages.stream()
-        .limit(1)
-        .flatMap(stage -> stage.states.stream())
-        .collect(Collectors.toMap(StateDescriptor::name, StateDescriptor::values));
+  public Layout withStages(List<StageDescriptor> newStages) {
+    return new Layout(version, chains, List.copyOf(newStages), links, classHistory);
   }
 
-  public Layout withClassHistories(Map<String, SchemaHistory> historiesByClass) {
-    List<StateDescriptor> states =
-        new TreeMap<>(historiesByClass)
-            .entrySet().stream()
-                .map(
-                    entry ->
-                        new StateDescriptor(entry.getKey(), null, entry.getValue(), false, true))
-                .toList();
-    var newStages = new ArrayList<>(stages);
-    newStages.set(0, stages.getFirst().withStates(states));
-    return new Layout(version, chains, List.copyOf(newStages), links);
+  public Layout withClassHistory(ClassHistory newHistory) {
+    return new Layout(version, chains, stages, links, newHistory);
   }
 
-  /** Returns whether the two layouts differ in their version and class histories at most. */
+  /** Returns whether the two layouts have the same chains, stages, states, links and schemas. */
   public boolean hasSameStructure(Layout other) {
-    return new Layout(other.version, chains, stages, links)
-        .withClassHistories(other.getClassHistories())
-        .equals(other);
+    return chains.equals(other.chains) && stages.equals(other.stages) && links.equals(other.links);
   }
 
   /**

@@ -1,12 +1,11 @@
 package dev.ebb.coordinator.state;
 
-import dev.ebb.api.compat.Since;
-import dev.ebb.cluster.metadata.compat.MetadataDecoders;
-import dev.ebb.api.compat.Revision;
 import static dev.ebb.coordinator.state.Outcomes.ACCEPTED;
 import static dev.ebb.coordinator.state.Outcomes.reject;
 
 import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.Since;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.Outcome;
@@ -26,6 +25,7 @@ import dev.ebb.cluster.metadata.LogMetadata;
 import dev.ebb.cluster.metadata.LogRange;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.cluster.metadata.Segment;
+import dev.ebb.cluster.metadata.compat.MetadataDecoders;
 import dev.ebb.log.LogDirectory;
 import dev.ebb.planner.RateHistory;
 import java.util.List;
@@ -37,11 +37,16 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterState {
   private static final VersionedCodec<Snapshot> SNAPSHOT_CODEC =
       new VersionedCodec<>(
-          "coordinator snapshot", 10,
+          "coordinator snapshot",
+          10,
           Codecs.ofRecord(Snapshot.class),
-          Map.of(7, MetadataDecoders.createCodec(Snapshot.class, Revision.V1)::decode,
-8, MetadataDecoders.createCodec(Snapshot.class, Revision.V2)::decode,
-9, MetadataDecoders.createCodec(Snapshot.class, Revision.V3)::decode));
+          Map.of(
+              7,
+              MetadataDecoders.createCodec(Snapshot.class, Revision.V1)::decode,
+              8,
+              MetadataDecoders.createCodec(Snapshot.class, Revision.V2)::decode,
+              9,
+              MetadataDecoders.createCodec(Snapshot.class, Revision.V3)::decode));
 
   private final Membership membership;
   private final LogDirectory logs;
@@ -76,7 +81,9 @@ public final class ClusterState {
       @Nullable Integer fixedWorkerCount,
       RecordUsage usage,
       RateHistory rateHistory,
-      @Since(Revision.V2) Command.RecordCosts costs, @Since(Revision.V3) RetentionClock retentionClock, @Since(Revision.V3) Renumbering renumbering) {}
+      @Since(Revision.V2) Command.RecordCosts costs,
+      @Since(Revision.V3) RetentionClock retentionClock,
+      @Since(Revision.V3) Renumbering renumbering) {}
 
   /** Creates the state of a new cluster. */
   public ClusterState() {

@@ -1,9 +1,8 @@
 package dev.ebb.coordinator.timeline;
 
-import java.util.Map;
+import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.RevisionCodec;
 import dev.ebb.api.compat.Revision;
-import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.io.ObjectFormat;
 import dev.ebb.cluster.io.ObjectStore;
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -20,7 +20,11 @@ import java.util.stream.Collectors;
 record PageStore(ObjectStore objectStore) {
   private static final String PREFIX = "timeline/";
   private static final ObjectFormat<Page> FORMAT =
-      new ObjectFormat<>("a page of the history", 2, Codecs.ofRecord(Page.class), Map.of(1, new RevisionCodec<>(Page.class, Revision.V3)::decode));
+      new ObjectFormat<>(
+          "a page of the history",
+          2,
+          Codecs.ofRecord(Page.class),
+          Map.of(1, new RevisionCodec<>(Page.class, Revision.V3)::decode));
 
   void writePage(Page page, long revision) throws IOException {
     objectStore.put(formatName(page, revision), FORMAT.encode(page));

@@ -32,7 +32,6 @@ import dev.ebb.cluster.metadata.Ownership;
 import dev.ebb.cluster.metadata.RecoveryOverride;
 import dev.ebb.cluster.metadata.Segment;
 import dev.ebb.cluster.metadata.TaskFaults;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -254,8 +253,6 @@ class ClusterStateTest {
     assertThat(ClusterState.fromSnapshot(state.createSnapshot()).getCatalog().getRenumbering())
         .isEqualTo(expected);
   }
-
-
 
   @Test
   void retentionClockFollowsTheSlowestClockOfTheRetention() {

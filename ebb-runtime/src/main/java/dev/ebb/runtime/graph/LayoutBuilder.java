@@ -28,6 +28,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Describes a graph as the version that follows a layout. It matches their parts by name. */
@@ -45,15 +46,11 @@ public final class LayoutBuilder {
 
   /** Derives the shard count of each new chain from {@code counts}. */
   Layout buildLayout(ShardCounts counts) {
-    var stageStates = new StageStates(graph);
-    return StageHistories.markUnattributedStates(
-        graph,
-        stageStates,
-        new Layout(
-            version,
-            describeChains(counts),
-            describeStages(stageStates),
-            describeLinks(/* samplesKeys= */ true)));
+    return new Layout(
+        version,
+        describeChains(counts),
+        describeStages(new StageStates(graph)),
+        describeLinks(/* samplesKeys= */ true));
   }
 
   List<Deployment.ChainDescriptor> describeChains(ShardCounts counts) {
@@ -91,10 +88,7 @@ public final class LayoutBuilder {
           used.forEach(state -> states.computeIfAbsent(state.name(), _ -> backdateState(state)));
           stages.set(index, stages.get(index).withStates(List.copyOf(states.values())));
         });
-    return StageHistories.markUnattributedStates(
-        graph,
-        stageStates,
-        new Layout(previous.version(), previous.chains(), List.copyOf(stages), previous.links()));
+    return previous.withStages(stages);
   }
 
   /** Returns nothing if {@code stored} belongs to another stage. */
@@ -108,11 +102,11 @@ public final class LayoutBuilder {
     StateDescriptor state = selectSuccessor(stored, own);
     Predicate<StateDescriptor> hasStoredSchema =
         each -> each.values().getLatest().equals(stored.values().getLatest());
-    return Optional.of(
+    SchemaHistory values =
         !hasStoredSchema.test(state) && all.stream().anyMatch(hasStoredSchema)
-            ? backdateState(state)
-            : new StateDescriptor(
-                state.name(), state.key(), stored.values(), state.hasTtl(), false));
+            ? backdateState(state).values()
+            : stored.values();
+    return Optional.of(state.withHistory(values, stored.earlierKeys()));
   }
 
   private static List<StateDescriptor> selectStates(
@@ -124,7 +118,7 @@ public final class LayoutBuilder {
   private StateDescriptor backdateState(StateDescriptor state) {
     SchemaHistory values =
         SchemaHistory.EMPTY.addSchema(previous.version(), state.values().getLatest());
-    return new StateDescriptor(state.name(), state.key(), values, state.hasTtl(), false);
+    return state.withHistory(values, List.of());
   }
 
   private List<Link> describeLinks(boolean samplesKeys) {
@@ -276,7 +270,7 @@ public final class LayoutBuilder {
   private StateDescriptor continueState(StateDescriptor earlier, List<StateDescriptor> found) {
     StateDescriptor state = selectSuccessor(earlier, found);
     SchemaHistory values = extendHistory(earlier.values(), state.values().getLatest());
-    return new StateDescriptor(state.name(), state.key(), values, state.hasTtl(), false);
+    return state.withHistory(values, earlier.earlierKeys());
   }
 
   /** A function that branches between descriptors of one name may use the others elsewhere. */
@@ -302,7 +296,12 @@ public final class LayoutBuilder {
   private List<StateDescriptor> listStates(Stage stage, StageStates stageStates) {
     return switch (stage.operation()) {
       case Stage.KeyedProcess _ ->
-          stageStates.listDescriptors(stage).stream().map(this::describeDescriptor).toList();
+          Stream.concat(
+                  stageStates.streamUsed(stage).map(this::describeDescriptor),
+                  stageStates
+                      .streamUnattributed(stage)
+                      .map(descriptor -> describeDescriptor(descriptor).markUnattributed()))
+              .toList();
       case Stage.Combine _ ->
           List.of(describeState("buffer", "groups", null, stage.inputs().getFirst().codec(), null));
       default -> List.of();
@@ -333,7 +332,6 @@ public final class LayoutBuilder {
         StateDescriptor.formatName(kind, name),
         keyCodec == null ? null : keyCodec.getSchema(),
         SchemaHistory.EMPTY.addSchema(version, valueCodec.getSchema()),
-        ttl != null,
-        false);
+        ttl != null);
   }
 }

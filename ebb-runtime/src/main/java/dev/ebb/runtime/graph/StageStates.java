@@ -36,16 +36,14 @@ public final class StageStates {
   }
 
   public List<Object> listDescriptors(Stage stage) {
-    return Stream.concat(
-            usedByStage.getOrDefault(stage.index(), List.of()).stream(), streamUnattributed(stage))
-        .toList();
+    return Stream.concat(streamUsed(stage), streamUnattributed(stage)).toList();
   }
 
-  List<String> listUnattributedNames(Stage stage) {
-    return streamUnattributed(stage).map(StageStates::formatName).distinct().sorted().toList();
+  Stream<Object> streamUsed(Stage stage) {
+    return usedByStage.getOrDefault(stage.index(), List.of()).stream();
   }
 
-  private Stream<Object> streamUnattributed(Stage stage) {
+  Stream<Object> streamUnattributed(Stage stage) {
     return stage.operation() instanceof Stage.KeyedProcess(var function)
         ? ConstantScanner.findDescriptors(function).stream()
             .filter(descriptor -> !usedNames.contains(formatName(descriptor)))

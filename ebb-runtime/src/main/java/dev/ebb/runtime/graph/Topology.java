@@ -33,7 +33,7 @@ public record Topology(StageGraph graph, Layout layout) {
         isStateless ? new ShardCounts(requested.shardCount(), requested.shardCount()) : requested;
     var graph = new StageGraph(stages, isChainingEnabled, counts.hasIngressChains(), previous);
     Layout layout = new LayoutBuilder(graph, previous).buildLayout(counts);
-    var topology = new Topology(graph, StageHistories.addEntries(graph, previous, layout));
+    var topology = new Topology(graph, StageHistories.extendHistories(graph, previous, layout));
     topology.validateLinks();
     return topology;
   }

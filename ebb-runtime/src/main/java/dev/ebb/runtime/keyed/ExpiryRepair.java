@@ -11,9 +11,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives every stored deadline a wakeup, since the second release could lose one
- * in a cold read. A second wakeup of an entry is harmless. The result depends only on the store's
- * content, so a replay repeats it.
+ * Gives every stored deadline a wakeup, since the second release could lose one in a cold read. A
+ * second wakeup of an entry is harmless. The result depends only on the store's content, so a
+ * replay repeats it.
  */
 final class ExpiryRepair {
   /** A wakeup may be early, and few distinct times need few reads of the queue. */

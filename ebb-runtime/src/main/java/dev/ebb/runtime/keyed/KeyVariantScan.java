@@ -1,11 +1,10 @@
 package dev.ebb.runtime.keyed;
 
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.api.codec.Schema;
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.runtime.schema.Schemas;
 import dev.ebb.state.PrefixScan;
 import dev.ebb.state.StateUnavailableException;

@@ -1,13 +1,13 @@
 package dev.ebb.runtime.keyed;
 
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.api.codec.UnorderedContainer;
+import dev.ebb.api.compat.ReplayRules;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.runtime.schema.Schemas;
 import dev.ebb.runtime.schema.StateSchemas;
 import java.util.ArrayList;

@@ -1,12 +1,11 @@
 package dev.ebb.runtime.keyed;
 
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.state.ListState;
 import dev.ebb.state.StateUnavailableException;
 import java.util.ArrayList;

@@ -1,12 +1,11 @@
 package dev.ebb.runtime.keyed;
 
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.state.StateUnavailableException;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -142,7 +141,8 @@ final class StoredMap<M, V> implements IndexedMap<M, V> {
 
   @Override
   public void clear() {
-    Codec<?> nameCodec = ReplayRules.DECODED_UNREAD_ENTRIES.isActive() ? keyCodec : StateExpiry.REMAINING_BYTES;
+    Codec<?> nameCodec =
+        ReplayRules.DECODED_UNREAD_ENTRIES.isActive() ? keyCodec : StateExpiry.REMAINING_BYTES;
     removeMappings(nameCodec);
   }
 
@@ -154,8 +154,6 @@ final class StoredMap<M, V> implements IndexedMap<M, V> {
     }
     setSize(0);
   }
-
-
 
   private <T> @Nullable Mapping<T> findMapping(M mapKey, Codec<Mapping<T>> codec) {
     table.countElementRead();

@@ -1,8 +1,7 @@
 package dev.ebb.runtime.keyed;
 
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.codec.Codec;
-import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.state.ValueState;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

@@ -1,11 +1,11 @@
 package dev.ebb.runtime.operator;
 
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.KeyType;
 import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.runtime.graph.Edge;
@@ -114,9 +114,11 @@ final class ChainContext {
   }
 
   /** Returns whether the current block is the replay of one that ran with {@code rule}. */
-boolean follows(ReplayRules rule) { return rule.isActiveIn(revision); }
+  boolean follows(ReplayRules rule) {
+    return rule.isActiveIn(revision);
+  }
 
-/** Has each stage send its watermark in the current block, changed or not. */
+  /** Has each stage send its watermark in the current block, changed or not. */
   void requestWatermarkRepeat() {
     if (!follows(ReplayRules.UNREPEATED_WATERMARKS)) {
       watermarkRequestCount++;

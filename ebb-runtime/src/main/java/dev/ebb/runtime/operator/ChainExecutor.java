@@ -1,11 +1,11 @@
 package dev.ebb.runtime.operator;
 
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.Message;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.Counters;

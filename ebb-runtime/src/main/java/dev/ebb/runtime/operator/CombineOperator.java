@@ -1,12 +1,11 @@
 package dev.ebb.runtime.operator;
 
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.api.codec.Schema;
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.runtime.keyed.BatchKeys;
 import dev.ebb.runtime.operator.CombineGroups.Group;
 import dev.ebb.runtime.schema.SchemaConversion;

@@ -1,12 +1,11 @@
 package dev.ebb.runtime.operator;
 
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.KeyType;
 import dev.ebb.api.Message;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.api.codec.Schema;
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.keyed.BatchKeys;
 import dev.ebb.runtime.keyed.TaskState;

@@ -1,11 +1,10 @@
 package dev.ebb.runtime.operator;
 
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.Message;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
-import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.runtime.graph.Edge;
 import java.util.Arrays;
 import java.util.List;

@@ -1,8 +1,7 @@
 package dev.ebb.runtime.operator;
 
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.Stage;
-import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.ReplayRules;
 import java.util.BitSet;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;

@@ -1,11 +1,10 @@
 package dev.ebb.runtime.operator;
 
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.KeyType;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
-import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.BatchKeys;

@@ -1,13 +1,12 @@
 package dev.ebb.runtime.operator;
 
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.KeyedContext;
 import dev.ebb.api.KeyedProcessFunction;
 import dev.ebb.api.Message;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
-import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
@@ -207,7 +206,9 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
     return hasReachedCallLimit();
   }
 
-  /** Returns the time after which a timer is due under {@link ReplayRules#ONE_TIMER_PER_ADVANCE}. */
+  /**
+   * Returns the time after which a timer is due under {@link ReplayRules#ONE_TIMER_PER_ADVANCE}.
+   */
   long getPassedTimeMs(long timeMs) {
     return timeMs > chain.timerClockMs && !hasReachedCallLimit()
         ? chain.timerClockMs

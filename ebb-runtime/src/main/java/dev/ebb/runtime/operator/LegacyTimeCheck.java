@@ -1,16 +1,15 @@
 package dev.ebb.runtime.operator;
 
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.KeyType;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.DocumentOutline;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.api.codec.Schema;
+import dev.ebb.api.compat.ReplayRules;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.StageGraph;
 import dev.ebb.runtime.keyed.KeyCodecs;
-import dev.ebb.runtime.schema.RestoredFields;
 import dev.ebb.runtime.schema.Schemas;
 import java.util.Arrays;
 import java.util.Objects;
@@ -47,7 +46,7 @@ public final class LegacyTimeCheck {
     return keyType != null
             && edge.input().keySelector() != null
             && hasKeyedState(chain.topology.graph(), edge.target())
-            && RestoredFields.findCatalogHash(chain.topology.layout()).isEmpty()
+            && chain.topology.layout().classHistory().catalogHash() == null
             && (hasOffsetTime(edge.input().codec()) || hasOffsetTime(keyType.codec()))
         ? new LegacyTimeCheck(chain, edge, keyType)
         : null;

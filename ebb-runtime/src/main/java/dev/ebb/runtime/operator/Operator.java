@@ -1,13 +1,12 @@
 package dev.ebb.runtime.operator;
 
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.Context;
 import dev.ebb.api.LateRecordException;
 import dev.ebb.api.Message;
 import dev.ebb.api.OutputTag;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
-import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.cluster.control.Counters;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.keyed.BatchKeys;

@@ -1,12 +1,11 @@
 package dev.ebb.runtime.operator;
 
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.KeyType;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.api.codec.SinkEncoding;
 import dev.ebb.api.codec.UnorderedContainer;
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.keyed.KeyCodecs;
 import java.util.Objects;

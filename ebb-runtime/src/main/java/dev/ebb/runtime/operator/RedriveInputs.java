@@ -1,8 +1,7 @@
 package dev.ebb.runtime.operator;
 
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.Stage;
-import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.StageGraph;

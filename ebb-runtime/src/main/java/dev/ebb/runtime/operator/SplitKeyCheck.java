@@ -1,8 +1,6 @@
 package dev.ebb.runtime.operator;
 
 import dev.ebb.api.compat.ReplayRules;
-import dev.ebb.api.compat.Revision;
-import dev.ebb.runtime.schema.RestoredFields;
 
 /**
  * Stops a task before a record ignores one of several states that earlier releases have stored for
@@ -16,7 +14,7 @@ final class SplitKeyCheck {
   SplitKeyCheck(ChainContext chain, String stageName) {
     this.chain = chain;
     this.stageName = stageName;
-    isLossAccepted = RestoredFields.isDeployedAfterSecondRelease(chain.topology.layout());
+    isLossAccepted = chain.topology.layout().classHistory().isDeployedAfterSecondRelease();
   }
 
   void checkCurrentKey() {

@@ -1,9 +1,8 @@
 package dev.ebb.runtime.operator;
 
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Decoder;
-import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.cluster.control.TaskProgress;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.StageGraph;

@@ -1,9 +1,8 @@
 package dev.ebb.runtime.operator;
 
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Codec;
-import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.runtime.graph.StageGraph;
 import dev.ebb.runtime.keyed.TaskValue;
 import dev.ebb.runtime.watermark.EventTimeCodec;

@@ -1,12 +1,10 @@
 package dev.ebb.runtime.schema;
 
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.api.codec.Schema.Document;
 import dev.ebb.api.codec.Schema.ListOf;
@@ -19,6 +17,8 @@ import dev.ebb.api.codec.Schema.Reference;
 import dev.ebb.api.codec.Schema.Scalar;
 import dev.ebb.api.codec.Schema.UnionOf;
 import dev.ebb.api.codec.StaleFields;
+import dev.ebb.api.compat.ReplayRules;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.metadata.SchemaHistory;
 import dev.ebb.runtime.schema.Change.Severity;
 import java.util.ArrayList;

@@ -1,12 +1,11 @@
 package dev.ebb.runtime.schema;
 
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.api.codec.StaleFields;
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.metadata.SchemaHistory;
 import java.util.HashMap;

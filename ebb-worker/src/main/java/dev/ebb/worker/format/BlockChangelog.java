@@ -1,10 +1,9 @@
 package dev.ebb.worker.format;
 
-import dev.ebb.api.codec.RevisionCodec;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
-import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.codec.RevisionCodec;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.runtime.packing.PackedRecordsCodec;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +28,8 @@ public record BlockChangelog(
   /** The parts of a {@link dev.ebb.runtime.operator.CombineBuffer} that a block changes. */
   public record CombineContent(long flushTimeMs, Bytes records) {}
 
-static Codec<BlockChangelog> createCodec(Revision revision) {
-return new RevisionCodec<>(BlockChangelog.class, revision, Map.of(Bytes.class, new PackedRecordsCodec()));}
+  static Codec<BlockChangelog> createCodec(Revision revision) {
+    return new RevisionCodec<>(
+        BlockChangelog.class, revision, Map.of(Bytes.class, new PackedRecordsCodec()));
+  }
 }

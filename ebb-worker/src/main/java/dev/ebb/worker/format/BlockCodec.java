@@ -1,12 +1,11 @@
 package dev.ebb.worker.format;
 
-import dev.ebb.api.codec.RevisionCodec;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.api.codec.Codec;
-import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.codec.RevisionCodec;
+import dev.ebb.api.compat.Revision;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -19,9 +18,11 @@ final class BlockCodec implements Codec<Block> {
   private static final int NEXT_BATCH = 1;
   private static final int DERIVED = 2;
 
-private final Codec<Input.Derived> derivedCodec;
+  private final Codec<Input.Derived> derivedCodec;
 
-BlockCodec(Revision revision) { derivedCodec = new RevisionCodec<>(Input.Derived.class, revision); }
+  BlockCodec(Revision revision) {
+    derivedCodec = new RevisionCodec<>(Input.Derived.class, revision);
+  }
 
   @Override
   public void encode(Block block, Encoder encoder) {

@@ -1,16 +1,15 @@
 package dev.ebb.worker.format;
 
-import dev.ebb.worker.format.compat.Version4RecordDecoder;
-import dev.ebb.api.codec.RevisionCodec;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
-import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.codec.RevisionCodec;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.log.LogPart;
+import dev.ebb.worker.format.compat.Version4RecordDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,11 +31,10 @@ public final class LogParts {
   /** Such a record gets its own part, which spares the recoveries of the other tasks its bytes. */
   private static final int LARGE_RECORD_BYTES = 8 << 10;
 
-  private static final Codec<LogRecord> CODEC =
-      createCodec(Revision.LATEST);
-private static final Codec<LogRecord> VERSION_6_CODEC = createCodec(Revision.V3);
+  private static final Codec<LogRecord> CODEC = createCodec(Revision.LATEST);
+  private static final Codec<LogRecord> VERSION_6_CODEC = createCodec(Revision.V3);
 
-private final UnaryOperator<Bytes> compressor;
+  private final UnaryOperator<Bytes> compressor;
   private final List<LogPart> parts = new ArrayList<>();
   private Encoder openPart = new Encoder();
   private Encoder separatePart = new Encoder();
@@ -62,9 +60,9 @@ private final UnaryOperator<Bytes> compressor;
       int version = decoder.readByte();
       switch (version) {
         case FORMAT_VERSION -> decodePart(decoder, CODEC, getTag(task), records);
-case 6 -> decodePart(decoder, VERSION_6_CODEC, getTag(task), records);
-case 4 -> records.add(Version4RecordDecoder.decodeRecord(decoder));
-default ->
+        case 6 -> decodePart(decoder, VERSION_6_CODEC, getTag(task), records);
+        case 4 -> records.add(Version4RecordDecoder.decodeRecord(decoder));
+        default ->
             throw new DecodingException(
                 "log part has format version " + version + ", expected " + FORMAT_VERSION);
       }
@@ -136,10 +134,18 @@ default ->
   }
 
   private static Codec<LogRecord> createCodec(Revision revision) {
-return new RevisionCodec<>(LogRecord.class, revision, Map.of(Block.class, new BlockCodec(revision), BlockChangelog.class, BlockChangelog.createCodec(revision)));
-}
+    return new RevisionCodec<>(
+        LogRecord.class,
+        revision,
+        Map.of(
+            Block.class,
+            new BlockCodec(revision),
+            BlockChangelog.class,
+            BlockChangelog.createCodec(revision)));
+  }
 
-private static void decodePart(Decoder part, Codec<LogRecord> codec, long tag, List<LogRecord> records) {
+  private static void decodePart(
+      Decoder part, Codec<LogRecord> codec, long tag, List<LogRecord> records) {
     while (part.getRemaining() > 0) {
       long recordTag = part.readVarLong();
       Bytes encoded = part.readBytes();

@@ -1,8 +1,5 @@
 package dev.ebb.worker.format;
 
-import dev.ebb.api.codec.Codec;
-import dev.ebb.api.codec.Codecs;
-import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.runtime.operator.SkippedCall;
 import java.util.List;
@@ -13,8 +10,6 @@ import org.jspecify.annotations.Nullable;
  * task that is behind logs the block first, and its checksums once it has processed it.
  */
 public record LogRecord(List<Block> blocks, List<Checksums> checksums) {
-
-  
 
   /**
    * A checksum of each stage's outputs from one block, and the version of the pipeline that ran it.

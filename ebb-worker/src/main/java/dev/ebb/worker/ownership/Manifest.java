@@ -1,12 +1,12 @@
 package dev.ebb.worker.ownership;
 
-import dev.ebb.worker.ownership.compat.ManifestDecoders;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.io.ObjectFormat;
 import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.state.RunFile;
 import dev.ebb.worker.format.TaskSnapshot;
+import dev.ebb.worker.ownership.compat.ManifestDecoders;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -19,8 +19,7 @@ public record Manifest(TaskSnapshot snapshot, List<RunFile> runs, List<ObjectRan
 
   private static final ObjectFormat<Manifest> FORMAT =
       new ObjectFormat<>(
-          "the manifest",
-          6, Codecs.ofRecord(Manifest.class), ManifestDecoders.BY_VERSION);
+          "the manifest", 6, Codecs.ofRecord(Manifest.class), ManifestDecoders.BY_VERSION);
 
   public Manifest(TaskSnapshot snapshot, List<RunFile> runs) {
     this(snapshot, runs, List.of());

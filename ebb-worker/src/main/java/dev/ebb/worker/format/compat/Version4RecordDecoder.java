@@ -10,7 +10,8 @@ import java.util.List;
 
 /** Reads a log part of release 0.1.0, which is one record. */
 public final class Version4RecordDecoder {
-  private static final Codec<StoredRecord> CODEC = new RevisionCodec<>(StoredRecord.class, Revision.V1);
+  private static final Codec<StoredRecord> CODEC =
+      new RevisionCodec<>(StoredRecord.class, Revision.V1);
 
   private record StoredRecord(List<Block> blocks, List<StoredChecksums> checksums) {}
 
@@ -25,6 +26,7 @@ public final class Version4RecordDecoder {
 
   public static LogRecord decodeRecord(Decoder decoder) {
     StoredRecord stored = CODEC.decode(decoder);
-    return new LogRecord(stored.blocks, stored.checksums.stream().map(StoredChecksums::toChecksums).toList());
+    return new LogRecord(
+        stored.blocks, stored.checksums.stream().map(StoredChecksums::toChecksums).toList());
   }
 }

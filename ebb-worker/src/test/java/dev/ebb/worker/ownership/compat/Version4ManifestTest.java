@@ -1,15 +1,14 @@
 package dev.ebb.worker.ownership.compat;
 
-import dev.ebb.api.codec.RevisionCodec;
-import dev.ebb.api.compat.Revision;
-import dev.ebb.worker.ownership.Manifest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.codec.Bytes;
-import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.RevisionCodec;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.runtime.schema.StateSchemas;
 import dev.ebb.worker.format.TaskSnapshot;
+import dev.ebb.worker.ownership.Manifest;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
