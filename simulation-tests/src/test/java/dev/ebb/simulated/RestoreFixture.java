@@ -15,13 +15,18 @@ import dev.ebb.simulated.cluster.SimulatedCluster;
 import dev.ebb.simulated.cluster.SimulatedNode;
 import dev.ebb.simulation.SimulatedObjectStore;
 import dev.ebb.simulation.Simulation;
+import dev.ebb.worker.topic.FetchResult;
 import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;
+import dev.ebb.worker.topic.SourcePayload;
+import dev.ebb.worker.topic.TopicService.TopicDescriptor;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -99,7 +104,45 @@ abstract class RestoreFixture {
   void sendNumbers(int partition, LongStream numbers) {
     List<Message> messages = numbers.mapToObj(NumberClient::toMessage).toList();
     var payload = Bytes.wrap(SimulatedNode.BATCH_CODEC.toByteArray(messages));
-    var batch = new ProducerBatch(++producerId, 0, 0, messages.size(), 0, payload);
+    sendBatch(
+        List::getFirst,
+        partition,
+        new ProducerBatch(++producerId, 0, 0, messages.size(), 0, payload));
+  }
+
+  /** Sends an operator's {@code command} to a partition of the dead-letter topic. */
+  void sendCommand(int partition, SourcePayload command) {
+    sendBatch(
+        List::getLast,
+        partition,
+        new ProducerBatch(Long.MIN_VALUE + ++producerId, 0, 0, 1, 0, command.encode()));
+  }
+
+  List<Message> readDeadLetters(int partition) {
+    var answers = new ArrayList<List<Message>>();
+    Consumer<FetchResult> callback =
+        result -> {
+          if (result instanceof FetchResult.Records records) {
+            answers.add(records.messages());
+          }
+        };
+    cluster.waitUntil(
+        "the dead letters are fetched",
+        () -> {
+          for (SimulatedNode node : cluster.listNodes(SimulatedNode::isWorker)) {
+            node.call(
+                service ->
+                    service.fetch(service.getTopics().getLast(), partition, 0, 1 << 30, callback));
+          }
+          return !answers.isEmpty();
+        });
+    return answers.getFirst();
+  }
+
+  private void sendBatch(
+      Function<List<TopicDescriptor>, TopicDescriptor> topicSelector,
+      int partition,
+      ProducerBatch batch) {
     var results = new ArrayList<ProduceResult>();
     cluster.waitUntil(
         "the batch is acknowledged",
@@ -108,7 +151,7 @@ abstract class RestoreFixture {
             node.call(
                 service ->
                     service.produce(
-                        service.getTopics().getFirst(), partition, batch, results::add));
+                        topicSelector.apply(service.getTopics()), partition, batch, results::add));
           }
           return results.stream().anyMatch(ProduceResult.Acknowledged.class::isInstance);
         });

@@ -56,7 +56,7 @@ class RepairIT {
         }
 
         static long checkAmount(long amount) {
-          if (amount > 9 && !IS_NEW) throw new IllegalStateException("too large");
+          if (amount > 9 && !IS_NEW) throw new IllegalStateException("too large: " + amount);
           return amount;
         }
 
@@ -81,8 +81,10 @@ class RepairIT {
   void replaysDeadLettersOnceAndAddsATableAndAnInput() throws Exception {
     ebb = new EbbProcesses(directory);
     ebb.startCluster(0, "--pipeline=orders", buildJar(false));
-    sendLines("orders", "ann 1", "ann 10", "bob,2");
-    await().atMost(EbbProcesses.TIMEOUT).until(() -> readTopic("dead-letters").size() == 2);
+    sendLines("orders", "ann 1", "ann 10", "bob,2", "dan 1000000");
+    await().atMost(EbbProcesses.TIMEOUT).until(() -> readTopic("dead-letters").size() == 3);
+    assertThat(runCommand("dead-letters", "discard", "--error=too large: 1000000"))
+        .contains("discarded 1 dead letters");
     assertThat(runCommand("dead-letters", "--stage=total"))
         .containsIgnoringWhitespaces(
             "\"record\": {\"customer\": \"ann\", \"amount\": 10}",
@@ -90,10 +92,12 @@ class RepairIT {
         .doesNotContain("bob");
 
     runCommand("dead-letters", "replay", "--error=too large");
-    assertThat(readTopic("dead-letters")).as("with the one that failed again").hasSize(3);
+    assertThat(readTopic("dead-letters")).as("with the one that failed again").hasSize(4);
+    assertThat(runCommand("dead-letters")).contains("pending", "replayed", "discarded");
     runCommand("deploy", "--pipeline=orders", buildJar(true));
     runCommand("dead-letters", "replay", "--all");
     waitForTotals("ann 1", "ann 11", "bob 2");
+    assertThat(runCommand("dead-letters", "--pending")).isBlank();
 
     sendLines("partner", "ann 100");
     sendLines("rates", "bob 3", "cy 0");

@@ -4,7 +4,6 @@ import dev.ebb.admin.http.QueryParameters;
 import dev.ebb.admin.http.Request;
 import dev.ebb.admin.http.Response;
 import dev.ebb.api.Message;
-import dev.ebb.api.Pipeline;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
@@ -13,8 +12,6 @@ import dev.ebb.api.codec.DecodingException;
 import dev.ebb.gateway.rpc.RpcMessage;
 import dev.ebb.gateway.rpc.SourceWriter;
 import dev.ebb.gateway.rpc.TopicClient;
-import dev.ebb.runtime.operator.RedriveHeader;
-import dev.ebb.worker.topic.RedriveBatch;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -173,30 +170,7 @@ public final class SourceRoute {
     return Response.createJson(source);
   }
 
-  Response replayDeadLetters(Request request) throws IOException {
-    List<Message> deadLetters =
-        decodeBatch(request.readBody(CONTENT_TYPE, SourceWriter.MAX_BATCH_BYTES));
-    if (!deadLetters.stream().allMatch(SourceRoute::isReplayable)) {
-      throw TopicRoutes.createInvalid(
-          "a dead letter has no valid header '" + RedriveHeader.NAME + "'");
-    }
-    RpcMessage.Topic topic = client.getTopic(Pipeline.DEAD_LETTER_TOPIC);
-    long partition =
-        new QueryParameters(request, Set.of("partition"))
-            .getNumber("partition", topic.partitions().size() - 1L);
-    SourceWriter.appendCommand(client, topic, (int) partition, new RedriveBatch(deadLetters));
-    return Response.createJson(Map.of("records", deadLetters.size()));
-  }
-
-  private static boolean isReplayable(Message deadLetter) {
-    try {
-      return RedriveHeader.find(deadLetter).isPresent();
-    } catch (DecodingException _) {
-      return false;
-    }
-  }
-
-  private static List<Message> decodeBatch(byte[] body) {
+  static List<Message> decodeBatch(byte[] body) {
     try {
       return BATCH_CODEC.decode(new Decoder(Bytes.wrap(body), MAX_ELEMENT_COUNT));
     } catch (DecodingException e) {

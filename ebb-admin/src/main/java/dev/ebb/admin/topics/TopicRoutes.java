@@ -54,6 +54,7 @@ public final class TopicRoutes {
     var topics = new TopicRoutes(client);
     var ingress = new IngressRoutes(client);
     var sources = new SourceRoute(client);
+    var deadLetters = new DeadLetterRoutes(client);
     var reads = new ReadRoute(client);
     var backups = new BackupRoutes(client);
     return List.of(
@@ -62,7 +63,17 @@ public final class TopicRoutes {
         createRoute("POST", "/sources/*", Right.PRODUCE, sources::appendRecords),
         createRoute("POST", "/source-heartbeats/*", Right.PRODUCE, sources::appendHeartbeats),
         createRoute("POST", "/retired-sources/*", Right.ADMINISTER, sources::retireSource),
-        createRoute("POST", "/replays", Right.ADMINISTER, sources::replayDeadLetters),
+        createRoute(
+            "POST",
+            DeadLetterRoutes.REPLAYS_PATH,
+            Right.ADMINISTER,
+            deadLetters::replayDeadLetters),
+        createRoute(
+            "POST",
+            DeadLetterRoutes.DISCARDS_PATH,
+            Right.ADMINISTER,
+            deadLetters::discardDeadLetters),
+        createRoute("POST", DeadLetterRoutes.STATES_PATH, Right.CONSUME, deadLetters::readStates),
         createRoute("POST", "/reads/*", Right.CONSUME, reads::readRecords),
         createRoute("GET", "/topics", Right.MONITOR, _ -> topics.listTopics()),
         createRoute("POST", "/topic-settings/*", Right.ADMINISTER, topics::configureTopic),

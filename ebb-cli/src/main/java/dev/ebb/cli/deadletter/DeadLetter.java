@@ -1,15 +1,15 @@
 package dev.ebb.cli.deadletter;
 
-import dev.ebb.admin.topics.SourceRoute;
 import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Schema;
-import dev.ebb.gateway.rpc.SourceWriter;
+import dev.ebb.runtime.operator.DeadLetterState;
 import dev.ebb.runtime.operator.RedriveHeader;
 import dev.ebb.runtime.schema.Schemas;
 import java.time.Instant;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +24,8 @@ record DeadLetter(int partition, long offset, Message message) {
       @Nullable Object record,
       String error,
       List<String> stack,
-      boolean replayable) {}
+      boolean replayable,
+      String state) {}
 
   String getId() {
     return partition + ":" + offset;
@@ -34,15 +35,10 @@ record DeadLetter(int partition, long offset, Message message) {
     return createReplay().isPresent();
   }
 
-  /** Returns what a replay sends, or nothing if no stage or no request can take the record. */
-  Optional<DeadLetter> createReplay() {
+  /** Returns what a replay sends, or nothing if no stage can take the record. */
+  Optional<Message> createReplay() {
     return RedriveHeader.find(message)
-        .map(header -> header.appendTo(header.removeFailureHeaders(message)))
-        .filter(
-            replay ->
-                SourceRoute.BATCH_CODEC.toByteArray(List.of(replay)).length
-                    <= SourceWriter.MAX_BATCH_BYTES)
-        .map(replay -> new DeadLetter(partition, offset, replay));
+        .map(header -> header.appendTo(header.removeFailureHeaders(message)));
   }
 
   /**
@@ -57,7 +53,7 @@ record DeadLetter(int partition, long offset, Message message) {
         .orElse("");
   }
 
-  View createView() {
+  View createView(DeadLetterState state) {
     return new View(
         getId(),
         Instant.ofEpochMilli(message.timestampMs()).toString(),
@@ -66,7 +62,8 @@ record DeadLetter(int partition, long offset, Message message) {
         message.value() == null ? null : renderRecord(message.value()),
         getHeader("error"),
         getHeader("stack").lines().toList(),
-        isReplayable());
+        isReplayable(),
+        state.name().toLowerCase(Locale.ROOT));
   }
 
   private @Nullable Object renderRecord(Bytes value) {

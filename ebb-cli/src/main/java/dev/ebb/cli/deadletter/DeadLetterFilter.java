@@ -1,13 +1,8 @@
 package dev.ebb.cli.deadletter;
 
-import dev.ebb.admin.topics.ReadRoute;
-import dev.ebb.api.Pipeline;
-import dev.ebb.cli.client.PageReader;
-import dev.ebb.cli.client.RetryingClient;
-import java.io.IOException;
+import dev.ebb.cluster.system.ConfigurationException;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -25,25 +20,14 @@ final class DeadLetterFilter {
       description = "Only those whose error contains this.")
   private String errorText = "";
 
-  boolean isEmpty() {
-    return ids.isEmpty() && stage == null && errorText.isEmpty();
+  /** Keeps a command without options from changing all dead letters. */
+  void requireChoice(boolean isAll) {
+    if (!isAll && ids.isEmpty() && stage == null && errorText.isEmpty()) {
+      throw new ConfigurationException("choose dead letters by --id, --stage, --error or --all");
+    }
   }
 
-  /** Passes the chosen dead letters to {@code consumer}, those of each partition in order. */
-  void readDeadLetters(RetryingClient client, Consumer<DeadLetter> consumer)
-      throws IOException, InterruptedException {
-    var reader = new PageReader(client, Pipeline.DEAD_LETTER_TOPIC, /* isFromBeginning= */ true);
-    ReadRoute.ReadResponse page;
-    do {
-      page = reader.readPage();
-      page.records().stream()
-          .map(record -> new DeadLetter(record.partition(), record.offset(), record.toMessage()))
-          .filter(this::isChosen)
-          .forEach(consumer);
-    } while (!page.atEnd());
-  }
-
-  private boolean isChosen(DeadLetter deadLetter) {
+  boolean isChosen(DeadLetter deadLetter) {
     return (ids.isEmpty() || ids.contains(deadLetter.getId()))
         && (stage == null || stage.equals(deadLetter.getHeader("stage")))
         && deadLetter.getHeader("error").contains(errorText);

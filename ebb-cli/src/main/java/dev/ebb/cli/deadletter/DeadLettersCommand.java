@@ -3,31 +3,40 @@ package dev.ebb.cli.deadletter;
 import dev.ebb.admin.http.Json;
 import dev.ebb.cli.client.RetryingClient;
 import dev.ebb.cli.client.UrlOption;
+import dev.ebb.runtime.operator.DeadLetterState;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** {@code ebb dead-letters}. */
 @Command(
     name = "dead-letters",
-    description = "Show failed records as JSON, with their stack traces, or replay them.",
-    subcommands = ReplayCommand.class)
+    description = "Show failed records as JSON, or replay or discard them.",
+    subcommands = {ReplayCommand.class, DiscardCommand.class})
 public final class DeadLettersCommand implements Callable<Integer> {
+  @Option(names = "--pending", description = "Only those that are neither replayed nor discarded.")
+  private boolean showsOnlyPending;
+
   @Mixin private DeadLetterFilter filter = new DeadLetterFilter();
   @Mixin private UrlOption urlOption = new UrlOption();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (var client = new RetryingClient(urlOption.createClient())) {
-      filter.readDeadLetters(
-          client,
-          deadLetter ->
-              System.out.println(
-                  Json.MAPPER
-                      .writerWithDefaultPrettyPrinter()
-                      .writeValueAsString(deadLetter.createView())));
+      new DeadLetterClient(client)
+          .forEachBatch(filter::isChosen, batch -> batch.states().forEach(this::printDeadLetter));
     }
     return 0;
+  }
+
+  private void printDeadLetter(DeadLetter deadLetter, DeadLetterState state) {
+    if (!showsOnlyPending || state == DeadLetterState.PENDING) {
+      System.out.println(
+          Json.MAPPER
+              .writerWithDefaultPrettyPrinter()
+              .writeValueAsString(deadLetter.createView(state)));
+    }
   }
 }

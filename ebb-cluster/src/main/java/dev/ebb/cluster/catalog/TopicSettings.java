@@ -1,5 +1,6 @@
 package dev.ebb.cluster.catalog;
 
+import dev.ebb.api.Pipeline;
 import java.time.Duration;
 import java.util.List;
 
@@ -17,12 +18,16 @@ public record TopicSettings(
     long retentionBytes,
     boolean deletesUnread) {
   public static final long UNLIMITED = Long.MAX_VALUE;
+  public static final Duration DEFAULT_RETENTION = Duration.ofDays(7);
 
   /** Returns the settings of {@code topic} among {@code changed}, or else the defaults. */
   public static TopicSettings find(String topic, List<TopicSettings> changed) {
+    // A dead letter is the only copy of an acknowledged record.
+    long retentionMs =
+        topic.equals(Pipeline.DEAD_LETTER_TOPIC) ? UNLIMITED : DEFAULT_RETENTION.toMillis();
     return changed.stream()
         .filter(settings -> settings.topic().equals(topic))
         .findAny()
-        .orElse(new TopicSettings(topic, false, Duration.ofDays(7).toMillis(), UNLIMITED, false));
+        .orElse(new TopicSettings(topic, false, retentionMs, UNLIMITED, false));
   }
 }

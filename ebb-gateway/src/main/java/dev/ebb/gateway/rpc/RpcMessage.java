@@ -6,6 +6,8 @@ import dev.ebb.cluster.catalog.CatalogChange;
 import dev.ebb.cluster.catalog.TopicSettings;
 import dev.ebb.cluster.io.Protocol;
 import dev.ebb.cluster.metadata.ClusterDescription;
+import dev.ebb.runtime.operator.DeadLetterState;
+import dev.ebb.runtime.operator.RedriveHeader;
 import dev.ebb.worker.ownership.CutService;
 import dev.ebb.worker.topic.FetchResult;
 import dev.ebb.worker.topic.ProduceResult;
@@ -47,6 +49,9 @@ public record RpcMessage(long requestId, Body body) {
   /** Answered by {@link State}, or {@link Redirect}. */
   public record ReadState(String stage, String key) implements Body {}
 
+  /** Answered by {@link DeadLetterStateList}. */
+  public record ReadDeadLetterStates(int partition, List<RedriveHeader.Id> ids) implements Body {}
+
   /** Answered by {@link Description}. */
   public record DescribeCluster() implements Body {}
 
@@ -76,6 +81,8 @@ public record RpcMessage(long requestId, Body body) {
   public record ForeignOffset() implements Body {}
 
   public record State(String json) implements Body {}
+
+  public record DeadLetterStateList(List<DeadLetterState> states) implements Body {}
 
   public record Description(ClusterDescription cluster) implements Body {}
 

@@ -1,5 +1,6 @@
 package dev.ebb.gateway.rpc;
 
+import dev.ebb.api.Pipeline;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.catalog.CatalogChange;
 import dev.ebb.cluster.control.CoordinatorClient;
@@ -12,6 +13,8 @@ import dev.ebb.gateway.rpc.RpcException.Kind;
 import dev.ebb.gateway.rpc.RpcMessage.Body;
 import dev.ebb.gateway.rpc.RpcMessage.Layout;
 import dev.ebb.gateway.rpc.RpcMessage.Topic;
+import dev.ebb.runtime.operator.DeadLetterState;
+import dev.ebb.runtime.operator.RedriveHeader;
 import dev.ebb.worker.ownership.CutService;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -98,6 +101,17 @@ public final class TopicClient {
   /** Returns the states of {@code key} in a keyed stage, as a JSON object. */
   public String readState(String stage, String key) {
     return ((RpcMessage.State) callAnyWorker(new RpcMessage.ReadState(stage, key))).json();
+  }
+
+  /** Returns the state of each of {@code ids} in a partition of the dead-letter topic. */
+  public List<DeadLetterState> readDeadLetterStates(int partition, List<RedriveHeader.Id> ids) {
+    var request = new RpcMessage.ReadDeadLetterStates(partition, ids);
+    if (send(getTopic(Pipeline.DEAD_LETTER_TOPIC), partition, request).join()
+        instanceof RpcMessage.DeadLetterStateList(List<DeadLetterState> states)) {
+      return states;
+    }
+    prepareRetry();
+    throw new RpcException(Kind.UNAVAILABLE, "partition " + partition + " is unavailable");
   }
 
   public ClusterDescription describeCluster() {

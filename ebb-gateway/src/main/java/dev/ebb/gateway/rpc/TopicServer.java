@@ -98,6 +98,7 @@ public final class TopicServer implements Receiver<RpcMessage> {
       case RpcMessage.Configure request -> configureTopic(request.change(), respond);
       case RpcMessage.ReadState(String stage, String key) ->
           stateReader.readState(stage, key, result -> respond.accept(toBody(result)));
+      case RpcMessage.ReadDeadLetterStates request -> readDeadLetterStates(request, respond);
       case RpcMessage.DescribeCluster() -> describeCluster(respond);
       case RpcMessage.RunCutStep(long cutId, CutService.Step step) ->
           respond.accept(new RpcMessage.CutProgress(cutService.runStep(cutId, step)));
@@ -172,6 +173,20 @@ public final class TopicServer implements Receiver<RpcMessage> {
                   case FetchResult.ForeignOffset() -> new RpcMessage.ForeignOffset();
                   case FetchResult.NotLeader() -> UNAVAILABLE;
                 }));
+  }
+
+  private void readDeadLetterStates(
+      RpcMessage.ReadDeadLetterStates request, Consumer<Body> respond) {
+    if (findTopic(Pipeline.DEAD_LETTER_TOPIC, request.partition(), false) == null) {
+      respond.accept(UNAVAILABLE);
+      return;
+    }
+    stateReader.readDeadLetterStates(
+        control.getDeployment().listTasks().get(request.partition()),
+        request.ids(),
+        states ->
+            respond.accept(
+                states.<Body>map(RpcMessage.DeadLetterStateList::new).orElse(UNAVAILABLE)));
   }
 
   private void configureTopic(CatalogChange.ConfigureTopic change, Consumer<Body> respond) {

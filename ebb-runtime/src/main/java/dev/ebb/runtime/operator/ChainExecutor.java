@@ -254,6 +254,14 @@ public final class ChainExecutor {
     }
   }
 
+  /** Offers the ids of dead letters of this task that must never be replayed. */
+  public void offerDiscards(List<RedriveHeader.Id> ids) {
+    replayer.offerDiscards(ids);
+    if (prefix != null) {
+      prefix.discardRecording();
+    }
+  }
+
   /** Offers a record of the input topic of a source chain. */
   public void offerMessage(Message message) {
     if (!isSource) {

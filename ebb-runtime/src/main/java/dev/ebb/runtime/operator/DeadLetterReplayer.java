@@ -2,13 +2,12 @@ package dev.ebb.runtime.operator;
 
 import dev.ebb.api.KeyType;
 import dev.ebb.api.Message;
-import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.keyed.BatchKeys;
-import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.schema.OutlineComparison;
 import dev.ebb.runtime.schema.OutlineComparison.Role;
 import dev.ebb.runtime.schema.SchemaConversion;
@@ -18,16 +17,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
-/**
- * Gives dead letters back to their stages. It stores their ids, so a second replay has no effect.
- */
+/** Gives dead letters back to their stages, or discards them. A second request has no effect. */
 final class DeadLetterReplayer {
-  static final String TABLE_NAME = "replayed-dead-letters/";
 
   private final ChainContext chain;
   private final Map<Integer, Operator> operatorsByStage;
   private final List<Partitioner> routers;
   private final ArrayDeque<Message> pending = new ArrayDeque<>();
+  private final ArrayDeque<RedriveHeader.Id> pendingDiscards = new ArrayDeque<>();
+
+  /** Whether the first of {@link #pending} counts as replayed, but its timer waits for a read. */
+  private boolean isFirstResolved;
 
   DeadLetterReplayer(
       ChainContext chain, Map<Integer, Operator> operatorsByStage, List<Partitioner> routers) {
@@ -42,14 +42,26 @@ final class DeadLetterReplayer {
     }
   }
 
+  void offerDiscards(List<RedriveHeader.Id> ids) {
+    if (!chain.isSpeculative) {
+      pendingDiscards.addAll(ids);
+    }
+  }
+
   /** Call it again after a {@link dev.ebb.state.StateUnavailableException}. */
   void replayPending() {
+    while (!pendingDiscards.isEmpty()) {
+      var _ = tryResolve(pendingDiscards.getFirst(), DeadLetterState.DISCARDED);
+      pendingDiscards.removeFirst();
+    }
     while (!pending.isEmpty()) {
       Message deadLetter = pending.getFirst();
-      RedriveHeader header = RedriveHeader.find(deadLetter).orElseThrow();
-      if (tryMarkReplayed(header.id())) {
+      isFirstResolved =
+          isFirstResolved || tryResolve(RedriveHeader.Id.of(deadLetter), DeadLetterState.REPLAYED);
+      if (isFirstResolved) {
         replayRecord(deadLetter);
       }
+      isFirstResolved = false;
       pending.removeFirst();
     }
   }
@@ -58,21 +70,39 @@ final class DeadLetterReplayer {
   void replayRecord(Message deadLetter) {
     RedriveHeader header = RedriveHeader.find(deadLetter).orElseThrow();
     try {
-      deliverRecord(deadLetter, header);
+      if (header.input().equals(FailedTimer.INPUT)) {
+        restoreTimer(new FailedTimer(deadLetter), header);
+      } else {
+        deliverRecord(deadLetter, header);
+      }
     } catch (Exception | AssertionError e) {
       chain.deadLetters.addFailedReplay(deadLetter, header, e);
     }
   }
 
-  private boolean tryMarkReplayed(RedriveHeader.Id id) {
-    TaskState state = chain.state;
-    RedriveHeader.Id.CODEC.encode(id, state.beginKey(state.openTable(TABLE_NAME)));
-    if (state.get(Codecs.BOOLEAN) != null) {
-      return false;
+  private boolean tryResolve(RedriveHeader.Id id, DeadLetterState newState) {
+    var states = new DeadLetterStates(chain.state);
+    boolean isPending = states.getState(id) == DeadLetterState.PENDING;
+    if (isPending) {
+      states.setState(id, newState);
     }
-    state.put(Codecs.BOOLEAN, true);
-    state.getStore().commit();
-    return true;
+    return isPending;
+  }
+
+  private void restoreTimer(FailedTimer timer, RedriveHeader header) {
+    KeyedOperator target =
+        operatorsByStage.values().stream()
+            .filter(operator -> operator.stage.name().equals(header.stage()))
+            .filter(KeyedOperator.class::isInstance)
+            .map(KeyedOperator.class::cast)
+            .findAny()
+            .orElseThrow(chain.deadLetters::createOrphanError);
+    Codec<Object> keyCodec = Objects.requireNonNull(target.stage.keyType()).codec();
+    target.restoreTimer(
+        header.key() == null
+            ? timer.parseKey(keyCodec)
+            : keyCodec.decode(new Decoder(header.key())),
+        timer.getTimeMs());
   }
 
   private void deliverRecord(Message deadLetter, RedriveHeader header) {

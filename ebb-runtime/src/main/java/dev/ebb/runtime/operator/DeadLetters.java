@@ -6,8 +6,10 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.runtime.graph.Edge;
+import dev.ebb.runtime.keyed.UnreadableKey;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
@@ -26,12 +28,14 @@ final class DeadLetters {
 
   private final ChainContext chain;
   private int countInBlock;
+  private int timerCountInBlock;
 
   DeadLetters(ChainContext chain) {
     this.chain = chain;
   }
 
   void beginBlock() {
+    timerCountInBlock = 0;
     countInBlock = 0;
   }
 
@@ -78,6 +82,18 @@ final class DeadLetters {
       checksum.update(stage.index());
       writeDeadLetter(stage.name(), original, cause, () -> null);
     }
+  }
+
+  /** Writes a timer whose call has failed, so that a replay can set it again. */
+  void addTimer(Stage stage, Object key, long timeMs, Throwable cause, CRC32C checksum) {
+    checksum.update(stage.index());
+    // Negative indexes leave the records of a block the ids that every release gives them.
+    RedriveHeader.Id id = createId(-1 - timerCountInBlock++);
+    writeDeadLetter(
+        stage.name(),
+        FailedTimer.create(Objects.requireNonNull(chain.formatKey(key)), timeMs).message(),
+        cause,
+        () -> FailedTimer.createHeader(id, stage.name(), encodeKey(stage, key)));
   }
 
   /** Writes a record whose stage or link this version lacks. */
@@ -132,24 +148,33 @@ final class DeadLetters {
 
   private RedriveHeader createHeader(Edge edge, @Nullable Object key, Object record) {
     Stage stage = edge.target();
-    Bytes encodedKey =
-        key == null || stage.keyType() == null
-            ? null
-            : Bytes.wrap(stage.keyType().codec().toByteArray(key));
+
     return new RedriveHeader(
         createId(),
         stage.name(),
         RedriveInputs.describeInput(edge),
-        encodedKey,
+        encodeKey(stage, key),
         record instanceof Message ? null : edge.input().codec().getSchema(),
         record instanceof Message message ? message.headers().size() : 0,
         key == null ? new RedriveInputs(chain).listExcludedStages(edge) : null,
         chain.follows(ReplayRules.REPLAY_TARGET_BY_NAME) ? null : stage.isTopic());
   }
 
+  private static @Nullable Bytes encodeKey(Stage stage, @Nullable Object key) {
+    if (key instanceof UnreadableKey unreadable) {
+      return unreadable.encoding();
+    }
+    return key == null || stage.keyType() == null
+        ? null
+        : Bytes.wrap(stage.keyType().codec().toByteArray(key));
+  }
+
   private RedriveHeader.Id createId() {
-    return new RedriveHeader.Id(
-        chain.task.shard(), chain.blockNumber, chain.timeMs, countInBlock++);
+    return createId(countInBlock++);
+  }
+
+  private RedriveHeader.Id createId(int index) {
+    return new RedriveHeader.Id(chain.task.shard(), chain.blockNumber, chain.timeMs, index);
   }
 
   private static Message removeHeaders(Message original) {

@@ -2,9 +2,7 @@ package dev.ebb.runtime.operator;
 
 import dev.ebb.api.KeyedContext;
 import dev.ebb.api.KeyedProcessFunction;
-import dev.ebb.api.Message;
 import dev.ebb.api.Stage;
-import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.state.BlobState;
@@ -192,6 +190,18 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
     timers.remove(timeMs);
   }
 
+  /** Sets a timer again whose call has failed. Call it between calls. */
+  final void restoreTimer(Object key, long timeMs) {
+    keys.select(keys.add(key));
+    try {
+      timers.add(timeMs);
+    } catch (RuntimeException | StateUnavailableException e) {
+      keys.rollback();
+      throw e;
+    }
+    keys.commit();
+  }
+
   long getTimerClockMs() {
     return chain.timerClockMs;
   }
@@ -295,10 +305,7 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
       abortCall();
       keys.select(nextWakeupIndex);
       timers.remove(timeMs);
-      var failed =
-          new Message(Bytes.encodeUtf8(Objects.requireNonNull(chain.formatKey(getKey()))), null)
-              .withHeader("timer", Long.toString(timeMs));
-      chain.deadLetters.addMessage(stage, failed, e, checksum);
+      chain.deadLetters.addTimer(stage, getKey(), timeMs, e, checksum);
     }
   }
 }

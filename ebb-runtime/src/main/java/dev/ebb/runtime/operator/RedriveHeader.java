@@ -11,6 +11,7 @@ import dev.ebb.cluster.io.VersionedCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,16 +65,27 @@ public record RedriveHeader(
   /** Unique within a chain. Unlike an offset, it is the same after a restore. */
   public record Id(int shard, long blockNumber, long timeMs, int index) {
     public static final Codec<Id> CODEC = Codecs.ofRecord(Id.class);
+
+    /** Returns the id in the header of {@code deadLetter}, or else one from its content. */
+    public static Id of(Message deadLetter) {
+      return find(deadLetter).map(RedriveHeader::id).orElseGet(() -> hashContent(deadLetter));
+    }
+
+    static Id hashContent(Message deadLetter) {
+      UUID hash = UUID.nameUUIDFromBytes(Message.CODEC.toByteArray(deadLetter));
+      return new Id(-1, hash.getMostSignificantBits(), hash.getLeastSignificantBits(), 0);
+    }
   }
 
-  /** Returns nothing if {@code deadLetter} holds no record of a stage, as for a failed timer. */
+  /** Returns nothing if {@code deadLetter} holds neither a record nor a timer of a stage. */
   public static Optional<RedriveHeader> find(Message deadLetter) {
     return deadLetter.headers().reversed().stream()
         .limit(1)
         .filter(header -> header.name().equals(NAME))
         .findAny()
         .map(Message.Header::value)
-        .map(value -> decodeHeader(new Decoder(value)));
+        .map(value -> decodeHeader(new Decoder(value)))
+        .or(() -> FailedTimer.inferHeader(deadLetter));
   }
 
   private static RedriveHeader decodeHeader(Decoder decoder) {

@@ -5,7 +5,7 @@ public final class ReplicatedTables {
   private ReplicatedTables() {}
 
   public static boolean containsTable(String tableName) {
-    return tableName.equals(DeadLetterReplayer.TABLE_NAME) || isInEveryShard(tableName);
+    return tableName.equals(DeadLetterStates.TABLE_NAME) || isInEveryShard(tableName);
   }
 
   /** Returns whether one old shard has all entries, which must not be mixed with another's. */

@@ -12,6 +12,7 @@ import dev.ebb.runtime.operator.Stall;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.topic.BatchDecoder;
+import dev.ebb.worker.topic.DiscardBatch;
 import dev.ebb.worker.topic.ProducerBatch;
 import dev.ebb.worker.topic.RedriveBatch;
 import dev.ebb.worker.topic.SourceBatch;
@@ -198,6 +199,10 @@ public final class BlockReader {
     if (content instanceof RedriveBatch replay) {
       executor.offerDeadLetters(replay.deadLetters());
       return replay.deadLetters().size();
+    }
+    if (content instanceof DiscardBatch discard) {
+      executor.offerDiscards(discard.ids());
+      return discard.ids().size();
     }
     if (content instanceof SourceBatch batch) {
       sourceReport = batch.report();

@@ -1,11 +1,13 @@
 package dev.ebb.worker.serving;
 
+import dev.ebb.api.Pipeline;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.catalog.GroupRecord;
 import dev.ebb.cluster.catalog.TopicSettings;
 import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.io.AlignedTimer;
 import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.runtime.operator.DeadLetterStates;
 import dev.ebb.state.StateUnavailableException;
 import dev.ebb.worker.output.OutputPartition;
 import dev.ebb.worker.task.Task;
@@ -35,6 +37,7 @@ final class RetentionEnforcer implements AutoCloseable {
   private final Map<String, List<TaskId>> partitionsByTopic;
   private final Function<TaskId, @Nullable Task> tasks;
   private final Map<Long, Long> timesByRetentionMs = new HashMap<>();
+  private final DeadLetterRetention deadLetters = new DeadLetterRetention();
   private @Nullable List<TopicSettings> changedSettings;
   private boolean isClosed;
 
@@ -67,12 +70,27 @@ final class RetentionEnforcer implements AutoCloseable {
           control.listTopicSettings(),
           settings -> {
             changedSettings = settings;
-            readTimes(
-                partitionsByTopic.keySet().stream()
-                    .map(topic -> TopicSettings.find(topic, settings))
-                    .toList());
+            readTimes(partitionsByTopic.keySet().stream().map(this::getEnforcedSettings).toList());
           });
     }
+  }
+
+  private TopicSettings getEnforcedSettings(String topic) {
+    return keepsPendingDeadLetters(topic)
+        ? new TopicSettings(
+            topic,
+            false,
+            TopicSettings.DEFAULT_RETENTION.toMillis(),
+            TopicSettings.UNLIMITED,
+            false)
+        : Objects.requireNonNull(findSettings(topic));
+  }
+
+  /** Until an operator changes the topic's settings, only resolved dead letters expire. */
+  private boolean keepsPendingDeadLetters(String topic) {
+    return topic.equals(Pipeline.DEAD_LETTER_TOPIC)
+        && Objects.requireNonNull(changedSettings).stream()
+            .noneMatch(settings -> settings.topic().equals(topic));
   }
 
   private void readTimes(List<TopicSettings> topics) {
@@ -134,11 +152,8 @@ final class RetentionEnforcer implements AutoCloseable {
       TopicSettings settings, List<Integer> partitions, List<Long> unreadOffsets, Runnable onDone) {
     boolean isComplete = true;
     for (int index = 0; index < partitions.size(); index++) {
-      OutputPartition output = findOutput(settings, partitions.get(index));
       try {
-        isComplete &=
-            output == null
-                || output.deleteExpired(createLimits(settings, unreadOffsets.get(index)));
+        isComplete &= deleteExpired(settings, partitions.get(index), unreadOffsets.get(index));
       } catch (StateUnavailableException _) {
         isComplete = false;
       }
@@ -149,6 +164,20 @@ final class RetentionEnforcer implements AutoCloseable {
       // Restarts, so that it never continues under settings or offsets that have changed.
       loop.schedule(REMOTE_READ_RETRY_DELAY, this::startRound);
     }
+  }
+
+  private boolean deleteExpired(TopicSettings settings, int partition, long unreadOffset) {
+    OutputPartition output = findOutput(settings, partition);
+    if (output == null) {
+      return true;
+    }
+    long endOffset = unreadOffset;
+    if (keepsPendingDeadLetters(settings.topic())) {
+      Task task = Objects.requireNonNull(tasks.apply(getPartitions(settings).get(partition)));
+      var states = new DeadLetterStates(task.createStateView());
+      endOffset = Math.min(endOffset, deadLetters.findResolvedEnd(output, states));
+    }
+    return output.deleteExpired(createLimits(settings, endOffset));
   }
 
   private @Nullable OutputPartition findOutput(TopicSettings settings, int partition) {

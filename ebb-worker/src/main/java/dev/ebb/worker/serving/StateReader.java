@@ -2,16 +2,18 @@ package dev.ebb.worker.serving;
 
 import dev.ebb.api.KeyType;
 import dev.ebb.api.Stage;
-import dev.ebb.api.codec.Codec;
-import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.deploy.PipelineVersions;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.BatchKeys;
+import dev.ebb.runtime.keyed.KeyText;
 import dev.ebb.runtime.keyed.ShardSelector;
 import dev.ebb.runtime.keyed.StageState;
 import dev.ebb.runtime.keyed.StateExpiry;
 import dev.ebb.runtime.keyed.TaskState;
+import dev.ebb.runtime.operator.DeadLetterState;
+import dev.ebb.runtime.operator.DeadLetterStates;
+import dev.ebb.runtime.operator.RedriveHeader;
 import dev.ebb.runtime.operator.UserCode;
 import dev.ebb.state.StateUnavailableException;
 import dev.ebb.worker.ownership.TaskTable;
@@ -20,6 +22,7 @@ import dev.ebb.worker.task.Task;
 import dev.ebb.worker.topic.StateResult;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Reads one key's state for an operator. */
@@ -44,6 +47,27 @@ public final class StateReader {
       groupCommit.whenDurable(() -> callback.accept(result));
     } else {
       callback.accept(result);
+    }
+  }
+
+  /**
+   * Like {@link #readState}. The result is empty unless this worker can serve {@code taskId} now.
+   */
+  public void readDeadLetterStates(
+      TaskId taskId,
+      List<RedriveHeader.Id> ids,
+      Consumer<Optional<List<DeadLetterState>>> callback) {
+    Task task = table.getTask(taskId);
+    if (task == null || !task.isServing() || groupCommit.isStalled()) {
+      callback.accept(Optional.empty());
+      return;
+    }
+    try {
+      List<DeadLetterState> states =
+          ids.stream().map(new DeadLetterStates(task.createStateView())::getState).toList();
+      groupCommit.whenDurable(() -> callback.accept(Optional.of(states)));
+    } catch (StateUnavailableException _) {
+      callback.accept(Optional.empty());
     }
   }
 
@@ -81,7 +105,7 @@ public final class StateReader {
     KeyType<Object> keyType = Objects.requireNonNull(stage.keyType());
     Object key;
     try {
-      key = parseKey(keyType.codec(), keyText);
+      key = KeyText.parseKey(keyType.codec(), keyText);
     } catch (IllegalArgumentException e) {
       return new StateResult.Invalid(
           "'" + keyText + "' is not a key of stage '" + stageName + "': " + e.getMessage());
@@ -108,16 +132,5 @@ public final class StateReader {
     } catch (StateUnavailableException _) {
       return new StateResult.Unavailable(taskId);
     }
-  }
-
-  private static Object parseKey(Codec<?> codec, String text) {
-    if (codec.equals(Codecs.STRING)) {
-      return text;
-    } else if (codec.equals(Codecs.INT)) {
-      return Integer.valueOf(text);
-    } else if (codec.equals(Codecs.LONG)) {
-      return Long.valueOf(text);
-    }
-    throw new IllegalArgumentException("only string, int and long keys can be given as text");
   }
 }

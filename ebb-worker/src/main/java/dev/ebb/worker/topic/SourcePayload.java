@@ -8,7 +8,7 @@ import dev.ebb.cluster.io.VersionedCodec;
 import org.jspecify.annotations.Nullable;
 
 /** The payload of a {@link ProducerBatch} from a source connector or an operator. */
-public sealed interface SourcePayload permits SourceBatch, RedriveBatch {
+public sealed interface SourcePayload permits SourceBatch, RedriveBatch, DiscardBatch {
   /** Version 0 is a bare Kafka batch, which starts with a base offset of 0. */
   Codec<SourcePayload> CODEC =
       new VersionedCodec<>("a source's payload", 1, Codecs.ofSealed(SourcePayload.class));

@@ -10,11 +10,10 @@ import java.util.ArrayDeque;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class ReplayCommandTest {
+class DeadLetterClientTest {
   @Test
-  void excludesARecordThatNoRequestCanHold() {
-    assertThat(createDeadLetter(5 << 20).isReplayable()).isFalse();
-    assertThat(createDeadLetter(SourceWriter.MAX_BATCH_BYTES - 1000).isReplayable()).isTrue();
+  void replaysTheLargestDeadLetter() {
+    assertThat(createDeadLetter(31 << 20).isReplayable()).isTrue();
   }
 
   @Test
@@ -23,9 +22,9 @@ class ReplayCommandTest {
     List.of(10, 100_000, SourceWriter.MAX_BATCH_BYTES - 1000, 10)
         .forEach(sizeBytes -> remaining.add(createDeadLetter(sizeBytes)));
 
-    assertThat(ReplayCommand.takeBatch(remaining)).hasSize(2);
-    assertThat(ReplayCommand.takeBatch(remaining)).hasSize(1);
-    assertThat(ReplayCommand.takeBatch(remaining)).hasSize(1);
+    assertThat(DeadLetterClient.takeBatch(remaining)).hasSize(2);
+    assertThat(DeadLetterClient.takeBatch(remaining)).hasSize(1);
+    assertThat(DeadLetterClient.takeBatch(remaining)).hasSize(1);
     assertThat(remaining).isEmpty();
   }
 

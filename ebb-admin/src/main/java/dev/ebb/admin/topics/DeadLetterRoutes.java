@@ -1,0 +1,88 @@
+package dev.ebb.admin.topics;
+
+import dev.ebb.admin.http.QueryParameters;
+import dev.ebb.admin.http.Request;
+import dev.ebb.admin.http.Response;
+import dev.ebb.api.Message;
+import dev.ebb.api.Pipeline;
+import dev.ebb.api.codec.DecodingException;
+import dev.ebb.gateway.rpc.SourceWriter;
+import dev.ebb.gateway.rpc.TopicClient;
+import dev.ebb.runtime.operator.RedriveHeader;
+import dev.ebb.state.TaskStore;
+import dev.ebb.worker.topic.DiscardBatch;
+import dev.ebb.worker.topic.RedriveBatch;
+import dev.ebb.worker.topic.SourcePayload;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Replays and discards the dead letters of the partition in the query, and reads their states. */
+public final class DeadLetterRoutes {
+  public static final String REPLAYS_PATH = "/replays";
+  public static final String DISCARDS_PATH = "/discards";
+  public static final String STATES_PATH = "/dead-letter-states";
+
+  /** A dead letter is part of one stored value, so a request can hold any of them. */
+  private static final int MAX_REPLAY_BYTES = TaskStore.MAX_VALUE_BYTES;
+
+  private final TopicClient client;
+
+  DeadLetterRoutes(TopicClient client) {
+    this.client = client;
+  }
+
+  /** Serves one request at a time, since each needs several copies of its body on the heap. */
+  synchronized Response replayDeadLetters(Request request) throws IOException {
+    List<Message> deadLetters =
+        SourceRoute.decodeBatch(request.readBody(SourceRoute.CONTENT_TYPE, MAX_REPLAY_BYTES));
+    if (!deadLetters.stream().allMatch(DeadLetterRoutes::isReplayable)) {
+      throw TopicRoutes.createInvalid(
+          "a dead letter has no valid header '" + RedriveHeader.NAME + "'");
+    }
+    return appendCommand(request, new RedriveBatch(deadLetters), deadLetters.size());
+  }
+
+  Response discardDeadLetters(Request request) throws IOException {
+    List<RedriveHeader.Id> ids = parseIds(request);
+    return appendCommand(request, new DiscardBatch(ids), ids.size());
+  }
+
+  Response readStates(Request request) throws IOException {
+    List<RedriveHeader.Id> ids = parseIds(request);
+    return Response.createJson(client.readDeadLetterStates(parsePartition(request), ids));
+  }
+
+  private Response appendCommand(Request request, SourcePayload command, int recordCount) {
+    int partition = parsePartition(request);
+    SourceWriter.appendCommand(
+        client, client.getTopic(Pipeline.DEAD_LETTER_TOPIC), partition, command);
+    return Response.createJson(Map.of("records", recordCount));
+  }
+
+  private int parsePartition(Request request) {
+    int partitionCount = client.getTopic(Pipeline.DEAD_LETTER_TOPIC).partitions().size();
+    return (int)
+        new QueryParameters(request, Set.of("partition"))
+            .getNumber("partition", partitionCount - 1L);
+  }
+
+  private static List<RedriveHeader.Id> parseIds(Request request) throws IOException {
+    List<RedriveHeader.Id> ids =
+        Arrays.asList(TopicRoutes.parseBody(request, RedriveHeader.Id[].class));
+    if (ids.contains(null)) {
+      throw TopicRoutes.createInvalid("the ids must not contain null");
+    }
+    return ids;
+  }
+
+  private static boolean isReplayable(Message deadLetter) {
+    try {
+      return RedriveHeader.find(deadLetter).isPresent();
+    } catch (DecodingException _) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package dev.ebb.runtime.operator;
+
+import dev.ebb.api.Message;
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Codec;
+import dev.ebb.runtime.keyed.KeyText;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The dead letter of a timer: its key's text, and its time in the first header. */
+record FailedTimer(Message message) {
+  /** The {@link RedriveHeader#input} of a timer. Those of records have a name in quotes. */
+  static final String INPUT = "timer";
+
+  private static final String TIME_HEADER = "timer";
+
+  static FailedTimer create(String keyText, long timeMs) {
+    return new FailedTimer(
+        new Message(Bytes.encodeUtf8(keyText), null)
+            .withHeader(TIME_HEADER, Long.toString(timeMs)));
+  }
+
+  /**
+   * Returns a header without a key, if {@code deadLetter} is a timer's and was stored with none.
+   */
+  static Optional<RedriveHeader> inferHeader(Message deadLetter) {
+    List<Message.Header> headers = deadLetter.headers();
+    List<String> names = headers.stream().map(Message.Header::name).toList();
+    if (deadLetter.value() != null
+        || !names.equals(List.of(TIME_HEADER, "stage", "error", "stack"))) {
+      return Optional.empty();
+    }
+    String stageName = Objects.requireNonNull(headers.get(1).value()).decodeUtf8();
+    return Optional.of(createHeader(RedriveHeader.Id.hashContent(deadLetter), stageName, null));
+  }
+
+  static RedriveHeader createHeader(RedriveHeader.Id id, String stageName, @Nullable Bytes key) {
+    return new RedriveHeader(
+        id, stageName, INPUT, key, null, /* headerCount= */ 1, null, /* isTopic= */ false);
+  }
+
+  long getTimeMs() {
+    return Long.parseLong(
+        Objects.requireNonNull(message.headers().getFirst().value()).decodeUtf8());
+  }
+
+  Object parseKey(Codec<?> keyCodec) {
+    return KeyText.parseKey(keyCodec, Objects.requireNonNull(message.key()).decodeUtf8());
+  }
+}
