@@ -31,7 +31,7 @@ it gets "outcome unknown". Only a mismatch proves something.
 A task keeps 10,000 producers in memory. At first, the others left only their highest id and timestamp behind. Java and
 librdkafka recover from the resulting error with a new epoch. KafkaJS and the Python clients do not, and failed for good
 after 10,100 short-lived producers. The others now go to a table in the task's state, which is read only for an unknown
-producer. It grows by one entry per producer and partition, and is never trimmed. A larger limit would only have moved the
+producer. It grows by one entry per producer and partition, and was [trimmed only later](trimming-producers.md). A larger limit would only have moved the
 failure. Timestamps cannot decide either: KafkaJS renews them in a retry, and one wrong clock would lock everyone out.
 
 ## Another shard count

@@ -1,11 +1,14 @@
 package dev.ebb.worker.format;
 
+import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.Since;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.SchemaHistory;
 import dev.ebb.runtime.operator.CombineBuffer;
 import dev.ebb.worker.topic.ProducerBatch;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All of a task between two blocks, except the content of its store. A checkpoint stores it and a
@@ -96,9 +99,16 @@ public record TaskSnapshot(
    * @param evictedTimestampMs covers the evicted producers as {@link ProducerPosition} describes
    */
   public record ProducerSnapshot(
-      List<ProducerPosition> positions, long maxEvictedId, long evictedTimestampMs) {
+      List<ProducerPosition> positions,
+      long maxEvictedId,
+      long evictedTimestampMs,
+      @Since(Revision.V4) @Nullable TrimProgress trim) {
     public static final ProducerSnapshot EMPTY =
-        new ProducerSnapshot(List.of(), ProducerBatch.NO_PRODUCER_ID, Long.MIN_VALUE);
+        new ProducerSnapshot(List.of(), ProducerBatch.NO_PRODUCER_ID, Long.MIN_VALUE, null);
+
+    public TrimProgress getTrim() {
+      return trim == null ? TrimProgress.EMPTY : trim;
+    }
   }
 
   /** The next slice that the task admits from {@code source}. */

@@ -24,4 +24,18 @@ public interface ProducerArchive {
    * @throws dev.ebb.state.StateUnavailableException if that must be fetched first
    */
   boolean containsLastRecord(long producerId, int epoch, RecordFingerprint record);
+
+  /** Deletes the position or last record that {@code entry} identifies. */
+  void removeEntry(ArchiveEntry entry);
+
+  void storeQueued(long index, ArchiveEntry.Queued queued);
+
+  /**
+   * Returns what {@link #storeQueued} has stored.
+   *
+   * @throws dev.ebb.state.StateUnavailableException if it must be fetched first
+   */
+  ArchiveEntry.Queued getQueued(long index);
+
+  void removeQueued(long index);
 }

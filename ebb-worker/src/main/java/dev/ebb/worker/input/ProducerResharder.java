@@ -3,6 +3,7 @@ package dev.ebb.worker.input;
 import dev.ebb.worker.format.ProducerPosition;
 import dev.ebb.worker.format.ProducerPosition.AdmittedBatch;
 import dev.ebb.worker.format.TaskSnapshot.ProducerSnapshot;
+import dev.ebb.worker.format.TrimProgress;
 import dev.ebb.worker.topic.RecordFingerprint;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -36,11 +37,13 @@ public final class ProducerResharder {
   private final Map<ProducerEpoch, Long> lastRecordTimestampsMs = new HashMap<>();
   private long maxEvictedId = ProducerSnapshot.EMPTY.maxEvictedId();
   private long evictedTimestampMs = ProducerSnapshot.EMPTY.evictedTimestampMs();
+  private TrimProgress.Bound trimmed = TrimProgress.EMPTY.bound();
 
   /** Adds the snapshot of an old partition. Call it after adding that partition's archive. */
   public void addSnapshot(int partition, ProducerSnapshot snapshot) {
     maxEvictedId = Math.max(maxEvictedId, snapshot.maxEvictedId());
     evictedTimestampMs = Math.max(evictedTimestampMs, snapshot.evictedTimestampMs());
+    trimmed = trimmed.extendTo(snapshot.getTrim().bound());
     for (ProducerPosition position : snapshot.positions()) {
       addPosition(partition, completePosition(partition, position));
     }
@@ -102,6 +105,7 @@ public final class ProducerResharder {
               .formatted(sources.size(), ProducerTable.MAX_SOURCE_COUNT));
     }
     var resident = new ArrayList<>(sources.values());
+    var trimQueue = new TrimQueue(archive, TrimProgress.EMPTY);
     producers.forEach(
         (producerId, positions) -> {
           ProducerPosition position = mergePositions(producerId, positions, partition);
@@ -109,9 +113,11 @@ public final class ProducerResharder {
             resident.add(position);
           } else {
             archive.storePosition(position);
+            trimQueue.addEntry(ArchiveEntry.ofPosition(position), TrimQueue.UNKNOWN_TIME);
           }
         });
-    return new ProducerSnapshot(resident, maxEvictedId, evictedTimestampMs);
+    return new ProducerSnapshot(
+        resident, maxEvictedId, evictedTimestampMs, trimQueue.takeSnapshot(trimmed));
   }
 
   /** Visits the positions in partitions from {@code partitionCount} on, which may exist again. */

@@ -7,6 +7,7 @@ import dev.ebb.worker.format.Input;
 import dev.ebb.worker.format.ProducerPosition;
 import dev.ebb.worker.format.TaskSnapshot;
 import dev.ebb.worker.format.TaskSnapshot.ProducerSnapshot;
+import dev.ebb.worker.format.TrimProgress;
 import dev.ebb.worker.topic.BatchDecoder;
 import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;
@@ -22,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * certainly new. journal/decisions/producer-epochs.md has the argument.
  *
  * <p>The producers that wrote last are in memory and in snapshots, and all others in the {@link
- * ProducerArchive}. Only those up to {@code maxEvictedId} may be in neither, since release 0.1.0
- * evicted them.
+ * ProducerArchive}, until its {@link TrimQueue} deletes them. Release 0.1.0 deleted those up to
+ * {@code maxEvictedId} at once.
  */
 public final class ProducerTable {
   static final int MAX_PRODUCER_COUNT = 10_000;
@@ -48,7 +49,9 @@ public final class ProducerTable {
 
   private final LinkedHashMap<Long, ProducerPosition> positions = new LinkedHashMap<>();
   private final ProducerArchive archive;
+  private final TrimQueue trimQueue;
   private final long maxEvictedId;
+  private TrimProgress.Bound trimmed;
 
   /** This producer stays in memory, so that a snapshot bounds the archived ids. */
   private long maxId;
@@ -57,14 +60,17 @@ public final class ProducerTable {
   private long nextOffset;
 
   public ProducerTable(TaskSnapshot snapshot, ProducerArchive archive) {
+    this(snapshot.producers(), snapshot.nextIngressOffset(), archive);
+  }
+
+  ProducerTable(ProducerSnapshot producers, long nextOffset, ProducerArchive archive) {
     this.archive = archive;
-    nextOffset = snapshot.nextIngressOffset();
-    maxEvictedId = snapshot.producers().maxEvictedId();
-    evictedTimestampMs = snapshot.producers().evictedTimestampMs();
-    snapshot
-        .producers()
-        .positions()
-        .forEach(position -> positions.put(position.producerId(), position));
+    trimQueue = new TrimQueue(archive, producers.getTrim());
+    trimmed = producers.getTrim().bound();
+    this.nextOffset = nextOffset;
+    maxEvictedId = producers.maxEvictedId();
+    evictedTimestampMs = producers.evictedTimestampMs();
+    producers.positions().forEach(position -> positions.put(position.producerId(), position));
     maxId = positions.keySet().stream().reduce(Long.MIN_VALUE, Math::max);
   }
 
@@ -87,7 +93,8 @@ public final class ProducerTable {
     if (batch.recordCount() == 0) {
       return Verdict.QUERY;
     }
-    if (position != null && position.mayBeStoredElsewhere(batch)) {
+    if ((position != null && position.mayBeStoredElsewhere(batch))
+        || mayRepeatTrimmedBatch(batch, position, decoder)) {
       return Verdict.POSSIBLE_DUPLICATE;
     }
     if (position != null && batch.producerEpoch() <= position.epoch()) {
@@ -113,6 +120,17 @@ public final class ProducerTable {
             && mayHaveAdmitted(getPosition(batch), decoder.decodeBatch(batch.payload()))
         ? Verdict.POSSIBLE_DUPLICATE
         : Verdict.NEXT;
+  }
+
+  /** Only timestamps remain of a trimmed position, and KafkaJS and HTTP renew them in a retry. */
+  private boolean mayRepeatTrimmedBatch(
+      ProducerBatch batch, @Nullable ProducerPosition position, BatchDecoder decoder) {
+    return batch.producerId() <= trimmed.producerId()
+        && !isSource(batch.producerId())
+        && (position == null || position.unconfirmed().getLast().isForeign())
+        && (batch.lastRecord().isRequest()
+            || decoder.decodeBatch(batch.payload()).stream()
+                .anyMatch(message -> message.timestampMs() <= trimmed.timestampMs()));
   }
 
   private boolean mayHaveAdmitted(ProducerPosition position, List<Message> messages) {
@@ -153,20 +171,55 @@ public final class ProducerTable {
       }
       positions.putLast(
           batch.producerId(),
-          position.advance(
-              batch,
-              nextOffset,
-              record ->
-                  archive.storeLastRecord(batch.producerId(), batch.producerEpoch(), record)));
+          position.advance(batch, nextOffset, record -> archiveLastRecord(input, record)));
       maxId = Math.max(maxId, batch.producerId());
     }
     nextOffset += batch.recordCount();
     if (positions.size() > MAX_PRODUCER_COUNT) {
-      archiveIdlestProducer();
+      archiveIdlestProducer(input.originTimeMs());
+    }
+    trimQueue.trimEntries(input.originTimeMs(), this::trimEntry);
+  }
+
+  private void archiveLastRecord(Input.Produced input, RecordFingerprint record) {
+    long producerId = input.batch().producerId();
+    int epoch = input.batch().producerEpoch();
+    archive.storeLastRecord(producerId, epoch, record);
+    trimQueue.addEntry(ArchiveEntry.ofLastRecord(producerId, epoch, record), input.originTimeMs());
+  }
+
+  /** Replaces an entry of the archive by a bound on timestamps. */
+  private void trimEntry(ArchiveEntry entry) {
+    ProducerPosition position = findPosition(entry.producerId());
+    if (entry.lastRecord() != null) {
+      archive.removeEntry(entry);
+      if (position == null) {
+        extendTrimmedBound(entry);
+      } else if (position.epoch() == entry.epoch()) {
+        raiseEvictedTimestamp(position, entry.timestampMs());
+      }
+    } else if (position != null
+        && !positions.containsKey(entry.producerId())
+        && position.epoch() == entry.epoch()
+        && position.nextSequence() == entry.nextSequence()) {
+      archive.removeEntry(entry);
+      extendTrimmedBound(ArchiveEntry.ofPosition(position));
     }
   }
 
-  private void archiveIdlestProducer() {
+  private void extendTrimmedBound(ArchiveEntry entry) {
+    trimmed = trimmed.extendTo(new TrimProgress.Bound(entry.producerId(), entry.timestampMs()));
+  }
+
+  private void raiseEvictedTimestamp(ProducerPosition position, long timestampMs) {
+    ProducerPosition raised =
+        position.withEvictedTimestamp(Math.max(position.evictedTimestampMs(), timestampMs));
+    if (positions.replace(position.producerId(), raised) == null) {
+      archive.storePosition(raised);
+    }
+  }
+
+  private void archiveIdlestProducer(long nowMs) {
     ProducerPosition idlest =
         positions.values().stream()
             .filter(each -> !isSource(each.producerId()) && each.producerId() != maxId)
@@ -178,6 +231,7 @@ public final class ProducerTable {
     }
     positions.remove(idlest.producerId());
     archive.storePosition(idlest);
+    trimQueue.addEntry(ArchiveEntry.ofPosition(idlest), nowMs);
     evictedTimestampMs = Math.max(evictedTimestampMs, idlest.getMaxTimestampMs());
   }
 
@@ -221,7 +275,11 @@ public final class ProducerTable {
   }
 
   public ProducerSnapshot takeSnapshot() {
-    return new ProducerSnapshot(List.copyOf(positions.values()), maxEvictedId, evictedTimestampMs);
+    return new ProducerSnapshot(
+        List.copyOf(positions.values()),
+        maxEvictedId,
+        evictedTimestampMs,
+        trimQueue.takeSnapshot(trimmed));
   }
 
   static boolean isSource(long producerId) {

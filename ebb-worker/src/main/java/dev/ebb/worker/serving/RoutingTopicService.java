@@ -15,6 +15,7 @@ import dev.ebb.worker.topic.FetchResult;
 import dev.ebb.worker.topic.InputSchedule;
 import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;
+import dev.ebb.worker.topic.ProducerIds;
 import dev.ebb.worker.topic.TopicService;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,7 +33,6 @@ import org.jspecify.annotations.Nullable;
  * serves no partition, which suffices for clients to bootstrap from.
  */
 public sealed class RoutingTopicService implements TopicService permits WorkerTopicService {
-  private static final int GENERATION_BITS = 20;
 
   private final EventLoop loop;
   private final ControlPlane control;
@@ -110,8 +110,7 @@ public sealed class RoutingTopicService implements TopicService permits WorkerTo
   @Override
   public long allocateProducerId() {
     producerIdTimeMs = Math.max(producerIdTimeMs + 1, loop.getWallTimeMs());
-    return (producerIdTimeMs << GENERATION_BITS)
-        + control.getSelf().generation() % (1 << GENERATION_BITS);
+    return ProducerIds.createId(producerIdTimeMs, control.getSelf().generation());
   }
 
   @Override

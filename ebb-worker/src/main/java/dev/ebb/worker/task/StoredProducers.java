@@ -7,6 +7,7 @@ import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.worker.format.ProducerPosition;
+import dev.ebb.worker.input.ArchiveEntry;
 import dev.ebb.worker.input.ProducerArchive;
 import dev.ebb.worker.input.ProducerResharder;
 import dev.ebb.worker.topic.RecordFingerprint;
@@ -20,6 +21,12 @@ public final class StoredProducers implements ProducerArchive {
   /** What follows the producer id, where a position's key has at most a partition index. */
   private static final int LAST_RECORD_KEY_BYTES = 2 * Integer.BYTES + Long.BYTES;
 
+  private static final Codec<ArchiveEntry.Queued> QUEUED_CODEC =
+      Codecs.ofRecord(ArchiveEntry.Queued.class);
+
+  /** Starts the keys of the trim queue. No archived producer has a negative id. */
+  private static final long QUEUE_PREFIX = -1;
+
   private final TaskState state;
 
   public StoredProducers(TaskState state) {
@@ -31,14 +38,12 @@ public final class StoredProducers implements ProducerArchive {
     if (!state.getTableNames().contains(TABLE_NAME)) {
       return null;
     }
-    state.beginKey(state.openTable(TABLE_NAME)).writeVarLong(producerId);
-    return state.get(CODEC);
+    return selectPosition(producerId).get(CODEC);
   }
 
   @Override
   public void storePosition(ProducerPosition position) {
-    state.beginKey(state.openTable(TABLE_NAME)).writeVarLong(position.producerId());
-    state.put(CODEC, position);
+    selectPosition(position.producerId()).put(CODEC, position);
     state.getStore().commit();
   }
 
@@ -52,6 +57,45 @@ public final class StoredProducers implements ProducerArchive {
   public boolean containsLastRecord(long producerId, int epoch, RecordFingerprint record) {
     return state.getTableNames().contains(TABLE_NAME)
         && selectLastRecord(producerId, epoch, record).getRaw() != null;
+  }
+
+  @Override
+  public void removeEntry(ArchiveEntry entry) {
+    if (entry.lastRecord() == null) {
+      selectPosition(entry.producerId()).remove();
+    } else {
+      selectLastRecord(entry.producerId(), entry.epoch(), entry.lastRecord()).remove();
+    }
+    state.getStore().commit();
+  }
+
+  @Override
+  public void storeQueued(long index, ArchiveEntry.Queued queued) {
+    selectQueued(index).put(QUEUED_CODEC, queued);
+    state.getStore().commit();
+  }
+
+  @Override
+  public ArchiveEntry.Queued getQueued(long index) {
+    return selectQueued(index).getExisting(QUEUED_CODEC);
+  }
+
+  @Override
+  public void removeQueued(long index) {
+    selectQueued(index).remove();
+    state.getStore().commit();
+  }
+
+  private TaskState selectPosition(long producerId) {
+    state.beginKey(state.openTable(TABLE_NAME)).writeVarLong(producerId);
+    return state;
+  }
+
+  private TaskState selectQueued(long index) {
+    Encoder key = state.beginKey(state.openTable(TABLE_NAME));
+    key.writeVarLong(QUEUE_PREFIX);
+    key.writeVarLong(index);
+    return state;
   }
 
   private TaskState selectLastRecord(long producerId, int epoch, RecordFingerprint record) {
@@ -77,6 +121,9 @@ public final class StoredProducers implements ProducerArchive {
     var decoder = new Decoder(key);
     decoder.readVarLong(); // The table number.
     long producerId = decoder.readVarLong();
+    if (producerId == QUEUE_PREFIX) {
+      return; // Each new partition gets a new queue.
+    }
     if (decoder.getRemaining() == LAST_RECORD_KEY_BYTES) {
       resharder.addLastRecord(producerId, decoder.readInt(), decoder.readLong());
       return;

@@ -25,7 +25,9 @@ class ProducerHistoryTest {
   private static final long TIMESTAMP_MS = 1000;
 
   private final ColdArchive archive = new ColdArchive();
-  private final ProducerTable table = new ProducerTable(TaskSnapshot.EMPTY, archive);
+  private ProducerTable table = new ProducerTable(TaskSnapshot.EMPTY, archive);
+  private long nowMs = TIMESTAMP_MS;
+  private long nextOtherId = 100;
 
   @Test
   void acceptsNewRecordsWithAConstantTimestampAfterManyConnections() {
@@ -56,14 +58,101 @@ class ProducerHistoryTest {
     assertThat(classifyNewEpoch(2, "new")).isEqualTo(Verdict.NEXT);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void admitsOnlyCertainlyNewRecordsOfATrimmedProducer(boolean isResharded) {
+    ProducerBatch first = createBatch(1, 0, 0, "first", TIMESTAMP_MS);
+    admitBatch(first);
+    admitOtherProducers(ProducerTable.MAX_PRODUCER_COUNT);
+    passRetention();
+    if (isResharded) {
+      reshardTable();
+    }
+
+    assertThat(archive.findPosition(1)).isNull();
+    assertThat(classifyBatch(first)).isEqualTo(Verdict.POSSIBLE_DUPLICATE);
+    assertThat(classifyNewEpoch(1, "first")).isEqualTo(Verdict.POSSIBLE_DUPLICATE);
+    ProducerBatch kafkaJsRetry =
+        createBatch(1, 0, 0, "first", nowMs).withSession(1, RecordFingerprint.ofRequest(nowMs, 7));
+    assertThat(classifyBatch(kafkaJsRetry)).isEqualTo(Verdict.POSSIBLE_DUPLICATE);
+    assertThat(classifyBatch(createBatch(1, 0, 1, "new", nowMs))).isEqualTo(Verdict.AFTER_GAP);
+    assertThat(classifyBatch(createBatch(1, 1, 0, "new", nowMs))).isEqualTo(Verdict.NEXT);
+    assertThat(classifyBatch(createBatch(nextOtherId, 0, 0, "backfill", 0)))
+        .isEqualTo(Verdict.NEXT);
+  }
+
+  @Test
+  void trimsNoProducerThatHasWrittenAgainOrHasAFastClock() {
+    admitBatch(createBatch(1, 0, 0, "future", Long.MAX_VALUE / 4));
+    admitBatch(createBatch(2, 0, 0, "first", TIMESTAMP_MS));
+    admitBatch(createBatch(3, 0, 0, "only", TIMESTAMP_MS));
+    admitOtherProducers(ProducerTable.MAX_PRODUCER_COUNT);
+    nowMs += TrimQueue.RETENTION.toMillis() / 2;
+    admitBatch(createBatch(2, 0, 1, "second", TIMESTAMP_MS));
+    admitOtherProducers(ProducerTable.MAX_PRODUCER_COUNT);
+    nowMs += TrimQueue.RETENTION.toMillis() / 2;
+    admitOtherProducers(10);
+
+    assertThat(archive.findPosition(1)).isNotNull();
+    assertThat(classifyBatch(createBatch(2, 0, 2, "third", TIMESTAMP_MS))).isEqualTo(Verdict.NEXT);
+    assertThat(archive.findPosition(3)).isNull();
+  }
+
+  @Test
+  void trimsAReshardedArchiveOnceItIsReadable() {
+    admitBatch(createBatch(1, 0, 0, "first", TIMESTAMP_MS));
+    admitOtherProducers(1);
+    reshardTable();
+    passRetention();
+    archive.isCold = true;
+    passRetention();
+    archive.isCold = false;
+    assertThat(archive.findPosition(1)).isNotNull();
+
+    admitOtherProducers(1);
+    assertThat(archive.findPosition(1)).isNull();
+  }
+
+  @Test
+  void replacesOldLastRecordsByTheirTimestamp() {
+    for (int sequence = 0; sequence < 100; sequence++) {
+      admitBatch(createBatch(1, 0, sequence, "value" + sequence, TIMESTAMP_MS));
+    }
+    passRetention();
+
+    RecordFingerprint oldest = createBatch(1, 0, 0, "value0", TIMESTAMP_MS).lastRecord();
+    assertThat(archive.containsLastRecord(1, 0, oldest)).isFalse();
+    assertThat(classifyNewEpoch(1, "value0")).isEqualTo(Verdict.POSSIBLE_DUPLICATE);
+    assertThat(classifyBatch(createBatch(1, 1, 0, "new", nowMs))).isEqualTo(Verdict.NEXT);
+  }
+
+  private void passRetention() {
+    nowMs += TrimQueue.RETENTION.toMillis();
+    admitOtherProducers(100);
+  }
+
+  private void admitOtherProducers(int producerCount) {
+    for (int index = 0; index < producerCount; index++) {
+      admitBatch(createBatch(nextOtherId++, 0, 0, "other", nowMs));
+    }
+  }
+
+  private void reshardTable() {
+    var resharder = new ProducerResharder();
+    resharder.addSnapshot(0, table.takeSnapshot());
+    table = new ProducerTable(resharder.buildPartition(0, archive), table.getNextOffset(), archive);
+  }
+
   private void admitBatch(ProducerBatch batch) {
-    table.advance(new Input.Produced(batch, 0));
+    table.advance(new Input.Produced(batch, nowMs));
   }
 
   private Verdict classifyNewEpoch(long producerId, String value) {
-    return table.classify(
-        createBatch(producerId, 1, 0, value, TIMESTAMP_MS),
-        payload -> List.of(Message.CODEC.decode(new Decoder(payload))));
+    return classifyBatch(createBatch(producerId, 1, 0, value, TIMESTAMP_MS));
+  }
+
+  private Verdict classifyBatch(ProducerBatch batch) {
+    return table.classify(batch, payload -> List.of(Message.CODEC.decode(new Decoder(payload))));
   }
 
   /** Each sequence number has a connection of its own. */
@@ -81,9 +170,7 @@ class ProducerHistoryTest {
 
     @Override
     public @Nullable ProducerPosition findPosition(long producerId) {
-      if (isCold) {
-        throw StateUnavailableException.READS_PENDING;
-      }
+      checkAvailable();
       return stored.findPosition(producerId);
     }
 
@@ -100,6 +187,33 @@ class ProducerHistoryTest {
     @Override
     public boolean containsLastRecord(long producerId, int epoch, RecordFingerprint record) {
       return stored.containsLastRecord(producerId, epoch, record);
+    }
+
+    @Override
+    public void removeEntry(ArchiveEntry entry) {
+      stored.removeEntry(entry);
+    }
+
+    @Override
+    public void storeQueued(long index, ArchiveEntry.Queued queued) {
+      stored.storeQueued(index, queued);
+    }
+
+    @Override
+    public ArchiveEntry.Queued getQueued(long index) {
+      checkAvailable();
+      return stored.getQueued(index);
+    }
+
+    @Override
+    public void removeQueued(long index) {
+      stored.removeQueued(index);
+    }
+
+    private void checkAvailable() {
+      if (isCold) {
+        throw StateUnavailableException.READS_PENDING;
+      }
     }
   }
 }

@@ -24,7 +24,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ProducerTableTest {
   private static final Codec<List<Message>> BATCH_CODEC = Codecs.ofList(Message.CODEC);
@@ -202,9 +201,6 @@ class ProducerTableTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A retry may come at any time, and no request ends a producer",
-      withExceptions = AssertionError.class)
   void trimsThePositionsOfProducersThatHaveBeenIdleForYears() {
     var archive = new StoredProducers(TaskStates.openEmptyState());
     var archivingTable = new ProducerTable(TaskSnapshot.EMPTY, archive);
