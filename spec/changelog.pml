@@ -1,19 +1,25 @@
 /*
- * One task that logs effects in place of slices, across checkpoints, migrations and recoveries.
- * Effects fit only the store that they were recorded on. A store gets a new id when a replay runs a
+ * One task that logs a changelog in place of slices, across checkpoints, migrations and recoveries.
+ * A changelog fits only the store that it was recorded on. A store gets a new id when a replay runs a
  * block again, or when a table is added. Comments name the code that a step stands for.
  */
 #include "common.pml"
 
-#define BLOCK_COUNT 5
+#ifndef HAS_STANDBY
+#define HAS_STANDBY 0
+#endif
+#define BLOCK_COUNT (5 - HAS_STANDBY)
 #define MAX_STORE_ID 2
 #define NONE 255
 
-mtype:Rule = { AWAIT_CHECKPOINT, CHECK_BASE, START_AFTER_BLOCK, END_AT_NEW_TABLE };
+mtype:Rule = {
+  AWAIT_CHECKPOINT, CHECK_BASE, START_AFTER_BLOCK, END_AT_NEW_TABLE, CHECK_CHECKPOINT,
+  NAME_SERIES_IN_CUT
+};
 
-hidden byte replaysEveryBlock, appliesEffectsToTheirStore;
+hidden byte replaysEveryBlock, appliesChangelogToItsStore;
 
-/* A block has effects unless its base is NONE. */
+/* A block has a changelog unless its base is NONE. */
 typedef LoggedBlock { byte base = NONE; byte storeId; bool lacksSlices };
 
 LoggedBlock blocks[BLOCK_COUNT];
@@ -28,12 +34,19 @@ byte checkpointStoreId;
 byte capturedStart = NONE;
 byte capturedStoreId;
 
+/* The same for the standby's last cut, and the checkpoints that it knows, as in standby.pml. */
+byte cutStart;
+byte cutStoreId;
+byte cutSeriesBase;
+bool knowsCommitted;
+bool knowsCaptured;
+
 /* The owner's ChangelogRecorder. */
 byte seriesBase = NONE;
 bool isCheckpointed;
 bool hasBlockSinceSnapshot;
 
-hidden byte number, effectsEnd;
+hidden byte number, changelogEnd;
 
 inline endSeries() {
   seriesBase = NONE;
@@ -47,16 +60,16 @@ inline changeOwner() {
 }
 
 /* Replay.hasChangelog and TaskExecution.runStep */
-inline replayLog() {
+inline replayLog(firstBlock, firstStoreId, isOtherSeries) {
   lastStoreId++;
-  storeId = checkpointStoreId;
-  effectsEnd = checkpointStart;
-  for (number : checkpointStart .. durableEnd - 1) {
+  storeId = firstStoreId;
+  changelogEnd = firstBlock;
+  for (number : firstBlock .. durableEnd - 1) {
     if
-    :: blocks[number].base != NONE && number == effectsEnd &&
-       IMPLIES(APPLIES(CHECK_BASE), blocks[number].base <= checkpointStart) ->
-       CHECK(appliesEffectsToTheirStore, blocks[number].storeId == storeId);
-       effectsEnd++
+    :: blocks[number].base != NONE && number == changelogEnd && !isOtherSeries &&
+       IMPLIES(APPLIES(CHECK_BASE), blocks[number].base <= firstBlock) ->
+       CHECK(appliesChangelogToItsStore, blocks[number].storeId == storeId);
+       changelogEnd++
     :: else ->
        CHECK(replaysEveryBlock, !blocks[number].lacksSlices);
        storeId = lastStoreId
@@ -96,6 +109,7 @@ end:
   :: d_step {
        capturedStart = processedEnd;
        capturedStoreId = storeId;
+       knowsCaptured = false;
        if
        :: seriesBase == NONE && IMPLIES(APPLIES(START_AFTER_BLOCK), hasBlockSinceSnapshot) ->
           seriesBase = processedEnd
@@ -108,6 +122,7 @@ end:
        capturedStart != NONE;
        checkpointStart = capturedStart;
        checkpointStoreId = capturedStoreId;
+       knowsCommitted = knowsCaptured || (knowsCommitted && !APPLIES(CHECK_CHECKPOINT));
        durableEnd = MAX(durableEnd, checkpointStart);
        isCheckpointed = isCheckpointed || checkpointStart >= seriesBase;
        capturedStart = NONE
@@ -115,6 +130,26 @@ end:
   /* A migration, which copies the store. */
   :: d_step { durableEnd == processedEnd; changeOwner() }
   /* A recovery. */
-  :: d_step { lastStoreId <= MAX_STORE_ID; changeOwner(); replayLog() }
+  :: d_step {
+       lastStoreId <= MAX_STORE_ID;
+       changeOwner();
+       replayLog(checkpointStart, checkpointStoreId, false)
+     }
+  /* A delta, which copies the store. */
+  :: d_step {
+       HAS_STANDBY && durableEnd == processedEnd;
+       cutStart = processedEnd;
+       cutStoreId = storeId;
+       cutSeriesBase = seriesBase;
+       knowsCommitted = true;
+       knowsCaptured = true
+     }
+  /* A promotion. Without CHECK_CHECKPOINT, it only compares block numbers. */
+  :: d_step {
+       lastStoreId <= MAX_STORE_ID && knowsCommitted && cutStart >= checkpointStart;
+       changeOwner();
+       replayLog(cutStart, cutStoreId,
+         (APPLIES(NAME_SERIES_IN_CUT) && blocks[number].base != cutSeriesBase))
+     }
   od
 }
