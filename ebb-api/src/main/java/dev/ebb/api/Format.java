@@ -5,14 +5,17 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
-import dev.ebb.api.codec.DocumentOutline;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.codec.Lazy;
 import dev.ebb.api.codec.Schema;
+import dev.ebb.api.compat.LegacyForm;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The form of a whole message value, as other programs write and read it. A format is also a codec,
@@ -52,18 +55,19 @@ public final class Format<T> implements Codec<T> {
   private final Function<Bytes, T> parser;
   private final Codec<T> codec;
   private final Schema schema;
+  private final @Nullable Supplier<Codec<T>> legacyCodec;
 
   private Format(
       Function<T, byte[]> serializer,
       Function<Bytes, T> parser,
       Codec<T> codec,
-      Map<String, String> fieldTypes) {
+      Schema schema,
+      @Nullable Supplier<Codec<T>> legacyCodec) {
     this.serializer = serializer;
     this.parser = parser;
     this.codec = codec;
-    schema =
-        new Schema.Document(
-            fieldTypes instanceof DocumentOutline ? fieldTypes : Map.copyOf(fieldTypes));
+    this.schema = schema;
+    this.legacyCodec = legacyCodec;
   }
 
   /**
@@ -76,7 +80,12 @@ public final class Format<T> implements Codec<T> {
 
   /** Like {@link #of}, but {@code parser} gets a view of the value, which saves a copy. */
   public static <T> Format<T> ofSlices(Function<T, byte[]> serializer, Function<Bytes, T> parser) {
-    return new Format<>(serializer, parser, new DelimitedCodec<>(serializer, parser), Map.of());
+    return new Format<>(
+        serializer,
+        parser,
+        new DelimitedCodec<>(serializer, parser),
+        new Schema.Document(Map.of()),
+        null);
   }
 
   /**
@@ -92,6 +101,21 @@ public final class Format<T> implements Codec<T> {
   /** Like {@link #withStoredForm(Parser, Map)}, but also writes with {@code storedFormat}. */
   public Format<T> withStoredForm(Format<T> storedFormat, Map<String, String> fieldTypes) {
     return withCodec(storedFormat.codec, fieldTypes);
+  }
+
+  /**
+   * Returns a format with the same messages, whose state, keys and handoffs use {@code newCodec}.
+   */
+  public Format<T> withCodec(Codec<T> newCodec) {
+    return new Format<>(serializer, parser, newCodec, newCodec.getSchema(), legacyCodec);
+  }
+
+  /**
+   * Returns a format that, in the {@link LegacyForm}, has the codec that {@code factory} creates at
+   * its first use. Pipelines have no use for this method.
+   */
+  public Format<T> withLegacyCodec(Supplier<Codec<T>> factory) {
+    return new Format<>(serializer, parser, codec, schema, new Lazy<>(factory));
   }
 
   /**
@@ -118,21 +142,26 @@ public final class Format<T> implements Codec<T> {
 
   @Override
   public void encode(T value, Encoder encoder) {
-    codec.encode(value, encoder);
+    selectCodec().encode(value, encoder);
   }
 
   @Override
   public T decode(Decoder decoder) {
-    return codec.decode(decoder);
+    return selectCodec().decode(decoder);
   }
 
   @Override
   public Schema getSchema() {
-    return schema;
+    return legacyCodec != null && LegacyForm.isActive() ? legacyCodec.get().getSchema() : schema;
+  }
+
+  private Codec<T> selectCodec() {
+    return legacyCodec != null && LegacyForm.isActive() ? legacyCodec.get() : codec;
   }
 
   private Format<T> withCodec(Codec<T> newCodec, Map<String, String> fieldTypes) {
-    return new Format<>(serializer, parser, newCodec, fieldTypes);
+    return new Format<>(
+        serializer, parser, newCodec, new Schema.Document(Map.copyOf(fieldTypes)), legacyCodec);
   }
 
   private Bytes serialize(T value) {

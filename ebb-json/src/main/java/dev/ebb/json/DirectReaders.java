@@ -5,6 +5,7 @@ import static java.lang.invoke.MethodType.methodType;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.OptBoolean;
 import dev.ebb.api.codec.Bytes;
+import dev.ebb.json.jackson.Union;
 import java.lang.annotation.Annotation;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;

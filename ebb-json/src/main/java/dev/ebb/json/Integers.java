@@ -1,6 +1,7 @@
 package dev.ebb.json;
 
 import dev.ebb.api.compat.ReplayRules;
+import dev.ebb.json.jackson.ExtraForm;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.function.Function;

@@ -1,27 +1,27 @@
 package dev.ebb.json;
 
 import dev.ebb.api.Format;
-import dev.ebb.api.codec.DocumentOutline;
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Codec;
 import dev.ebb.api.compat.ReplayRules;
-import java.lang.reflect.RecordComponent;
-import java.util.Arrays;
-import java.util.HashMap;
+import dev.ebb.json.compat.LegacyJson;
+import dev.ebb.json.jackson.Binding;
+import dev.ebb.json.jackson.Bindings;
+import dev.ebb.json.jackson.ContainerOrder;
+import dev.ebb.json.jackson.ExactValues;
+import dev.ebb.json.jackson.TimePatterns;
+import dev.ebb.json.jackson.Union;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.util.JsonRecyclerPools;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.ObjectMapper;
-import tools.jackson.databind.SerializationConfig;
 import tools.jackson.databind.SerializationFeature;
-import tools.jackson.databind.ValueSerializer;
-import tools.jackson.databind.cfg.DateTimeFeature;
 import tools.jackson.databind.cfg.MapperBuilder;
 import tools.jackson.databind.cfg.MapperConfig;
 import tools.jackson.databind.introspect.AnnotatedMember;
@@ -53,7 +53,7 @@ public final class Json {
    * Returns a format with the settings of {@code mapper}, but which keeps times and decimals exact.
    */
   public static <T> Format<T> createFormat(Class<T> type, ObjectMapper mapper) {
-    return assembleFormat(type, mapper, mapper, null, listFieldTypes(type));
+    return assembleFormat(type, mapper, mapper, null, /* isUnion= */ false);
   }
 
   /**
@@ -96,7 +96,7 @@ public final class Json {
         mapper,
         requirePrimitives(mapper),
         DirectReaders.findReader(type, union),
-        union == null ? listFieldTypes(type) : listSubtypeFieldTypes(type));
+        union != null);
   }
 
   private static <T> Format<T> assembleFormat(
@@ -104,37 +104,21 @@ public final class Json {
       ObjectMapper mapper,
       ObjectMapper messageMapper,
       @Nullable ValueReader directReader,
-      Map<String, String> fieldTypes) {
-    ObjectMapper lenientMapper =
-        mapper
-            .rebuild()
-            .disable(
-                DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES,
-                DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-            .build();
-    ClassLoader classLoader = findClassLoader(type);
+      boolean isUnion) {
     var messages =
         new Bindings<>(
-            type,
-            _ ->
-                Binding.forMessages(type, createMessageMapper(type, messageMapper), messageMapper));
-    var times = new PatternedTimes(lenientMapper);
-    var stored =
-        new Bindings<>(
-            type,
-            isKey ->
-                Binding.forStoredValues(
-                    type,
-                    createStoredMapper(type, lenientMapper, classLoader, isKey, times),
-                    lenientMapper));
-    return messages
-        .toFormat(directReader, /* isStored= */ false, /* times= */ null)
-        .withStoredForm(
-            stored.toFormat(
-                directReader,
-                /* isStored= */ true,
-                mapper.tokenStreamFactory() instanceof JsonFactory ? times : null),
-            new DocumentOutline(type, fieldTypes, OutlineBuilder.listParts(type, lenientMapper)));
+            () -> new Binding<>(type, createMessageMapper(type, messageMapper), messageMapper));
+    Function<Bytes, @Nullable T> directParser =
+        json -> directReader == null ? null : type.cast(DirectReaders.tryRead(directReader, json));
+    Supplier<Codec<T>> legacyCodec = LegacyJson.createFactory(type, mapper, directParser, isUnion);
+    return Format.<T>ofSlices(
+            value -> messages.getCurrent().writeValue(value),
+            json -> {
+              T value = directParser.apply(json);
+              return value != null ? value : messages.getCurrent().readValue(json);
+            })
+        .withLegacyCodec(legacyCodec)
+        .withCodec(legacyCodec.get());
   }
 
   private static ObjectMapper createMessageMapper(Class<?> type, ObjectMapper base) {
@@ -142,77 +126,9 @@ public final class Json {
     if (!ReplayRules.PRESENTED_JSON.isActive()) {
       builder.addModules(
           ContainerOrder.createModule(type, /* isStored= */ false),
-          TimePatterns.createModule(/* isStored= */ false, usesTimeZone(base)),
+          TimePatterns.createModule(/* isStored= */ false, base),
           Integers.createByteRangeModule());
     }
     return ExactValues.configure(builder).build();
-  }
-
-  private static ObjectMapper createStoredMapper(
-      Class<?> type,
-      ObjectMapper base,
-      ClassLoader classLoader,
-      boolean isKey,
-      PatternedTimes times) {
-    MapperBuilder<?, ?> builder = base.rebuild();
-    UnaryOperator<ValueSerializer<Object>> annotatedWrapper = UnaryOperator.identity();
-    if (!ReplayRules.PRESENTED_JSON.isActive()) {
-      AnnotatedReaders.register(builder);
-      PresentationRules.registerReaders(builder);
-      if (!isKey) {
-        builder.addModule(NestedUnwrapping.createModule());
-        PresentationRules.registerWriters(
-            builder, BoundProperties.findProperties(type, base), times);
-        annotatedWrapper = annotated -> PresentationRules.wrapAnnotatedWriter(annotated, times);
-      }
-      // The first module's serializer is the outermost, and so decides on the order.
-      builder.addModules(
-          ContainerOrder.createModule(type, /* isStored= */ true),
-          TimePatterns.createModule(/* isStored= */ true, usesTimeZone(base)));
-    }
-    TypeTags.register(ExactValues.configureStored(builder), classLoader);
-    SubclassCheck.register(builder, type, annotatedWrapper);
-    return builder.build();
-  }
-
-  private static boolean usesTimeZone(ObjectMapper mapper) {
-    SerializationConfig config = mapper.serializationConfig();
-    return config.hasExplicitTimeZone()
-        && config.isEnabled(DateTimeFeature.WRITE_DATES_WITH_CONTEXT_TIME_ZONE);
-  }
-
-  /** Returns the loader of the pipeline's classes, also if {@code type} is one of the JDK's. */
-  private static ClassLoader findClassLoader(Class<?> type) {
-    return StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE)
-        .walk(
-            frames ->
-                Stream.concat(
-                        Stream.of(type), frames.map(StackWalker.StackFrame::getDeclaringClass))
-                    .map(Class::getClassLoader)
-                    .filter(
-                        loader ->
-                            loader != null
-                                && Json.class.getClassLoader().equals(loader.getParent()))
-                    .findFirst())
-        .orElse(Json.class.getClassLoader());
-  }
-
-  private static Map<String, String> listSubtypeFieldTypes(Class<?> type) {
-    var fieldTypes = new HashMap<String, String>();
-    for (Class<?> subtype : type.getPermittedSubclasses()) {
-      listFieldTypes(subtype)
-          .forEach(
-              (name, fieldType) -> fieldTypes.put(subtype.getSimpleName() + "." + name, fieldType));
-    }
-    return fieldTypes;
-  }
-
-  private static Map<String, String> listFieldTypes(Class<?> type) {
-    return type.isRecord()
-        ? Arrays.stream(type.getRecordComponents())
-            .collect(
-                Collectors.toMap(
-                    RecordComponent::getName, field -> field.getType().getSimpleName()))
-        : Map.of();
   }
 }

@@ -18,6 +18,7 @@ import dev.ebb.api.codec.KeyEncoding;
 import dev.ebb.api.codec.SinkEncoding;
 import dev.ebb.api.codec.UnorderedContainer;
 import dev.ebb.api.compat.Revision;
+import dev.ebb.json.jackson.ElementOrder;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Collections;

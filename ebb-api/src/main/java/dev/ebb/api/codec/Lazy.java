@@ -4,11 +4,11 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A value that is computed at its first use. Concurrent first uses may each compute it. */
-final class Lazy<T> implements Supplier<T> {
+public final class Lazy<T> implements Supplier<T> {
   private final Supplier<? extends T> factory;
   private volatile @Nullable T value;
 
-  Lazy(Supplier<? extends T> factory) {
+  public Lazy(Supplier<? extends T> factory) {
     this.factory = factory;
   }
 

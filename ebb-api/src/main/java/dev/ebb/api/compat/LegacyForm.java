@@ -1,0 +1,33 @@
+package dev.ebb.api.compat;
+
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The form in which a version of a pipeline stores its data if one of the first three releases has
+ * deployed it. A JSON format's codec then writes JSON. The form is a scoped value, since a
+ * pipeline's own codec may call a format.
+ */
+public final class LegacyForm {
+  private static final ScopedValue<Boolean> ACTIVE = ScopedValue.newInstance();
+  private static final ScopedValue.Carrier ACTIVE_BINDING = ScopedValue.where(ACTIVE, true);
+
+  private LegacyForm() {}
+
+  public static boolean isActive() {
+    return ACTIVE.isBound();
+  }
+
+  /** Returns the result of {@code step}, during which {@link #isActive} is true. */
+  public static <T extends @Nullable Object> T call(Supplier<T> step) {
+    return isActive() ? step.get() : ACTIVE_BINDING.call(step::get);
+  }
+
+  public static void run(Runnable step) {
+    if (isActive()) {
+      step.run();
+    } else {
+      ACTIVE_BINDING.run(step);
+    }
+  }
+}
