@@ -84,7 +84,13 @@ public final class JarLoader implements LoadedPipeline.Loader {
                 });
         topologies.add(
             Topology.of(
-                definePipeline(classLoaders.getLast(), deployment.pipelineName(), parameters),
+                deployment
+                    .layout()
+                    .callInForm(
+                        deployment.getVersion(),
+                        () ->
+                            definePipeline(
+                                classLoaders.getLast(), deployment.pipelineName(), parameters)),
                 deployment));
       }
       return new LoadedPipeline(List.copyOf(topologies), resources);

@@ -278,7 +278,7 @@ public final class LayoutComparison {
 
   /** Values of all earlier schemas may still exist. */
   private void compareHistories(String subject, SchemaHistory before, SchemaHistory after) {
-    if (before.equals(after)) {
+    if (before.equals(after) || before.revisions().isEmpty()) {
       return;
     }
     for (String rename :

@@ -5,6 +5,7 @@ import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.metadata.ShardCounts;
+import dev.ebb.deploy.compat.FormUpgrade;
 import dev.ebb.runtime.graph.RecordingParameters;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.schema.Change;
@@ -58,6 +59,7 @@ public record PipelineSource(
   private record Definition(
       Deployment deployment,
       List<byte[]> contents,
+      FormUpgrade upgrade,
       HandoffReachability sides,
       FormatComparison.Result formats,
       List<Change> selectorChanges) {}
@@ -86,7 +88,11 @@ public record PipelineSource(
     var changes =
         new ArrayList<>(
             LayoutComparison.listChanges(
-                predecessor.layout(), predecessor.sides(), layout, definition.sides));
+                definition.upgrade.comparedPrevious(),
+                predecessor.sides(),
+                definition.upgrade.comparedNext(),
+                definition.sides));
+    changes.addAll(definition.upgrade.changes());
     changes.addAll(definition.formats.changes());
     if (changes.stream()
         .map(Change::severity)
@@ -117,16 +123,19 @@ public record PipelineSource(
               }
               return files.get(name).clone();
             });
-    Layout layout;
+    FormUpgrade upgrade;
     HandoffReachability sides;
     FormatComparison.Result formats;
     List<Change> selectorChanges;
     try (var classLoader = new InspectionClassLoader(jar)) {
       Pipeline pipeline = JarLoader.definePipeline(classLoader, pipelineName, recording);
+      Layout base = predecessor.layout();
       Topology topology =
-          Topology.createSuccessor(
-              pipeline.getStages(), isChainingEnabled, predecessor.layout(), counts);
-      layout = topology.layout();
+          base.callInForm(
+              base.version(),
+              () ->
+                  Topology.createSuccessor(pipeline.getStages(), isChainingEnabled, base, counts));
+      upgrade = FormUpgrade.describe(base, topology);
       sides = HandoffReachability.of(topology.graph());
       formats = predecessor.formatCheck().apply(topology);
       selectorChanges = predecessor.selectorCheck().apply(topology);
@@ -142,8 +151,9 @@ public record PipelineSource(
             fileHashes,
             isChainingEnabled,
             previousHash,
-            layout),
+            upgrade.stored()),
         contents,
+        upgrade,
         sides,
         formats,
         selectorChanges);

@@ -60,19 +60,39 @@ record Predecessor(
     }
   }
 
+  private static Predecessor inspectTopology(Topology topology, ProbeValues probeValues) {
+    FormatComparison formats = describeFormats(topology);
+    var selectors = new SelectorComparison(topology, probeValues);
+    return new Predecessor(
+        new LayoutBuilder(topology.graph(), topology.layout()).correctStates(),
+        HandoffReachability.of(topology.graph()),
+        next -> describeFormats(next).compareWith(formats),
+        next -> next.callInForm(() -> selectors.listChanges(next)));
+  }
+
+  /**
+   * A value keeps the legacy form until it is written again, so all later versions must read it.
+   */
+  private static FormatComparison describeFormats(Topology topology) {
+    return topology
+        .layout()
+        .callInForm(/* writerVersion= */ 1, () -> new FormatComparison(topology));
+  }
+
   private static Predecessor inspectJar(
       Deployment current, Path jar, RecordingParameters parameters, ProbeValues probeValues)
       throws IOException {
     try (var classLoader = new InspectionClassLoader(jar)) {
-      Topology topology =
-          Topology.of(
-              JarLoader.definePipeline(classLoader, current.pipelineName(), parameters), current);
-      var formats = new FormatComparison(topology);
-      return new Predecessor(
-          new LayoutBuilder(topology.graph(), current.layout()).correctStates(),
-          HandoffReachability.of(topology.graph()),
-          next -> new FormatComparison(next).compareWith(formats),
-          new SelectorComparison(topology, probeValues)::listChanges);
+      return current
+          .layout()
+          .callInForm(
+              current.getVersion(),
+              () ->
+                  inspectTopology(
+                      Topology.of(
+                          JarLoader.definePipeline(classLoader, current.pipelineName(), parameters),
+                          current),
+                      probeValues));
     } catch (RuntimeException
         | LinkageError
         | ServiceConfigurationError
@@ -87,7 +107,7 @@ record Predecessor(
           current.layout(),
           HandoffReachability.UNKNOWN,
           next ->
-              new FormatComparison(next).isEmpty()
+              describeFormats(next).isEmpty()
                   ? FormatComparison.Result.EMPTY
                   : new FormatComparison.Result(List.of(unknown), List.of()),
           _ -> List.of());

@@ -1,6 +1,7 @@
 package dev.ebb.cluster.metadata;
 
 import dev.ebb.api.codec.Schema;
+import dev.ebb.api.compat.LegacyForm;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.api.compat.Since;
 import dev.ebb.cluster.TaskId;
@@ -11,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -21,13 +23,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version 1 at the cluster's first start, and one more at each deploy
  * @param chains a task's chain number indexes this list
+ * @param firstBinaryVersion the first version that does not have the {@link LegacyForm}, or 0 if
+ *     this one has it
  */
 public record Layout(
     int version,
     List<Deployment.ChainDescriptor> chains,
     List<StageDescriptor> stages,
     List<Link> links,
-    @Since(Revision.V4) ClassHistory classHistory) {
+    @Since(Revision.V4) ClassHistory classHistory,
+    @Since(Revision.V4) int firstBinaryVersion) {
   /** What precedes version 1. */
   public static final Layout EMPTY = new Layout(0, List.of(), List.of(), List.of());
 
@@ -36,7 +41,7 @@ public record Layout(
       List<Deployment.ChainDescriptor> chains,
       List<StageDescriptor> stages,
       List<Link> links) {
-    this(version, chains, stages, links, ClassHistory.EMPTY);
+    this(version, chains, stages, links, ClassHistory.EMPTY, /* firstBinaryVersion= */ 1);
   }
 
   /** What a stage keeps between two records. */
@@ -87,6 +92,11 @@ public record Layout(
     public StageDescriptor markRemoved() {
       return new StageDescriptor(
           name, kind, chain, key, timing, states, true, earlierKeys, copyVersions);
+    }
+
+    public StageDescriptor withKey(@Nullable Schema newKey) {
+      return new StageDescriptor(
+          name, kind, chain, newKey, timing, states, isRemoved, earlierKeys, copyVersions);
     }
 
     public StageDescriptor withStates(List<StateDescriptor> newStates) {
@@ -167,6 +177,18 @@ public record Layout(
       return targetChain == chain && sourceChain != chain && !isRemoved;
     }
 
+    public Link withRecords(SchemaHistory newRecords) {
+      return new Link(
+          name,
+          sourceChain,
+          targetChain,
+          sendsKey,
+          carriesIngress,
+          newRecords,
+          sampleKeys,
+          isRemoved);
+    }
+
     public Link markRemoved() {
       return new Link(
           name, sourceChain, targetChain, sendsKey, carriesIngress, records, sampleKeys, true);
@@ -217,15 +239,46 @@ public record Layout(
                       chain.downstreamChains());
                 })
             .toList();
-    return new Layout(version, resharded, stages, links, classHistory);
+    return new Layout(version, resharded, stages, links, classHistory, firstBinaryVersion);
   }
 
   public Layout withStages(List<StageDescriptor> newStages) {
-    return new Layout(version, chains, List.copyOf(newStages), links, classHistory);
+    return new Layout(
+        version, chains, List.copyOf(newStages), links, classHistory, firstBinaryVersion);
   }
 
   public Layout withClassHistory(ClassHistory newHistory) {
-    return new Layout(version, chains, stages, links, newHistory);
+    return new Layout(version, chains, stages, links, newHistory, firstBinaryVersion);
+  }
+
+  public Layout withLinks(List<Link> newLinks) {
+    return new Layout(
+        version, chains, stages, List.copyOf(newLinks), classHistory, firstBinaryVersion);
+  }
+
+  public Layout withFirstBinaryVersion(int newFirstVersion) {
+    return new Layout(version, chains, stages, links, classHistory, newFirstVersion);
+  }
+
+  /**
+   * Returns whether {@code writerVersion}, which is this or an earlier one, has the {@link
+   * LegacyForm}.
+   */
+  public boolean hasLegacyForm(int writerVersion) {
+    return firstBinaryVersion == 0
+        || (writerVersion < firstBinaryVersion && firstBinaryVersion > 1);
+  }
+
+  /** Returns whether any version up to this one has the {@link LegacyForm}. */
+  public boolean hasLegacyHistory() {
+    return hasLegacyForm(1);
+  }
+
+  /**
+   * Returns the result of {@code step}, during which codecs have the form of {@code writerVersion}.
+   */
+  public <T extends @Nullable Object> T callInForm(int writerVersion, Supplier<T> step) {
+    return hasLegacyForm(writerVersion) ? LegacyForm.call(step) : step.get();
   }
 
   /** Returns whether the two layouts have the same chains, stages, states, links and schemas. */

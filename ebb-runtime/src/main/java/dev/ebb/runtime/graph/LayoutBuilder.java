@@ -224,11 +224,18 @@ public final class LayoutBuilder {
         edge.getKeyType() != null && edge.input().keySelector() == null,
         carriesIngress || (earlier != null && earlier.carriesIngress()),
         records,
-        // The first schema gives every version the same samples.
-        samplesKeys
-            ? KeySampler.sampleKeys(edge, records.revisions().getFirst().schema())
-            : earlierKeys,
+        samplesKeys ? KeySampler.sampleKeys(edge, selectSampleSchema(records)) : earlierKeys,
         false);
+  }
+
+  /** The first schema that is readable gives every version the same samples. */
+  private static Schema selectSampleSchema(SchemaHistory records) {
+    return records.listSchemasAfter(0).stream()
+        .filter(
+            schema ->
+                new SchemaConversion(schema, records.getLatest()).findIncompatibility().isEmpty())
+        .findFirst()
+        .orElse(records.getLatest());
   }
 
   private List<StageDescriptor> describeStages(StageStates stageStates) {

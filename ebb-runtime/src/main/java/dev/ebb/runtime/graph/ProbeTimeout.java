@@ -1,5 +1,6 @@
 package dev.ebb.runtime.graph;
 
+import dev.ebb.api.compat.LegacyForm;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -14,7 +15,9 @@ public final class ProbeTimeout {
 
   /** Returns nothing, and abandons the thread of {@code call}, after {@link #TIMEOUT}. */
   public static <T> Optional<T> callWithTimeout(Supplier<Optional<T>> call) {
-    return CompletableFuture.supplyAsync(call, task -> Thread.ofPlatform().daemon().start(task))
+    Supplier<Optional<T>> scopedCall = LegacyForm.isActive() ? () -> LegacyForm.call(call) : call;
+    return CompletableFuture.supplyAsync(
+            scopedCall, task -> Thread.ofPlatform().daemon().start(task))
         .completeOnTimeout(Optional.empty(), TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
         .join();
   }

@@ -3,12 +3,15 @@ package dev.ebb.runtime.graph;
 import dev.ebb.api.InvalidPipelineException;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.Stage;
+import dev.ebb.api.compat.LegacyForm;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.metadata.ShardCounts;
+import dev.ebb.runtime.keyed.compat.StateUpgrade;
 import java.util.HashSet;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** One instance of one version of a pipeline: its stages with their code, and its layout. */
 public record Topology(StageGraph graph, Layout layout) {
@@ -31,8 +34,25 @@ public record Topology(StageGraph graph, Layout layout) {
         previous.chains().isEmpty() && stages.stream().allMatch(stage -> stage.keyType() == null);
     ShardCounts counts =
         isStateless ? new ShardCounts(requested.shardCount(), requested.shardCount()) : requested;
-    var graph = new StageGraph(stages, isChainingEnabled, counts.hasIngressChains(), previous);
-    Layout layout = new LayoutBuilder(graph, previous).buildLayout(counts);
+    var graph =
+        new StageGraph(
+            StateUpgrade.retainShards(stages, previous),
+            isChainingEnabled,
+            counts.hasIngressChains(),
+            previous);
+    return describeGraph(graph, previous, counts);
+  }
+
+  /** Returns this successor of {@code previous} with the schemas of the caller's form. */
+  public Topology describeAgain(Layout previous) {
+    return describeGraph(graph, previous, layout.getShardCounts());
+  }
+
+  private static Topology describeGraph(StageGraph graph, Layout previous, ShardCounts counts) {
+    Layout layout =
+        new LayoutBuilder(graph, previous)
+            .buildLayout(counts)
+            .withFirstBinaryVersion(getFirstBinaryVersionAfter(previous));
     var topology = new Topology(graph, StageHistories.extendHistories(graph, previous, layout));
     topology.validateLinks();
     return topology;
@@ -44,13 +64,13 @@ public record Topology(StageGraph graph, Layout layout) {
     ShardCounts counts = layout.getShardCounts();
     var graph =
         new StageGraph(
-            pipeline.getStages(),
+            StateUpgrade.retainShards(pipeline.getStages(), layout),
             deployment.isChainingEnabled(),
             counts.hasIngressChains(),
             layout);
     var builder = new LayoutBuilder(graph, layout);
     if (!builder.describeChains(counts).equals(layout.chains())
-        || !builder.describeLinks().equals(layout.links())) {
+        || !layout.callInForm(layout.version(), builder::describeLinks).equals(layout.links())) {
       throw new IllegalStateException(
           "pipeline '"
               + deployment.pipelineName()
@@ -61,6 +81,11 @@ public record Topology(StageGraph graph, Layout layout) {
 
   public int getVersion() {
     return layout.version();
+  }
+
+  /** Returns the result of {@code step}, during which codecs have the form of this version. */
+  public <T> T callInForm(Supplier<T> step) {
+    return layout.callInForm(layout.version(), step);
   }
 
   public Chain getChain(TaskId task) {
@@ -74,6 +99,15 @@ public record Topology(StageGraph graph, Layout layout) {
   /** Returns the index in {@link Layout#links} of {@code edge}, or -1 if it stays within a task. */
   public int getLinkIndex(Edge edge) {
     return graph.crossesTasks(edge) ? graph.findLink(edge, layout).orElseThrow() : -1;
+  }
+
+  private static int getFirstBinaryVersionAfter(Layout previous) {
+    if (LegacyForm.isActive()) {
+      return 0;
+    }
+    return previous.hasLegacyForm(previous.version())
+        ? previous.version() + 1
+        : previous.firstBinaryVersion();
   }
 
   private void validateLinks() {

@@ -36,10 +36,9 @@ public final class KeyCodecs {
     return mayUseFormat(codec) ? new CanonicalCodec<>(codec) : codec;
   }
 
-  /** Returns whether {@code codec} contains a format, or a custom codec that could call one. */
+  /** See {@link Schemas#mayUseFormat}. */
   public static boolean mayUseFormat(Codec<?> codec) {
-    return Schemas.listParts(codec.getSchema())
-        .anyMatch(part -> part instanceof Schema.Document || part instanceof Schema.Opaque);
+    return Schemas.mayUseFormat(codec.getSchema());
   }
 
   /** Returns null if the supplier of the key or {@code codec} rejects it. */

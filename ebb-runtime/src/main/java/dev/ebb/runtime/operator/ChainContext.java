@@ -161,7 +161,7 @@ final class ChainContext {
 
   /** Runs {@code step} with the semantics of the release that first ran the current block. */
   <T> T callInBlockScope(Supplier<T> step) {
-    return revision.call(step);
+    return topology.callInForm(() -> revision.call(step));
   }
 
   Edge getEdge(int id) {

@@ -86,7 +86,7 @@ public final class ChainExecutor {
     Topology topology = chain.topology;
     operators =
         topology.getChain(chain.task).stages().stream()
-            .map(stage -> createOperator(chain, stage))
+            .map(stage -> topology.callInForm(() -> createOperator(chain, stage)))
             .toArray(Operator[]::new);
     for (Operator operator : operators) {
       operatorsByStage.put(operator.stage.index(), operator);
@@ -104,7 +104,8 @@ public final class ChainExecutor {
       if (sender == null) {
         continue;
       }
-      var partitioner = new Partitioner(chain, edge, target, sender.checksum);
+      var partitioner =
+          topology.callInForm(() -> new Partitioner(chain, edge, target, sender.checksum));
       routers.add(partitioner);
       if (upstream != null) {
         upstream.addPartitioner(edge.input().tag(), partitioner);
@@ -489,7 +490,7 @@ public final class ChainExecutor {
 
   /** Returns what the operators hold outside the store. Call it between blocks. */
   public List<CombineBuffer> takeSnapshot() {
-    return combineStages.takeSnapshot();
+    return chain.topology.callInForm(combineStages::takeSnapshot);
   }
 
   /** Returns a time before which no state expires, and no timer of the task's time is due. */

@@ -12,6 +12,14 @@ public record CombineBuffer(
    */
   static final String VERSION_SEPARATOR = "/version-";
 
+  /** Returns the version that has encoded the records, or 1 if the name omits it. */
+  int getMinVersion() {
+    int index = stageName.indexOf(VERSION_SEPARATOR);
+    return index < 0
+        ? 1
+        : Integer.parseInt(stageName.substring(index + VERSION_SEPARATOR.length()));
+  }
+
   String getNameWithoutVersion() {
     int index = stageName.indexOf(VERSION_SEPARATOR);
     return index < 0 ? stageName : stageName.substring(0, index);

@@ -8,6 +8,7 @@ import dev.ebb.api.codec.Schema;
 import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.runtime.keyed.BatchKeys;
 import dev.ebb.runtime.operator.CombineGroups.Group;
+import dev.ebb.runtime.schema.HistoryDecoder;
 import dev.ebb.runtime.schema.SchemaConversion;
 import dev.ebb.runtime.schema.Schemas;
 import java.util.ArrayList;
@@ -38,10 +39,13 @@ final class CombineOperator extends Operator {
     this.combine = combine;
     codec = stage.inputs().getFirst().codec();
     schema = codec.getSchema();
-    // A schema omits nested JSON fields, so each version must encode such records again.
+    // A schema shows neither nested JSON fields nor the form, so each version must encode such
+    // records again.
     int version = chain.topology.getVersion();
     bufferName =
-        version > 1 && Schemas.listParts(schema).anyMatch(Schema.Document.class::isInstance)
+        chain.topology.layout().firstBinaryVersion() > 1
+                || (version > 1
+                    && Schemas.listParts(schema).anyMatch(Schema.Document.class::isInstance))
             ? stage.name() + CombineBuffer.VERSION_SEPARATOR + version
             : stage.name();
     groups = new CombineGroups(chain, this, combine);
@@ -135,7 +139,11 @@ final class CombineOperator extends Operator {
     }
     flushTimeMs = buffer.flushTimeMs();
     boolean isConverted = !buffer.schema().equals(schema) || !buffer.stageName().equals(bufferName);
-    Function<Decoder, Object> reader = SchemaConversion.createReader(buffer.schema(), codec);
+    Function<Decoder, Object> reader =
+        HistoryDecoder.bindForm(
+            chain.topology.layout().hasLegacyForm(buffer.getMinVersion()),
+            buffer.schema(),
+            SchemaConversion.createReader(buffer.schema(), codec));
     for (Bytes encoded : buffer.records()) {
       try {
         groups.addRestoredRecord(

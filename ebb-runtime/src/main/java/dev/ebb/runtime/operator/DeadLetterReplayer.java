@@ -8,6 +8,7 @@ import dev.ebb.api.codec.Schema;
 import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.keyed.BatchKeys;
+import dev.ebb.runtime.schema.HistoryDecoder;
 import dev.ebb.runtime.schema.OutlineComparison;
 import dev.ebb.runtime.schema.OutlineComparison.Role;
 import dev.ebb.runtime.schema.SchemaConversion;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 
 /** Gives dead letters back to their stages, or discards them. A second request has no effect. */
 final class DeadLetterReplayer {
@@ -99,34 +101,19 @@ final class DeadLetterReplayer {
             .orElseThrow(chain.deadLetters::createOrphanError);
     Codec<Object> keyCodec = Objects.requireNonNull(target.stage.keyType()).codec();
     target.restoreTimer(
-        header.key() == null
-            ? timer.parseKey(keyCodec)
-            : keyCodec.decode(new Decoder(header.key())),
+        header.key() == null ? timer.parseKey(keyCodec) : header.decodeKey(keyCodec),
         timer.getTimeMs());
   }
 
   private void deliverRecord(Message deadLetter, RedriveHeader header) {
     List<Edge> edges = new RedriveInputs(chain).listCandidates(header);
     Edge edge = edges.getFirst();
-    if (header.schema() != null
-        && !chain.follows(ReplayRules.UNCHECKED_REPLAY_SCHEMA)
-        && !isCheckedByDeploys(header.schema(), edge)) {
-      requireNoReplacement(
-          header.schema(), edge, header.hasOutlines() ? Role.RECORD : Role.LEGACY_RECORD);
-    }
-    Object record =
-        header.schema() == null
-            ? header.removeFailureHeaders(deadLetter)
-            : SchemaConversion.createReader(header.schema(), edge.input().codec())
-                .apply(new Decoder(Objects.requireNonNull(deadLetter.value())));
+    Object record = decodeRecord(deadLetter, header, edge);
     if (header.key() == null) {
       RedriveInputs.requireOneKey(edges, record, header);
     }
     KeyType<Object> keyType = edge.getKeyType();
-    Object key =
-        header.key() == null || keyType == null
-            ? null
-            : keyType.codec().decode(new Decoder(header.key()));
+    Object key = header.key() == null || keyType == null ? null : header.decodeKey(keyType.codec());
     Operator target = operatorsByStage.get(edge.target().index());
     var batch = new RecordBatch(1);
     batch.add(
@@ -147,6 +134,24 @@ final class DeadLetterReplayer {
           .orElseThrow(chain.deadLetters::createOrphanError)
           .route(batch, /* isLastReader= */ true);
     }
+  }
+
+  private Object decodeRecord(Message deadLetter, RedriveHeader header, Edge edge) {
+    Schema written = header.schema();
+    if (written == null) {
+      return header.removeFailureHeaders(deadLetter);
+    }
+    Function<Decoder, Object> reader =
+        decoder -> {
+          if (!chain.follows(ReplayRules.UNCHECKED_REPLAY_SCHEMA)
+              && !isCheckedByDeploys(written, edge)) {
+            requireNoReplacement(
+                written, edge, header.hasOutlines() ? Role.RECORD : Role.LEGACY_RECORD);
+          }
+          return SchemaConversion.createReader(written, edge.input().codec()).apply(decoder);
+        };
+    return HistoryDecoder.bindForm(header.hasLegacyForm(), written, reader)
+        .apply(new Decoder(Objects.requireNonNull(deadLetter.value())));
   }
 
   /** A deploy compares the records of a handoff, but not those within a chain. */

@@ -94,7 +94,8 @@ final class HandoffReader implements CallSite {
     chain.checkCall(this);
     decoder.reset(array, offset, length);
     // Selecting a key again costs less than sending and logging it.
-    Object key = keyType == null || keySelector != null ? null : keyType.codec().decode(decoder);
+    Object key =
+        keyType == null || keySelector != null ? null : decodeKey(keyType.codec(), senderVersion);
     Object record =
         Objects.requireNonNull(
             senderVersion == version
@@ -116,6 +117,12 @@ final class HandoffReader implements CallSite {
         .add(record, key == null ? BatchKeys.NO_KEY : chain.getKeys().add(key), position, edge);
   }
 
+  private Object decodeKey(Codec<Object> keyCodec, int senderVersion) {
+    return senderVersion == version
+        ? keyCodec.decode(decoder)
+        : chain.topology.layout().callInForm(senderVersion, () -> keyCodec.decode(decoder));
+  }
+
   void readWatermark(Decoder handoff) {
     // An earlier version may have used event time where this one does not.
     if (target.watermark != null) {
@@ -126,7 +133,12 @@ final class HandoffReader implements CallSite {
   /** The sender's version may have selected another key, and thus another task. */
   private void rerouteRecord(Object record, int senderVersion) {
     try {
-      Object senderKey = findSenderKey(record, senderVersion);
+      Object senderKey =
+          chain
+              .topology
+              .layout()
+              .<@Nullable Object>callInForm(
+                  senderVersion, () -> findSenderKey(record, senderVersion));
       if (senderKey == null || !chain.ownsKey(Objects.requireNonNull(keyType), senderKey)) {
         partitioner.routeRecord(record, BatchKeys.NO_KEY, position);
       } else {

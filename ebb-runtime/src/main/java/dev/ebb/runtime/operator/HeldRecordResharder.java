@@ -3,7 +3,6 @@ package dev.ebb.runtime.operator;
 import dev.ebb.api.KeyType;
 import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
-import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.runtime.keyed.EntryResharder;
 import dev.ebb.runtime.keyed.ShardSelector;
@@ -12,7 +11,6 @@ import dev.ebb.runtime.operator.HeldRecords.Bounds;
 import dev.ebb.runtime.operator.HeldRecords.Entry;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.PriorityQueue;
 
 /**
@@ -86,9 +84,9 @@ public final class HeldRecordResharder {
   private int selectShard(Entry entry) {
     RedriveHeader header =
         RedriveHeader.find(Message.CODEC.fromByteArray(entry.message())).orElseThrow();
-    var key = new Decoder(Objects.requireNonNull(header.key()));
+
     return UserCode.tryCall(
-            () -> shardSelector.selectShard(keyType, keyType.codec().decode(key), shardCount))
+            () -> shardSelector.selectShard(keyType, header.decodeKey(keyType.codec()), shardCount))
         .orElse(0);
   }
 

@@ -7,9 +7,11 @@ import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.Schema;
+import dev.ebb.api.compat.LegacyForm;
 import dev.ebb.cluster.io.VersionedCodec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  *     keyBy failed, and in the dead letters of earlier releases.
  * @param isTopic whether {@code stage} names an output topic, since a stage may have the same name.
  *     Null in the dead letters of earlier releases.
+ * @param hasLegacyForm whether the key and the value have the {@link LegacyForm}
  */
 public record RedriveHeader(
     Id id,
@@ -34,12 +37,31 @@ public record RedriveHeader(
     @Nullable Schema schema,
     int headerCount,
     @Nullable List<String> excludedStages,
-    @Nullable Boolean isTopic) {
+    @Nullable Boolean isTopic,
+    boolean hasLegacyForm) {
+
   public static final String NAME = "replay";
+
+  /** Follows the suffix. */
+  private static final byte BINARY_FORM_MARKER = 1;
 
   private static final Codec<Prefix> PREFIX_CODEC =
       new VersionedCodec<>("a replay header", 1, Codecs.ofRecord(Prefix.class));
   private static final Codec<Suffix> SUFFIX_CODEC = Codecs.ofRecord(Suffix.class);
+
+  /** Describes a key and a value that have just been encoded. */
+  public RedriveHeader(
+      Id id,
+      String stage,
+      String input,
+      @Nullable Bytes key,
+      @Nullable Schema schema,
+      int headerCount,
+      @Nullable List<String> excludedStages,
+      @Nullable Boolean isTopic) {
+    this(
+        id, stage, input, key, schema, headerCount, excludedStages, isTopic, LegacyForm.isActive());
+  }
 
   /** The fields that every release reads. Earlier releases ignore the bytes after them. */
   private record Prefix(
@@ -52,10 +74,11 @@ public record RedriveHeader(
     RedriveHeader toHeader(
         @Nullable List<String> excludedStages,
         @Nullable Boolean isTopic,
-        List<StoredOutline> outlines) {
+        List<StoredOutline> outlines,
+        boolean hasLegacyForm) {
       Schema outlined = schema == null ? null : StoredOutline.attachOutlines(schema, outlines);
       return new RedriveHeader(
-          id, stage, input, key, outlined, headerCount, excludedStages, isTopic);
+          id, stage, input, key, outlined, headerCount, excludedStages, isTopic, hasLegacyForm);
     }
   }
 
@@ -91,15 +114,25 @@ public record RedriveHeader(
   private static RedriveHeader decodeHeader(Decoder decoder) {
     Prefix prefix = PREFIX_CODEC.decode(decoder);
     if (decoder.getRemaining() == 0) {
-      return prefix.toHeader(null, null, List.of());
+      return prefix.toHeader(null, null, List.of(), /* hasLegacyForm= */ true);
     }
     Suffix suffix = SUFFIX_CODEC.decode(decoder);
-    return prefix.toHeader(suffix.excludedStages(), suffix.isTopic(), suffix.outlines());
+    boolean hasLegacyForm = decoder.getRemaining() == 0;
+    return prefix.toHeader(
+        suffix.excludedStages(), suffix.isTopic(), suffix.outlines(), hasLegacyForm);
   }
 
   /** Returns whether the documents in {@code schema} have their outlines. */
   public boolean hasOutlines() {
     return isTopic != null;
+  }
+
+  /** Decodes {@code key}, which must be present. */
+  Object decodeKey(Codec<Object> keyCodec) {
+    var decoder = new Decoder(Objects.requireNonNull(key));
+    return hasLegacyForm
+        ? LegacyForm.call(() -> keyCodec.decode(decoder))
+        : keyCodec.decode(decoder);
   }
 
   public Message appendTo(Message deadLetter) {
@@ -109,6 +142,9 @@ public record RedriveHeader(
       List<StoredOutline> outlines =
           schema == null ? List.of() : StoredOutline.listOutlines(schema);
       SUFFIX_CODEC.encode(new Suffix(excludedStages, isTopic, outlines), encoder);
+      if (!hasLegacyForm) {
+        encoder.writeByte(BINARY_FORM_MARKER);
+      }
     }
     var headers = new ArrayList<>(deadLetter.headers());
     headers.add(new Message.Header(NAME, Bytes.wrap(encoder.toByteArray())));
@@ -126,6 +162,6 @@ public record RedriveHeader(
 
   public RedriveHeader withId(Id newId) {
     return new RedriveHeader(
-        newId, stage, input, key, schema, headerCount, excludedStages, isTopic);
+        newId, stage, input, key, schema, headerCount, excludedStages, isTopic, hasLegacyForm);
   }
 }

@@ -2,7 +2,9 @@ package dev.ebb.runtime.schema;
 
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.Schema;
 import dev.ebb.api.codec.StaleFields;
+import dev.ebb.api.compat.LegacyForm;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.metadata.SchemaHistory;
 import java.util.HashMap;
@@ -32,8 +34,22 @@ public final class HistoryDecoder<T> {
                   history.listProjections(version),
                   StaleFields.NONE,
                   codec);
-          return decoder -> staleFields.callDecoder(() -> reader.apply(decoder));
+          return bindForm(
+              layout.hasLegacyForm(version),
+              history.getSchema(version),
+              decoder -> staleFields.callDecoder(() -> reader.apply(decoder)));
         });
+  }
+
+  /**
+   * Returns {@code reader} in the form of the values that have the schema {@code written}. One
+   * without a format has the same bytes in both forms.
+   */
+  public static <T> Function<Decoder, T> bindForm(
+      boolean hasLegacyForm, Schema written, Function<Decoder, T> reader) {
+    return hasLegacyForm && Schemas.mayUseFormat(written)
+        ? decoder -> LegacyForm.call(() -> reader.apply(decoder))
+        : reader;
   }
 
   /** Reads a value that {@code version} of the pipeline wrote. */

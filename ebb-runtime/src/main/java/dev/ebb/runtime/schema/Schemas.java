@@ -23,6 +23,12 @@ import java.util.stream.Stream;
 public final class Schemas {
   private Schemas() {}
 
+  /** Returns whether {@code schema} contains a format, or a custom codec that could call one. */
+  public static boolean mayUseFormat(Schema schema) {
+    return listParts(schema)
+        .anyMatch(part -> part instanceof Schema.Document || part instanceof Schema.Opaque);
+  }
+
   /** Returns {@code schema} and all schemas within it. */
   public static Stream<Schema> listParts(Schema schema) {
     Stream<Schema> children =

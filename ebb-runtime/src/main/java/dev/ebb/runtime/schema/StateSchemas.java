@@ -158,7 +158,10 @@ public final class StateSchemas {
             projections,
             staleRecordFields,
             codec);
-    return decoder -> staleFields.callDecoder(() -> reader.apply(decoder));
+    return HistoryDecoder.bindForm(
+        layout.hasLegacyForm(tag),
+        history.getSchema(tag),
+        decoder -> staleFields.callDecoder(() -> reader.apply(decoder)));
   }
 
   private StaleFields findStaleFields(int tag) {
@@ -179,7 +182,9 @@ public final class StateSchemas {
       return history.addRevision(version, schema).addProjection(schema);
     }
     // The task may not have used the state in the version that removed a field.
-    return declared.listProjections(tag).isEmpty() && findStaleFields(tag).isEmpty()
+    return declared.listProjections(tag).isEmpty()
+            && findStaleFields(tag).isEmpty()
+            && layout.hasLegacyForm(tag) == layout.hasLegacyForm(version)
         ? history.addSchema(version, schema)
         : history.addRevision(version, schema);
   }

@@ -90,7 +90,7 @@ public final class StateReader {
               + stages.stream().map(Stage::name).toList());
     }
     try {
-      return readKeyState(topology, stage, keyText);
+      return topology.callInForm(() -> readKeyState(topology, stage, keyText));
     } catch (OutOfMemoryError e) {
       throw e;
     } catch (Throwable e) {
