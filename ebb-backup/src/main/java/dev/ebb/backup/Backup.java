@@ -8,7 +8,6 @@ import dev.ebb.worker.ownership.Manifest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
@@ -21,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Copies a consistent cut of a running cluster. After any failure it takes a new cut, of which it
- * copies only the runs that it does not have yet.
+ * copies only the runs that it does not have yet. So does a second run of the command.
  */
 public final class Backup {
   private static final Logger LOG = LoggerFactory.getLogger(Backup.class);
@@ -32,6 +31,8 @@ public final class Backup {
   private static final int MAX_COPY_ATTEMPTS = 10;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final int POLLS_PER_RENEWAL = 20;
+
+  private record CopiedCut(BackupIndex index, Checkpoints checkpoints) {}
 
   private final SourceCluster cluster;
   private final ObjectStore store;
@@ -51,7 +52,24 @@ public final class Backup {
 
   /** Returns the size of the copied runs in bytes, once the backup is complete. */
   public long writeBackup() throws IOException, InterruptedException {
-    RestoredStore.initializeEmpty(destination);
+    StoreOwner.ofBackup(cluster.describeCluster().clusterId()).claimEmptyStore(destination);
+    if (destination.findTagged(BackupIndex.NAME).isPresent()) {
+      throw StoreOwner.createOccupiedError("a complete backup");
+    }
+    copiedRuns.addAll(destination.listObjects("tasks/"));
+    CopiedCut copied = copyWithRetries();
+    if (!copied.index.tryWriteIndex(destination)) {
+      throw new IOException("another backup to this destination has finished first");
+    }
+    // Only now, since a concurrent backup might have needed them.
+    copied.checkpoints.listRuns().forEach(run -> copiedRuns.remove(run.name()));
+    for (String obsoleteRun : copiedRuns) {
+      destination.delete(obsoleteRun);
+    }
+    return copied.checkpoints.getSizeBytes();
+  }
+
+  private CopiedCut copyWithRetries() throws IOException, InterruptedException {
     long deadlineNanos = cluster.getNanoTime() + RETRY_TIMEOUT.toNanos();
     int copyAttemptCount = 0;
     while (true) {
@@ -78,7 +96,7 @@ public final class Backup {
     }
   }
 
-  private long copyNewCut() throws IOException, InterruptedException {
+  private CopiedCut copyNewCut() throws IOException, InterruptedException {
     // Before the cut, so that no group has committed an offset beyond it.
     ClusterDescription description = cluster.describeCluster();
     var cut = new Cut(cluster, description.deployment(), previousCut);
@@ -109,14 +127,7 @@ public final class Backup {
         });
     List<String> contentHashes = new ContentStore(store).listHashes();
     awaitCopies(cut, transfers.startContentCopy(store, contentHashes, destination));
-    var obsoleteRuns = new HashSet<>(copiedRuns);
-    checkpoints.listRuns().forEach(run -> obsoleteRuns.remove(run.name()));
-    for (String name : obsoleteRuns) {
-      copiedRuns.remove(name);
-      destination.delete(name);
-    }
-    new BackupIndex(description, contentHashes, manifestHashes).writeIndex(destination);
-    return checkpoints.getSizeBytes();
+    return new CopiedCut(new BackupIndex(description, contentHashes, manifestHashes), checkpoints);
   }
 
   private <T> void copyAll(Cut cut, Collection<T> items, Transfers.Action<T> action)

@@ -9,6 +9,7 @@ import dev.ebb.cluster.metadata.ClusterDescription;
 import dev.ebb.cluster.metadata.compat.MetadataDecoders;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 
@@ -34,7 +35,9 @@ public record BackupIndex(
     }
   }
 
-  void writeIndex(ObjectStore backup) throws IOException {
-    backup.put(NAME, FORMAT.encode(this));
+  /** Returns false if a concurrent backup has written its index first. */
+  boolean tryWriteIndex(ObjectStore backup) throws IOException {
+    byte[] content = FORMAT.encode(this);
+    return Arrays.equals(backup.putIfAbsent(NAME, content), content);
   }
 }

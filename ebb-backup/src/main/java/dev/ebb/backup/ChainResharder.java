@@ -6,8 +6,6 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.TaskId;
-import dev.ebb.cluster.io.ObjectStore;
-import dev.ebb.cluster.metadata.ClusterSeed;
 import dev.ebb.cluster.metadata.SchemaHistory;
 import dev.ebb.runtime.graph.Chain;
 import dev.ebb.runtime.keyed.EntryResharder;
@@ -25,36 +23,33 @@ import dev.ebb.worker.task.StoredProducers;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Divides the state of one chain among another number of shards, in two passes: it scans each old
  * shard into {@link SpillFiles}, and then builds each new shard from its file.
  */
 final class ChainResharder {
-  private static final Logger LOG = LoggerFactory.getLogger(ChainResharder.class);
 
   private final Chain chain;
+  private final ChainKeys keys;
   private final List<DrainedTask> tasks;
   private final int shardCount;
   private final Path directory;
   private final List<String> tableNames;
   private final SpillFiles spill;
   private final ProducerResharder producers = new ProducerResharder();
-  private final Set<String> droppedTables = new HashSet<>();
 
   /** By table, and then by old shard. */
   private final Map<String, Map<Integer, byte[]>> eventTimeValues = new TreeMap<>();
 
-  ChainResharder(Chain chain, List<DrainedTask> tasks, int shardCount, Path directory) {
+  ChainResharder(
+      Chain chain, ChainKeys keys, List<DrainedTask> tasks, int shardCount, Path directory) {
     this.chain = chain;
+    this.keys = keys;
     this.tasks = tasks;
     this.shardCount = shardCount;
     this.directory = directory;
@@ -67,13 +62,14 @@ final class ChainResharder {
     spill = new SpillFiles(directory, shardCount);
   }
 
-  /** Writes the runs and the manifest of each new shard to {@code destination}. */
-  void writeShards(List<String> topics, OffsetTranslator offsets, ObjectStore destination)
+  /** Writes the runs and the manifest of each new shard. */
+  void writeShards(List<String> topics, OffsetTranslator offsets, RestoreAttempt attempt)
       throws IOException {
     for (DrainedTask old : tasks) {
       spillEntries(old);
       producers.addSnapshot(old.id().shard(), old.snapshot().producers());
     }
+    keys.checkLoss();
     KeyType<Object> keyType = chain.findKeyType();
     if (keyType != null) {
       new HeldRecordResharder(tableNames, keyType, shardCount, spill)
@@ -86,7 +82,7 @@ final class ChainResharder {
       spillEventTime(shard);
       var task = new TaskId(chain.index(), shard);
       try (var runDirectory = TemporaryDirectory.createIn(directory)) {
-        var builder = new ShardBuilder(task, tableNames, runDirectory.path(), destination);
+        var builder = new ShardBuilder(task, tableNames, runDirectory.path(), attempt);
         topics.forEach(topic -> builder.addOutput(topic, offsets.getBaseOffset()));
         spill.takeItems(shard, builder::addItem);
         var archive = new StoredProducers(builder.getState());
@@ -98,9 +94,7 @@ final class ChainResharder {
                 producers.buildPartition(shard, archive),
                 builder.finishOutputs(),
                 builder.getState().getTableNames());
-        destination.put(
-            ClusterSeed.getCheckpointName(task),
-            new Manifest(snapshot, builder.finishRuns()).encode());
+        attempt.stageManifest(task, new Manifest(snapshot, builder.finishRuns()));
       }
     }
   }
@@ -108,7 +102,7 @@ final class ChainResharder {
   private void spillEntries(DrainedTask old) throws IOException {
     TaskState state = old.task().getState();
     List<String> oldTableNames = state.getTableNames();
-    KeyType<Object> keyType = chain.findKeyType();
+    KeyType<Object> keyType = keys.findKeyType();
     EntryResharder keyed =
         keyType == null ? null : new EntryResharder(state, tableNames, keyType, shardCount, spill);
     old.store()
@@ -130,15 +124,13 @@ final class ChainResharder {
                 if (old.id().shard() == 0 || !ReplicatedTables.isInEveryShard(tableName)) {
                   spillToAllShards(tableName, key, value);
                 }
-              } else if (keyed != null) {
-                if (!keyed.canMoveEntry(key, old.id().shard(), tasks.size())) {
-                  throw createInexactKeyException();
-                }
-                keyed.moveEntry(key, value);
-              } else if (droppedTables.add(tableName)) {
-                LOG.warn(
-                    "Dropping table '{}': a deploy has removed its stage and its key type",
-                    tableName);
+              } else if (keyed != null
+                  && !keyed.canMoveEntry(key, old.id().shard(), tasks.size())) {
+                throw createInexactKeyException();
+              } else if (keyed == null
+                  || !keyed.tryMoveEntry(
+                      key, value, encoded -> keys.findHash(encoded, old.id().shard()))) {
+                keys.countLostEntry();
               }
             });
     old.store().releaseIndexes();

@@ -37,6 +37,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 
 /** Turns a backup into the object store of a new cluster. It verifies all that it reads. */
@@ -55,6 +56,7 @@ public final class Restore {
   private final BackupIndex index;
   private final Checkpoints checkpoints;
   private final RestoredCatalog catalog;
+  private boolean isLossAllowed;
 
   /** Reads the index and the manifests of {@code backup}, and writes nothing yet. */
   public Restore(ObjectStore backup, ObjectStore destination, Transfers transfers)
@@ -78,13 +80,21 @@ public final class Restore {
     return index.cluster();
   }
 
+  /** Lets {@link #reshardTasks} drop the entries whose keys it cannot assign to a shard. */
+  public void allowLoss() {
+    isLossAllowed = true;
+  }
+
   /** Restores every task as it was. {@code nowMs} selects the offsets of new records. */
   public void copyTasks(long nowMs) throws IOException {
-    beginRestore();
+    RestoreAttempt attempt = beginRestore();
+    Set<String> copiedRuns = Set.copyOf(destination.listObjects("tasks/"));
     Deployment deployment = getSource().deployment();
     var renumbering = new RenumberingBuilder(deployment.layout().listShardCounts());
-    transfers.runAll(checkpoints.manifests().keySet(), task -> copyTask(task, nowMs, renumbering));
-    finishRestore(deployment, catalog.getOffsetsByGroup(), renumbering.buildRenumbering());
+    transfers.runAll(
+        checkpoints.manifests().keySet(),
+        task -> copyTask(task, copyRuns(task, copiedRuns), attempt, nowMs, renumbering));
+    finishRestore(attempt, deployment, catalog.getOffsetsByGroup(), renumbering.buildRenumbering());
   }
 
   /**
@@ -107,6 +117,7 @@ public final class Restore {
             Discontinuity.skipToTime(
                 checkpoints.findMaxEndOffset() + OutputPartition.BASE_OFFSET_MARGIN,
                 timing.nowMs()));
+    RestoreAttempt attempt = beginRestore();
     try (var sliceDirectory = TemporaryDirectory.createIn(transfers.temporaryDirectory())) {
       var versionLoader = new VersionLoader(new ContentStore(backup), loader);
       var versions =
@@ -115,7 +126,6 @@ public final class Restore {
               version -> versionLoader.loadVersion(old, version, () -> {}).topologies().getFirst());
       var drain =
           new PipelineDrain(versions, batchDecoder, checkpoints, timing, sliceDirectory.path());
-      beginRestore();
       for (int chainIndex : topology.layout().sortChainsTopologically()) {
         Chain chain = topology.graph().getChains().get(chainIndex);
         try (var directory = TemporaryDirectory.createIn(transfers.temporaryDirectory())) {
@@ -125,9 +135,12 @@ public final class Restore {
                   fetchRuns(chain, directory.path().resolve("old")),
                   directory.path());
           new ChainResharder(
-                  chain, tasks, newTopology.getShardCount(chain.index()), directory.path())
-              .writeShards(
-                  listOutputTopics(topology.layout(), chain.index()), offsets, destination);
+                  chain,
+                  new ChainKeys(versions, chainIndex, isLossAllowed),
+                  tasks,
+                  newTopology.getShardCount(chain.index()),
+                  directory.path())
+              .writeShards(listOutputTopics(topology.layout(), chain.index()), offsets, attempt);
         }
       }
     } catch (IOError | UncheckedIOException e) {
@@ -142,7 +155,7 @@ public final class Restore {
         renumbering.addPartition(topic, task, offsets.getBaseOffset());
       }
     }
-    finishRestore(deployment, offsets.getOffsetsByGroup(), renumbering.buildRenumbering());
+    finishRestore(attempt, deployment, offsets.getOffsetsByGroup(), renumbering.buildRenumbering());
     return offsets.getRepeatedRecordCounts();
   }
 
@@ -152,10 +165,6 @@ public final class Restore {
     } catch (IllegalArgumentException e) {
       throw new ConfigurationException("cannot restore this backup: " + e.getMessage(), e);
     }
-  }
-
-  static String getRunName(TaskId task, int number) {
-    return "tasks/" + task + "/0-" + number + ".run";
   }
 
   /** Includes the topics that a deploy has removed, which stay readable. */
@@ -169,26 +178,39 @@ public final class Restore {
     return topics;
   }
 
-  private void beginRestore() throws IOException {
+  private RestoreAttempt beginRestore() throws IOException {
     var names = new HashSet<>(backup.listObjects("tasks/"));
     for (RunFile run : checkpoints.listRuns()) {
       if (!names.contains(run.name())) {
         throw new IOException("the backup lacks " + run.name());
       }
     }
-    new RestoredStore(destination).beginRestore();
+    var attempt = new RestoreAttempt(destination, getSource());
     Transfers.awaitAll(transfers.startContentCopy(backup, index.contentHashes(), destination));
+    return attempt;
   }
 
-  private void copyTask(TaskId task, long nowMs, RenumberingBuilder renumbering)
-      throws IOException {
-    Manifest manifest = checkpoints.getManifest(task);
+  /** Skips {@code copiedRuns}, which an earlier attempt has verified and stored. */
+  private List<RunFile> copyRuns(TaskId task, Set<String> copiedRuns) throws IOException {
     var copies = new ArrayList<RunFile>();
-    for (RunFile run : manifest.runs()) {
-      String name = getRunName(task, copies.size());
-      transfers.copyRun(backup, run, destination, name);
+    for (RunFile run : checkpoints.getManifest(task).runs()) {
+      String name = RestoreAttempt.getCopyName(task, copies.size());
+      if (!copiedRuns.contains(name)) {
+        transfers.copyRun(backup, run, destination, name);
+      }
       copies.add(new RunFile(name, run.sizeBytes(), run.indexBytes(), run.indexChecksum()));
     }
+    return copies;
+  }
+
+  private void copyTask(
+      TaskId task,
+      List<RunFile> copies,
+      RestoreAttempt attempt,
+      long nowMs,
+      RenumberingBuilder renumbering)
+      throws IOException {
+    Manifest manifest = checkpoints.getManifest(task);
     var store = new OfflineTaskStore(backup, manifest.runs());
     var state = new TaskState(store, manifest.snapshot().tableNames(), Map.of());
     for (TaskSnapshot.OutputPosition output : manifest.snapshot().outputs()) {
@@ -198,14 +220,15 @@ public final class Restore {
     TaskSnapshot snapshot =
         new OffsetJump(listOutputTopics(getSource().deployment().layout(), task.chain()), nowMs)
             .applyTo(manifest.snapshot(), state);
-    String name = getRunName(task, copies.size());
+    String name = attempt.getRunName(task, copies.size());
     try (var directory = TemporaryDirectory.createIn(transfers.temporaryDirectory());
         DiskFile file = Transfers.openFile(directory.path().resolve(name))) {
       store.flushChanges(name, file);
       destination.upload(name, file);
     }
-    copies.add(store.getRuns().getLast());
-    destination.put(ClusterSeed.getCheckpointName(task), new Manifest(snapshot, copies).encode());
+    var runs = new ArrayList<>(copies);
+    runs.add(store.getRuns().getLast());
+    attempt.stageManifest(task, new Manifest(snapshot, runs));
   }
 
   /** Returns a local store with the chain's runs, which are about to get many small reads. */
@@ -228,6 +251,7 @@ public final class Restore {
   }
 
   private void finishRestore(
+      RestoreAttempt attempt,
       Deployment deployment,
       Map<String, List<CommittedOffset>> offsetsByGroup,
       Renumbering renumbering)
@@ -236,6 +260,15 @@ public final class Restore {
     if (!renumbering.equals(Renumbering.NONE)) {
       changes.add(new CatalogChange.SetRenumbering(renumbering));
     }
-    new RestoredStore(destination).finishRestore(new ClusterSeed(deployment, true, changes));
+    Layout restored =
+        attempt
+            .commitRestore(new ClusterSeed(deployment, true, changes), transfers)
+            .deployment()
+            .layout();
+    if (!restored.listShardCounts().equals(deployment.layout().listShardCounts())) {
+      throw new IOException(
+          "another restore of this backup has finished first, with %d shards"
+              .formatted(restored.getShardCounts().shardCount()));
+    }
   }
 }

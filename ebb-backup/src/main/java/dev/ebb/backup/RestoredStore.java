@@ -7,17 +7,16 @@ import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.metadata.ClusterSeed;
 import dev.ebb.cluster.metadata.compat.MetadataDecoders;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
 /** The objects by which a restore tells a new cluster what to start from. */
 public record RestoredStore(ObjectStore store) {
-  private static final String PREFIX = "restore/";
-  private static final String START_MARKER = PREFIX + "started";
-  private static final String SEED = PREFIX + "seed";
-  private static final ObjectFormat<ClusterSeed> FORMAT =
+  static final String PREFIX = "restore/";
+
+  static final String SEED = PREFIX + "seed";
+  static final ObjectFormat<ClusterSeed> FORMAT =
       new ObjectFormat<>(
           SEED,
           2,
@@ -31,43 +30,20 @@ public record RestoredStore(ObjectStore store) {
    */
   public Optional<ClusterSeed> findSeed() throws IOException {
     List<String> names = store.listObjects(PREFIX);
-    if (names.isEmpty()) {
-      requireNoBackup();
-      return Optional.empty();
+    if (names.contains(SEED)) {
+      return Optional.of(FORMAT.decode(store.get(SEED)));
     }
-    if (!names.contains(SEED)) {
+    Optional<StoreOwner> owner = StoreOwner.findOwner(store);
+    if (!names.isEmpty() || owner.filter(StoreOwner::isRestore).isPresent()) {
       throw new IOException(
-          "the object store holds an unfinished restore: wait for it, or empty the store and run"
-              + " 'ebb restore' again");
+          "the object store holds an unfinished restore: wait for it, or run 'ebb restore' again");
     }
-    return Optional.of(FORMAT.decode(store.get(SEED)));
-  }
-
-  static void initializeEmpty(ObjectStore destination) throws IOException {
-    destination.initialize();
-    List<String> names = destination.listObjects("");
-    if (!names.isEmpty()) {
-      throw new IOException("the destination must be empty, but has " + names.getFirst());
+    if (owner.filter(StoreOwner::isBackup).isPresent()
+        || store.findTagged(BackupIndex.NAME).isPresent()) {
+      throw new IOException(
+          "the object store is a backup, whose runs a cluster would delete: run 'ebb restore' with"
+              + " an empty --store");
     }
-  }
-
-  private void requireNoBackup() throws IOException {
-    try {
-      store.get(BackupIndex.NAME);
-    } catch (NoSuchFileException _) {
-      return;
-    }
-    throw new IOException(
-        "the object store is a backup, whose runs a cluster would delete: run 'ebb restore' with"
-            + " an empty --store");
-  }
-
-  void beginRestore() throws IOException {
-    initializeEmpty(store);
-    store.put(START_MARKER, new byte[0]);
-  }
-
-  void finishRestore(ClusterSeed seed) throws IOException {
-    store.put(SEED, FORMAT.encode(seed));
+    return Optional.empty();
   }
 }

@@ -4,7 +4,6 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.DiskFile;
-import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.runtime.keyed.EntryResharder;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.state.RunFile;
@@ -26,7 +25,7 @@ final class ShardBuilder {
 
   private final TaskId task;
   private final Path directory;
-  private final ObjectStore destination;
+  private final RestoreAttempt attempt;
   private final OfflineTaskStore store;
   private final TaskState state;
   private final EntryResharder.WakeupWriter wakeups;
@@ -34,11 +33,11 @@ final class ShardBuilder {
   private final Encoder encodedKey = new Encoder();
 
   /** Creates a builder that keeps its runs in {@code directory}, since timer queues read them. */
-  ShardBuilder(TaskId task, List<String> tableNames, Path directory, ObjectStore destination)
+  ShardBuilder(TaskId task, List<String> tableNames, Path directory, RestoreAttempt attempt)
       throws IOException {
     this.task = task;
     this.directory = directory;
-    this.destination = destination;
+    this.attempt = attempt;
     var runs = new DirectoryObjectStore(directory);
     runs.initialize();
     store = new OfflineTaskStore(runs, List.of());
@@ -86,10 +85,10 @@ final class ShardBuilder {
   }
 
   private void writeRun() throws IOException {
-    String name = Restore.getRunName(task, store.getRuns().size());
+    String name = attempt.getRunName(task, store.getRuns().size());
     try (DiskFile file = Transfers.openFile(directory.resolve(name))) {
       store.flushChanges(name, file);
-      destination.upload(name, file);
+      attempt.getStore().upload(name, file);
     }
   }
 }

@@ -12,7 +12,10 @@ import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.state.ValueState;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.catalog.Catalog;
+import dev.ebb.cluster.metadata.ClusterDescription;
 import dev.ebb.cluster.metadata.ClusterSeed;
+import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.operator.ChainExecutor;
@@ -109,8 +112,20 @@ class ReshardedHeldRecordsTest {
     var destination = new DirectoryObjectStore(directory.resolve("store"));
     destination.initialize();
     var offsets = new OffsetTranslator(Map.of(), topology, defineTopology(shardCount), 0);
-    new ChainResharder(topology.graph().getChains().getFirst(), tasks, shardCount, directory)
-        .writeShards(List.of(), offsets, destination);
+    var deployment =
+        new Deployment(
+            "test", "", Map.of(), Map.of(), true, null, defineTopology(shardCount).layout());
+    var attempt =
+        new RestoreAttempt(
+            destination, new ClusterDescription("source", 0, deployment, Catalog.Snapshot.EMPTY));
+    new ChainResharder(
+            topology.graph().getChains().getFirst(),
+            new ChainKeys(versions, 0, /* isLossAllowed= */ false),
+            tasks,
+            shardCount,
+            directory)
+        .writeShards(List.of(), offsets, attempt);
+    attempt.commitRestore(new ClusterSeed(deployment), new Transfers(Runnable::run, directory));
     shards.clear();
     for (int index = 0; index < shardCount; index++) {
       Manifest manifest =

@@ -219,7 +219,9 @@ class BackupTest {
     startSource(1);
     writeBackup(Duration.ZERO);
 
-    for (String name : backup.listObjects("")) {
+    var names = new ArrayList<>(backup.listObjects(""));
+    names.remove("owner"); // It is no part of the backup's content.
+    for (String name : names) {
       byte[] original = backup.get(name);
       byte[] corrupt = original.clone();
       corrupt[source.getLoop().getRandom().nextInt(corrupt.length)]++;

@@ -121,9 +121,7 @@ class DeadLetterLifecycleTest extends RestoreFixture {
   }
 
   private void deployFix() {
-    cluster.deployPipeline(_ -> createPipeline(/* isFaulty= */ false));
-    cluster.waitForStatus("version 2 is current", status -> status.pipeline().version() == 2);
-    cluster.waitForDeploy();
+    deployPipeline(() -> createPipeline(/* isFaulty= */ false));
   }
 
   private Message removeRedriveHeader(Message deadLetter) {

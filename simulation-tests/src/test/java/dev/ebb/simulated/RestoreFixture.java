@@ -1,11 +1,14 @@
 package dev.ebb.simulated;
 
+import dev.ebb.api.KeyType;
+import dev.ebb.api.KeyedContext;
 import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.Stream;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.state.ValueState;
 import dev.ebb.backup.Backup;
 import dev.ebb.backup.Restore;
 import dev.ebb.backup.RestoredStore;
@@ -25,8 +28,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -35,15 +40,34 @@ abstract class RestoreFixture {
   static final int SHARD_COUNT = 2;
   static final Duration HOLD_TIME = Duration.ofSeconds(20);
 
-  private final SimulatedObjectStore backup = new Simulation(0).getObjectStore();
+  final SimulatedObjectStore backup = new Simulation(0).getObjectStore();
   @TempDir Path directory;
   SimulatedCluster cluster;
   NumberClient consumer;
+  boolean isLossAllowed;
   private int backupShardCount;
   private long producerId;
+  private int restoreCount;
 
   static Stream<Long> readNumbers(Pipeline pipeline) {
     return pipeline.readFrom("input").map("parse", NumberClient::toNumber, Codecs.LONG);
+  }
+
+  /** Returns a pipeline that writes how often each key has occurred, to the topic "counts". */
+  static <K> Pipeline createCountingPipeline(Function<Long, K> selector, KeyType<K> keyType) {
+    var count = new ValueState.Descriptor<>("count", Codecs.LONG, 0L);
+    var pipeline = new Pipeline();
+    readNumbers(pipeline)
+        .keyBy(selector, keyType)
+        .process(
+            "count",
+            (Long _, KeyedContext<K, Long> context) -> {
+              context.getState(count).set(context.getState(count).get() + 1);
+              context.emit(context.getState(count).get());
+            },
+            Codecs.LONG)
+        .sinkTo("counts", NumberClient::toMessage);
+    return pipeline;
   }
 
   /** Keeps each number in flight for longer than a backup takes. */
@@ -62,6 +86,14 @@ abstract class RestoreFixture {
             new Simulation(1), new ClusterConfig(1, false, 3, shardCount, true, 1 << 20), pipeline);
   }
 
+  void deployPipeline(Supplier<Pipeline> definition) {
+    int version = cluster.findStatus().orElseThrow().pipeline().version() + 1;
+    cluster.deployPipeline(_ -> definition.get(), /* mayChangeKeys= */ true);
+    cluster.waitForStatus(
+        "the version is current", status -> status.pipeline().version() == version);
+    cluster.waitForDeploy();
+  }
+
   void writeBackup() throws Exception {
     new Backup(
             new SimulatedSourceCluster(cluster),
@@ -75,6 +107,10 @@ abstract class RestoreFixture {
     var simulation = new Simulation(2);
     simulation.runFor(cluster.getSimulation().getElapsedTime().plus(backupAge));
     restoreBackup(simulation, shardCount, Duration.ofMinutes(1));
+    startRestoredCluster(simulation);
+  }
+
+  void startRestoredCluster(Simulation simulation) throws IOException {
     cluster =
         new SimulatedCluster(
             simulation,
@@ -87,9 +123,19 @@ abstract class RestoreFixture {
 
   void restoreBackup(Simulation simulation, int shardCount, Duration recordTimeout)
       throws IOException {
+    restoreBackup(simulation, shardCount, recordTimeout, Runnable::run);
+  }
+
+  void restoreBackup(
+      Simulation simulation, int shardCount, Duration recordTimeout, Executor transferExecutor)
+      throws IOException {
     var restore =
-        new Restore(backup, simulation.getObjectStore(), new Transfers(Runnable::run, directory));
-    long nowMs = simulation.addMachine("restore").getLoop().getWallTimeMs();
+        new Restore(
+            backup, simulation.getObjectStore(), new Transfers(transferExecutor, directory));
+    if (isLossAllowed) {
+      restore.allowLoss();
+    }
+    long nowMs = simulation.addMachine("restore-" + ++restoreCount).getLoop().getWallTimeMs();
     if (shardCount == backupShardCount) {
       restore.copyTasks(nowMs);
     } else {

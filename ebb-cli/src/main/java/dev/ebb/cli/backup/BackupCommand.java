@@ -26,7 +26,7 @@ public final class BackupCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    ObjectStore store = storeOptions.openLocation(storeOptions.getLocation());
+    ObjectStore store = storeOptions.openWithRetries(storeOptions.getLocation());
     try (AdminClient client = urlOption.createClient()) {
       var cluster = new HttpSourceCluster(client);
       String clusterId = cluster.describeCluster().clusterId();
@@ -36,7 +36,7 @@ public final class BackupCommand implements Callable<Integer> {
                 + clusterId
                 + "; that of 'ebb local' is DATA/store");
       }
-      ObjectStore destination = storeOptions.openLocation(location);
+      ObjectStore destination = storeOptions.openWithRetries(location);
       long sizeBytes =
           transferOptions.runJob(
               transfers -> new Backup(cluster, store, destination, transfers).writeBackup());

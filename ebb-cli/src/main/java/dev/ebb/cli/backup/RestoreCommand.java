@@ -43,6 +43,11 @@ public final class RestoreCommand implements Callable<Integer> {
       description = "With --shards, the longest time of a record in one stage. Default: 30s.")
   private Duration recordTimeout = Duration.ofSeconds(30);
 
+  @Option(
+      names = "--allow-loss",
+      description = "With --shards, drop the state of keys that no version can decode.")
+  private boolean isLossAllowed;
+
   @Mixin private StoreOptions storeOptions = new StoreOptions();
   @Mixin private TransferOptions transferOptions = new TransferOptions();
 
@@ -59,9 +64,12 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   private ClusterDescription restoreBackup(Transfers transfers) throws IOException {
-    ObjectStore backup = storeOptions.openLocation(location);
+    ObjectStore backup = storeOptions.openWithRetries(location);
     var restore =
-        new Restore(backup, storeOptions.openLocation(storeOptions.getLocation()), transfers);
+        new Restore(backup, storeOptions.openWithRetries(storeOptions.getLocation()), transfers);
+    if (isLossAllowed) {
+      restore.allowLoss();
+    }
     Deployment deployment = restore.getSource().deployment();
     if (shardCount == null || shardCount == deployment.layout().getShardCounts().shardCount()) {
       restore.copyTasks(System.currentTimeMillis());

@@ -1,6 +1,7 @@
 package dev.ebb.cli.options;
 
 import dev.ebb.backup.RestoredStore;
+import dev.ebb.backup.StoreOwner;
 import dev.ebb.cluster.control.ControlMessage;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.metadata.ClusterSeed;
@@ -52,7 +53,7 @@ public final class PipelineOptions {
     // A coordinator with an empty disk may yet join a cluster whose store is not mounted.
     return () -> {
       try {
-        store.initialize();
+        StoreOwner.CLUSTER.claimStore(store);
         return new ClusterSeed(
             (draft != null ? draft : draftFirstVersion(maxWorkers)).storeContents(store));
       } catch (IOException failure) {

@@ -6,6 +6,7 @@ import dev.ebb.cluster.system.FileOperations;
 import dev.ebb.state.objects.CredentialsCommand;
 import dev.ebb.state.objects.DirectoryObjectStore;
 import dev.ebb.state.objects.PodRole;
+import dev.ebb.state.objects.RetryingObjectStore;
 import dev.ebb.state.objects.S3ObjectStore;
 import java.io.IOException;
 import java.net.URI;
@@ -98,6 +99,13 @@ public final class StoreOptions {
     } catch (IllegalArgumentException failure) {
       throw new ConfigurationException(String.valueOf(failure.getMessage()), failure);
     }
+  }
+
+  /** Like {@link #openLocation}, for a command. Nodes repeat their failed calls themselves. */
+  public ObjectStore openWithRetries(String target) throws IOException {
+    return isS3(target)
+        ? new RetryingObjectStore(() -> openLocation(target), Thread::sleep)
+        : openLocation(target);
   }
 
   private AwsCredentialsProvider createCredentials(String target) {

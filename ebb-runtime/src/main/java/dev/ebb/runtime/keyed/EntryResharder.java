@@ -9,7 +9,9 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.Function;
 
 /**
  * Assigns the entries of one task to the shards of another shard count. Each task has numbered its
@@ -115,21 +117,28 @@ public final class EntryResharder {
         || shardSelector.selectShard(keyType, decoded, oldShardCount) == oldShard;
   }
 
-  /** Passes on one entry of the task's store. */
-  public void moveEntry(Bytes key, Bytes value) {
+  /**
+   * Passes on one entry of the task's store, and returns false if its key has no known shard.
+   *
+   * @param hashFinder gives the {@link ShardSelector#computeHash hash} of an {@link UnreadableKey}
+   */
+  public boolean tryMoveEntry(Bytes key, Bytes value, Function<Bytes, OptionalInt> hashFinder) {
     var decoder = new Decoder(key);
     int table = (int) decoder.readVarLong();
     String kind = tableKinds.get(table);
     switch (kind) {
-      case "values" ->
-          moveKeyedEntry(table, decoder, ValueRows.renumberColumns(value, newTableNumbers));
-      case "value", "map", "list", "blob", "ttl", "timers-value", "timer-overflow" ->
-          moveKeyedEntry(table, decoder, value);
+      case "values" -> {
+        return tryMoveKeyedEntry(
+            table, decoder, ValueRows.renumberColumns(value, newTableNumbers), hashFinder);
+      }
+      case "value", "map", "list", "blob", "ttl", "timers-value", "timer-overflow" -> {
+        return tryMoveKeyedEntry(table, decoder, value, hashFinder);
+      }
       case "timer-buckets" -> {
         String queueName = tableNames.get(table).substring(kind.length() + 1);
         long dueTimeMs = decoder.readVarLong();
         new WakeupQueue(state, queueName)
-            .readBucket(dueTimeMs, chunk -> moveWakeups(queueName, dueTimeMs, chunk));
+            .readBucket(dueTimeMs, chunk -> moveWakeups(queueName, dueTimeMs, chunk, hashFinder));
       }
       case "timer-chunks", "timer-times" -> {} // A queue is rebuilt from its buckets.
       case KeyLengthProbe.TABLE_NAME -> {} // No wakeup of such a key is moved.
@@ -137,21 +146,25 @@ public final class EntryResharder {
           throw new IllegalStateException(
               "table '" + tableNames.get(table) + "' has an unknown kind");
     }
+    return true;
   }
 
-  private void moveKeyedEntry(int table, Decoder key, Bytes value) {
+  private boolean tryMoveKeyedEntry(
+      int table, Decoder key, Bytes value, Function<Bytes, OptionalInt> hashFinder) {
     Bytes suffix = key.readRaw(key.getRemaining());
-    Object decoded = keyCodec.decode(new Decoder(suffix));
-    if (decoded instanceof UnreadableKey) {
-      return; // It has no text form, and thus no shard.
+    OptionalInt shard = findShard(keyCodec.decode(new Decoder(suffix)), hashFinder);
+    if (shard.isEmpty()) {
+      return false;
     }
     encoded.clear();
     encoded.writeVarLong(newTableNumbers[table]);
     encoded.writeRaw(suffix.array(), suffix.offset(), suffix.length());
-    output.addEntry(selectShard(decoded), encoded.asBytes(), value);
+    output.addEntry(shard.getAsInt(), encoded.asBytes(), value);
+    return true;
   }
 
-  private void moveWakeups(String queueName, long dueTimeMs, Bytes chunk) {
+  private void moveWakeups(
+      String queueName, long dueTimeMs, Bytes chunk, Function<Bytes, OptionalInt> hashFinder) {
     for (var decoder = new Decoder(chunk); decoder.getRemaining() > 0; ) {
       WakeupKeys.Decoded decoded = WakeupKeys.decodeWithEncoding(keyCodec, decoder);
       Object key = decoded.key();
@@ -163,14 +176,15 @@ public final class EntryResharder {
         StageTimers.OVERFLOW_TIME_CODEC.encode(
             StageTimers.OVERFLOW_TIME_CODEC.decode(decoder), encoded);
       }
-      if (!(key instanceof UnreadableKey)) {
-        output.addWakeup(selectShard(key), queueName, dueTimeMs, encoded.asBytes());
-      }
+      findShard(key, hashFinder)
+          .ifPresent(shard -> output.addWakeup(shard, queueName, dueTimeMs, encoded.asBytes()));
     }
   }
 
-  private int selectShard(Object key) {
-    return shardSelector.selectShard(keyType, key, shardCount);
+  private OptionalInt findShard(Object key, Function<Bytes, OptionalInt> hashFinder) {
+    return key instanceof UnreadableKey unreadable
+        ? hashFinder.apply(unreadable.encoding()).stream().map(hash -> hash % shardCount).findAny()
+        : OptionalInt.of(shardSelector.selectShard(keyType, key, shardCount));
   }
 
   private static String getKind(String tableName) {

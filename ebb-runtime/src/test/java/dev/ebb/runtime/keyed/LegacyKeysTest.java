@@ -17,6 +17,7 @@ import dev.ebb.state.StateUnavailableException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -196,7 +197,8 @@ class LegacyKeysTest {
     var storeKey = state.beginKey(state.openTable("values"));
     writeOnly.encode("a", storeKey);
 
-    assertThatThrownBy(() -> resharder.moveEntry(storeKey.asBytes(), Bytes.EMPTY))
+    assertThatThrownBy(
+            () -> resharder.tryMoveEntry(storeKey.asBytes(), Bytes.EMPTY, _ -> OptionalInt.empty()))
         .hasMessage("no creator");
   }
 

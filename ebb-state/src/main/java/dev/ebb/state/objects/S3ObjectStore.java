@@ -50,6 +50,7 @@ import software.amazon.awssdk.utils.Md5Utils;
 public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
   private static final int RANGE_NOT_SATISFIABLE = 416;
+  private static final String OPEN_OPERATION = "open";
   private static final int MAX_DIRECT_PUT_BYTES = 1 << 20;
   static final String CONTENT_TYPE = "application/octet-stream";
 
@@ -305,7 +306,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     try {
       client.listObjectsV2(request -> request.bucket(bucket).prefix(keyPrefix).maxKeys(1));
     } catch (SdkException e) {
-      throw translateException("open", "", e);
+      throw translateException(OPEN_OPERATION, "", e);
     }
   }
 
@@ -349,10 +350,26 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
               new IOException(summary + "bucket '" + bucket + "' does not exist");
           case S3Exception e when e.statusCode() == RANGE_NOT_SATISFIABLE ->
               new EOFException(summary + "the range starts past the end of the object");
+          case RuntimeException _ when isTransient(operation, cause) ->
+              new TransientStoreException(summary + cause.getMessage());
           default -> new IOException(summary + cause.getMessage());
         };
     exception.initCause(cause);
     return exception;
+  }
+
+  /** A server that cannot be reached at the start is more likely misconfigured than down. */
+  private static boolean isTransient(String operation, RuntimeException failure) {
+    if (failure instanceof S3Exception response) {
+      // Status 409 answers one of two concurrent conditional writes.
+      return response.isThrottlingException()
+          || response.statusCode() == HttpURLConnection.HTTP_CONFLICT
+          || (response.statusCode() >= HttpURLConnection.HTTP_INTERNAL_ERROR
+              && response.statusCode() != HttpURLConnection.HTTP_NOT_IMPLEMENTED);
+    }
+    return failure instanceof SdkException
+        && failure.getCause() instanceof IOException
+        && !operation.equals(OPEN_OPERATION);
   }
 
   private String formatLocation(String name) {

@@ -12,6 +12,8 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -115,6 +117,30 @@ class S3ResponsesTest {
     assertThatThrownBy(() -> store.put("small", new byte[1])).isInstanceOf(IOException.class);
     assertThatThrownBy(() -> store.put("large", new byte[2 << 20])).isInstanceOf(IOException.class);
     assertThatThrownBy(() -> store.delete("small")).isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void backsOffUntilThrottlingEnds() throws IOException {
+    var delays = new ArrayList<Duration>();
+    defaultResponse = new Response(503, SLOW_DOWN);
+    RetryingObjectStore.Sleeper sleeper =
+        delay -> {
+          delays.add(delay);
+          defaultResponse = new Response(200, "");
+        };
+
+    new RetryingObjectStore(() -> store, sleeper).put("object", new byte[1]);
+
+    assertThat(delays).hasSize(1);
+  }
+
+  @Test
+  void takesOnlyAnOutageForTransient() {
+    defaultResponse = new Response(403, "<Error><Code>AccessDenied</Code></Error>");
+    assertThatThrownBy(() -> store.get("object")).isExactlyInstanceOf(IOException.class);
+
+    server.stop(0);
+    assertThatThrownBy(() -> store.get("object")).isInstanceOf(TransientStoreException.class);
   }
 
   @Test

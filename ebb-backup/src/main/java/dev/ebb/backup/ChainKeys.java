@@ -1,0 +1,95 @@
+package dev.ebb.backup;
+
+import dev.ebb.api.KeyType;
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.runtime.keyed.ShardSelector;
+import dev.ebb.runtime.operator.UserCode;
+import java.io.IOException;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the new shards of a chain's stored keys. A shard depends on the key's text form, which only
+ * the pipeline's code can compute. If a deploy has removed the keyed stages, or a key's variant, an
+ * earlier version's code still can.
+ */
+final class ChainKeys {
+  private static final Logger LOG = LoggerFactory.getLogger(ChainKeys.class);
+
+  private final OfflineVersions versions;
+  private final int chainIndex;
+  private final boolean isLossAllowed;
+  private final ShardSelector shardSelector = new ShardSelector();
+  private long lostEntryCount;
+
+  ChainKeys(OfflineVersions versions, int chainIndex, boolean isLossAllowed) {
+    this.versions = versions;
+    this.chainIndex = chainIndex;
+    this.isLossAllowed = isLossAllowed;
+  }
+
+  /** Returns the key type of the latest version that has one and still loads. */
+  @Nullable KeyType<Object> findKeyType() {
+    return listKeyedStages().isEmpty() ? null : streamKeyTypes().findFirst().orElse(null);
+  }
+
+  /** Returns the hash of a key of {@code oldShard} that {@link #findKeyType} cannot decode. */
+  OptionalInt findHash(Bytes encodedKey, int oldShard) {
+    int oldShardCount = versions.getCurrent().getShardCount(chainIndex);
+    return streamKeyTypes()
+        .flatMap(
+            keyType ->
+                UserCode.tryCall(
+                    () ->
+                        shardSelector.computeHash(
+                            keyType, keyType.codec().decode(new Decoder(encodedKey))))
+                    .stream())
+        .mapToInt(Integer::intValue)
+        .filter(hash -> hash % oldShardCount == oldShard)
+        .findFirst();
+  }
+
+  void countLostEntry() {
+    lostEntryCount++;
+  }
+
+  /** Throws if an entry has no shard, unless the operator has accepted that. */
+  void checkLoss() throws IOException {
+    if (lostEntryCount == 0) {
+      return;
+    }
+    String loss =
+        "%d state entries of the stages %s, whose keys no version of the pipeline can decode"
+            .formatted(lostEntryCount, listKeyedStages());
+    if (!isLossAllowed) {
+      throw new IOException(
+          "another shard count would lose "
+              + loss
+              + "; restore without --shards, or drop them with --allow-loss");
+    }
+    LOG.warn("Dropping {}", loss);
+  }
+
+  /** Includes the stages that a deploy has removed. */
+  private List<String> listKeyedStages() {
+    return versions.getCurrent().layout().stages().stream()
+        .filter(stage -> stage.chain() == chainIndex && stage.key() != null)
+        .filter(stage -> !stage.kind().isTopic())
+        .map(Layout.StageDescriptor::name)
+        .toList();
+  }
+
+  private Stream<KeyType<Object>> streamKeyTypes() {
+    return versions
+        .streamVersions()
+        .flatMap(topology -> topology.graph().getChains().stream())
+        .filter(chain -> chain.index() == chainIndex)
+        .flatMap(chain -> Stream.ofNullable(chain.findKeyType()));
+  }
+}
