@@ -64,6 +64,7 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
   private final Proposer proposer;
   private final FailureDetector detector;
   private final ClockRecorder clockRecorder;
+  private final ClockQuorum clocks = new ClockQuorum();
   private final BiConsumer<Incarnation, Report> onReport;
   private final Supplier<Duration> flushInterval;
   private final Supplier<List<Integer>> unavailableInputChains;
@@ -196,7 +197,12 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
 
   private void handleRequest(Session session, ControlMessage message) {
     switch (message) {
-      case Heartbeat _ -> scheduleAnswer(session);
+      case Heartbeat(long systemTimeMs) -> {
+        if (session.incarnation != null) {
+          clocks.addSample(session.incarnation.node(), systemTimeMs, getMonotonicMs());
+        }
+        scheduleAnswer(session);
+      }
       case Report report when session.incarnation != null ->
           onReport.accept(session.incarnation, report);
       case ControlMessage.Unreachable(Incarnation peer) when session.incarnation != null ->
@@ -305,14 +311,20 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
   }
 
   private Update createUpdate(List<Member> members, List<Route> routes, List<Response> responses) {
+    long monotonicMs = getMonotonicMs();
     return new Update(
         state.getPosition(),
         members,
         routes,
         unavailableInputChains.get(),
         flushInterval.get().toNanos(),
-        loop.getNanoTime() / 1_000_000,
+        monotonicMs,
+        clocks.findBounds(monotonicMs),
         responses);
+  }
+
+  private long getMonotonicMs() {
+    return loop.getNanoTime() / 1_000_000;
   }
 
   private void closeIdleSessions() {

@@ -1,6 +1,7 @@
 package dev.ebb.simulation;
 
 import dev.ebb.cluster.io.Cancellable;
+import dev.ebb.cluster.io.ClusterClock;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import java.time.Duration;
@@ -8,11 +9,14 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One host with one process, whose disks outlive a crash. */
 public final class Machine {
+  private static final long START_WALL_TIME_MS = 1_800_000_000_000L;
+
   private final String host;
   private final Scheduler scheduler;
   private final Fabric fabric;
@@ -25,6 +29,7 @@ public final class Machine {
       };
   private @Nullable Runnable onCrashDuringSync;
   private long clockOffsetMs;
+  private ClusterClock clusterClock;
   private long maxIoDelayNanos;
   private int preemptionPeriod;
   private boolean isPaused;
@@ -34,6 +39,7 @@ public final class Machine {
     this.scheduler = scheduler;
     this.fabric = fabric;
     network = fabric.attach(host);
+    clusterClock = createClusterClock();
     createLoop();
   }
 
@@ -92,6 +98,7 @@ public final class Machine {
     network = fabric.attach(host);
     onCrashDuringSync = null;
     isPaused = false;
+    clusterClock = createClusterClock();
     createLoop();
   }
 
@@ -120,7 +127,7 @@ public final class Machine {
     network.interruptConnections();
   }
 
-  /** Moves the wall clock by {@code offset}. The monotonic clock is unaffected. */
+  /** Moves the system clock by {@code offset}. The monotonic clock is unaffected. */
   public void shiftClock(Duration offset) {
     clockOffsetMs += offset.toMillis();
   }
@@ -168,8 +175,17 @@ public final class Machine {
     return preemptionPeriod > 0 && scheduler.getRandom().nextInt(preemptionPeriod) == 0;
   }
 
-  long getClockOffsetMs() {
-    return clockOffsetMs;
+  ClusterClock getClusterClock() {
+    return clusterClock;
+  }
+
+  private ClusterClock createClusterClock() {
+    return new ClusterClock(
+        scheduler::getNowNanos,
+        () ->
+            START_WALL_TIME_MS
+                + clockOffsetMs
+                + TimeUnit.NANOSECONDS.toMillis(scheduler.getNowNanos()));
   }
 
   long getMaxIoDelayNanos() {

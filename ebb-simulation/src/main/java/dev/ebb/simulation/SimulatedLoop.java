@@ -1,6 +1,7 @@
 package dev.ebb.simulation;
 
 import dev.ebb.cluster.io.Cancellable;
+import dev.ebb.cluster.io.ClusterClock;
 import dev.ebb.cluster.io.EventLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -8,12 +9,10 @@ import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
 /** An event loop whose actions are events of the {@link Scheduler}. */
 final class SimulatedLoop implements EventLoop {
-  private static final long START_WALL_TIME_MS = 1_800_000_000_000L;
 
   /** Timers take time, so that an action that keeps rescheduling itself lets the clock advance. */
   private static final long MIN_TIMER_NANOS = 20_000;
@@ -45,10 +44,8 @@ final class SimulatedLoop implements EventLoop {
   }
 
   @Override
-  public long getWallTimeMs() {
-    return START_WALL_TIME_MS
-        + machine.getClockOffsetMs()
-        + TimeUnit.NANOSECONDS.toMillis(scheduler.getNowNanos());
+  public ClusterClock getClusterClock() {
+    return machine.getClusterClock();
   }
 
   @Override

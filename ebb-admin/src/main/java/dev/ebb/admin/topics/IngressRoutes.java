@@ -75,7 +75,7 @@ public final class IngressRoutes {
     int sequence = isAnonymous ? 0 : (int) query.getNumber("sequence", Integer.MAX_VALUE);
     var writer = new TopicWriter(client, topic, new TopicWriter.RequestId(producer.id(), sequence));
     int recordCount =
-        new JsonLines(query.find("key"), System.currentTimeMillis())
+        new JsonLines(query.find("key"), client.getWallTimeMs())
             .parseLines(body, firstLineNumber, writer::addRecord);
     long hash = isAnonymous ? 0 : hashContent(query, body);
     long fingerprint = RestoredProducers.createFingerprint(hash, recordCount);

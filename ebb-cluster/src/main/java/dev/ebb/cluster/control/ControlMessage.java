@@ -5,6 +5,7 @@ import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.catalog.CatalogQuery;
+import dev.ebb.cluster.io.ClusterClock;
 import dev.ebb.cluster.io.Protocol;
 import dev.ebb.cluster.metadata.Candidate;
 import dev.ebb.cluster.metadata.Command;
@@ -36,7 +37,7 @@ public sealed interface ControlMessage {
       implements ControlMessage {}
 
   /** Shows that the node is alive. The leader answers with an {@link Update}. */
-  record Heartbeat() implements ControlMessage {}
+  record Heartbeat(long systemTimeMs) implements ControlMessage {}
 
   record Report(WorkerReport report, BilledUsage usage) implements ControlMessage {}
 
@@ -78,6 +79,7 @@ public sealed interface ControlMessage {
    * @param position the leader's state
    * @param unavailableInputChains all source chains of which a task is not known to run
    * @param sendTimeMs by the leader's monotonic clock
+   * @param timeBounds null until the leader has the clocks of two nodes
    */
   record Update(
       HistoryPosition position,
@@ -86,6 +88,7 @@ public sealed interface ControlMessage {
       List<Integer> unavailableInputChains,
       long flushIntervalNanos,
       long sendTimeMs,
+      ClusterClock.@Nullable Bounds timeBounds,
       List<Response> responses)
       implements ControlMessage {}
 

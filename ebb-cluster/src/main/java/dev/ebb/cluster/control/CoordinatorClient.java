@@ -58,6 +58,7 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
   private final PeerProber prober;
   private final SortedMap<NodeId, Member> members = new TreeMap<>();
   private final Map<TaskId, Route> routes = new HashMap<>();
+  private final Map<TaskId, Route> pendingRoutes = new LinkedHashMap<>();
   private final Map<Long, Request> requests = new LinkedHashMap<>();
   private final List<Listener> listeners = new ArrayList<>();
   private final CompletableFuture<View> firstView = new CompletableFuture<>();
@@ -374,6 +375,9 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
 
   private void applyUpdate(Update update) {
     boolean wasFenced = isFenced();
+    if (update.timeBounds() != null) {
+      loop.getClusterClock().applyBounds(update.timeBounds());
+    }
     updateTimeMs = loop.getNanoTime() / 1_000_000;
     unavailableInputChains = update.unavailableInputChains();
     long offsetMs = leaderClock.updateOffsetMs(update.sendTimeMs(), updateTimeMs);
@@ -382,12 +386,7 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
     for (Member member : update.members()) {
       haveMembersChanged |= !member.equals(members.put(member.getNodeId(), member));
     }
-    var changedRoutes = new ArrayList<Route>();
-    for (Route route : update.routes()) {
-      if (!route.equals(routes.put(route.task(), route))) {
-        changedRoutes.add(route);
-      }
-    }
+    List<Route> changedRoutes = applyRoutes(update.routes());
     updateSelf();
 
     if (isFenced() && !wasFenced) {
@@ -406,6 +405,23 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
         request.onResponse().accept(response);
       }
     }
+  }
+
+  /**
+   * Returns the changed routes. A task's time never goes back, so it must not start at a wrong one.
+   */
+  private List<Route> applyRoutes(List<Route> announced) {
+    announced.forEach(route -> pendingRoutes.put(route.task(), route));
+    var changedRoutes = new ArrayList<Route>();
+    if (loop.getClusterClock().isSynchronized()) {
+      for (Route route : pendingRoutes.values()) {
+        if (!route.equals(routes.put(route.task(), route))) {
+          changedRoutes.add(route);
+        }
+      }
+      pendingRoutes.clear();
+    }
+    return changedRoutes;
   }
 
   private void updateSelf() {

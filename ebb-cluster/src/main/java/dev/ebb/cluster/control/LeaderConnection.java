@@ -85,7 +85,7 @@ final class LeaderConnection implements AutoCloseable {
   private void sendHeartbeat() {
     if (leader != null) {
       if (isLeaderResponsive()) {
-        leader.connection.send(new Heartbeat());
+        leader.sendHeartbeat();
       }
       leader.silentPeriods++;
     }
@@ -135,6 +135,10 @@ final class LeaderConnection implements AutoCloseable {
       connection.send(new Subscribe(incarnation, position));
     }
 
+    void sendHeartbeat() {
+      connection.send(new Heartbeat(loop.getClusterClock().getSystemTimeMs()));
+    }
+
     @Override
     public void onMessage(Connection<ControlMessage> source, ControlMessage message) {
       // A deposed leader's view is ignored, and its session expires as a candidate.
@@ -144,6 +148,7 @@ final class LeaderConnection implements AutoCloseable {
         closeLeader();
         leader = this;
         position = view.content().position();
+        sendHeartbeat(); // The answer to a join must have time bounds.
       }
       if (!equals(leader)) {
         return;

@@ -6,11 +6,12 @@ import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.metadata.Command;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A worker's second session with the leader, on a loop that user code cannot block. */
 public final class WatchdogSession implements AutoCloseable {
   private final LeaderConnection leader;
-  private ControlMessage latestMessage = new ControlMessage.Heartbeat();
+  private @Nullable ControlMessage latestMessage;
   private Runnable onOutcome = () -> {};
 
   WatchdogSession(EventLoop loop, Network network, List<Address> coordinators, Incarnation worker) {
@@ -39,7 +40,7 @@ public final class WatchdogSession implements AutoCloseable {
   }
 
   private void handleMessage(ControlMessage message) {
-    if (message instanceof ControlMessage.View) {
+    if (message instanceof ControlMessage.View && latestMessage != null) {
       leader.send(latestMessage);
     } else if (message instanceof ControlMessage.Update update && !update.responses().isEmpty()) {
       onOutcome.run();

@@ -20,8 +20,13 @@ public interface EventLoop extends Executor {
   /** Returns monotonic time, for durations. */
   long getNanoTime();
 
-  /** Returns wall-clock time, which may jump. */
-  long getWallTimeMs();
+  /** Returns the cluster's time, which jumps only if the clocks of most nodes do. */
+  default long getWallTimeMs() {
+    return getClusterClock().getTimeMs();
+  }
+
+  /** Returns the clock that all loops of this process share. */
+  ClusterClock getClusterClock();
 
   RandomGenerator getRandom();
 

@@ -1,6 +1,7 @@
 package dev.ebb.cluster.system;
 
 import dev.ebb.cluster.io.Cancellable;
+import dev.ebb.cluster.io.ClusterClock;
 import dev.ebb.cluster.io.EventLoop;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -39,6 +40,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   private static final long LARGE_STACK_BYTES = 256 << 20;
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
+  private static final ClusterClock CLUSTER_CLOCK =
+      new ClusterClock(System::nanoTime, System::currentTimeMillis);
 
   private final MeteredIoLoop nettyLoop;
   private final Consumer<Throwable> fatalHandler;
@@ -98,8 +101,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   @Override
-  public long getWallTimeMs() {
-    return System.currentTimeMillis();
+  public ClusterClock getClusterClock() {
+    return CLUSTER_CLOCK;
   }
 
   @Override

@@ -99,6 +99,7 @@ final class FakeRpcCluster implements AutoCloseable {
             List.of(),
             0,
             0,
+            /* timeBounds= */ null,
             List.of());
     var chain = new Deployment.ChainDescriptor(List.of("stage"), 1, true, List.of());
     connection.send(

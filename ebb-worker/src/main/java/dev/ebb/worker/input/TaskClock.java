@@ -1,9 +1,9 @@
 package dev.ebb.worker.input;
 
 /**
- * A task's time, which follows the wall clock but never goes back. If it is ahead, because a clock
- * has jumped or the task comes from another machine, it runs slower until the two meet. Standing
- * still would block the timers for the whole difference.
+ * A task's time, which follows the cluster's time but never goes back. If it is ahead, because most
+ * clocks have jumped back or the task comes from another machine, it runs slower until the two
+ * meet. Standing still would block the timers for the whole difference.
  */
 final class TaskClock {
   private static final double SLOW_RATE = 0.9;
