@@ -7,6 +7,7 @@ import dev.ebb.cluster.metadata.Layout.Link;
 import dev.ebb.cluster.metadata.Layout.StageDescriptor;
 import dev.ebb.cluster.metadata.Layout.StateDescriptor;
 import dev.ebb.cluster.metadata.SchemaHistory;
+import dev.ebb.cluster.metadata.StageOutline;
 import dev.ebb.runtime.schema.Change;
 import dev.ebb.runtime.schema.Change.Severity;
 import dev.ebb.runtime.schema.KeySchemas;
@@ -24,42 +25,46 @@ import org.jspecify.annotations.Nullable;
 public final class LayoutComparison {
   private final Layout previous;
   private final Layout next;
-  private final HandoffReachability previousReachability;
-  private final HandoffReachability nextReachability;
-  private final RecordPaths previousPaths;
-  private final RecordPaths nextPaths;
+  private final StageMoves moves;
   private final Set<Change> changes = new LinkedHashSet<>();
 
-  private LayoutComparison(
-      Layout previous,
-      HandoffReachability previousReachability,
-      Layout next,
-      HandoffReachability nextReachability) {
-    this.previousReachability = previousReachability;
-    this.nextReachability = nextReachability;
+  private LayoutComparison(Layout previous, Layout next) {
     this.previous = previous;
     this.next = next;
-    previousPaths = new RecordPaths(previous, previousReachability, next, nextReachability);
-    nextPaths = new RecordPaths(next, nextReachability, previous, previousReachability);
+    moves = new StageMoves(previous, next);
   }
 
   /** Returns the changes from {@code previous} to its successor {@code next}. */
   public static List<Change> listChanges(Layout previous, Layout next) {
-    return listChanges(previous, HandoffReachability.UNKNOWN, next, HandoffReachability.UNKNOWN);
-  }
-
-  /** Also uses what the two versions' stage graphs show. */
-  static List<Change> listChanges(
-      Layout previous,
-      HandoffReachability previousReachability,
-      Layout next,
-      HandoffReachability nextReachability) {
-    var comparison = new LayoutComparison(previous, previousReachability, next, nextReachability);
+    var comparison = new LayoutComparison(previous, next);
     comparePairs(
         previous.stages(), next.stages(), comparison::compareStages, comparison::checkAddedStage);
     comparePairs(
         previous.links(), next.links(), comparison::compareLinks, comparison::checkAddedLink);
+    comparison.requireOutlines();
     return List.copyOf(comparison.changes);
+  }
+
+  /** Without outlines, even equal chains and links can hide a move. */
+  private void requireOutlines() {
+    if (!previous.outlines().isEmpty() || previous.stages().isEmpty()) {
+      return;
+    }
+    String cause =
+        "version %d is from an earlier release and cannot be loaded here, so "
+            .formatted(previous.version());
+    if (previous.chains().equals(next.chains())
+        && listLinkNames(previous).equals(listLinkNames(next))) {
+      addChange(
+          Severity.LOSSY,
+          cause + "records in flight may skip or repeat a stage whose input has changed");
+    } else {
+      addChange(Severity.INCOMPATIBLE, cause + "the next version must have the same stages");
+    }
+  }
+
+  private static List<String> listLinkNames(Layout layout) {
+    return layout.links().stream().filter(link -> !link.isRemoved()).map(Link::name).toList();
   }
 
   private static <T> void comparePairs(
@@ -89,15 +94,9 @@ public final class LayoutComparison {
               + " changed");
       return;
     }
-    if (next.chains().get(after.chain()).isSource()
-        && previousReachability.changesSide(before, nextReachability, after)) {
-      addChange(Severity.INCOMPATIBLE, subject + " moves across a keyBy, so it needs another name");
-      return;
-    }
-    previousReachability
-        .bufferReachability()
-        .findCrossedBuffer(previous, before, nextReachability.bufferReachability())
-        .or(() -> previousPaths.findCrossedBoundary(before, nextPaths))
+    int index = previous.stages().indexOf(before);
+    moves
+        .findCrossedBoundary(index)
         .ifPresent(
             boundary ->
                 addChange(
@@ -109,6 +108,7 @@ public final class LayoutComparison {
           subject + " changes from " + before.timing() + " to " + after.timing());
     }
     checkKey(after);
+    compareCreatedStates(index);
     comparePairs(
         before.states(),
         after.states(),
@@ -124,6 +124,27 @@ public final class LayoutComparison {
             Severity.COMPATIBLE,
             "table '%s' starts empty in the chain of stage '%s', so send its content again"
                 .formatted(stage.name(), next.chains().get(chain).stageNames().getFirst()));
+      }
+    }
+  }
+
+  private void compareCreatedStates(int stageIndex) {
+    StageOutline before = previous.outlines().get(stageIndex);
+    StageOutline after = next.outlines().get(stageIndex);
+    if (before == null || after == null) {
+      return;
+    }
+    StageDescriptor stage = next.stages().get(stageIndex);
+    for (String name : before.createdStates()) {
+      if (!after.createdStates().contains(name)
+          && stage.states().stream()
+              .noneMatch(
+                  state ->
+                      !state.isRemoved() && !state.isUnattributed() && state.name().equals(name))) {
+        addChange(
+            Severity.LOSSY,
+            "%s of %s, which its calls create, is renamed or removed"
+                .formatted(name, describeStage(stage)));
       }
     }
   }

@@ -60,7 +60,6 @@ public record PipelineSource(
       Deployment deployment,
       List<byte[]> contents,
       FormUpgrade upgrade,
-      HandoffReachability sides,
       FormatComparison.Result formats,
       List<Change> selectorChanges) {}
 
@@ -89,9 +88,7 @@ public record PipelineSource(
         new ArrayList<>(
             LayoutComparison.listChanges(
                 definition.upgrade.comparedPrevious(),
-                predecessor.sides(),
-                definition.upgrade.comparedNext(),
-                definition.sides));
+                definition.upgrade.comparedNext()));
     changes.addAll(definition.upgrade.changes());
     changes.addAll(definition.formats.changes());
     if (changes.stream()
@@ -124,7 +121,6 @@ public record PipelineSource(
               return files.get(name).clone();
             });
     FormUpgrade upgrade;
-    HandoffReachability sides;
     FormatComparison.Result formats;
     List<Change> selectorChanges;
     try (var classLoader = new InspectionClassLoader(jar)) {
@@ -136,7 +132,6 @@ public record PipelineSource(
               () ->
                   Topology.createSuccessor(pipeline.getStages(), isChainingEnabled, base, counts));
       upgrade = FormUpgrade.describe(base, topology);
-      sides = HandoffReachability.of(topology.graph());
       formats = predecessor.formatCheck().apply(topology);
       selectorChanges = predecessor.selectorCheck().apply(topology);
     }
@@ -154,7 +149,6 @@ public record PipelineSource(
             upgrade.stored()),
         contents,
         upgrade,
-        sides,
         formats,
         selectorChanges);
   }

@@ -26,14 +26,12 @@ import java.util.function.Function;
  */
 record Predecessor(
     Layout layout,
-    HandoffReachability sides,
     Function<Topology, FormatComparison.Result> formatCheck,
     Function<Topology, List<Change>> selectorCheck) {
   /** What precedes version 1. */
   static final Predecessor NONE =
       new Predecessor(
           Layout.EMPTY,
-          HandoffReachability.UNKNOWN,
           _ -> FormatComparison.Result.EMPTY,
           _ -> List.of());
 
@@ -65,7 +63,6 @@ record Predecessor(
     var selectors = new SelectorComparison(topology, probeValues);
     return new Predecessor(
         new LayoutBuilder(topology.graph(), topology.layout()).correctStates(),
-        HandoffReachability.of(topology.graph()),
         next -> describeFormats(next).compareWith(formats),
         next -> next.callInForm(() -> selectors.listChanges(next)));
   }
@@ -105,7 +102,6 @@ record Predecessor(
                   .formatted(current.getVersion(), e));
       return new Predecessor(
           current.layout(),
-          HandoffReachability.UNKNOWN,
           next ->
               describeFormats(next).isEmpty()
                   ? FormatComparison.Result.EMPTY

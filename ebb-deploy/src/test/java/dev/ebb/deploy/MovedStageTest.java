@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ebb.api.KeyType;
 import dev.ebb.api.KeyedStream;
 import dev.ebb.api.Message;
+import dev.ebb.api.OutputTag;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.Stream;
 import dev.ebb.api.Windows;
@@ -15,6 +16,7 @@ import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.schema.Change;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -30,8 +32,10 @@ class MovedStageTest {
   private static final String FILTER_REFUSAL =
       "stage 'filter' moves across a keyBy, so it needs another name";
 
+  private static final String UNKNOWN_CAUSE =
+      "version 1 is from an earlier release and cannot be loaded here, so ";
+
   private Layout layout = Layout.EMPTY;
-  private HandoffReachability sides = HandoffReachability.UNKNOWN;
 
   @Test
   void refusesAStageThatCrossesTheFirstKeyByInEitherDirection() {
@@ -41,10 +45,31 @@ class MovedStageTest {
   }
 
   @Test
-  void refusesTheMoveIfOnlyTheEarlierLayoutIsKnown() {
+  void refusesOtherStagesWithoutOutlines() {
     deployStages(FILTER_BEFORE);
-    sides = HandoffReachability.UNKNOWN;
-    assertThat(deployStages(FILTER_AFTER)).containsExactly(FILTER_REFUSAL);
+    layout = layout.withOutlines(Map.of());
+
+    assertThat(deployStages(FILTER_AFTER))
+        .containsExactly(
+            FILTER_REFUSAL, UNKNOWN_CAUSE + "the next version must have the same stages");
+  }
+
+  @Test
+  void refusesABranchThatLeavesASideOutput() {
+    assertMoveRefused("a keyBy", MovedStageTest::addBranchBesideSideOutput);
+  }
+
+  @Test
+  void reportsLossForEqualStagesWithoutOutlines() {
+    deployStages(input -> addBranchBesideSideOutput(input, /* isMoved= */ true));
+    layout = layout.withOutlines(Map.of());
+
+    assertThat(listChanges(input -> addBranchBesideSideOutput(input, /* isMoved= */ false)))
+        .containsExactly(
+            new Change(
+                Change.Severity.LOSSY,
+                UNKNOWN_CAUSE
+                    + "records in flight may skip or repeat a stage whose input has changed"));
   }
 
   @Test
@@ -79,14 +104,12 @@ class MovedStageTest {
     assertThat(deployStages(keyed)).isEmpty();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void refusesAStageThatCrossesACombineInEitherDirection(boolean isEarlierGraphKnown) {
+  @Test
+  void refusesAStageThatCrossesACombineInEitherDirection() {
     Consumer<Stream<Message>> before = input -> addCombine(input.filter("filter", _ -> true));
     Consumer<Stream<Message>> after = input -> addCombine(input).filter("filter", _ -> true);
     deployStages(before);
     for (Consumer<Stream<Message>> next : List.of(after, before)) {
-      sides = isEarlierGraphKnown ? sides : HandoffReachability.UNKNOWN;
       assertThat(deployStages(next)).containsExactly(describeMove("stage 'filter'", "combine"));
     }
   }
@@ -131,16 +154,14 @@ class MovedStageTest {
         .isEmpty();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void refusesABranchWhoseInputCrossesTheFirstKeyBy(boolean isEarlierGraphKnown) {
+  @Test
+  void refusesABranchWhoseInputCrossesTheFirstKeyBy() {
     List<Consumer<Stream<Message>>> branches =
         List.of(
             stream -> addKey(stream).sinkTo("out", message -> message),
             stream -> stream.startNewChain().sinkTo("out", message -> message));
     for (Consumer<Stream<Message>> branch : branches) {
       assertMoveRefused(
-          isEarlierGraphKnown,
           "the handoff from topic 'in'",
           (input, isMoved) -> {
             Stream<Message> first = addKeyedStage(input, "first");
@@ -149,11 +170,9 @@ class MovedStageTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void refusesABranchWhoseInputCrossesALaterKeyBy(boolean isEarlierGraphKnown) {
+  @Test
+  void refusesABranchWhoseInputCrossesALaterKeyBy() {
     assertMoveRefused(
-        isEarlierGraphKnown,
         "the handoff from stage 'first'",
         (input, isMoved) -> {
           Stream<Message> first = addKeyedStage(input, "first");
@@ -168,7 +187,6 @@ class MovedStageTest {
   @ValueSource(booleans = {true, false})
   void refusesAUnionOfWhichOneInputCrossesAHandoffOrABuffer(boolean isBuffer) {
     assertMoveRefused(
-        /* isEarlierGraphKnown= */ true,
         isBuffer ? "stage 'combine', which buffers records" : "the handoff from topic 'in'",
         (input, isMoved) -> {
           Stream<Message> delayed = isBuffer ? addCombine(input) : addKeyedStage(input, "first");
@@ -178,11 +196,9 @@ class MovedStageTest {
         });
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void refusesAnInputThatMovesToAParallelChain(boolean isEarlierGraphKnown) {
+  @Test
+  void refusesAnInputThatMovesToAParallelChain() {
     assertMoveRefused(
-        isEarlierGraphKnown,
         "the handoff from topic 'in'",
         (input, isMoved) -> {
           Stream<Message> left = addKeyedStage(input, "left");
@@ -191,9 +207,8 @@ class MovedStageTest {
         });
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void acceptsRewiringThatCrossesNoRemainingHandoff(boolean isEarlierGraphKnown) {
+  @Test
+  void acceptsRewiringThatCrossesNoRemainingHandoff() {
     List<UnaryOperator<Stream<Message>>> variants =
         List.of(
             first -> addKeyedStage(first, "second"),
@@ -202,7 +217,6 @@ class MovedStageTest {
             first -> addKeyedStage(first, "second"),
             first -> first);
     for (UnaryOperator<Stream<Message>> variant : variants) {
-      sides = isEarlierGraphKnown ? sides : HandoffReachability.UNKNOWN;
       assertThat(
               deployStages(
                   input -> addKeyedStage(variant.apply(addKeyedStage(input, "first")), "total")))
@@ -212,10 +226,9 @@ class MovedStageTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void acceptsRollbackOfAStageAfterACombineWithoutTheEarlierGraph(boolean isAdded) {
+  void acceptsRollbackOfAStageAfterACombine(boolean isAdded) {
     for (int version = 1; version <= 3; version++) {
       boolean hasFilter = isAdded == (version == 2);
-      sides = version == 3 ? HandoffReachability.UNKNOWN : sides;
       assertThat(
               deployStages(
                   input -> {
@@ -228,9 +241,8 @@ class MovedStageTest {
   }
 
   @Test
-  void refusesAMoveBehindAnUnkeyedStageWithoutTheEarlierGraph() {
+  void refusesAMoveBehindAnUnkeyedStage() {
     assertMoveRefused(
-        /* isEarlierGraphKnown= */ false,
         "the handoff from topic 'in'",
         (input, isMoved) -> {
           Stream<Message> first = addKeyedStage(input, "first");
@@ -248,9 +260,9 @@ class MovedStageTest {
   }
 
   @Test
-  void refusesABranchThatMovesBehindAKeyByAndACombineWithoutTheEarlierGraph() {
+  void refusesABranchThatMovesBehindAKeyByAndACombineWithoutOutlines() {
     deployStages(input -> addBranchBesideCombine(input, /* isMoved= */ false));
-    sides = HandoffReachability.UNKNOWN;
+    layout = layout.withOutlines(Map.of());
 
     assertThat(deployStages(input -> addBranchBesideCombine(input, /* isMoved= */ true)))
         .isNotEmpty();
@@ -276,15 +288,11 @@ class MovedStageTest {
   }
 
   /** Checks that topic 'out' may cross {@code boundary} in neither direction. */
-  private void assertMoveRefused(
-      boolean isEarlierGraphKnown,
-      String boundary,
-      BiConsumer<Stream<Message>, Boolean> definition) {
+  private void assertMoveRefused(String boundary, BiConsumer<Stream<Message>, Boolean> definition) {
+
     for (boolean isMoved : List.of(false, true)) {
       layout = Layout.EMPTY;
-      sides = HandoffReachability.UNKNOWN;
       deployStages(input -> definition.accept(input, isMoved));
-      sides = isEarlierGraphKnown ? sides : HandoffReachability.UNKNOWN;
       assertThat(deployStages(input -> definition.accept(input, !isMoved)))
           .contains("topic 'out' moves across " + boundary + ", so it needs another name");
     }
@@ -306,18 +314,27 @@ class MovedStageTest {
 
   /** Returns the reasons for a refusal. */
   private List<String> deployStages(Consumer<Stream<Message>> definition) {
-    var pipeline = new Pipeline();
-    definition.accept(pipeline.readFrom("in"));
-    Topology next = Topology.createSuccessor(pipeline.getStages(), true, layout, ShardCounts.of(4));
-    HandoffReachability nextReachability = HandoffReachability.of(next.graph());
-    List<Change> changes =
-        LayoutComparison.listChanges(layout, sides, next.layout(), nextReachability);
-    layout = next.layout();
-    sides = nextReachability;
-    return changes.stream()
+    return listChanges(definition).stream()
         .filter(change -> change.severity() == Change.Severity.INCOMPATIBLE)
         .map(Change::description)
         .toList();
+  }
+
+  private List<Change> listChanges(Consumer<Stream<Message>> definition) {
+    var pipeline = new Pipeline();
+    definition.accept(pipeline.readFrom("in"));
+    Layout previous = layout;
+    layout =
+        Topology.createSuccessor(pipeline.getStages(), true, previous, ShardCounts.of(4)).layout();
+    return LayoutComparison.listChanges(previous, layout);
+  }
+
+  private static void addBranchBesideSideOutput(Stream<Message> input, boolean isMoved) {
+    Stream<Message> copies =
+        addKey(input)
+            .<Message>process("first", (_, _) -> {}, Message.CODEC)
+            .getSideOutput(new OutputTag<>("copy", Message.CODEC));
+    (isMoved ? copies : input).sinkTo("out", message -> message);
   }
 
   private static KeyedStream<Long, Message> addKey(Stream<Message> stream) {

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param chains a task's chain number indexes this list
  * @param firstBinaryVersion the first version that does not have the {@link LegacyForm}, or 0 if
  *     this one has it
+ * @param outlines by the index of each stage that is not removed; empty if an earlier release
+ *     deployed the version
  */
 public record Layout(
     int version,
@@ -32,7 +34,7 @@ public record Layout(
     List<StageDescriptor> stages,
     List<Link> links,
     @Since(Revision.V4) ClassHistory classHistory,
-    @Since(Revision.V4) int firstBinaryVersion) {
+    @Since(Revision.V4) int firstBinaryVersion, @Since(Revision.V4) Map<Integer, StageOutline> outlines) {
   /** What precedes version 1. */
   public static final Layout EMPTY = new Layout(0, List.of(), List.of(), List.of());
 
@@ -41,7 +43,7 @@ public record Layout(
       List<Deployment.ChainDescriptor> chains,
       List<StageDescriptor> stages,
       List<Link> links) {
-    this(version, chains, stages, links, ClassHistory.EMPTY, /* firstBinaryVersion= */ 1);
+    this(version, chains, stages, links, ClassHistory.EMPTY, /* firstBinaryVersion= */ 1, Map.of());
   }
 
   /** What a stage keeps between two records. */
@@ -239,25 +241,27 @@ public record Layout(
                       chain.downstreamChains());
                 })
             .toList();
-    return new Layout(version, resharded, stages, links, classHistory, firstBinaryVersion);
+    return new Layout(version, resharded, stages, links, classHistory, firstBinaryVersion, outlines);
   }
 
   public Layout withStages(List<StageDescriptor> newStages) {
     return new Layout(
-        version, chains, List.copyOf(newStages), links, classHistory, firstBinaryVersion);
+        version, chains, List.copyOf(newStages), links, classHistory, firstBinaryVersion, outlines);
   }
 
-  public Layout withClassHistory(ClassHistory newHistory) {
-    return new Layout(version, chains, stages, links, newHistory, firstBinaryVersion);
+  public Layout withOutlines(Map<Integer, StageOutline> newOutlines) { return new Layout(version, chains, stages, links, classHistory, firstBinaryVersion, newOutlines); }
+
+public Layout withClassHistory(ClassHistory newHistory) {
+    return new Layout(version, chains, stages, links, newHistory, firstBinaryVersion, outlines);
   }
 
   public Layout withLinks(List<Link> newLinks) {
     return new Layout(
-        version, chains, stages, List.copyOf(newLinks), classHistory, firstBinaryVersion);
+        version, chains, stages, List.copyOf(newLinks), classHistory, firstBinaryVersion, outlines);
   }
 
   public Layout withFirstBinaryVersion(int newFirstVersion) {
-    return new Layout(version, chains, stages, links, classHistory, newFirstVersion);
+    return new Layout(version, chains, stages, links, classHistory, newFirstVersion, outlines);
   }
 
   /**

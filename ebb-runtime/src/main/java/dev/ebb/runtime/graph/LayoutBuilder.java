@@ -46,11 +46,14 @@ public final class LayoutBuilder {
 
   /** Derives the shard count of each new chain from {@code counts}. */
   Layout buildLayout(ShardCounts counts) {
-    return new Layout(
-        version,
-        describeChains(counts),
-        describeStages(new StageStates(graph)),
-        describeLinks(/* samplesKeys= */ true));
+    var stageStates = new StageStates(graph);
+    var layout =
+        new Layout(
+            version,
+            describeChains(counts),
+            describeStages(stageStates),
+            describeLinks(/* samplesKeys= */ true));
+    return StageOutlines.addOutlines(graph, stageStates, layout);
   }
 
   List<Deployment.ChainDescriptor> describeChains(ShardCounts counts) {
@@ -63,9 +66,9 @@ public final class LayoutBuilder {
   }
 
   /**
-   * Returns {@code previous}, which must be the graph's own layout, with the states that its stages
-   * use. Earlier releases gave a stage all the descriptors of its class, and of several with one
-   * name possibly another stage's.
+   * Returns {@code previous}, which must be the graph's own layout, with its outlines and the
+   * states that its stages use. Earlier releases gave a stage all the descriptors of its class, and
+   * of several with one name possibly another stage's.
    */
   public Layout correctStates() {
     var stageStates = new StageStates(graph);
@@ -88,7 +91,7 @@ public final class LayoutBuilder {
           used.forEach(state -> states.computeIfAbsent(state.name(), _ -> backdateState(state)));
           stages.set(index, stages.get(index).withStates(List.copyOf(states.values())));
         });
-    return previous.withStages(stages);
+    return StageOutlines.addOutlines(graph, stageStates, previous.withStages(stages));
   }
 
   /** Returns nothing if {@code stored} belongs to another stage. */

@@ -19,18 +19,18 @@ import java.util.stream.Stream;
  * every stage in whose class {@link ConstantScanner} finds it.
  */
 public final class StageStates {
-  private final Map<Integer, List<Object>> usedByStage = new HashMap<>();
+  private final Map<Integer, StateFinder> findersByStage = new HashMap<>();
   private final Set<String> usedNames;
 
   public StageStates(StageGraph graph) {
     for (Stage stage : graph.getStages()) {
       if (stage.operation() instanceof Stage.KeyedProcess(var function)) {
-        usedByStage.put(stage.index(), StateFinder.findDescriptors(function));
+        findersByStage.put(stage.index(), new StateFinder(function));
       }
     }
     usedNames =
-        usedByStage.values().stream()
-            .flatMap(List::stream)
+        findersByStage.values().stream()
+            .flatMap(finder -> finder.listDescriptors().stream())
             .map(StageStates::formatName)
             .collect(Collectors.toSet());
   }
@@ -40,7 +40,13 @@ public final class StageStates {
   }
 
   Stream<Object> streamUsed(Stage stage) {
-    return usedByStage.getOrDefault(stage.index(), List.of()).stream();
+    StateFinder finder = findersByStage.get(stage.index());
+    return finder == null ? Stream.empty() : finder.listDescriptors().stream();
+  }
+
+  List<String> listCreatedStates(Stage stage) {
+    StateFinder finder = findersByStage.get(stage.index());
+    return finder == null ? List.of() : finder.listCreatedStates();
   }
 
   Stream<Object> streamUnattributed(Stage stage) {

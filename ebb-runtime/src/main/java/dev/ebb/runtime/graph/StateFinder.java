@@ -43,19 +43,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the state descriptors that a stage's function can reach, since a stage does not declare
- * them. It follows the function's calls, and the fields that they read. It takes every branch, and
- * misses the descriptors that a call creates.
+ * them. It follows the function's calls, and the fields that they read. It takes every branch.
  *
  * <p>It skips the code of libraries, which are the packages in which it meets no use of Ebb's API,
  * and assumes that they read all their fields and call all methods of their interfaces.
  */
 public final class StateFinder {
-  static final Set<Class<?>> DESCRIPTOR_TYPES =
-      Set.of(
-          ValueState.Descriptor.class,
-          ListState.Descriptor.class,
-          MapState.Descriptor.class,
-          BlobState.Descriptor.class);
+  static final Map<Class<?>, String> KINDS_BY_DESCRIPTOR_TYPE =
+      Map.of(
+          ValueState.Descriptor.class, "value",
+          ListState.Descriptor.class, "list",
+          MapState.Descriptor.class, "map",
+          BlobState.Descriptor.class, "blob");
+  static final Set<Class<?>> DESCRIPTOR_TYPES = KINDS_BY_DESCRIPTOR_TYPE.keySet();
 
   /** With {@link #MAX_ELEMENT_COUNT}, this bounds the search in a function's data. */
   private static final int MAX_DEPTH = 8;
@@ -102,20 +102,29 @@ public final class StateFinder {
   private final Set<Object> descriptors = new LinkedHashSet<>();
   private final Set<Object> visitedObjects = Collections.newSetFromMap(new IdentityHashMap<>());
   private final Set<Class<?>> instantiatedClasses = new HashSet<>();
-  private final Set<MethodModel> visitedMethods = new HashSet<>();
+  private final Map<MethodModel, Class<?>> ownersByMethod = new HashMap<>();
   private final Set<String> scannedPackages = new HashSet<>();
 
-  private StateFinder() {}
+  StateFinder(Object function) {
+    markCalled(KeyedProcessFunction.class);
+    visitObject(function, 0);
+    while (!steps.isEmpty()) {
+      steps.remove().run();
+    }
+  }
 
   /** Returns the descriptors in the fields and constants that {@code function} can read. */
   public static List<Object> findDescriptors(Object function) {
-    var finder = new StateFinder();
-    finder.markCalled(KeyedProcessFunction.class);
-    finder.visitObject(function, 0);
-    while (!finder.steps.isEmpty()) {
-      finder.steps.remove().run();
-    }
-    return List.copyOf(finder.descriptors);
+    return new StateFinder(function).listDescriptors();
+  }
+
+  List<Object> listDescriptors() {
+    return List.copyOf(descriptors);
+  }
+
+  /** See {@link CreatedStates}. */
+  List<String> listCreatedStates() {
+    return CreatedStates.listNameConstants(ownersByMethod, visitedObjects);
   }
 
   private void visitObject(@Nullable Object object, int depth) {
@@ -138,7 +147,7 @@ public final class StateFinder {
   }
 
   /** The fields of the JDK's containers are not accessible. */
-  private static Stream<?> listElements(Object object) {
+  static Stream<?> listElements(Object object) {
     return switch (object) {
       case Object[] array -> Arrays.stream(array);
       case Object _ when !object.getClass().getModule().isNamed() -> Stream.empty();
@@ -204,7 +213,7 @@ public final class StateFinder {
     }
   }
 
-  private static Optional<SerializedLambda> describeLambda(Object lambda) {
+  static Optional<SerializedLambda> describeLambda(Object lambda) {
     try {
       Method replacer = lambda.getClass().getDeclaredMethod("writeReplace");
       replacer.setAccessible(true);
@@ -245,7 +254,7 @@ public final class StateFinder {
   }
 
   private void visitMethod(Class<?> owner, MethodModel method) {
-    if (visitedMethods.add(method)) {
+    if (ownersByMethod.putIfAbsent(method, owner) == null) {
       CodeElement previous = null;
       for (CodeElement element : listInstructions(method)) {
         visitInstruction(owner, element);

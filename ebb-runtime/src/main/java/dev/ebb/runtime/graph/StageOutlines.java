@@ -1,0 +1,35 @@
+package dev.ebb.runtime.graph;
+
+import dev.ebb.api.Stage;
+import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.cluster.metadata.StageOutline;
+import java.util.List;
+import java.util.TreeMap;
+
+/** Derives the {@link StageOutline}s of a graph. */
+final class StageOutlines {
+  private StageOutlines() {}
+
+  /** Returns {@code layout}, which describes {@code graph}, with its outlines. */
+  static Layout addOutlines(StageGraph graph, StageStates states, Layout layout) {
+    var outlines = new TreeMap<Integer, StageOutline>();
+    for (Stage stage : graph.getStages()) {
+      List<StageOutline.Input> inputs =
+          graph.getEdges().stream()
+              .filter(edge -> edge.target().index() == stage.index() && !edge.isBroadcast())
+              .map(edge -> describeInput(graph, edge, layout))
+              .toList();
+      boolean isBuffering = stage.operation() instanceof Stage.Combine || stage.usesEventTime();
+      outlines.put(
+          StageGraph.findStage(stage, layout).orElseThrow(),
+          new StageOutline(inputs, isBuffering, states.listCreatedStates(stage)));
+    }
+    return layout.withOutlines(outlines);
+  }
+
+  private static StageOutline.Input describeInput(StageGraph graph, Edge edge, Layout layout) {
+    return new StageOutline.Input(
+        StageGraph.findStage(edge.upstream(), layout).orElseThrow(),
+        graph.crossesTasks(edge) ? graph.findLink(edge, layout).orElseThrow() : null);
+  }
+}

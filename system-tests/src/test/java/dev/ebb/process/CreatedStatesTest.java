@@ -1,0 +1,113 @@
+package dev.ebb.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ebb.cluster.metadata.ShardCounts;
+import dev.ebb.deploy.ContentStore;
+import dev.ebb.deploy.PipelineSource;
+import dev.ebb.runtime.schema.Change;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What a deploy reports for descriptors that a call creates. It needs jars, but no cluster. */
+class CreatedStatesTest {
+  private static final String SOURCE =
+      """
+      import dev.ebb.api.*;
+      import dev.ebb.api.codec.*;
+      import dev.ebb.api.state.*;
+      import java.util.*;
+
+      public class Demo implements PipelineDefinition {
+        static final List<String> ALL = List.of("other", "NAME");
+        String field = "NAME";
+
+        enum Kind { NAME }
+
+        static ListState.Descriptor<Long> create(String name) {
+          return new ListState.Descriptor<>(name, Codecs.LONG);
+        }
+
+        public String getName() { return "demo"; }
+
+        public void define(Pipeline pipeline, Parameters parameters) {
+          String parameter = parameters.getString("name").orElseThrow();
+          var declared = create("NAME");
+          pipeline.readFrom("in").map("parse", _ -> 0L, Codecs.LONG)
+              .keyBy(_ -> 0, KeyType.INT)
+              .<String>process("count", (record, context) -> { BODY; }, Codecs.STRING);
+        }
+      }
+      """;
+
+  @TempDir private Path directory;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          total   | context.getState(new ListState.Descriptor<>("NAME", Codecs.LONG))
+          total   | context.emit("total"); context.getState(create("NAME"))
+          total   | context.getState(create(field))
+          total   | context.getState(create(parameter))
+          total   | context.getState(create(Kind.NAME.name()))
+          total   | context.getState(create(record % 2 > 0 ? "NAME" : "other"))
+          total   | var name = "NAME"; if (record > 0) name = "a"; context.getState(create(name))
+          total   | ALL.forEach(name -> context.getState(create(name)))
+          total   | for (String name : ALL) context.getState(create(name))
+          total-* | context.getState(create("NAME-" + record).withTtl(java.time.Duration.ofDays(1)))
+          total   | context.getState(create("%s-%d".formatted("NAME", record)))
+          """)
+  void reportsRenamedState(String expectedName, String body) throws IOException {
+    assertThat(listChanges(body, body, "sum"))
+        .containsExactly(
+            new Change(
+                Change.Severity.LOSSY,
+                "list state '%s' of stage 'count', which its calls create, is renamed or removed"
+                    .formatted(expectedName)));
+  }
+
+  @Test
+  void ignoresTextThatIsNoPartOfAName() throws IOException {
+    String body =
+        "context.emit(\"NAME\" + field + parameter); context.getState(create(\"a\" + record))";
+
+    assertThat(listChanges(body, body, "sum")).isEmpty();
+  }
+
+  @Test
+  void acceptsADescriptorThatIsNoLongerCreatedInTheCall() throws IOException {
+    assertThat(
+            listChanges("context.getState(create(field))", "context.getState(declared)", "total"))
+        .isEmpty();
+  }
+
+  private List<Change> listChanges(String firstBody, String nextBody, String nextName)
+      throws IOException {
+    PipelineSource.Draft first =
+        buildSource("first", firstBody, "total").draftFirstVersion(ShardCounts.of(2));
+    var contents = new HashMap<String, byte[]>();
+    first.contents().forEach(content -> contents.put(ContentStore.computeHash(content), content));
+    return buildSource("next", nextBody, nextName)
+        .draftNextVersion(first.deployment(), contents::get)
+        .changes();
+  }
+
+  private PipelineSource buildSource(String jarName, String body, String stateName)
+      throws IOException {
+    PipelineJars.buildJar(
+        directory.resolve(jarName),
+        "Demo",
+        SOURCE.replace("BODY", body).replace("NAME", stateName));
+    return new PipelineSource(
+        directory.resolve(jarName + ".jar"), "demo", Map.of("name", stateName), true);
+  }
+}
