@@ -64,41 +64,25 @@ public final class AccessPolicy {
     }
   }
 
-  void checkRights(HttpExchange exchange, List<Right> rights) throws IOException {
-    if (rights.equals(List.of(Right.ADMINISTER)) && !credentials.isAuthenticationRequired()) {
-      checkLocalUser(exchange);
-    }
-    if (rights.contains(Right.NONE) || !credentials.isAuthenticationRequired()) {
-      return;
-    }
-    User user = authenticateUser(exchange);
-    if (Collections.disjoint(user.rights(), rights)) {
-      throw createForbidden("user '" + user.name() + "' lacks the " + rights.getFirst() + " right");
-    }
-  }
+  void checkRights(HttpExchange exchange, List<Right> rights) {
+if (rights.contains(Right.NONE)) { return; }
+if (!credentials.isAuthenticationRequired()) { checkAuthentication(exchange); return; }
+User user = authenticateUser(exchange);
+if (Collections.disjoint(user.rights(), rights)) {
+throw createForbidden("user '" + user.name() + "' lacks the " + rights.getFirst() + " right"); } }
 
-  void checkAuthentication(HttpExchange exchange) {
-    if (credentials.isAuthenticationRequired()) {
-      authenticateUser(exchange);
-    }
-  }
+void checkAuthentication(HttpExchange exchange) {
+if (credentials.isAuthenticationRequired()) { authenticateUser(exchange); }
+else if (!credentials.permitsPeer(exchange.getLocalAddress(), exchange.getRemoteAddress())) { throw createForbidden(NodeCredentials.PEER_REFUSAL); } }
 
-  private User authenticateUser(HttpExchange exchange) {
+private User authenticateUser(HttpExchange exchange) {
     Headers headers = exchange.getRequestHeaders();
     return findBearer(headers)
         .or(() -> findBasicUser(headers))
         .orElseThrow(AccessPolicy::createUnauthorized);
   }
 
-  /** A deploy runs code as this process's user, so the machine's other users must not make one. */
-  private static void checkLocalUser(HttpExchange exchange) throws IOException {
-    int userId = (int) Files.getAttribute(Path.of("/proc/self"), "unix:uid");
-    if (!LocalSockets.SYSTEM.isOwnedBy(
-        Integer.toUnsignedLong(userId), exchange.getRemoteAddress(), exchange.getLocalAddress())) {
-      throw createForbidden(
-          "without --credentials, only root and the user who runs the node may administer it");
-    }
-  }
+
 
   /** Only a name can be rebound to this server, so every address is accepted. */
   private boolean isKnownHost(String hostHeader) {

@@ -1,5 +1,7 @@
 package dev.ebb.cluster.security;
 
+import java.net.SocketAddress;
+import java.net.InetSocketAddress;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -16,7 +18,10 @@ public final class NodeCredentials {
   public static final String SECRET_FILE = "secret";
   public static final String USERS_FILE = "users";
 
-  /** For nodes that listen on loopback only: every peer and every client is accepted. */
+  /** Why {@link #permitsPeer} has returned false. */
+public static final String PEER_REFUSAL = "without --credentials, a node accepts only open sockets of root and of its own user";
+
+/** For nodes that listen on loopback only, and rely on {@link #permitsPeer}. */
   public static final NodeCredentials NONE = new NodeCredentials("no credentials", null, null);
 
   private static final String MAC_ALGORITHM = "HmacSHA256";
@@ -43,7 +48,11 @@ public final class NodeCredentials {
     return users != null;
   }
 
-  public List<User> getUsers() {
+  /** Returns whether a connection may proceed. With credentials, any peer may try to authenticate. */
+public boolean permitsPeer(@Nullable SocketAddress local, @Nullable SocketAddress peer) {
+return isAuthenticationRequired() || (local instanceof InetSocketAddress localSocket && peer instanceof InetSocketAddress peerSocket && LocalPeers.isTrusted(localSocket, peerSocket)); }
+
+public List<User> getUsers() {
     return users != null ? users : List.of();
   }
 

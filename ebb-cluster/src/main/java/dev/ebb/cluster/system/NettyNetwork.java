@@ -1,5 +1,7 @@
 package dev.ebb.cluster.system;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import dev.ebb.api.codec.DecodingException;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.Connection;
@@ -176,11 +178,18 @@ public final class NettyNetwork implements Network, AutoCloseable {
     credentials.getTls().ifPresent(tls -> tls.addClientHandler(channel));
     var handshake = new Handshake(credentials, channel);
     String greeting = createGreeting(connection.endpoint.protocol());
-    connection.attach(channel, frame -> handshake.handleServerFrame(frame, greeting));
+    var isFirstFrame = new AtomicBoolean(true);
+connection.attach(channel, frame -> {
+// Another user may listen on a stopped node's port. A socket has an owner once accepted.
+if (isFirstFrame.getAndSet(false) && !credentials.permitsPeer(channel.localAddress(), channel.remoteAddress())) {
+throw new DecodingException(NodeCredentials.PEER_REFUSAL); }
+return handshake.handleServerFrame(frame, greeting); });
   }
 
   private void awaitGreeting(Channel channel) {
-    unauthenticatedChannels.add(channel);
+    if (!credentials.permitsPeer(channel.localAddress(), channel.remoteAddress())) {
+unauthenticatedChannels.reject(channel, NodeCredentials.PEER_REFUSAL); return; }
+unauthenticatedChannels.add(channel);
     credentials.getTls().ifPresent(tls -> tls.addServerHandler(channel));
     var handshake = new Handshake(credentials, channel);
     Consumer<byte[]> greetingConsumer =

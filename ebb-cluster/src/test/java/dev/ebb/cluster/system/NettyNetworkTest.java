@@ -128,9 +128,6 @@ class NettyNetworkTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Without credentials, the internal port does not check its peer's user",
-      withExceptions = AssertionError.class)
   void sendsNoChallengeToAnotherLocalUser() throws Exception {
     assumeThat(System.getProperty("user.name")).isEqualTo("root");
     String script = "head -c 1 < /dev/tcp/127.0.0.1/" + server.getAddress().port();

@@ -1,4 +1,4 @@
-package dev.ebb.admin.http;
+package dev.ebb.cluster.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,7 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class LocalSocketsTest {
+class SocketTablesTest {
   @ParameterizedTest
   @CsvSource({
     "0100007F, 1000, 5, true",
@@ -36,7 +36,7 @@ class LocalSocketsTest {
                 .formatted(host, ownerId, inode));
     var client = new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 50_000);
     var server = new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 8080);
-    assertThat(new LocalSockets(List.of(table)).isOwnedBy(1000, client, server))
+    assertThat(LocalPeers.isUserOrRoot(new SocketTables(List.of(table)).findOwner(client, server), 1000))
         .isEqualTo(expected);
   }
 }

@@ -1,4 +1,4 @@
-package dev.ebb.admin.http;
+package dev.ebb.cluster.security;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -11,40 +11,34 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.OptionalLong;
 
-/** Finds who owns the sockets of a loopback connection, in Linux's socket tables. */
-record LocalSockets(List<Path> tables) {
-  static final LocalSockets SYSTEM =
-      new LocalSockets(List.of(Path.of("/proc/net/tcp"), Path.of("/proc/net/tcp6")));
+/** Finds who owns a socket by reading Linux's lists of all sockets. */
+record SocketTables(List<Path> tables) {
+  static final SocketTables SYSTEM =
+      new SocketTables(List.of(Path.of("/proc/net/tcp"), Path.of("/proc/net/tcp6")));
 
   /** A read can skip a socket while others open and close. */
   private static final int READ_ATTEMPT_COUNT = 3;
 
-  private static final int ROOT_USER_ID = 0;
+  
   private static final int LOCAL_COLUMN = 1;
   private static final int REMOTE_COLUMN = 2;
   private static final int USER_COLUMN = 7;
   private static final int INODE_COLUMN = 9;
 
-  /**
-   * Returns whether {@code userId} or root has the socket from {@code client} to {@code server}.
-   */
-  boolean isOwnedBy(long userId, InetSocketAddress client, InetSocketAddress server)
-      throws IOException {
-    OptionalLong ownerId = OptionalLong.empty();
-    for (int attempt = 0; attempt < READ_ATTEMPT_COUNT && ownerId.isEmpty(); attempt++) {
-      ownerId = findOwner(client, server);
-    }
-    return ownerId.stream().anyMatch(id -> id == userId || id == ROOT_USER_ID);
-  }
+/** Returns the id of the user who has an open socket from {@code source} to {@code target}. */
+OptionalLong findOwner(InetSocketAddress source, InetSocketAddress target) throws IOException {
+OptionalLong ownerId = OptionalLong.empty();
+for (int attempt = 0; attempt < READ_ATTEMPT_COUNT && ownerId.isEmpty(); attempt++) { ownerId = scanTables(source, target); }
+return ownerId; }
 
-  private OptionalLong findOwner(InetSocketAddress client, InetSocketAddress server)
+  private OptionalLong scanTables(InetSocketAddress source, InetSocketAddress target)
       throws IOException {
     for (Path table : tables.stream().filter(Files::exists).toList()) {
       for (String line : Files.readAllLines(table).stream().skip(1).toList()) {
         String[] columns = line.strip().split(" +", -1);
         // A socket that its process has closed has no inode, and is listed as root's.
-        if (parseAddress(columns[LOCAL_COLUMN]).equals(client)
-            && parseAddress(columns[REMOTE_COLUMN]).equals(server)
+        if (parseAddress(columns[LOCAL_COLUMN]).equals(source)
+            && parseAddress(columns[REMOTE_COLUMN]).equals(target)
             && !columns[INODE_COLUMN].equals("0")) {
           return OptionalLong.of(Long.parseLong(columns[USER_COLUMN]));
         }
