@@ -139,8 +139,7 @@ final class RestoredCatalog {
                 revision,
                 ++revision,
                 group.updateTimeMs() + ageMs,
-                generation,
-                offsets));
+                generation, offsets, group.owner()));
       }
     }
     return changes;

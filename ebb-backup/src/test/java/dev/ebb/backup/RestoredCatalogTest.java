@@ -36,7 +36,7 @@ class RestoredCatalogTest {
             1,
             0,
             new Generation(0, "", "", List.of()),
-            List.of(new CommittedOffset("out", 0, offset, metadata)));
+            List.of(new CommittedOffset("out", 0, offset, metadata)), "billing");
     var chain = new Deployment.ChainDescriptor(List.of("stage"), 1, true, List.of());
     var description =
         new ClusterDescription(

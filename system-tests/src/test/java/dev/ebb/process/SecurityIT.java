@@ -168,9 +168,6 @@ class SecurityIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The consume right covers all groups, and a group has no owner",
-      withExceptions = AssertionError.class)
   void deniesAConsumerTheGroupOfAnotherUser() {
     var offsets = Map.of(new TopicPartition("rejects", 0), new OffsetAndMetadata(0));
     try (var owner = createGroupConsumer("admin", "administrators");

@@ -1,5 +1,6 @@
 package dev.ebb.cli.credentials;
 
+import java.util.Objects;
 import dev.ebb.cluster.security.Right;
 import dev.ebb.cluster.security.Secrets;
 import dev.ebb.cluster.security.User;
@@ -52,10 +53,10 @@ public final class CredentialsCommand {
     }
     var directory = CredentialsDirectory.create(root, tlsFiles);
     System.out.println(directory.getNodeDirectory() + ": for every node");
-    addUser(directory, "admin", Right.GRANTABLE);
-    addUser(directory, "producer", List.of(Right.PRODUCE));
-    addUser(directory, "consumer", List.of(Right.CONSUME));
-    addUser(directory, "monitor", List.of(Right.MONITOR));
+    addUser(directory, "admin", Right.GRANTABLE, List.of());
+    addUser(directory, "producer", List.of(Right.PRODUCE), List.of());
+    addUser(directory, "consumer", List.of(Right.CONSUME), List.of());
+    addUser(directory, "monitor", List.of(Right.MONITOR), List.of());
   }
 
   @Command(name = "add-user", description = "Add a user, whom nodes accept after their restart.")
@@ -63,18 +64,19 @@ public final class CredentialsCommand {
       @Parameters(paramLabel = "DIR", description = "The directory of 'create'.") Path root,
       @Parameters(paramLabel = "NAME") String name,
       @Parameters(paramLabel = "RIGHT,...", description = "produce, consume, monitor, administer.")
-          String rights)
+          String rights,
+@Option(names = "--groups", paramLabel = "GROUP", split = ",", description = "Other users' consumer groups that it may use. A final * is a wildcard.") @Nullable List<String> groups)
       throws IOException {
     try {
-      addUser(new CredentialsDirectory(root), name, Right.parseList(rights));
+      addUser(new CredentialsDirectory(root), name, Right.parseList(rights), Objects.requireNonNullElse(groups, List.of()));
     } catch (IllegalArgumentException failure) {
       throw new ConfigurationException(String.valueOf(failure.getMessage()), failure);
     }
   }
 
-  private static void addUser(CredentialsDirectory directory, String name, Collection<Right> rights)
+  private static void addUser(CredentialsDirectory directory, String name, Collection<Right> rights, List<String> groups)
       throws IOException {
-    var user = new User(name, Set.copyOf(rights), Secrets.createSecret());
+    var user = new User(name, Set.copyOf(rights), Secrets.createSecret(), groups);
     System.out.println(directory.addUser(user) + ": may " + user.rights());
   }
 }

@@ -24,7 +24,7 @@ record CredentialsDirectory(Path root) {
     writeDirectory(root, Map.of());
     var files = new HashMap<>(tlsFiles);
     files.put(NodeCredentials.SECRET_FILE, Secrets.createSecret() + "\n");
-    files.put(NodeCredentials.USERS_FILE, "# NAME RIGHT,... TOKEN\n");
+    files.put(NodeCredentials.USERS_FILE, "# NAME RIGHT,... TOKEN [GROUP,...]\n");
     writeDirectory(directory.getNodeDirectory(), files);
     return directory;
   }

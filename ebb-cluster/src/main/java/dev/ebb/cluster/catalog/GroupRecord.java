@@ -1,5 +1,8 @@
 package dev.ebb.cluster.catalog;
 
+import org.jspecify.annotations.Nullable;
+import dev.ebb.api.compat.Since;
+import dev.ebb.api.compat.Revision;
 import java.time.Duration;
 import java.util.List;
 
@@ -8,20 +11,21 @@ import java.util.List;
  *
  * @param revision a random number that every update replaces
  * @param updateTimeMs the time of the last update, which is repeated hourly while there are members
+ * @param owner the name of its first user, or null if no authenticated user has changed it
  */
 public record GroupRecord(
     String id,
     long revision,
     long updateTimeMs,
     Generation generation,
-    List<CommittedOffset> offsets) {
+    List<CommittedOffset> offsets, @Since(Revision.V4) @Nullable String owner) {
   public static final long ABSENT_REVISION = 0;
 
   /** Kafka's default for {@code offsets.retention.minutes}. */
   public static final Duration INACTIVITY_TIMEOUT = Duration.ofDays(7);
 
   static GroupRecord createAbsent(String id) {
-    return new GroupRecord(id, ABSENT_REVISION, 0, Generation.NONE, List.of());
+    return new GroupRecord(id, ABSENT_REVISION, 0, Generation.NONE, List.of(), /* owner= */ null);
   }
 
   public boolean exists() {

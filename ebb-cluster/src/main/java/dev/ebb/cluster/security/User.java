@@ -1,5 +1,6 @@
 package dev.ebb.cluster.security;
 
+import java.util.List;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.Collections;
@@ -11,8 +12,9 @@ import java.util.stream.Collectors;
  * A client's identity.
  *
  * @param token the SCRAM password on the Kafka port, and the token on the HTTP port
+ * @param grantedGroups the consumer groups of other users that this one may change; a final {@code *} matches any suffix
  */
-public record User(String name, Set<Right> rights, String token) {
+public record User(String name, Set<Right> rights, String token, List<String> grantedGroups) {
   public User {
     if (!name.matches("[A-Za-z0-9][\\w.-]{0,63}")) {
       throw new IllegalArgumentException(
@@ -21,22 +23,30 @@ public record User(String name, Set<Right> rights, String token) {
     }
     Secrets.checkSecret("a user's token", token);
     rights = Collections.unmodifiableSet(EnumSet.copyOf(rights));
-  }
+if (!grantedGroups.stream().allMatch(group -> group.matches("[^\\s,]+"))) {
+throw new IllegalArgumentException("a granted group must not be empty, or contain a space or a comma"); }
+grantedGroups = List.copyOf(grantedGroups); }
 
-  /** Parses a line of the users file: {@code NAME RIGHT,... TOKEN}. */
+public User(String name, Set<Right> rights, String token) { this(name, rights, token, List.of()); }
+
+  /** Parses a line of the users file: {@code NAME RIGHT,... TOKEN [GROUP,...]}. */
   static User parseLine(String line) {
     String[] fields = line.split("\\s+", -1);
-    if (fields.length != 3) {
-      throw new IllegalArgumentException("the line is not of the form NAME RIGHT,... TOKEN");
+    if (fields.length != 3 && fields.length != 4) {
+      throw new IllegalArgumentException("the line is not of the form NAME RIGHT,... TOKEN [GROUP,...]");
     }
-    return new User(fields[0], Right.parseList(fields[1]), fields[2]);
+    List<String> groups = fields.length == 4 ? List.of(fields[3].split(",", -1)) : List.of();
+return new User(fields[0], Right.parseList(fields[1]), fields[2], groups);
   }
 
   /** Returns the user's line of the users file, which includes the token. */
   public String formatLine() {
     String rightNames = rights.stream().map(Right::toString).collect(Collectors.joining(","));
-    return name + " " + rightNames + " " + token + "\n";
-  }
+    return String.join(" ", name, rightNames, token, String.join(",", grantedGroups)).strip() + "\n"; }
+
+/** Returns whether the user may change the group {@code groupId}, whoever owns it. */
+public boolean isGrantedGroup(String groupId) {
+return rights.contains(Right.ADMINISTER) || grantedGroups.stream().anyMatch(group -> group.endsWith("*") ? groupId.startsWith(group.substring(0, group.length() - 1)) : groupId.equals(group)); }
 
   /** Compares in constant time. */
   public boolean hasToken(String candidate) {

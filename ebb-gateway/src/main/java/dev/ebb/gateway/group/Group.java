@@ -1,5 +1,6 @@
 package dev.ebb.gateway.group;
 
+import dev.ebb.cluster.security.User;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.catalog.CatalogChange;
 import dev.ebb.cluster.catalog.CatalogClient;
@@ -223,9 +224,10 @@ public final class Group {
     return isClosed;
   }
 
-  boolean isUnused() {
-    return state == State.EMPTY && writer.isIdle();
-  }
+  boolean isUnused() { return state == State.EMPTY && writer.isIdle(); }
+
+/** See {@link GroupWriter#authorizeUser}. */
+boolean authorizeUser(User user) { return writer.authorizeUser(user); }
 
   /** Sends all waiting clients to look for the coordinator again. */
   void close() {

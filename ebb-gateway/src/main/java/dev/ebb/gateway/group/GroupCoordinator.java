@@ -1,5 +1,7 @@
 package dev.ebb.gateway.group;
 
+import org.jspecify.annotations.Nullable;
+import dev.ebb.cluster.security.User;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.catalog.CatalogAnswer;
 import dev.ebb.cluster.catalog.CatalogChange;
@@ -65,7 +67,16 @@ public final class GroupCoordinator {
     }
   }
 
-  /** Reads a group from the coordinators. This worker's copy has no offsets, and may be stale. */
+  /**
+* Like {@link #accessGroup}, for a request that may change the group's members or offsets.
+*
+* @param user null if the node has no credentials
+*/
+public void modifyGroup(String groupId, @Nullable User user, Consumer<Errors> onError, Consumer<Group> action) {
+accessGroup(groupId, onError, group -> {
+if (user == null || group.authorizeUser(user)) { action.accept(group); } else { onError.accept(Errors.GROUP_AUTHORIZATION_FAILED); } }); }
+
+/** Reads a group from the coordinators. This worker's copy has no offsets, and may be stale. */
   private void readGroup(String groupId, Consumer<Errors> onError, Consumer<GroupRecord> action) {
     if (checkReadable(groupId, onError)) {
       loop.whenSucceeded(service.getCatalog().describeGroup(groupId), action);

@@ -1,5 +1,7 @@
 package dev.ebb.gateway.group;
 
+import dev.ebb.cluster.security.Right;
+import dev.ebb.cluster.security.User;
 import dev.ebb.cluster.Outcome;
 import dev.ebb.cluster.catalog.Catalog;
 import dev.ebb.cluster.catalog.CatalogChange;
@@ -26,6 +28,7 @@ final class GroupWriter {
   private final Runnable onConflict;
   private long revision;
   private boolean hasOffsets;
+private @Nullable String owner;
   private Update queued = new Update();
   private @Nullable Update inFlight;
 
@@ -54,10 +57,19 @@ final class GroupWriter {
     this.onConflict = onConflict;
     groupId = stored.id();
     revision = stored.revision();
+owner = stored.owner();
     hasOffsets = !stored.offsets().isEmpty();
   }
 
-  boolean isIdle() {
+  /**
+* Returns whether {@code user} may change the group. If that has no owner, the next update stores
+* {@code user} as its owner, unless an administrator is changing a group that exists.
+*/
+boolean authorizeUser(User user) {
+if (owner == null && (revision == GroupRecord.ABSENT_REVISION || !user.rights().contains(Right.ADMINISTER))) { owner = user.name(); }
+return user.name().equals(owner) || user.isGrantedGroup(groupId); }
+
+boolean isIdle() {
     return inFlight == null;
   }
 
@@ -115,7 +127,7 @@ final class GroupWriter {
                 nextRevision,
                 loop.getWallTimeMs(),
                 update.generation,
-                List.copyOf(update.offsets));
+                List.copyOf(update.offsets), owner);
     loop.whenSucceeded(
         catalog.changeCatalog(change), outcome -> finishUpdate(update, nextRevision, outcome));
   }

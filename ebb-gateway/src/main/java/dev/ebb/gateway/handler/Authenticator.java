@@ -1,5 +1,7 @@
 package dev.ebb.gateway.handler;
 
+import org.jspecify.annotations.Nullable;
+import dev.ebb.cluster.security.User;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
@@ -11,4 +13,8 @@ public interface Authenticator {
   SaslHandshakeResponseData answerHandshake(SaslHandshakeRequestData request, short version);
 
   SaslAuthenticateResponseData answerScramMessage(SaslAuthenticateRequestData request);
+
+
+/** Returns null before the client has authenticated, and if the node has no credentials. */
+@Nullable User getUser();
 }

@@ -85,8 +85,7 @@ public final class OffsetHandler {
       return;
     }
     var identity = new MemberIdentity(request.memberId(), request.groupInstanceId());
-    coordinator.accessGroup(
-        request.groupId(),
+    coordinator.modifyGroup(request.groupId(), exchange.getAuthenticator().getUser(),
         respond,
         group ->
             group.commitOffsets(identity, request.generationIdOrMemberEpoch(), offsets, respond));

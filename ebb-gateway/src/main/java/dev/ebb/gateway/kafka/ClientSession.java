@@ -85,7 +85,10 @@ final class ClientSession implements Authenticator {
   }
 
   @Override
-  public SaslHandshakeResponseData answerHandshake(
+public @Nullable User getUser() { return user; }
+
+@Override
+public SaslHandshakeResponseData answerHandshake(
       SaslHandshakeRequestData request, short version) {
     List<String> mechanisms =
         users == null ? List.of() : List.of(ScramUsers.MECHANISM.mechanismName());
