@@ -1,5 +1,6 @@
 package dev.ebb.cli;
 
+import dev.ebb.cli.config.ArgumentsFile;
 import dev.ebb.cli.admin.AcceptLossCommand;
 import dev.ebb.cli.admin.DeployCommand;
 import dev.ebb.cli.admin.DrainCommand;
@@ -94,7 +95,7 @@ public final class Main {
 
   static List<String> expandArguments(List<String> arguments, CommandLine root) {
     return ConfigFile.expandArguments(
-        NestedCommands.moveNameForward(arguments, root), Main::createCommandLine);
+        NestedCommands.moveNameForward(ArgumentsFile.expandArguments(arguments), root), Main::createCommandLine);
   }
 
   static CommandLine createCommandLine() {

@@ -19,6 +19,7 @@ import tools.jackson.databind.json.JsonMapper;
  *
  * <pre>
  * cluster.json       the coordinators' ports, which are part of the Raft configuration
+ * node-arguments     the options that all nodes share, with the pipeline's parameters
  * nodes/node-N/      the data of each node that has not been released
  * logs/node-N.log    each node's output
  * store/             the default object store
@@ -40,7 +41,9 @@ record ClusterDirectory(Path root) {
     return root.resolve("logs").resolve(node + ".log");
   }
 
-  Path getStoreDirectory() {
+  Path getArgumentsFile() { return root.resolve("node-arguments"); }
+
+Path getStoreDirectory() {
     return root.resolve("store");
   }
 

@@ -1,5 +1,6 @@
 package dev.ebb.cli.local;
 
+import dev.ebb.cli.config.ArgumentsFile;
 import static dev.ebb.cli.local.ClusterDirectory.HOST;
 
 import dev.ebb.admin.AdminServer;
@@ -120,7 +121,7 @@ public final class LocalCommand implements Callable<Integer> {
               directory.loadCoordinators(),
               workers.min(),
               kafkaPort,
-              createSharedArguments(directory, workers));
+              ArgumentsFile.writeArguments(directory.getArgumentsFile(), createSharedArguments(directory, workers)));
       runCluster(commands);
     }
     return 0;

@@ -13,14 +13,14 @@ import java.util.SortedMap;
  * Builds the command line of each node of a local cluster.
  *
  * @param kafkaPort the port of node 1, which clients bootstrap from
- * @param sharedArguments the options of {@code ebb node} that are the same on every node
+ * @param argumentsFileOption stands for the options of {@code ebb node} that are the same on every node
  */
 record NodeCommandFactory(
     ClusterDirectory directory,
     SortedMap<NodeId, Address> coordinators,
     int minWorkers,
     int kafkaPort,
-    List<String> sharedArguments) {
+    String argumentsFileOption) {
   /** Named as text, since the entry point depends on this package. */
   private static final String MAIN_CLASS = "dev.ebb.cli.Main";
 
@@ -45,7 +45,7 @@ record NodeCommandFactory(
     command.add("--supervisor=" + supervisorAddress);
     coordinators.forEach(
         (id, address) -> command.add("--coordinators=" + id.value() + "=" + address));
-    command.addAll(sharedArguments);
+    command.add(argumentsFileOption);
     return command;
   }
 
