@@ -77,17 +77,9 @@ public final class IngressRoutes {
     int recordCount =
         new JsonLines(query.find("key"), client.getWallTimeMs())
             .parseLines(body, firstLineNumber, writer::addRecord);
-    long hash = isAnonymous ? 0 : hashContent(query, body);
-    long fingerprint = RestoredProducers.createFingerprint(hash, recordCount);
-    switch (producer.origin()) {
-      case THIS_CLUSTER -> writer.flush(fingerprint);
-      case OTHER_CLUSTER ->
-          restoredProducers.continueProducer(
-              topic, producer.id(), sequence, () -> writer.flush(fingerprint));
-      // It may repeat a request that an earlier release has stored with this fingerprint.
-      case UNKNOWN -> writer.flush(hash);
-    }
-    return recordCount;
+    long fingerprint = isAnonymous ? 0 : RestoredProducers.createFingerprint(hashContent(query, body), recordCount);
+if (producer.isFromOtherCluster()) { restoredProducers.continueProducer(topic, producer.id(), sequence, () -> writer.flush(fingerprint)); } else { writer.flush(fingerprint); }
+return recordCount;
   }
 
   private ProducerToken identifyProducer(QueryParameters query, TopicSettings settings) {
@@ -100,7 +92,7 @@ public final class IngressRoutes {
           "a retry could duplicate these records: get a producer from POST /producers, and add"
               + " ?producer=ID&sequence=N with a higher N for each new body");
     }
-    return new ProducerToken(ProducerBatch.NO_PRODUCER_ID, ProducerToken.Origin.UNKNOWN);
+    return new ProducerToken(ProducerBatch.NO_PRODUCER_ID, /* isFromOtherCluster= */ false);
   }
 
   private static long hashContent(QueryParameters query, byte[] body) {

@@ -12,13 +12,12 @@ import net.jpountz.xxhash.XXHashFactory;
  * timestamp, and does not mark them.
  *
  * @param fingerprint a hash of the keys, values and headers, followed by one of the timestamps
- * @param byteFingerprint the fingerprint with which earlier releases stored the batch
  * @param minAgeMs the age at its arrival of the record that is dated closest to that
  */
-record KafkaJsIdentity(long fingerprint, long byteFingerprint, long minAgeMs) {
+record KafkaJsIdentity(long fingerprint,  long minAgeMs) {
   private static final long TIMESTAMP_MASK = 0xffff;
 
-  static KafkaJsIdentity of(List<Message> messages, long byteFingerprint, long arrivalMs) {
+  static KafkaJsIdentity of(List<Message> messages,  long arrivalMs) {
     var encoder = new Encoder();
     long timestampHash = 0;
     long minAgeMs = Long.MAX_VALUE / 2;
@@ -38,7 +37,7 @@ record KafkaJsIdentity(long fingerprint, long byteFingerprint, long minAgeMs) {
             .hash(content.array(), content.offset(), content.length(), 0);
     return new KafkaJsIdentity(
         (contentHash & ~TIMESTAMP_MASK) | (timestampHash & TIMESTAMP_MASK),
-        byteFingerprint,
+        
         minAgeMs);
   }
 

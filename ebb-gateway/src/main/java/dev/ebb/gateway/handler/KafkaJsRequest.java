@@ -115,7 +115,7 @@ final class KafkaJsRequest {
     messages.forEach(
         message -> checksum += HashCommon.murmurHash3(RecordFingerprint.of(message).checksum()));
     var encoded = new ValidBatch(batch.logged(), batch.decoded().removeMessages());
-    var identity = KafkaJsIdentity.of(messages, batch.logged().fingerprint(), arrivalMs);
+    var identity = KafkaJsIdentity.of(messages, arrivalMs);
     writes.add(new DeferredWrite(topic, encoded, identity, response, callbackFactory));
   }
 

@@ -153,8 +153,7 @@ final class KafkaJsWriter {
       Write write, ProduceResult queryResult, BatchSink sink, Consumer<ProduceResult> callback) {
     if (!(queryResult instanceof ProduceResult.Position(_, long storedFingerprint, _, _))) {
       callback.accept(queryResult);
-    } else if (storedFingerprint == write.identity().byteFingerprint()
-        || (write.identity().hasSameContent(storedFingerprint) && hasRenewedTimestamp(write))) {
+    } else if (write.identity().hasSameContent(storedFingerprint) && hasRenewedTimestamp(write)) {
       sendBatch(write, write.batch().logged().withFingerprint(storedFingerprint), sink, callback);
     } else {
       callback.accept(new ProduceResult.ReusedSequence());

@@ -176,7 +176,7 @@ final class KafkaJsRepeatsTest {
               new TopicDescriptor(each.topic, true, 1),
               new SequenceGaps.Sender(connectionId, each.topic, 0),
               new ValidBatch(batch, new DecodedBatch(Bytes.EMPTY, List.of(), 0)),
-              new KafkaJsIdentity(fingerprint, -1, 0),
+              new KafkaJsIdentity(fingerprint, 0),
               false,
               results::add));
     }

@@ -64,7 +64,7 @@ final class KafkaJsWriterTest {
               new TopicDescriptor("input", true, 2),
               new SequenceGaps.Sender(ProducerBatch.NO_PRODUCER_ID, "input", partition),
               batch,
-              new KafkaJsIdentity(0, -1, 0),
+              new KafkaJsIdentity(0, 0),
               false,
               _ -> {}));
     }
@@ -85,7 +85,7 @@ final class KafkaJsWriterTest {
             new ValidBatch(
                 new ProducerBatch(1, 0, sequence, 1, fingerprint, Bytes.EMPTY),
                 new DecodedBatch(Bytes.EMPTY, List.of(), 0)),
-            new KafkaJsIdentity(fingerprint, -1, ageMs),
+            new KafkaJsIdentity(fingerprint, ageMs),
             false,
             results::add);
     writer.writeRequest(

@@ -137,17 +137,7 @@ class KafkaJsProtocolTest {
         .containsOnly(Errors.NONE);
   }
 
-  @Test
-  void recognizesABatchThatIsStoredWithTheFingerprintOfItsBytes() throws IOException {
-    var topic = new TopicProduceData().setName(FakeCluster.INPUT);
-    topic.partitionData().add(createBatch(0, 0, "value"));
-    var request = new ProduceRequestData().setAcks((short) -1);
-    request.topicData().add(topic);
-    client.call(request, 11, ProduceResponseData.class);
 
-    assertThat(produceBatches(createBatch(0, 0, "value"))).containsOnly(Errors.NONE);
-    assertThat(cluster.getValues(0)).containsExactly("value");
-  }
 
   @Test
   void rejectsAnOversizedBatchAtOnce() throws IOException {
