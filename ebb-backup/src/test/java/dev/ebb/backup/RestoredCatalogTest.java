@@ -65,7 +65,8 @@ class RestoredCatalogTest {
     var update =
         (CatalogChange.UpdateGroup) catalog.createChanges(catalog.getOffsetsByGroup()).getFirst();
 
-    assertThat(update.offsets())
+    assertThat(update.owner()).isEqualTo("billing");
+assertThat(update.offsets())
         .containsExactly(new CommittedOffset("out", 0, START_OFFSET, expectedMetadata));
   }
 }

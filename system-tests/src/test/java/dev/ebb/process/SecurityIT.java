@@ -1,5 +1,6 @@
 package dev.ebb.process;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -85,7 +86,8 @@ class SecurityIT {
     foreignCredentials = directory.resolve("foreign");
     runEbb("credentials", "create", credentials, "--hosts=127.0.0.1");
     runEbb("credentials", "create", foreignCredentials, "--tls-files", credentials.resolve("node"));
-    var arguments = List.of("--workers=1", "--credentials=" + credentials.resolve("node"));
+    runEbb("credentials", "add-user", credentials, "reports", "consume", "--groups=shared-*");
+var arguments = List.of("--workers=1", "--credentials=" + credentials.resolve("node"));
     cluster =
         new LocalCluster(
             new LocalCluster.Config(
@@ -180,7 +182,19 @@ class SecurityIT {
   }
 
   @Test
-  void refusesAKafkaClientWithAWrongToken() {
+void sharesAGroupOnlyWithAdministratorsAndGrantees() {
+for (String user : List.of("consumer", "admin", "reports", "consumer")) { commitOffset(user, "shared-1"); }
+commitOffset("consumer", "private");
+
+try (var member = createGroupConsumer("reports", "private")) {
+var partition = new TopicPartition("rejects", 0);
+assertThat(member.committed(Set.of(partition))).containsValue(new OffsetAndMetadata(0));
+member.subscribe(List.of("rejects"));
+assertThatThrownBy(() -> member.poll(TIMEOUT)).isInstanceOf(GroupAuthorizationException.class);
+}}
+
+@Test
+void refusesAKafkaClientWithAWrongToken() {
     assertThatThrownBy(() -> sendRecord(readSettings(foreignCredentials, "producer")))
         .rootCause()
         .isInstanceOf(SaslAuthenticationException.class);
@@ -400,7 +414,10 @@ class SecurityIT {
     return consumer;
   }
 
-  private static KafkaConsumer<String, String> createGroupConsumer(String user, String groupId) {
+  private static void commitOffset(String user, String groupId) {
+try (var consumer = createGroupConsumer(user, groupId)) { consumer.commitSync(Map.of(new TopicPartition("rejects", 0), new OffsetAndMetadata(0))); } }
+
+private static KafkaConsumer<String, String> createGroupConsumer(String user, String groupId) {
     Map<String, Object> settings = readSettings(credentials, user);
     settings.putAll(Map.of("group.id", groupId, "enable.auto.commit", false));
     return new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());

@@ -1,5 +1,6 @@
 package dev.ebb.cluster.security;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -30,7 +31,15 @@ class NodeCredentialsTest {
         .containsExactly(new User("ada", Set.of(Right.PRODUCE, Right.CONSUME), TOKEN));
   }
 
-  @ParameterizedTest
+  @Test
+void readsTheGrantedGroups() throws IOException {
+var user = new User("ada", Set.of(Right.CONSUME), TOKEN, List.of("billing", "reports-*"));
+writeUsers(user.formatLine());
+
+assertThat(NodeCredentials.load(directory).getUsers()).containsExactly(user);
+}
+
+@ParameterizedTest
   @CsvSource({
     "bob TOKEN, not of the form",
     "bob TOKEN produce, a right is not one of",
