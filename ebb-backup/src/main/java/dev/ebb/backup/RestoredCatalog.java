@@ -139,7 +139,9 @@ final class RestoredCatalog {
                 revision,
                 ++revision,
                 group.updateTimeMs() + ageMs,
-                generation, offsets, group.owner()));
+                generation,
+                offsets,
+                group.owner()));
       }
     }
     return changes;

@@ -36,7 +36,8 @@ class RestoredCatalogTest {
             1,
             0,
             new Generation(0, "", "", List.of()),
-            List.of(new CommittedOffset("out", 0, offset, metadata)), "billing");
+            List.of(new CommittedOffset("out", 0, offset, metadata)),
+            "billing");
     var chain = new Deployment.ChainDescriptor(List.of("stage"), 1, true, List.of());
     var description =
         new ClusterDescription(
@@ -66,7 +67,7 @@ class RestoredCatalogTest {
         (CatalogChange.UpdateGroup) catalog.createChanges(catalog.getOffsetsByGroup()).getFirst();
 
     assertThat(update.owner()).isEqualTo("billing");
-assertThat(update.offsets())
+    assertThat(update.offsets())
         .containsExactly(new CommittedOffset("out", 0, START_OFFSET, expectedMetadata));
   }
 }

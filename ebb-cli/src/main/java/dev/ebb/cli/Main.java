@@ -1,6 +1,5 @@
 package dev.ebb.cli;
 
-import dev.ebb.cli.config.ArgumentsFile;
 import dev.ebb.cli.admin.AcceptLossCommand;
 import dev.ebb.cli.admin.DeployCommand;
 import dev.ebb.cli.admin.DrainCommand;
@@ -12,6 +11,7 @@ import dev.ebb.cli.admin.SkipCommand;
 import dev.ebb.cli.admin.StatusCommand;
 import dev.ebb.cli.backup.BackupCommand;
 import dev.ebb.cli.backup.RestoreCommand;
+import dev.ebb.cli.config.ArgumentsFile;
 import dev.ebb.cli.config.ConfigFile;
 import dev.ebb.cli.connect.ConnectCommand;
 import dev.ebb.cli.connect.SourcesCommand;
@@ -95,7 +95,8 @@ public final class Main {
 
   static List<String> expandArguments(List<String> arguments, CommandLine root) {
     return ConfigFile.expandArguments(
-        NestedCommands.moveNameForward(ArgumentsFile.expandArguments(arguments), root), Main::createCommandLine);
+        NestedCommands.moveNameForward(ArgumentsFile.expandArguments(arguments), root),
+        Main::createCommandLine);
   }
 
   static CommandLine createCommandLine() {

@@ -6,6 +6,7 @@ import dev.ebb.api.PipelineDefinition;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.system.FileOperations;
+import dev.ebb.runtime.graph.ClassLoaderScope;
 import dev.ebb.runtime.graph.RecordingParameters;
 import dev.ebb.runtime.graph.Topology;
 import java.io.Closeable;
@@ -82,16 +83,18 @@ public final class JarLoader implements LoadedPipeline.Loader {
                     return input.readAllBytes();
                   }
                 });
-        topologies.add(
-            Topology.of(
-                deployment
-                    .layout()
-                    .callInForm(
-                        deployment.getVersion(),
-                        () ->
-                            definePipeline(
-                                classLoaders.getLast(), deployment.pipelineName(), parameters)),
-                deployment));
+        try (var _ = new ClassLoaderScope(classLoaders.getLast())) {
+          topologies.add(
+              Topology.of(
+                  deployment
+                      .layout()
+                      .callInForm(
+                          deployment.getVersion(),
+                          () ->
+                              definePipeline(
+                                  classLoaders.getLast(), deployment.pipelineName(), parameters)),
+                  deployment));
+        }
       }
       return new LoadedPipeline(List.copyOf(topologies), resources);
     } catch (IOException | RuntimeException | Error e) {

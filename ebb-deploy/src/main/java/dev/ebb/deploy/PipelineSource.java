@@ -6,6 +6,7 @@ import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.metadata.ShardCounts;
 import dev.ebb.deploy.compat.FormUpgrade;
+import dev.ebb.runtime.graph.ClassLoaderScope;
 import dev.ebb.runtime.graph.RecordingParameters;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.schema.Change;
@@ -87,8 +88,7 @@ public record PipelineSource(
     var changes =
         new ArrayList<>(
             LayoutComparison.listChanges(
-                definition.upgrade.comparedPrevious(),
-                definition.upgrade.comparedNext()));
+                definition.upgrade.comparedPrevious(), definition.upgrade.comparedNext()));
     changes.addAll(definition.upgrade.changes());
     changes.addAll(definition.formats.changes());
     if (changes.stream()
@@ -123,7 +123,8 @@ public record PipelineSource(
     FormUpgrade upgrade;
     FormatComparison.Result formats;
     List<Change> selectorChanges;
-    try (var classLoader = new InspectionClassLoader(jar)) {
+    try (var classLoader = new InspectionClassLoader(jar);
+        var _ = new ClassLoaderScope(classLoader)) {
       Pipeline pipeline = JarLoader.definePipeline(classLoader, pipelineName, recording);
       Layout base = predecessor.layout();
       Topology topology =

@@ -2,6 +2,7 @@ package dev.ebb.deploy;
 
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.runtime.graph.ClassLoaderScope;
 import dev.ebb.runtime.graph.LayoutBuilder;
 import dev.ebb.runtime.graph.RecordingParameters;
 import dev.ebb.runtime.graph.Topology;
@@ -30,10 +31,7 @@ record Predecessor(
     Function<Topology, List<Change>> selectorCheck) {
   /** What precedes version 1. */
   static final Predecessor NONE =
-      new Predecessor(
-          Layout.EMPTY,
-          _ -> FormatComparison.Result.EMPTY,
-          _ -> List.of());
+      new Predecessor(Layout.EMPTY, _ -> FormatComparison.Result.EMPTY, _ -> List.of());
 
   /** Runs the jar of {@code current}. If that fails, only the stored layout is known. */
   static Predecessor inspectVersion(
@@ -79,7 +77,8 @@ record Predecessor(
   private static Predecessor inspectJar(
       Deployment current, Path jar, RecordingParameters parameters, ProbeValues probeValues)
       throws IOException {
-    try (var classLoader = new InspectionClassLoader(jar)) {
+    try (var classLoader = new InspectionClassLoader(jar);
+        var _ = new ClassLoaderScope(classLoader)) {
       return current
           .layout()
           .callInForm(

@@ -1,14 +1,15 @@
 package dev.ebb.process;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
+
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -43,7 +44,8 @@ class LocalUsersIT {
     PipelineJars.buildJar(directory.resolve("demo"), "Demo", SOURCE);
     Path config = Files.writeString(directory.resolve("ebb.yaml"), "param:\n  token: " + SECRET);
     ebb = new EbbProcesses(directory);
-    ebb.startCluster(1, "--pipeline=demo", "--jar=" + directory.resolve("demo.jar"), "--config=" + config);
+    ebb.startCluster(
+        1, "--pipeline=demo", "--jar=" + directory.resolve("demo.jar"), "--config=" + config);
   }
 
   @AfterAll
@@ -54,11 +56,12 @@ class LocalUsersIT {
   @Test
   void showsNoParameterInACommandLine() throws IOException {
     var commandLines = new ArrayList<String>();
-for (ProcessHandle process : ProcessHandle.current().descendants().toList()) {
-// ProcessHandle.Info truncates a command line to one page.
-commandLines.add(Files.readString(Path.of("/proc/" + process.pid() + "/cmdline"))); }
+    for (ProcessHandle process : ProcessHandle.current().descendants().toList()) {
+      // ProcessHandle.Info truncates a command line to one page.
+      commandLines.add(Files.readString(Path.of("/proc/" + process.pid() + "/cmdline")));
+    }
 
-assertThat(commandLines)
+    assertThat(commandLines)
         .anyMatch(line -> line.contains("--id=1"))
         .noneMatch(line -> line.contains(SECRET));
     assertThat(Files.getPosixFilePermissions(directory.resolve("data-1/node-arguments")))
@@ -87,8 +90,10 @@ assertThat(commandLines)
   /** Returns the start of the response. {@code request} is a format of printf. */
   private static String sendRequest(int userId, int port, String request) throws IOException {
     assumeThat(System.getProperty("user.name")).isEqualTo("root");
-    String script = "exec 3<>/dev/tcp/127.0.0.1/" + port + " && printf \"$0\" >&3 && head -c 12 <&3";
-    Process client = new ProcessBuilder("setpriv", "--reuid=" + userId, "bash", "-c", script, request).start();
+    String script =
+        "exec 3<>/dev/tcp/127.0.0.1/" + port + " && printf \"$0\" >&3 && head -c 12 <&3";
+    Process client =
+        new ProcessBuilder("setpriv", "--reuid=" + userId, "bash", "-c", script, request).start();
     return new String(client.getInputStream().readAllBytes(), StandardCharsets.ISO_8859_1);
   }
 }

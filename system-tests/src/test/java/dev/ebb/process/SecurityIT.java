@@ -1,6 +1,5 @@
 package dev.ebb.process;
 
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -36,6 +35,7 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -61,7 +61,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Uses every port of a cluster with TLS, with the right credentials and with wrong ones. */
@@ -87,7 +86,7 @@ class SecurityIT {
     runEbb("credentials", "create", credentials, "--hosts=127.0.0.1");
     runEbb("credentials", "create", foreignCredentials, "--tls-files", credentials.resolve("node"));
     runEbb("credentials", "add-user", credentials, "reports", "consume", "--groups=shared-*");
-var arguments = List.of("--workers=1", "--credentials=" + credentials.resolve("node"));
+    var arguments = List.of("--workers=1", "--credentials=" + credentials.resolve("node"));
     cluster =
         new LocalCluster(
             new LocalCluster.Config(
@@ -182,19 +181,23 @@ var arguments = List.of("--workers=1", "--credentials=" + credentials.resolve("n
   }
 
   @Test
-void sharesAGroupOnlyWithAdministratorsAndGrantees() {
-for (String user : List.of("consumer", "admin", "reports", "consumer")) { commitOffset(user, "shared-1"); }
-commitOffset("consumer", "private");
+  void sharesAGroupOnlyWithAdministratorsAndGrantees() {
+    for (String user : List.of("consumer", "admin", "reports", "consumer")) {
+      commitOffset(user, "shared-1");
+    }
+    commitOffset("consumer", "private");
 
-try (var member = createGroupConsumer("reports", "private")) {
-var partition = new TopicPartition("rejects", 0);
-assertThat(member.committed(Set.of(partition))).containsValue(new OffsetAndMetadata(0));
-member.subscribe(List.of("rejects"));
-assertThatThrownBy(() -> member.poll(TIMEOUT)).isInstanceOf(GroupAuthorizationException.class);
-}}
+    try (var member = createGroupConsumer("reports", "private")) {
+      var partition = new TopicPartition("rejects", 0);
+      assertThat(member.committed(Set.of(partition))).containsValue(new OffsetAndMetadata(0));
+      member.subscribe(List.of("rejects"));
+      assertThatThrownBy(() -> member.poll(TIMEOUT))
+          .isInstanceOf(GroupAuthorizationException.class);
+    }
+  }
 
-@Test
-void refusesAKafkaClientWithAWrongToken() {
+  @Test
+  void refusesAKafkaClientWithAWrongToken() {
     assertThatThrownBy(() -> sendRecord(readSettings(foreignCredentials, "producer")))
         .rootCause()
         .isInstanceOf(SaslAuthenticationException.class);
@@ -415,9 +418,12 @@ void refusesAKafkaClientWithAWrongToken() {
   }
 
   private static void commitOffset(String user, String groupId) {
-try (var consumer = createGroupConsumer(user, groupId)) { consumer.commitSync(Map.of(new TopicPartition("rejects", 0), new OffsetAndMetadata(0))); } }
+    try (var consumer = createGroupConsumer(user, groupId)) {
+      consumer.commitSync(Map.of(new TopicPartition("rejects", 0), new OffsetAndMetadata(0)));
+    }
+  }
 
-private static KafkaConsumer<String, String> createGroupConsumer(String user, String groupId) {
+  private static KafkaConsumer<String, String> createGroupConsumer(String user, String groupId) {
     Map<String, Object> settings = readSettings(credentials, user);
     settings.putAll(Map.of("group.id", groupId, "enable.auto.commit", false));
     return new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());

@@ -6,11 +6,8 @@ import dev.ebb.cluster.security.NodeCredentials;
 import dev.ebb.cluster.security.Right;
 import dev.ebb.cluster.security.Tls;
 import dev.ebb.cluster.security.User;
-import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.Collections;
@@ -65,24 +62,33 @@ public final class AccessPolicy {
   }
 
   void checkRights(HttpExchange exchange, List<Right> rights) {
-if (rights.contains(Right.NONE)) { return; }
-if (!credentials.isAuthenticationRequired()) { checkAuthentication(exchange); return; }
-User user = authenticateUser(exchange);
-if (Collections.disjoint(user.rights(), rights)) {
-throw createForbidden("user '" + user.name() + "' lacks the " + rights.getFirst() + " right"); } }
+    if (rights.contains(Right.NONE)) {
+      return;
+    }
+    if (!credentials.isAuthenticationRequired()) {
+      checkAuthentication(exchange);
+      return;
+    }
+    User user = authenticateUser(exchange);
+    if (Collections.disjoint(user.rights(), rights)) {
+      throw createForbidden("user '" + user.name() + "' lacks the " + rights.getFirst() + " right");
+    }
+  }
 
-void checkAuthentication(HttpExchange exchange) {
-if (credentials.isAuthenticationRequired()) { authenticateUser(exchange); }
-else if (!credentials.permitsPeer(exchange.getLocalAddress(), exchange.getRemoteAddress())) { throw createForbidden(NodeCredentials.PEER_REFUSAL); } }
+  void checkAuthentication(HttpExchange exchange) {
+    if (credentials.isAuthenticationRequired()) {
+      authenticateUser(exchange);
+    } else if (!credentials.permitsPeer(exchange.getLocalAddress(), exchange.getRemoteAddress())) {
+      throw createForbidden(NodeCredentials.PEER_REFUSAL);
+    }
+  }
 
-private User authenticateUser(HttpExchange exchange) {
+  private User authenticateUser(HttpExchange exchange) {
     Headers headers = exchange.getRequestHeaders();
     return findBearer(headers)
         .or(() -> findBasicUser(headers))
         .orElseThrow(AccessPolicy::createUnauthorized);
   }
-
-
 
   /** Only a name can be rebound to this server, so every address is accepted. */
   private boolean isKnownHost(String hostHeader) {

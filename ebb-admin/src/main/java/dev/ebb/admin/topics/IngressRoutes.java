@@ -77,9 +77,17 @@ public final class IngressRoutes {
     int recordCount =
         new JsonLines(query.find("key"), client.getWallTimeMs())
             .parseLines(body, firstLineNumber, writer::addRecord);
-    long fingerprint = isAnonymous ? 0 : RestoredProducers.createFingerprint(hashContent(query, body), recordCount);
-if (producer.isFromOtherCluster()) { restoredProducers.continueProducer(topic, producer.id(), sequence, () -> writer.flush(fingerprint)); } else { writer.flush(fingerprint); }
-return recordCount;
+    long fingerprint =
+        isAnonymous
+            ? 0
+            : RestoredProducers.createFingerprint(hashContent(query, body), recordCount);
+    if (producer.isFromOtherCluster()) {
+      restoredProducers.continueProducer(
+          topic, producer.id(), sequence, () -> writer.flush(fingerprint));
+    } else {
+      writer.flush(fingerprint);
+    }
+    return recordCount;
   }
 
   private ProducerToken identifyProducer(QueryParameters query, TopicSettings settings) {

@@ -14,8 +14,6 @@ record ProducerToken(long id, boolean isFromOtherCluster) {
   private static final int ID_DIGITS = 16;
   private static final int CHECKSUM_END = ID_DIGITS + 8;
 
-
-
   static String formatToken(long id, String clusterId) {
     String clusterHash = computeChecksum(clusterId);
     return formatId(id, clusterHash) + clusterHash;
@@ -26,9 +24,7 @@ record ProducerToken(long id, boolean isFromOtherCluster) {
       long id = HexFormat.fromHexDigitsToLong(text, 0, ID_DIGITS);
       String clusterHash = text.substring(CHECKSUM_END);
       if (text.startsWith(formatId(id, clusterHash))) {
-        return new ProducerToken(
-            id,
-            !clusterHash.equals(computeChecksum(clusterId)));
+        return new ProducerToken(id, !clusterHash.equals(computeChecksum(clusterId)));
       }
     }
     throw TopicRoutes.createInvalid("producer '" + text + "' is not from POST /producers");

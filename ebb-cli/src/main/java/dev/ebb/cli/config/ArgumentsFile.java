@@ -10,7 +10,9 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Passes options to a child process in a private file, since every user can read a command line. */
+/**
+ * Passes options to a child process in a private file, since every user can read a command line.
+ */
 public final class ArgumentsFile {
   private static final String OPTION_PREFIX = "--arguments-file=";
   private static final Codec<List<String>> CODEC = Codecs.ofList(Codecs.STRING);
@@ -20,7 +22,8 @@ public final class ArgumentsFile {
   /** Replaces {@code file}, and returns the argument that stands for {@code arguments}. */
   public static String writeArguments(Path file, List<String> arguments) throws IOException {
     Files.deleteIfExists(file);
-    Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    Files.createFile(
+        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     Files.write(file, CODEC.toByteArray(arguments));
     return OPTION_PREFIX + file;
   }

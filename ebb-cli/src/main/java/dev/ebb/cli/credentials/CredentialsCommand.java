@@ -1,6 +1,5 @@
 package dev.ebb.cli.credentials;
 
-import java.util.Objects;
 import dev.ebb.cluster.security.Right;
 import dev.ebb.cluster.security.Secrets;
 import dev.ebb.cluster.security.User;
@@ -10,6 +9,7 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -65,16 +65,27 @@ public final class CredentialsCommand {
       @Parameters(paramLabel = "NAME") String name,
       @Parameters(paramLabel = "RIGHT,...", description = "produce, consume, monitor, administer.")
           String rights,
-@Option(names = "--groups", paramLabel = "GROUP", split = ",", description = "Other users' consumer groups that it may use. A final * is a wildcard.") @Nullable List<String> groups)
+      @Option(
+              names = "--groups",
+              paramLabel = "GROUP",
+              split = ",",
+              description =
+                  "Other users' consumer groups that it may use. A final * is a wildcard.")
+          @Nullable List<String> groups)
       throws IOException {
     try {
-      addUser(new CredentialsDirectory(root), name, Right.parseList(rights), Objects.requireNonNullElse(groups, List.of()));
+      addUser(
+          new CredentialsDirectory(root),
+          name,
+          Right.parseList(rights),
+          Objects.requireNonNullElse(groups, List.of()));
     } catch (IllegalArgumentException failure) {
       throw new ConfigurationException(String.valueOf(failure.getMessage()), failure);
     }
   }
 
-  private static void addUser(CredentialsDirectory directory, String name, Collection<Right> rights, List<String> groups)
+  private static void addUser(
+      CredentialsDirectory directory, String name, Collection<Right> rights, List<String> groups)
       throws IOException {
     var user = new User(name, Set.copyOf(rights), Secrets.createSecret(), groups);
     System.out.println(directory.addUser(user) + ": may " + user.rights());

@@ -41,9 +41,11 @@ record ClusterDirectory(Path root) {
     return root.resolve("logs").resolve(node + ".log");
   }
 
-  Path getArgumentsFile() { return root.resolve("node-arguments"); }
+  Path getArgumentsFile() {
+    return root.resolve("node-arguments");
+  }
 
-Path getStoreDirectory() {
+  Path getStoreDirectory() {
     return root.resolve("store");
   }
 

@@ -1,11 +1,11 @@
 package dev.ebb.cli.local;
 
-import dev.ebb.cli.config.ArgumentsFile;
 import static dev.ebb.cli.local.ClusterDirectory.HOST;
 
 import dev.ebb.admin.AdminServer;
 import dev.ebb.admin.UploadRoutes;
 import dev.ebb.admin.monitoring.MonitoringRoutes;
+import dev.ebb.cli.config.ArgumentsFile;
 import dev.ebb.cli.config.ConfigFile;
 import dev.ebb.cli.credentials.CredentialsOption;
 import dev.ebb.cli.options.DataDirectoryLock;
@@ -121,7 +121,8 @@ public final class LocalCommand implements Callable<Integer> {
               directory.loadCoordinators(),
               workers.min(),
               kafkaPort,
-              ArgumentsFile.writeArguments(directory.getArgumentsFile(), createSharedArguments(directory, workers)));
+              ArgumentsFile.writeArguments(
+                  directory.getArgumentsFile(), createSharedArguments(directory, workers)));
       runCluster(commands);
     }
     return 0;

@@ -13,7 +13,8 @@ import java.util.SortedMap;
  * Builds the command line of each node of a local cluster.
  *
  * @param kafkaPort the port of node 1, which clients bootstrap from
- * @param argumentsFileOption stands for the options of {@code ebb node} that are the same on every node
+ * @param argumentsFileOption stands for the options of {@code ebb node} that are the same on every
+ *     node
  */
 record NodeCommandFactory(
     ClusterDirectory directory,

@@ -107,7 +107,8 @@ public final class Catalog {
             update.revision(),
             update.timeMs(),
             Objects.requireNonNullElse(update.generation(), previous.generation()),
-            List.copyOf(offsets), update.owner());
+            List.copyOf(offsets),
+            update.owner());
     long addedBytes = group.estimateBytes() - (previous.exists() ? previous.estimateBytes() : 0);
     while (addedBytes > 0 && groupBytes + addedBytes > MAX_GROUP_BYTES) {
       GroupRecord oldest =

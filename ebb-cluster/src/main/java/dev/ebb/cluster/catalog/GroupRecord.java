@@ -1,10 +1,10 @@
 package dev.ebb.cluster.catalog;
 
-import org.jspecify.annotations.Nullable;
-import dev.ebb.api.compat.Since;
 import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.Since;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A consumer group as it is stored.
@@ -18,7 +18,8 @@ public record GroupRecord(
     long revision,
     long updateTimeMs,
     Generation generation,
-    List<CommittedOffset> offsets, @Since(Revision.V4) @Nullable String owner) {
+    List<CommittedOffset> offsets,
+    @Since(Revision.V4) @Nullable String owner) {
   public static final long ABSENT_REVISION = 0;
 
   /** Kafka's default for {@code offsets.retention.minutes}. */

@@ -34,7 +34,8 @@ public record Layout(
     List<StageDescriptor> stages,
     List<Link> links,
     @Since(Revision.V4) ClassHistory classHistory,
-    @Since(Revision.V4) int firstBinaryVersion, @Since(Revision.V4) Map<Integer, StageOutline> outlines) {
+    @Since(Revision.V4) int firstBinaryVersion,
+    @Since(Revision.V4) Map<Integer, StageOutline> outlines) {
   /** What precedes version 1. */
   public static final Layout EMPTY = new Layout(0, List.of(), List.of(), List.of());
 
@@ -241,7 +242,8 @@ public record Layout(
                       chain.downstreamChains());
                 })
             .toList();
-    return new Layout(version, resharded, stages, links, classHistory, firstBinaryVersion, outlines);
+    return new Layout(
+        version, resharded, stages, links, classHistory, firstBinaryVersion, outlines);
   }
 
   public Layout withStages(List<StageDescriptor> newStages) {
@@ -249,9 +251,12 @@ public record Layout(
         version, chains, List.copyOf(newStages), links, classHistory, firstBinaryVersion, outlines);
   }
 
-  public Layout withOutlines(Map<Integer, StageOutline> newOutlines) { return new Layout(version, chains, stages, links, classHistory, firstBinaryVersion, newOutlines); }
+  public Layout withOutlines(Map<Integer, StageOutline> newOutlines) {
+    return new Layout(
+        version, chains, stages, links, classHistory, firstBinaryVersion, newOutlines);
+  }
 
-public Layout withClassHistory(ClassHistory newHistory) {
+  public Layout withClassHistory(ClassHistory newHistory) {
     return new Layout(version, chains, stages, links, newHistory, firstBinaryVersion, outlines);
   }
 

@@ -15,14 +15,18 @@ final class LocalPeers {
   private static final int ROOT_USER_ID = 0;
 
   /** Null on a kernel without sock_diag, where each lookup reads all sockets from /proc. */
-  private static final @Nullable SocketDiagnostics DIAGNOSTICS = SocketDiagnostics.tryOpen().orElse(null);
+  private static final @Nullable SocketDiagnostics DIAGNOSTICS =
+      SocketDiagnostics.tryOpen().orElse(null);
 
   private LocalPeers() {}
 
   /** Returns whether the socket at {@code peer} is open, and is this process's user's or root's. */
   static boolean isTrusted(InetSocketAddress local, InetSocketAddress peer) {
     try {
-      OptionalLong ownerId = DIAGNOSTICS != null ? DIAGNOSTICS.findOwner(peer, local) : SocketTables.SYSTEM.findOwner(peer, local);
+      OptionalLong ownerId =
+          DIAGNOSTICS != null
+              ? DIAGNOSTICS.findOwner(peer, local)
+              : SocketTables.SYSTEM.findOwner(peer, local);
       int userId = (int) Files.getAttribute(Path.of("/proc/self"), "unix:uid");
       return isUserOrRoot(ownerId, Integer.toUnsignedLong(userId));
     } catch (IOException failure) {

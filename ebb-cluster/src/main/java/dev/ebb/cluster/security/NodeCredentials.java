@@ -1,8 +1,8 @@
 package dev.ebb.cluster.security;
 
-import java.net.SocketAddress;
-import java.net.InetSocketAddress;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -19,9 +19,10 @@ public final class NodeCredentials {
   public static final String USERS_FILE = "users";
 
   /** Why {@link #permitsPeer} has returned false. */
-public static final String PEER_REFUSAL = "without --credentials, a node accepts only open sockets of root and of its own user";
+  public static final String PEER_REFUSAL =
+      "without --credentials, a node accepts only open sockets of root and of its own user";
 
-/** For nodes that listen on loopback only, and rely on {@link #permitsPeer}. */
+  /** For nodes that listen on loopback only, and rely on {@link #permitsPeer}. */
   public static final NodeCredentials NONE = new NodeCredentials("no credentials", null, null);
 
   private static final String MAC_ALGORITHM = "HmacSHA256";
@@ -48,11 +49,17 @@ public static final String PEER_REFUSAL = "without --credentials, a node accepts
     return users != null;
   }
 
-  /** Returns whether a connection may proceed. With credentials, any peer may try to authenticate. */
-public boolean permitsPeer(@Nullable SocketAddress local, @Nullable SocketAddress peer) {
-return isAuthenticationRequired() || (local instanceof InetSocketAddress localSocket && peer instanceof InetSocketAddress peerSocket && LocalPeers.isTrusted(localSocket, peerSocket)); }
+  /**
+   * Returns whether a connection may proceed. With credentials, any peer may try to authenticate.
+   */
+  public boolean permitsPeer(@Nullable SocketAddress local, @Nullable SocketAddress peer) {
+    return isAuthenticationRequired()
+        || (local instanceof InetSocketAddress localSocket
+            && peer instanceof InetSocketAddress peerSocket
+            && LocalPeers.isTrusted(localSocket, peerSocket));
+  }
 
-public List<User> getUsers() {
+  public List<User> getUsers() {
     return users != null ? users : List.of();
   }
 

@@ -3,6 +3,7 @@ package dev.ebb.cluster.security;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -40,8 +41,10 @@ final class SocketDiagnostics {
   private static final int USER_OFFSET = 80;
   private static final int INODE_OFFSET = 84;
 
-  private static final FunctionDescriptor TRANSFER = FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG);
-  private static final MethodHandle SOCKET = findFunction("socket", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
+  private static final FunctionDescriptor TRANSFER =
+      FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG);
+  private static final MethodHandle SOCKET =
+      findFunction("socket", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
   private static final MethodHandle WRITE = findFunction("write", TRANSFER);
   private static final MethodHandle READ = findFunction("read", TRANSFER);
 
@@ -57,16 +60,20 @@ final class SocketDiagnostics {
     InetAddress host = InetAddress.getLoopbackAddress();
     // A kernel without the tcp_diag module answers as it does for an unknown socket.
     try (var listener = new ServerSocket(0, 1, host)) {
-      var diagnostics = new SocketDiagnostics(callFunction(SOCKET, AF_NETLINK, SOCK_DGRAM, NETLINK_SOCK_DIAG));
+      var diagnostics =
+          new SocketDiagnostics(callFunction(SOCKET, AF_NETLINK, SOCK_DGRAM, NETLINK_SOCK_DIAG));
       var address = new InetSocketAddress(host, listener.getLocalPort());
-      return diagnostics.findOwner(address, new InetSocketAddress(host, 0)).isPresent() ? Optional.of(diagnostics) : Optional.empty();
+      return diagnostics.findOwner(address, new InetSocketAddress(host, 0)).isPresent()
+          ? Optional.of(diagnostics)
+          : Optional.empty();
     } catch (IOException _) {
       return Optional.empty();
     }
   }
 
   /** Returns the id of the user who has an open socket from {@code source} to {@code target}. */
-  synchronized OptionalLong findOwner(InetSocketAddress source, InetSocketAddress target) throws IOException {
+  synchronized OptionalLong findOwner(InetSocketAddress source, InetSocketAddress target)
+      throws IOException {
     ByteBuffer message = buffer.asByteBuffer().order(ByteOrder.nativeOrder());
     message.putInt(REQUEST_BYTES).putShort(SOCK_DIAG_BY_FAMILY).putShort(NLM_F_REQUEST).putLong(0);
     message.put(source.getAddress() instanceof Inet4Address ? AF_INET : AF_INET6);
@@ -81,10 +88,13 @@ final class SocketDiagnostics {
     callFunction(READ, descriptor, buffer, buffer.byteSize());
 
     // If there is no such connection, the kernel describes a listener on the source's port.
-    boolean hasTarget = Short.toUnsignedInt(message.getShort(TARGET_PORT_OFFSET)) == target.getPort();
+    boolean hasTarget =
+        Short.toUnsignedInt(message.getShort(TARGET_PORT_OFFSET)) == target.getPort();
     message.order(ByteOrder.nativeOrder());
     // A socket that its process has closed has no inode, and is reported as root's.
-    return message.getShort(TYPE_OFFSET) == SOCK_DIAG_BY_FAMILY && hasTarget && message.getInt(INODE_OFFSET) != 0
+    return message.getShort(TYPE_OFFSET) == SOCK_DIAG_BY_FAMILY
+            && hasTarget
+            && message.getInt(INODE_OFFSET) != 0
         ? OptionalLong.of(Integer.toUnsignedLong(message.getInt(USER_OFFSET)))
         : OptionalLong.empty();
   }

@@ -19,17 +19,19 @@ record SocketTables(List<Path> tables) {
   /** A read can skip a socket while others open and close. */
   private static final int READ_ATTEMPT_COUNT = 3;
 
-  
   private static final int LOCAL_COLUMN = 1;
   private static final int REMOTE_COLUMN = 2;
   private static final int USER_COLUMN = 7;
   private static final int INODE_COLUMN = 9;
 
-/** Returns the id of the user who has an open socket from {@code source} to {@code target}. */
-OptionalLong findOwner(InetSocketAddress source, InetSocketAddress target) throws IOException {
-OptionalLong ownerId = OptionalLong.empty();
-for (int attempt = 0; attempt < READ_ATTEMPT_COUNT && ownerId.isEmpty(); attempt++) { ownerId = scanTables(source, target); }
-return ownerId; }
+  /** Returns the id of the user who has an open socket from {@code source} to {@code target}. */
+  OptionalLong findOwner(InetSocketAddress source, InetSocketAddress target) throws IOException {
+    OptionalLong ownerId = OptionalLong.empty();
+    for (int attempt = 0; attempt < READ_ATTEMPT_COUNT && ownerId.isEmpty(); attempt++) {
+      ownerId = scanTables(source, target);
+    }
+    return ownerId;
+  }
 
   private OptionalLong scanTables(InetSocketAddress source, InetSocketAddress target)
       throws IOException {

@@ -1,10 +1,10 @@
 package dev.ebb.cluster.security;
 
-import java.util.List;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.Collections;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -12,7 +12,8 @@ import java.util.stream.Collectors;
  * A client's identity.
  *
  * @param token the SCRAM password on the Kafka port, and the token on the HTTP port
- * @param grantedGroups the consumer groups of other users that this one may change; a final {@code *} matches any suffix
+ * @param grantedGroups the consumer groups of other users that this one may change; a final {@code
+ *     *} matches any suffix
  */
 public record User(String name, Set<Right> rights, String token, List<String> grantedGroups) {
   public User {
@@ -23,30 +24,45 @@ public record User(String name, Set<Right> rights, String token, List<String> gr
     }
     Secrets.checkSecret("a user's token", token);
     rights = Collections.unmodifiableSet(EnumSet.copyOf(rights));
-if (!grantedGroups.stream().allMatch(group -> group.matches("[^\\s,]+"))) {
-throw new IllegalArgumentException("a granted group must not be empty, or contain a space or a comma"); }
-grantedGroups = List.copyOf(grantedGroups); }
+    if (!grantedGroups.stream().allMatch(group -> group.matches("[^\\s,]+"))) {
+      throw new IllegalArgumentException(
+          "a granted group must not be empty, or contain a space or a comma");
+    }
+    grantedGroups = List.copyOf(grantedGroups);
+  }
 
-public User(String name, Set<Right> rights, String token) { this(name, rights, token, List.of()); }
+  public User(String name, Set<Right> rights, String token) {
+    this(name, rights, token, List.of());
+  }
 
   /** Parses a line of the users file: {@code NAME RIGHT,... TOKEN [GROUP,...]}. */
   static User parseLine(String line) {
     String[] fields = line.split("\\s+", -1);
     if (fields.length != 3 && fields.length != 4) {
-      throw new IllegalArgumentException("the line is not of the form NAME RIGHT,... TOKEN [GROUP,...]");
+      throw new IllegalArgumentException(
+          "the line is not of the form NAME RIGHT,... TOKEN [GROUP,...]");
     }
     List<String> groups = fields.length == 4 ? List.of(fields[3].split(",", -1)) : List.of();
-return new User(fields[0], Right.parseList(fields[1]), fields[2], groups);
+    return new User(fields[0], Right.parseList(fields[1]), fields[2], groups);
   }
 
   /** Returns the user's line of the users file, which includes the token. */
   public String formatLine() {
     String rightNames = rights.stream().map(Right::toString).collect(Collectors.joining(","));
-    return String.join(" ", name, rightNames, token, String.join(",", grantedGroups)).strip() + "\n"; }
+    return String.join(" ", name, rightNames, token, String.join(",", grantedGroups)).strip()
+        + "\n";
+  }
 
-/** Returns whether the user may change the group {@code groupId}, whoever owns it. */
-public boolean isGrantedGroup(String groupId) {
-return rights.contains(Right.ADMINISTER) || grantedGroups.stream().anyMatch(group -> group.endsWith("*") ? groupId.startsWith(group.substring(0, group.length() - 1)) : groupId.equals(group)); }
+  /** Returns whether the user may change the group {@code groupId}, whoever owns it. */
+  public boolean isGrantedGroup(String groupId) {
+    return rights.contains(Right.ADMINISTER)
+        || grantedGroups.stream()
+            .anyMatch(
+                group ->
+                    group.endsWith("*")
+                        ? groupId.startsWith(group.substring(0, group.length() - 1))
+                        : groupId.equals(group));
+  }
 
   /** Compares in constant time. */
   public boolean hasToken(String candidate) {

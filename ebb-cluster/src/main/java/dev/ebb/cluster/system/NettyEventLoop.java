@@ -242,7 +242,13 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   private static ThreadFactory createThreadFactory(String namePrefix) {
-    return Thread.ofPlatform().name(namePrefix, 1).daemon().factory();
+    ThreadFactory factory = Thread.ofPlatform().name(namePrefix, 1).daemon().factory();
+    return work -> {
+      Thread thread = factory.newThread(work);
+      // A read of state can start it, and it would then inherit the pipeline's class loader.
+      thread.setContextClassLoader(NettyEventLoop.class.getClassLoader());
+      return thread;
+    };
   }
 
   private final class Timer implements Runnable, Cancellable {

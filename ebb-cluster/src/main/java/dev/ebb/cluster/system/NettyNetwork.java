@@ -1,6 +1,5 @@
 package dev.ebb.cluster.system;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.io.Cancellable;
@@ -26,6 +25,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -179,17 +179,24 @@ public final class NettyNetwork implements Network, AutoCloseable {
     var handshake = new Handshake(credentials, channel);
     String greeting = createGreeting(connection.endpoint.protocol());
     var isFirstFrame = new AtomicBoolean(true);
-connection.attach(channel, frame -> {
-// Another user may listen on a stopped node's port. A socket has an owner once accepted.
-if (isFirstFrame.getAndSet(false) && !credentials.permitsPeer(channel.localAddress(), channel.remoteAddress())) {
-throw new DecodingException(NodeCredentials.PEER_REFUSAL); }
-return handshake.handleServerFrame(frame, greeting); });
+    connection.attach(
+        channel,
+        frame -> {
+          // Another user may listen on a stopped node's port. A socket has an owner once accepted.
+          if (isFirstFrame.getAndSet(false)
+              && !credentials.permitsPeer(channel.localAddress(), channel.remoteAddress())) {
+            throw new DecodingException(NodeCredentials.PEER_REFUSAL);
+          }
+          return handshake.handleServerFrame(frame, greeting);
+        });
   }
 
   private void awaitGreeting(Channel channel) {
     if (!credentials.permitsPeer(channel.localAddress(), channel.remoteAddress())) {
-unauthenticatedChannels.reject(channel, NodeCredentials.PEER_REFUSAL); return; }
-unauthenticatedChannels.add(channel);
+      unauthenticatedChannels.reject(channel, NodeCredentials.PEER_REFUSAL);
+      return;
+    }
+    unauthenticatedChannels.add(channel);
     credentials.getTls().ifPresent(tls -> tls.addServerHandler(channel));
     var handshake = new Handshake(credentials, channel);
     Consumer<byte[]> greetingConsumer =

@@ -56,7 +56,8 @@ class CatalogTest {
   void keepsAllOfAPartitionInWhichASubscribedGroupHasNoOffset() {
     var generation = new Generation(1, "consumer", "", List.of());
     catalog.apply(
-        new CatalogChange.UpdateGroup("group", 0, 1, 0, generation, List.of(createOffset(1, 5)), /* owner= */ null));
+        new CatalogChange.UpdateGroup(
+            "group", 0, 1, 0, generation, List.of(createOffset(1, 5)), /* owner= */ null));
     assertThat(catalog.answer(new CatalogQuery.FindUnreadOffsets("topic", List.of(0, 1, 2), 0)))
         .isEqualTo(new CatalogAnswer.UnreadOffsets(List.of(0L, 5L, 0L)));
     assertThat(catalog.answer(new CatalogQuery.FindUnreadOffsets("other", List.of(0), 0)))
@@ -83,7 +84,13 @@ class CatalogTest {
       CommittedOffset... offsets) {
     return catalog.apply(
         new CatalogChange.UpdateGroup(
-            groupId, expectedRevision, revision, timeMs, null, List.of(offsets), /* owner= */ null));
+            groupId,
+            expectedRevision,
+            revision,
+            timeMs,
+            null,
+            List.of(offsets),
+            /* owner= */ null));
   }
 
   private static List<CommittedOffset> getOffsets(Catalog catalog, String groupId) {

@@ -1,6 +1,7 @@
 package dev.ebb.cluster.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

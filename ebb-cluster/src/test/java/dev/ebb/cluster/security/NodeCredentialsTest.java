@@ -1,12 +1,12 @@
 package dev.ebb.cluster.security;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -32,14 +32,14 @@ class NodeCredentialsTest {
   }
 
   @Test
-void readsTheGrantedGroups() throws IOException {
-var user = new User("ada", Set.of(Right.CONSUME), TOKEN, List.of("billing", "reports-*"));
-writeUsers(user.formatLine());
+  void readsTheGrantedGroups() throws IOException {
+    var user = new User("ada", Set.of(Right.CONSUME), TOKEN, List.of("billing", "reports-*"));
+    writeUsers(user.formatLine());
 
-assertThat(NodeCredentials.load(directory).getUsers()).containsExactly(user);
-}
+    assertThat(NodeCredentials.load(directory).getUsers()).containsExactly(user);
+  }
 
-@ParameterizedTest
+  @ParameterizedTest
   @CsvSource({
     "bob TOKEN, not of the form",
     "bob TOKEN produce, a right is not one of",

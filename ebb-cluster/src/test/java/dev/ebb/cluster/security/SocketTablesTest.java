@@ -36,7 +36,9 @@ class SocketTablesTest {
                 .formatted(host, ownerId, inode));
     var client = new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 50_000);
     var server = new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 8080);
-    assertThat(LocalPeers.isUserOrRoot(new SocketTables(List.of(table)).findOwner(client, server), 1000))
+    assertThat(
+            LocalPeers.isUserOrRoot(
+                new SocketTables(List.of(table)).findOwner(client, server), 1000))
         .isEqualTo(expected);
   }
 }

@@ -1,6 +1,5 @@
 package dev.ebb.gateway.group;
 
-import dev.ebb.cluster.security.User;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.catalog.CatalogChange;
 import dev.ebb.cluster.catalog.CatalogClient;
@@ -9,6 +8,7 @@ import dev.ebb.cluster.catalog.Generation;
 import dev.ebb.cluster.catalog.GroupRecord;
 import dev.ebb.cluster.catalog.Renumbering;
 import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.security.User;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -224,10 +224,14 @@ public final class Group {
     return isClosed;
   }
 
-  boolean isUnused() { return state == State.EMPTY && writer.isIdle(); }
+  boolean isUnused() {
+    return state == State.EMPTY && writer.isIdle();
+  }
 
-/** See {@link GroupWriter#authorizeUser}. */
-boolean authorizeUser(User user) { return writer.authorizeUser(user); }
+  /** See {@link GroupWriter#authorizeUser}. */
+  boolean authorizeUser(User user) {
+    return writer.authorizeUser(user);
+  }
 
   /** Sends all waiting clients to look for the coordinator again. */
   void close() {

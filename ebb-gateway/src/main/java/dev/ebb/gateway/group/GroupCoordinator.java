@@ -1,13 +1,12 @@
 package dev.ebb.gateway.group;
 
-import org.jspecify.annotations.Nullable;
-import dev.ebb.cluster.security.User;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.catalog.CatalogAnswer;
 import dev.ebb.cluster.catalog.CatalogChange;
 import dev.ebb.cluster.catalog.CommittedOffset;
 import dev.ebb.cluster.catalog.GroupRecord;
 import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.security.User;
 import dev.ebb.worker.topic.TopicService;
 import dev.ebb.worker.topic.TopicService.Broker;
 import java.time.Duration;
@@ -19,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /** Assigns groups to workers, and holds this worker's groups while they are in use. */
 public final class GroupCoordinator {
@@ -68,15 +68,25 @@ public final class GroupCoordinator {
   }
 
   /**
-* Like {@link #accessGroup}, for a request that may change the group's members or offsets.
-*
-* @param user null if the node has no credentials
-*/
-public void modifyGroup(String groupId, @Nullable User user, Consumer<Errors> onError, Consumer<Group> action) {
-accessGroup(groupId, onError, group -> {
-if (user == null || group.authorizeUser(user)) { action.accept(group); } else { onError.accept(Errors.GROUP_AUTHORIZATION_FAILED); } }); }
+   * Like {@link #accessGroup}, for a request that may change the group's members or offsets.
+   *
+   * @param user null if the node has no credentials
+   */
+  public void modifyGroup(
+      String groupId, @Nullable User user, Consumer<Errors> onError, Consumer<Group> action) {
+    accessGroup(
+        groupId,
+        onError,
+        group -> {
+          if (user == null || group.authorizeUser(user)) {
+            action.accept(group);
+          } else {
+            onError.accept(Errors.GROUP_AUTHORIZATION_FAILED);
+          }
+        });
+  }
 
-/** Reads a group from the coordinators. This worker's copy has no offsets, and may be stale. */
+  /** Reads a group from the coordinators. This worker's copy has no offsets, and may be stale. */
   private void readGroup(String groupId, Consumer<Errors> onError, Consumer<GroupRecord> action) {
     if (checkReadable(groupId, onError)) {
       loop.whenSucceeded(service.getCatalog().describeGroup(groupId), action);

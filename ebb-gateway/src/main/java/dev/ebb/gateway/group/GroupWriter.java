@@ -1,7 +1,5 @@
 package dev.ebb.gateway.group;
 
-import dev.ebb.cluster.security.Right;
-import dev.ebb.cluster.security.User;
 import dev.ebb.cluster.Outcome;
 import dev.ebb.cluster.catalog.Catalog;
 import dev.ebb.cluster.catalog.CatalogChange;
@@ -10,6 +8,8 @@ import dev.ebb.cluster.catalog.CommittedOffset;
 import dev.ebb.cluster.catalog.Generation;
 import dev.ebb.cluster.catalog.GroupRecord;
 import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.security.Right;
+import dev.ebb.cluster.security.User;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -28,7 +28,7 @@ final class GroupWriter {
   private final Runnable onConflict;
   private long revision;
   private boolean hasOffsets;
-private @Nullable String owner;
+  private @Nullable String owner;
   private Update queued = new Update();
   private @Nullable Update inFlight;
 
@@ -57,19 +57,23 @@ private @Nullable String owner;
     this.onConflict = onConflict;
     groupId = stored.id();
     revision = stored.revision();
-owner = stored.owner();
+    owner = stored.owner();
     hasOffsets = !stored.offsets().isEmpty();
   }
 
   /**
-* Returns whether {@code user} may change the group. If that has no owner, the next update stores
-* {@code user} as its owner, unless an administrator is changing a group that exists.
-*/
-boolean authorizeUser(User user) {
-if (owner == null && (revision == GroupRecord.ABSENT_REVISION || !user.rights().contains(Right.ADMINISTER))) { owner = user.name(); }
-return user.name().equals(owner) || user.isGrantedGroup(groupId); }
+   * Returns whether {@code user} may change the group. If that has no owner, the next update stores
+   * {@code user} as its owner, unless an administrator is changing a group that exists.
+   */
+  boolean authorizeUser(User user) {
+    if (owner == null
+        && (revision == GroupRecord.ABSENT_REVISION || !user.rights().contains(Right.ADMINISTER))) {
+      owner = user.name();
+    }
+    return user.name().equals(owner) || user.isGrantedGroup(groupId);
+  }
 
-boolean isIdle() {
+  boolean isIdle() {
     return inFlight == null;
   }
 
@@ -127,7 +131,8 @@ boolean isIdle() {
                 nextRevision,
                 loop.getWallTimeMs(),
                 update.generation,
-                List.copyOf(update.offsets), owner);
+                List.copyOf(update.offsets),
+                owner);
     loop.whenSucceeded(
         catalog.changeCatalog(change), outcome -> finishUpdate(update, nextRevision, outcome));
   }

@@ -1,11 +1,11 @@
 package dev.ebb.gateway.handler;
 
-import org.jspecify.annotations.Nullable;
 import dev.ebb.cluster.security.User;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.message.SaslHandshakeResponseData;
+import org.jspecify.annotations.Nullable;
 
 /** Answers the SASL requests of one connection. */
 public interface Authenticator {
@@ -14,7 +14,6 @@ public interface Authenticator {
 
   SaslAuthenticateResponseData answerScramMessage(SaslAuthenticateRequestData request);
 
-
-/** Returns null before the client has authenticated, and if the node has no credentials. */
-@Nullable User getUser();
+  /** Returns null before the client has authenticated, and if the node has no credentials. */
+  @Nullable User getUser();
 }

@@ -14,10 +14,10 @@ import net.jpountz.xxhash.XXHashFactory;
  * @param fingerprint a hash of the keys, values and headers, followed by one of the timestamps
  * @param minAgeMs the age at its arrival of the record that is dated closest to that
  */
-record KafkaJsIdentity(long fingerprint,  long minAgeMs) {
+record KafkaJsIdentity(long fingerprint, long minAgeMs) {
   private static final long TIMESTAMP_MASK = 0xffff;
 
-  static KafkaJsIdentity of(List<Message> messages,  long arrivalMs) {
+  static KafkaJsIdentity of(List<Message> messages, long arrivalMs) {
     var encoder = new Encoder();
     long timestampHash = 0;
     long minAgeMs = Long.MAX_VALUE / 2;
@@ -36,9 +36,7 @@ record KafkaJsIdentity(long fingerprint,  long minAgeMs) {
             .hash64()
             .hash(content.array(), content.offset(), content.length(), 0);
     return new KafkaJsIdentity(
-        (contentHash & ~TIMESTAMP_MASK) | (timestampHash & TIMESTAMP_MASK),
-        
-        minAgeMs);
+        (contentHash & ~TIMESTAMP_MASK) | (timestampHash & TIMESTAMP_MASK), minAgeMs);
   }
 
   static long getContentHash(long fingerprint) {

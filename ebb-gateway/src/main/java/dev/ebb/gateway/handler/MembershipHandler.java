@@ -55,7 +55,9 @@ public final class MembershipHandler {
                     protocol ->
                         new Generation.Assignor(protocol.name(), Bytes.wrap(protocol.metadata())))
                 .toList());
-    coordinator.modifyGroup(request.groupId(), exchange.getAuthenticator().getUser(),
+    coordinator.modifyGroup(
+        request.groupId(),
+        exchange.getAuthenticator().getUser(),
         onError,
         group ->
             group.join(
@@ -77,7 +79,9 @@ public final class MembershipHandler {
         .assignments()
         .forEach(each -> assignments.put(each.memberId(), Bytes.wrap(each.assignment())));
     var identity = new MemberIdentity(request.memberId(), request.groupInstanceId());
-    coordinator.modifyGroup(request.groupId(), exchange.getAuthenticator().getUser(),
+    coordinator.modifyGroup(
+        request.groupId(),
+        exchange.getAuthenticator().getUser(),
         error -> exchange.sendResponse(new SyncGroupResponseData().setErrorCode(error.code())),
         group -> group.sync(identity, request.generationId(), assignments, exchange::sendResponse));
   }
@@ -86,14 +90,18 @@ public final class MembershipHandler {
     Consumer<Errors> respond =
         error -> exchange.sendResponse(new HeartbeatResponseData().setErrorCode(error.code()));
     var identity = new MemberIdentity(request.memberId(), request.groupInstanceId());
-    coordinator.modifyGroup(request.groupId(), exchange.getAuthenticator().getUser(),
+    coordinator.modifyGroup(
+        request.groupId(),
+        exchange.getAuthenticator().getUser(),
         respond,
         group -> respond.accept(group.acceptHeartbeat(identity, request.generationId())));
   }
 
   public void handleLeave(LeaveGroupRequestData request, Exchange exchange) {
     var response = new LeaveGroupResponseData();
-    coordinator.modifyGroup(request.groupId(), exchange.getAuthenticator().getUser(),
+    coordinator.modifyGroup(
+        request.groupId(),
+        exchange.getAuthenticator().getUser(),
         error -> exchange.sendResponse(response.setErrorCode(error.code())),
         group -> {
           if (exchange.getVersion() < FIRST_LEAVE_VERSION_WITH_MEMBERS) {

@@ -85,7 +85,9 @@ public final class OffsetHandler {
       return;
     }
     var identity = new MemberIdentity(request.memberId(), request.groupInstanceId());
-    coordinator.modifyGroup(request.groupId(), exchange.getAuthenticator().getUser(),
+    coordinator.modifyGroup(
+        request.groupId(),
+        exchange.getAuthenticator().getUser(),
         respond,
         group ->
             group.commitOffsets(identity, request.generationIdOrMemberEpoch(), offsets, respond));

@@ -85,10 +85,12 @@ final class ClientSession implements Authenticator {
   }
 
   @Override
-public @Nullable User getUser() { return user; }
+  public @Nullable User getUser() {
+    return user;
+  }
 
-@Override
-public SaslHandshakeResponseData answerHandshake(
+  @Override
+  public SaslHandshakeResponseData answerHandshake(
       SaslHandshakeRequestData request, short version) {
     List<String> mechanisms =
         users == null ? List.of() : List.of(ScramUsers.MECHANISM.mechanismName());

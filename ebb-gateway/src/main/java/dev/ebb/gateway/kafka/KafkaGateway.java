@@ -198,8 +198,8 @@ public final class KafkaGateway implements AutoCloseable {
         || isIsolated.getAsBoolean()) {
       var _ = channel.close(); // The client tries its next bootstrap address, or this one again.
     } else if (!credentials.permitsPeer(channel.localAddress(), channel.remoteAddress())) {
-unauthenticatedChannels.reject(channel, NodeCredentials.PEER_REFUSAL);
-} else if (connections.size() >= Limits.MAX_CONNECTIONS && !tryCloseSilentConnection()) {
+      unauthenticatedChannels.reject(channel, NodeCredentials.PEER_REFUSAL);
+    } else if (connections.size() >= Limits.MAX_CONNECTIONS && !tryCloseSilentConnection()) {
       LOG.warn("Refusing {}: {} connections are open", channel.remoteAddress(), connections.size());
       var _ = channel.close();
     } else {

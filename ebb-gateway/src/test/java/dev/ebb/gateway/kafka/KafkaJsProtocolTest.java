@@ -137,8 +137,6 @@ class KafkaJsProtocolTest {
         .containsOnly(Errors.NONE);
   }
 
-
-
   @Test
   void rejectsAnOversizedBatchAtOnce() throws IOException {
     assertThat(produceBatches(createBatch(0, 0, "x".repeat(Limits.MAX_BATCH_BYTES))))

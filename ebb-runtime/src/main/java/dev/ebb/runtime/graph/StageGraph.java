@@ -14,6 +14,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A pipeline's stages, grouped into chains. */
 public final class StageGraph {
@@ -22,6 +23,9 @@ public final class StageGraph {
   private final List<Chain> chains;
   private final int[] chainIndexByStage;
   private final boolean[] needsWatermarksByStage;
+
+  /** The context class loader with which the pipeline was defined. */
+  final @Nullable ClassLoader classLoader = ClassLoaderScope.getCurrentLoader();
 
   /** A chain that has a stage of {@code known} gets its number there. */
   StageGraph(

@@ -83,9 +83,16 @@ public record Topology(StageGraph graph, Layout layout) {
     return layout.version();
   }
 
-  /** Returns the result of {@code step}, during which codecs have the form of this version. */
+  /** Returns the result of {@code step}, with this version's form of codecs and class loader. */
   public <T> T callInForm(Supplier<T> step) {
-    return layout.callInForm(layout.version(), step);
+    try (var _ = enterClassLoader()) {
+      return layout.callInForm(layout.version(), step);
+    }
+  }
+
+  /** Installs the context class loader with which this instance's code must run. */
+  public ClassLoaderScope enterClassLoader() {
+    return new ClassLoaderScope(graph.classLoader);
   }
 
   public Chain getChain(TaskId task) {

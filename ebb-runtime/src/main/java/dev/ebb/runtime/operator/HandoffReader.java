@@ -165,11 +165,13 @@ final class HandoffReader implements CallSite {
       Function<Object, Object> selector = sent.input().keySelector();
       if (selector != null && sender.getLinkIndex(sent) == linkIndex) {
         decoder.reset(array, offset, length);
-        Object key = selector.apply(sent.input().codec().decode(decoder));
-        // The versions have different classes, but a key's encoding cannot change.
-        return ownKeyType
-            .codec()
-            .fromByteArray(Objects.requireNonNull(sent.getKeyType()).codec().toByteArray(key));
+        try (var _ = sender.enterClassLoader()) {
+          Object key = selector.apply(sent.input().codec().decode(decoder));
+          // The versions have different classes, but a key's encoding cannot change.
+          return ownKeyType
+              .codec()
+              .fromByteArray(Objects.requireNonNull(sent.getKeyType()).codec().toByteArray(key));
+        }
       }
     }
     return null;
