@@ -48,7 +48,9 @@ public final class KeyedStream<K, T> extends Stream<T> {
 
   /**
    * Adds an inner join: one output for each pair of records with the same key that reach the stage
-   * less than {@code within} apart, by the task's time.
+   * less than {@code within} apart. Time for which the cluster holds either input back does not
+   * count: the stage keeps a record until both inputs have confirmed that they are complete up to
+   * {@code within} after its arrival. A record that arrives before that confirmation also pairs.
    */
   public <R, O> KeyedStream<K, O> join(
       String name,

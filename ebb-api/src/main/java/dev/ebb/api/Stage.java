@@ -39,6 +39,11 @@ public record Stage(
     @Nullable Windows windows();
   }
 
+  /** The function of a {@link KeyedProcess} that may be a {@link KeyedStream#join}. */
+  public interface JoinProvider {
+    boolean isJoin();
+  }
+
   /** See {@link Stream#combine}. */
   public record Combine(
       Function<Object, Object> groupSelector, BinaryOperator<Object> merger, Duration maxDelay)
@@ -95,6 +100,13 @@ public record Stage(
   /** Returns whether this stage's timers follow the watermark. */
   public boolean usesEventTime() {
     return operation instanceof KeyedProcess(var function) && function.usesEventTime();
+  }
+
+  /** Returns whether this stage's state expires by the time that its inputs have confirmed. */
+  public boolean isJoin() {
+    return operation instanceof KeyedProcess(Object function)
+        && function instanceof JoinProvider provider
+        && provider.isJoin();
   }
 
   /** Returns null unless this stage aggregates windows. */

@@ -39,7 +39,12 @@ final class TwoInputStages {
 
   /** Calls the method of {@code function} that belongs to each record's input. */
   record Dispatcher<K, L, R, O>(TwoInputFunction<K, L, R, O> function)
-      implements KeyedProcessFunction<K, Either, O> {
+      implements KeyedProcessFunction<K, Either, O>, Stage.JoinProvider {
+    @Override
+    public boolean isJoin() {
+      return function instanceof Join;
+    }
+
     @Override
     public void process(Either either, KeyedContext<K, O> context) {
       if (either.isLeft()) {

@@ -20,6 +20,7 @@ import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.operator.ChainExecutor;
 import dev.ebb.runtime.operator.ChainOutput;
+import dev.ebb.runtime.watermark.WatermarkReport;
 import dev.ebb.state.objects.DirectoryObjectStore;
 import dev.ebb.state.offline.OfflineTaskStore;
 import dev.ebb.worker.format.TaskSnapshot;
@@ -57,6 +58,7 @@ class ReshardedHeldRecordsTest {
 
   private final List<Shard> shards = new ArrayList<>();
   private final Map<Long, List<Call>> callsByKey = new TreeMap<>();
+  private final Map<TaskId, WatermarkReport> reports = new TreeMap<>();
   @TempDir private Path directory;
   private long nowMs;
 
@@ -79,6 +81,7 @@ class ReshardedHeldRecordsTest {
 
   private void sendRecords(int maxCallCount) {
     shards.clear();
+    reports.clear();
     callsByKey.clear();
     nowMs = 900 * PERIOD_MS;
     for (int index = 0; index < OLD_SHARD_COUNT; index++) {
@@ -127,6 +130,7 @@ class ReshardedHeldRecordsTest {
         .writeShards(List.of(), offsets, attempt);
     attempt.commitRestore(new ClusterSeed(deployment), new Transfers(Runnable::run, directory));
     shards.clear();
+    reports.clear();
     for (int index = 0; index < shardCount; index++) {
       Manifest manifest =
           Manifest.decode(destination.get(ClusterSeed.getCheckpointName(new TaskId(0, index))));
@@ -152,9 +156,13 @@ class ReshardedHeldRecordsTest {
           shard.handoffs.remove(), shard.executor.getTopology().getVersion());
       shard.executor.drain(() -> false);
     }
+    shard.executor.offerWatermarks(
+        WatermarkReport.mergeReports(reports.values()).createSummary().links());
+    shard.executor.drain(() -> false);
     messages.forEach(shard.executor::offerMessage);
     shard.executor.drain(() -> false);
     shard.executor.finishBlock();
+    reports.put(shard.id, shard.executor.createWatermarkReport());
   }
 
   private Topology defineTopology(int shardCount) {

@@ -56,7 +56,7 @@ class UnfinishedWorkTest {
       executor.offerMessage(new Message(null, null, List.of(), timeMs));
     }
     executor.offerMessage(new Message(null, null, List.of(), NOW_MS));
-    executor.drain(() -> false);
+    drainWithWatermarks(executor);
     executor.finishBlock();
     assertThat(executor.hasUnfinishedWork()).isTrue();
 
@@ -88,7 +88,7 @@ class UnfinishedWorkTest {
     executor.beginBlock(0, NOW_MS);
     for (long timeMs : new long[] {1, NOW_MS, NOW_MS}) {
       executor.offerMessage(new Message(null, null, List.of(), timeMs));
-      executor.drain(() -> false);
+      drainWithWatermarks(executor);
     }
     executor.finishBlock();
     Topology second =
@@ -150,7 +150,7 @@ class UnfinishedWorkTest {
     executor.limitEventTimeCalls(1);
     executor.beginBlock(0, watermarkMs);
     executor.offerMessage(new Message(null, null, List.of(), watermarkMs));
-    executor.drain(() -> false);
+    drainWithWatermarks(executor);
     executor.finishBlock();
     var blockCount = new AtomicInteger();
 
@@ -163,6 +163,13 @@ class UnfinishedWorkTest {
             watermarkMs,
             _ -> assertThat(blockCount.incrementAndGet()).as("blocks of timer calls").isOne())
         .processPendingRecords(new SliceQueues(directory));
+  }
+
+  /** Processes the offered records, and then the watermarks that they give the only task. */
+  private static void drainWithWatermarks(ChainExecutor executor) {
+    executor.drain(() -> false);
+    executor.offerWatermarks(executor.createWatermarkReport().createSummary().links());
+    executor.drain(() -> false);
   }
 
   private static Topology defineTopology(boolean hasWindow) {

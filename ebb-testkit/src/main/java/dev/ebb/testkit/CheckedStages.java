@@ -115,7 +115,14 @@ final class CheckedStages {
       Stage stage,
       KeyedProcessFunction<Object, Object, Object> function,
       UnaryOperator<Object> outputCheck)
-      implements KeyedProcessFunction<Object, Object, Object>, Stage.WindowProvider {
+      implements KeyedProcessFunction<Object, Object, Object>,
+          Stage.WindowProvider,
+          Stage.JoinProvider {
+    @Override
+    public boolean isJoin() {
+      return stage.isJoin();
+    }
+
     @Override
     public @Nullable Windows windows() {
       return stage.findWindows();

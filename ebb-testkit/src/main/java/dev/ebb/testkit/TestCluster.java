@@ -31,6 +31,7 @@ final class TestCluster {
   private final Map<TaskId, TestTask> tasks = new LinkedHashMap<>();
   private final Map<TaskId, List<Bytes>> pendingHandoffs = new LinkedHashMap<>();
   private final List<LogEntry> log = new ArrayList<>();
+  private final TestWatermarkExchange watermarks = new TestWatermarkExchange();
   private long timeMs;
 
   /** Counts the test's calls from 1. Step 0 starts the tasks. */
@@ -59,26 +60,30 @@ final class TestCluster {
   /** Processes {@code messages} and all that they cause at the current time. */
   void sendBatch(TaskId source, @Nullable SourceReport report, List<Message> messages) {
     stepNumber++;
-    runBlock(source, new TestTask.Block(timeMs, report, messages, List.of()));
+    runBlock(source, report, messages, List.of());
     deliverHandoffs();
+    exchangeWatermarks();
   }
 
   /** Stops at each wakeup on the way, so that every timer fires at exactly its time. */
   void advanceTime(long endTimeMs) {
     stepNumber++;
     while (true) {
-      Map.Entry<TaskId, TestTask> next =
-          Collections.min(
-              tasks.entrySet(),
-              Comparator.comparingLong(task -> task.getValue().getWakeupTimeMs()));
-      long wakeupTimeMs = next.getValue().getWakeupTimeMs();
-      if (wakeupTimeMs > endTimeMs) {
-        timeMs = endTimeMs;
+      long nextTimeMs =
+          Math.min(
+              findNextTask().getValue().getWakeupTimeMs(),
+              watermarks.findNextAwaitedTimeMs(timeMs));
+      timeMs = Math.clamp(nextTimeMs, timeMs, endTimeMs);
+      for (var next = findNextTask();
+          next.getValue().getWakeupTimeMs() <= timeMs;
+          next = findNextTask()) {
+        runHandoffs(next.getKey(), List.of());
+        deliverHandoffs();
+      }
+      exchangeWatermarks();
+      if (nextTimeMs > endTimeMs) {
         return;
       }
-      timeMs = Math.max(timeMs, wakeupTimeMs);
-      runHandoffs(next.getKey(), List.of());
-      deliverHandoffs();
     }
   }
 
@@ -115,6 +120,23 @@ final class TestCluster {
                 stageNames.subList(0, stageIndex + 1)));
   }
 
+  private Map.Entry<TaskId, TestTask> findNextTask() {
+    return Collections.min(
+        tasks.entrySet(), Comparator.comparingLong(task -> task.getValue().getWakeupTimeMs()));
+  }
+
+  /** No handoff may be pending. */
+  private void exchangeWatermarks() {
+    List<TaskId> dueTasks;
+    do {
+      watermarks.distributeSummary(topology);
+      dueTasks =
+          tasks.keySet().stream().filter(task -> watermarks.needsBlock(task, timeMs)).toList();
+      dueTasks.forEach(task -> runHandoffs(task, List.of()));
+      deliverHandoffs();
+    } while (!dueTasks.isEmpty());
+  }
+
   private void deliverHandoffs() {
     while (!pendingHandoffs.isEmpty()) {
       TaskId target = pendingHandoffs.keySet().iterator().next();
@@ -123,16 +145,21 @@ final class TestCluster {
   }
 
   private void runHandoffs(TaskId task, List<Bytes> handoffs) {
-    runBlock(task, new TestTask.Block(timeMs, null, List.of(), handoffs));
+    runBlock(task, null, List.of(), handoffs);
   }
 
-  private void runBlock(TaskId task, TestTask.Block block) {
+  private void runBlock(
+      TaskId task, @Nullable SourceReport report, List<Message> messages, List<Bytes> handoffs) {
+    var block =
+        new TestTask.Block(
+            timeMs, watermarks.takeWatermarks(task, timeMs), report, messages, handoffs);
     TestTask target = Objects.requireNonNull(tasks.get(task));
     log.add(new LogEntry(stepNumber, task, block, target.runBlock(block)));
-    var emptyBlock = new TestTask.Block(timeMs, null, List.of(), List.of());
+    var emptyBlock = new TestTask.Block(timeMs, List.of(), null, List.of(), List.of());
     while (target.hasUnfinishedWork()) {
       log.add(new LogEntry(stepNumber, task, emptyBlock, target.runBlock(emptyBlock)));
     }
+    watermarks.publishReport(task, target.createWatermarkReport());
   }
 
   private final class Output implements ChainOutput {

@@ -2,15 +2,21 @@ package dev.ebb.testkit;
 
 import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Decoder;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.operator.ChainExecutor;
 import dev.ebb.runtime.operator.ChainOutput;
+import dev.ebb.runtime.operator.EventTimeTables;
 import dev.ebb.runtime.operator.SourceReport;
+import dev.ebb.runtime.watermark.LinkWatermark;
+import dev.ebb.runtime.watermark.WatermarkReport;
 import dev.ebb.state.StateUnavailableException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One task's production operators over an in-memory store. */
@@ -18,6 +24,7 @@ final class TestTask {
   /** The inputs that a task processes at one time, as its log would hold them. */
   record Block(
       long timeMs,
+      List<LinkWatermark> watermarks,
       @Nullable SourceReport sourceReport,
       List<Message> messages,
       List<Bytes> handoffs) {}
@@ -50,13 +57,25 @@ final class TestTask {
     return executor.hasUnfinishedWork();
   }
 
+  /** The task must have no unfinished work. */
+  WatermarkReport createWatermarkReport() {
+    return Objects.requireNonNull(executor.createWatermarkReport());
+  }
+
+  /** Leaves out the watermarks, which belong to no key and never go away. */
   int getStateEntryCount() {
-    return store.getEntryCount();
+    List<String> tableNames = state.getTableNames();
+    var entryTables = new ArrayList<String>();
+    store.forEachCommitted(
+        (key, _) -> entryTables.add(tableNames.get((int) new Decoder(key).readVarLong())));
+    entryTables.removeIf(EventTimeTables::containsTable);
+    return entryTables.size();
   }
 
   /** Returns, for each of the chain's stages, a checksum of what it sent. */
   int[] runBlock(Block block) {
     executor.beginBlock(nextBlockNumber++, block.timeMs);
+    executor.offerWatermarks(block.watermarks);
     if (block.sourceReport == null && block.messages.isEmpty() && block.handoffs.isEmpty()) {
       executor.releaseQueuedOutputs();
     }

@@ -95,8 +95,8 @@ class LargeWorkTest {
     ManualCluster cluster = createEventTimeCluster(new Timeout(/* usesEventTime= */ true));
     var times = new ArrayList<>(NUMBERS);
     times.addAll(Collections.nCopies(512, "11999"));
-    times.add("11998"); // It has the key 3998, and follows the watermark.
     cluster.sendTexts(SOURCE, times);
+    cluster.sendTexts(SOURCE, List.of("11998")); // It has the key 3998, and follows the watermark.
     cluster.runUntilIdle();
 
     assertThat(cluster.getTexts("out")).isEqualTo(NUMBERS.subList(0, 3999));
@@ -107,6 +107,7 @@ class LargeWorkTest {
   void continuesMillionsOfEventTimeTimersInNextBlock() {
     ManualCluster cluster = createEventTimeCluster(new Periodic(/* usesEventTime= */ true));
     cluster.sendTexts(SOURCE, List.of("2100000"));
+    cluster.runRound();
     assertThat(cluster.getTexts("out")).containsExactly("700000", "1400000");
 
     cluster.restartTasks();

@@ -16,6 +16,8 @@ import dev.ebb.runtime.operator.ChainExecutor;
 import dev.ebb.runtime.operator.ChainOutput;
 import dev.ebb.runtime.operator.CombineBuffer;
 import dev.ebb.runtime.operator.Stall;
+import dev.ebb.runtime.watermark.LinkWatermark;
+import dev.ebb.runtime.watermark.WatermarkReport;
 import dev.ebb.state.StateUnavailableException;
 import dev.ebb.worker.changelog.ChangelogRecorder;
 import dev.ebb.worker.changelog.ChangelogReplayer;
@@ -27,17 +29,19 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The executors of a pipeline. A test decides on their blocks, and on which of them run. */
 final class ManualCluster {
   static final long START_MS = 1_800_000_000_000L;
 
-  record Handoff(Bytes record, int version) {}
+  record Handoff(TaskId source, Bytes record, int version) {}
 
   final Set<TaskId> pausedTasks = new HashSet<>();
 
@@ -56,6 +60,7 @@ final class ManualCluster {
   private final int shardCount;
   private final Map<TaskId, Task> tasks = new LinkedHashMap<>();
   private final Map<String, List<String>> textsByTopic = new HashMap<>();
+  private final TestWatermarkExchange watermarks = new TestWatermarkExchange();
   private Topology topology;
 
   ManualCluster(int shardCount, Consumer<Pipeline> definition) {
@@ -92,8 +97,9 @@ final class ManualCluster {
     tasks.values().forEach(task -> task.executor.offerStall(stall));
   }
 
-  /** Runs one block of the source {@code task}, and no other. */
+  /** Runs one block of the source {@code task}, with the latest watermarks, and no other. */
   void sendTexts(TaskId task, List<String> texts) {
+    exchangeWatermarks();
     tasks.get(task).runBlock(texts, List.of());
   }
 
@@ -102,9 +108,12 @@ final class ManualCluster {
     boolean hasRunBlock;
     do {
       hasRunBlock = false;
+      exchangeWatermarks();
       for (Task task : tasks.values()) {
         if (!pausedTasks.contains(task.id)
-            && (!task.inbox.isEmpty() || task.executor.getWakeupTimeMs() <= timeMs)) {
+            && (!task.inbox.isEmpty()
+                || task.executor.getWakeupTimeMs() <= timeMs
+                || watermarks.needsBlock(task.id, timeMs))) {
           task.runNextBlock();
           hasRunBlock = true;
         }
@@ -122,7 +131,10 @@ final class ManualCluster {
 
   /** Runs a block of each task, whatever its wakeup time, which depends on its restarts. */
   void runRound() {
-    tasks.values().forEach(Task::runNextBlock);
+    for (Task task : tasks.values()) {
+      exchangeWatermarks();
+      task.runNextBlock();
+    }
   }
 
   List<String> getTexts(String topic) {
@@ -149,6 +161,19 @@ final class ManualCluster {
         pipeline.getStages(), /* isChainingEnabled= */ true, previous, ShardCounts.of(shardCount));
   }
 
+  /** Like a worker, it publishes a task's watermarks once the targets have its handoffs. */
+  private void exchangeWatermarks() {
+    Set<TaskId> busySenders =
+        tasks.values().stream()
+            .flatMap(task -> task.inbox.stream())
+            .map(Handoff::source)
+            .collect(Collectors.toSet());
+    tasks.values().stream()
+        .filter(task -> !busySenders.contains(task.id))
+        .forEach(task -> watermarks.publishReport(task.id, task.report));
+    watermarks.distributeSummary(topology);
+  }
+
   private boolean drawFault(int period) {
     return faults != null && faults.nextInt(period) == 0;
   }
@@ -159,6 +184,8 @@ final class ManualCluster {
     InMemoryTaskStore store = new InMemoryTaskStore();
     TaskState state = new TaskState(store, List.of(), Map.of());
     ChainExecutor executor;
+    WatermarkReport report = WatermarkReport.EMPTY;
+    List<LinkWatermark> blockWatermarks = List.of();
     long nextBlockNumber;
     long blockBytes;
     int blockRecordCount;
@@ -188,6 +215,7 @@ final class ManualCluster {
       if (drawFault(4)) {
         restart();
       }
+      blockWatermarks = hasUnfinishedWork ? List.of() : watermarks.takeWatermarks(id, timeMs);
       blockBytes = 0;
       blockRecordCount = 0;
       List<CombineBuffer> replayedBuffers =
@@ -240,6 +268,7 @@ final class ManualCluster {
       executor.setRevision(revision);
       maxEventTimeCalls.ifPresent(executor::limitEventTimeCalls);
       executor.beginBlock(nextBlockNumber, timeMs);
+      executor.offerWatermarks(blockWatermarks);
       if (texts.isEmpty() && handoffs.isEmpty()) {
         executor.releaseQueuedOutputs();
       }
@@ -247,13 +276,14 @@ final class ManualCluster {
       offerInBatches(texts, text -> executor.offerMessage(Format.TEXT.toMessage(text)));
       offerInBatches(handoffs, handoff -> executor.offerHandoff(handoff.record, handoff.version));
       executor.finishBlock();
+      report = Objects.requireNonNullElse(executor.createWatermarkReport(), report);
     }
 
     @Override
     public void appendHandoff(int targetChain, int targetShard, Encoder record) {
       countRecord(record);
       getInbox(new TaskId(targetChain, targetShard))
-          .add(new Handoff(Bytes.wrap(record.toByteArray()), executor.getOutputVersion()));
+          .add(new Handoff(id, Bytes.wrap(record.toByteArray()), executor.getOutputVersion()));
     }
 
     /** Keeps a value without its padding of spaces, and of a dead letter only its key. */

@@ -60,6 +60,7 @@ class WatermarkOrderTest {
                         .keyBy(_ -> 0L, KeyType.LONG)
                         .process("delay", new Delayer(), Codecs.LONG)));
     cluster.sendTexts(SOURCE, List.of("10", "50", "500"));
+    cluster.runUntilIdle();
 
     cluster.restartTasks();
     cluster.timeMs += 1500;

@@ -41,6 +41,7 @@ import dev.ebb.worker.topic.TopicService;
 import dev.ebb.worker.trace.Tracer;
 import dev.ebb.worker.warmup.WarmUpController;
 import dev.ebb.worker.warmup.WarmUpRunner;
+import dev.ebb.worker.watermark.WatermarkExchange;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -65,6 +66,7 @@ public final class Worker implements AutoCloseable {
   private final WorkerServices services;
   private final GroupCommit groupCommit;
   private final Handoffs handoffs;
+  private final WatermarkExchange watermarks;
   private final TaskTable table;
   private final WarmUpController warmUp;
   private final Migrations migrations;
@@ -110,6 +112,8 @@ public final class Worker implements AutoCloseable {
             table::getTask,
             environment.relayThresholdScale(),
             environment.isSingleMachine());
+    watermarks =
+        new WatermarkExchange(loop, network, control, versions::getLayout, table::listTasks);
     warmUp = new WarmUpController(services, table, warmUpRunner);
     migrations = new Migrations(services, table, warmUp);
     cutService = new CutService(services, table);
@@ -161,6 +165,7 @@ public final class Worker implements AutoCloseable {
     warmUp.close();
     migrations.close();
     handoffs.close();
+    watermarks.close();
     groupCommit.close();
     services.checkpointStore().close();
     services.stateEngine().close();
@@ -251,6 +256,7 @@ public final class Worker implements AutoCloseable {
 
   private void tick() {
     watchdog.recordTick();
+    watermarks.tick();
     table.tick();
     groupCommit.onTick();
     handoffs.tick();
@@ -313,7 +319,6 @@ public final class Worker implements AutoCloseable {
         migrations.onRouteChanged(route);
         table.reconcile(route.task());
       }
-      table.listTasks().forEach(Task::repeatWatermarks);
       handoffs.flush();
     }
 
@@ -322,6 +327,7 @@ public final class Worker implements AutoCloseable {
       if (!isClosed) {
         watchdog.setCandidate(control.getCandidate());
         rollout.followDeployment();
+        watermarks.onVersionChanged();
       }
     }
 

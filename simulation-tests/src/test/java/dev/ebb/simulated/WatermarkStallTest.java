@@ -33,7 +33,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An outage makes no record late, and keeps no window open afterwards. */
 class WatermarkStallTest {
@@ -153,9 +152,6 @@ class WatermarkStallTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Windows pass an idle partition until its outage is detected",
-      withExceptions = AssertionError.class)
   void waitsForIdlePartitionBeforeItsOutageIsDetected() {
     maxDisorder = Duration.ofMillis(400);
     SimulatedNode victim = startClusterWithIdleInputOnlyWorker();
@@ -172,9 +168,6 @@ class WatermarkStallTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Windows wait for at most 5 min for an idle partition whose task is down",
-      withExceptions = AssertionError.class)
   void waitsForIdlePartitionDuringOutageOfOverFiveMinutes() {
     SimulatedNode victim = startClusterWithIdleInputOnlyWorker();
     TaskId task = listTasks(victim).getFirst();
@@ -214,13 +207,15 @@ class WatermarkStallTest {
   }
 
   @Test
-  void closesWindowsAlthoughIdlePartitionStaysDown() {
+  void keepsWindowsOpenWhileIdlePartitionStaysDown() {
     SimulatedNode victim = startClusterWithIdleInputOnlyWorker();
     cluster.listNodes(node -> !node.isWorker()).forEach(node -> node.stop(Machine::crash));
     victim.stop(Machine::crash);
+    simulation.runFor(Duration.ofSeconds(2));
+    int resultCount = consumer.listReceived("results", 0).size();
     simulation.runFor(Duration.ofMinutes(5).plusSeconds(10));
 
-    assertWindowsCloseWithin(Duration.ofSeconds(3));
+    assertThat(consumer.listReceived("results", 0)).hasSize(resultCount);
   }
 
   @Test

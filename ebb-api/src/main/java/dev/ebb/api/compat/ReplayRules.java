@@ -106,6 +106,12 @@ public enum ReplayRules {
   /** A request to repeat the watermarks is ignored. */
   UNREPEATED_WATERMARKS(Revision.V2),
 
+  /**
+   * Watermarks are handoffs to every reading task, a stage skips an idle one without its
+   * confirmation, and a join's records expire by the task's time.
+   */
+  WATERMARK_HANDOFFS(Revision.V3),
+
   // Outputs and handoffs
 
   /** A block's outputs are routed and sent at once, whatever their size. */

@@ -6,6 +6,7 @@ import dev.ebb.api.codec.Schema;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.runtime.schema.KeySchemas;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -22,7 +23,8 @@ public final class StageGraph {
   private final List<Edge> edges = new ArrayList<>();
   private final List<Chain> chains;
   private final int[] chainIndexByStage;
-  private final boolean[] needsWatermarksByStage;
+  private final BitSet eventTimeReaders;
+  private final BitSet watermarkReaders;
 
   /** The context class loader with which the pipeline was defined. */
   final @Nullable ClassLoader classLoader = ClassLoaderScope.getCurrentLoader();
@@ -53,13 +55,8 @@ public final class StageGraph {
       groups.get(chainIndex).add(stage);
       chainIndexByStage[stage.index()] = chainIndex;
     }
-    needsWatermarksByStage = new boolean[stages.size()];
-    for (Edge edge : edges.reversed()) {
-      needsWatermarksByStage[edge.target().index()] |= edge.target().usesEventTime();
-      needsWatermarksByStage[edge.upstream().index()] |=
-          needsWatermarksByStage[edge.target().index()]
-              && !(edge.upstream().operation() instanceof Stage.EventTime);
-    }
+    eventTimeReaders = findReaders(Stage::usesEventTime);
+    watermarkReaders = findReaders(stage -> stage.usesEventTime() || stage.isJoin());
     addBroadcastEdges();
     chains = numberChains(groups, known);
   }
@@ -83,8 +80,13 @@ public final class StageGraph {
   /**
    * Returns whether {@code edge} lies between a stage that tracks event time and one that uses it.
    */
+  public boolean carriesEventTime(Edge edge) {
+    return eventTimeReaders.get(edge.target().index()) && !edge.isBroadcast();
+  }
+
+  /** Returns whether {@code edge} carries event time, or the confirmations that a join needs. */
   public boolean carriesWatermarks(Edge edge) {
-    return needsWatermarksByStage[edge.target().index()] && !edge.isBroadcast();
+    return watermarkReaders.get(edge.target().index()) && !edge.isBroadcast();
   }
 
   /** Returns the indexes of the chains that track event time. */
@@ -160,6 +162,21 @@ public final class StageGraph {
         index ->
             known.chains().stream()
                 .anyMatch(chain -> chain.stageNames().indexOf(stages.get(index).name()) == 0));
+    return indexes;
+  }
+
+  /** Returns the indexes of the stages that read a watermark, for themselves or a later stage. */
+  private BitSet findReaders(Predicate<Stage> usesWatermark) {
+    var indexes = new BitSet();
+    for (Edge edge : edges.reversed()) {
+      if (usesWatermark.test(edge.target())) {
+        indexes.set(edge.target().index());
+      }
+      if (indexes.get(edge.target().index())
+          && !(edge.upstream().operation() instanceof Stage.EventTime)) {
+        indexes.set(edge.upstream().index());
+      }
+    }
     return indexes;
   }
 

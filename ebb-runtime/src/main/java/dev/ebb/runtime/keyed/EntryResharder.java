@@ -170,7 +170,7 @@ public final class EntryResharder {
       Object key = decoded.key();
       encoded.clear();
       decoded.writeTo(encoded);
-      if (queueName.equals(StateExpiry.QUEUE_NAME)) {
+      if (StateExpiry.isExpiryQueue(queueName)) {
         StateExpiry.copyWakeupEntry(decoder, encoded, newTableNumbers);
       } else {
         StageTimers.OVERFLOW_TIME_CODEC.encode(

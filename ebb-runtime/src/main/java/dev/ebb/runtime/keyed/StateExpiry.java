@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * <p>An entry has a deadline in a table of its state, and one wakeup that is no later. A further
  * write moves only the deadline. Deletion needs no codec, as the stage may not have named the state
  * since the task's restart.
+ *
+ * <p>The records of joins have a queue of their own, which follows the time that their inputs have
+ * confirmed.
  */
 public final class StateExpiry {
   /** The kinds of state. The names are stored. */
@@ -77,6 +80,7 @@ public final class StateExpiry {
   private record Entry(int deadlineTable, Bytes encodedName) {}
 
   static final String QUEUE_NAME = "/ttl"; // No stage's name has a slash.
+  private static final String JOIN_QUEUE_NAME = "/join-ttl";
   private static final String TABLE_PREFIX = "ttl/";
 
   /** A table without entries, which marks a task whose deadlines all have a wakeup. */
@@ -107,12 +111,19 @@ public final class StateExpiry {
   /** Null until the task has a state with a time to live. */
   private @Nullable WakeupQueue queue;
 
+  /** Null until a join has stored a record. */
+  private @Nullable WakeupQueue joinQueue;
+
+  private List<String> joinTablePrefixes = List.of();
   private @Nullable ExpiryRepair repair;
 
   public StateExpiry(TaskState state, BatchKeys keys, LongSupplier clock) {
     this.state = state;
     this.keys = keys;
     this.clock = clock;
+    if (WakeupQueue.hasTables(state, JOIN_QUEUE_NAME)) {
+      joinQueue = new WakeupQueue(state, JOIN_QUEUE_NAME);
+    }
     List<String> deadlineTables =
         state.getTableNames().stream().filter(name -> name.startsWith(TABLE_PREFIX)).toList();
     if (!deadlineTables.isEmpty()) {
@@ -151,7 +162,17 @@ public final class StateExpiry {
     return true;
   }
 
-  /** Returns a time before which nothing expires. */
+  /** Names the stages whose entries only {@link #deleteJoinEntries} deletes. */
+  public void setJoinNames(List<String> stageNames) {
+    joinTablePrefixes = stageNames.stream().map(name -> getTablePrefix(Kind.LIST, name)).toList();
+  }
+
+  /** Returns a time before which no record of a join expires. */
+  public long getJoinWakeupTimeMs() {
+    return joinQueue == null ? Long.MAX_VALUE : joinQueue.getEarliestDueTimeMs();
+  }
+
+  /** Returns a time before which nothing else expires. */
   public long getWakeupTimeMs() {
     return queue == null ? Long.MAX_VALUE : queue.getEarliestDueTimeMs();
   }
@@ -161,20 +182,34 @@ public final class StateExpiry {
    * false if there were none. Call it only when no record is in the chain.
    */
   public boolean deleteExpiredEntries(long timeMs) {
-    if (queue == null) {
+    return handleDueChunk(/* isJoinQueue= */ false, timeMs);
+  }
+
+  /** Like {@link #deleteExpiredEntries}, for the records of joins. */
+  public boolean deleteJoinEntries(long confirmedTimeMs) {
+    return handleDueChunk(/* isJoinQueue= */ true, confirmedTimeMs);
+  }
+
+  static boolean isExpiryQueue(String queueName) {
+    return queueName.equals(QUEUE_NAME) || queueName.equals(JOIN_QUEUE_NAME);
+  }
+
+  private boolean handleDueChunk(boolean isJoinQueue, long timeMs) {
+    WakeupQueue dueQueue = isJoinQueue ? joinQueue : queue;
+    if (dueQueue == null) {
       return false;
     }
     // Otherwise clear() would commit the chunk's removal with the rows, before a read can miss.
     keys.storeRows();
     try {
-      WakeupQueue.Chunk chunk = queue.takeDueChunk(timeMs);
+      WakeupQueue.Chunk chunk = dueQueue.takeDueChunk(timeMs);
       if (chunk == null) {
         return false;
       }
       keys.clear();
       for (var decoder = new Decoder(chunk.wakeups()); decoder.getRemaining() > 0; ) {
         keys.select(keys.add(keys.getWakeupKeys().decodeKey(keys.getCodec(), decoder)));
-        expireEntry(ENTRY_CODEC.decode(decoder), timeMs);
+        expireEntry(ENTRY_CODEC.decode(decoder), timeMs, isJoinQueue);
       }
     } catch (StateUnavailableException e) {
       keys.rollback();
@@ -246,15 +281,20 @@ public final class StateExpiry {
   }
 
   private TaskState.Table getDeadlineTable(Kind kind, String stageName, String stateName) {
-    return state.getTable(TABLE_PREFIX + kind.name() + "/" + stageName + "/" + stateName);
+    return state.getTable(getTablePrefix(kind, stageName) + stateName);
   }
 
-  private void expireEntry(Entry entry, long timeMs) {
+  private static String getTablePrefix(Kind kind, String stageName) {
+    return TABLE_PREFIX + kind.name() + "/" + stageName + "/";
+  }
+
+  private void expireEntry(Entry entry, long timeMs, boolean isJoinQueue) {
     Long deadlineMs = selectDeadline(entry).get(Codecs.LONG);
     if (deadlineMs == null) {
       return;
     }
-    if (deadlineMs > timeMs) {
+    // A join's wakeup is in the other queue if an earlier release or version has added it.
+    if (deadlineMs > timeMs || (!isJoinQueue && isJoinEntry(entry))) {
       addWakeup(deadlineMs, entry);
     } else {
       state.remove();
@@ -289,7 +329,26 @@ public final class StateExpiry {
     wakeup.clear();
     keys.appendWakeupKey(keys.getCodec(), wakeup);
     ENTRY_CODEC.encode(entry, wakeup);
-    Objects.requireNonNull(queue).add(dueTimeMs, wakeup);
+    selectQueue(entry).add(dueTimeMs, wakeup);
+  }
+
+  private WakeupQueue selectQueue(Entry entry) {
+    if (!isJoinEntry(entry)) {
+      return Objects.requireNonNull(queue);
+    }
+    if (joinQueue == null) {
+      joinQueue = new WakeupQueue(state, JOIN_QUEUE_NAME);
+    }
+    return joinQueue;
+  }
+
+  private boolean isJoinEntry(Entry entry) {
+    for (String prefix : joinTablePrefixes) {
+      if (state.getTableName(entry.deadlineTable).startsWith(prefix)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private TaskState selectDeadline(Entry entry) {

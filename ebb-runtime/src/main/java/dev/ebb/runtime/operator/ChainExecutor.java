@@ -14,6 +14,8 @@ import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.TaskState;
+import dev.ebb.runtime.watermark.LinkWatermark;
+import dev.ebb.runtime.watermark.WatermarkReport;
 import dev.ebb.state.StateUnavailableException;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -51,7 +53,7 @@ public final class ChainExecutor {
   private final @Nullable ParsePrefix prefix;
   private final Decoder decoder = new Decoder(Bytes.EMPTY);
   private final CombineStages combineStages;
-  private final List<StageWatermark> watermarks = new ArrayList<>();
+  private ChainWatermarks watermarks;
 
   /** The operators that wait in mid-batch for the later ones to take their outputs, ascending. */
   private final IntArrayList pausedIndexes = new IntArrayList();
@@ -90,11 +92,8 @@ public final class ChainExecutor {
             .toArray(Operator[]::new);
     for (Operator operator : operators) {
       operatorsByStage.put(operator.stage.index(), operator);
-      operator.watermark = StageWatermark.createIfNeeded(chain, operator);
-      if (operator.watermark != null) {
-        watermarks.add(operator.watermark);
-      }
     }
+    watermarks = new ChainWatermarks(chain, operators);
     List<Layout.Link> links = topology.layout().links();
     readersByLink = new HandoffReader[links.size()];
     for (Edge edge : topology.graph().getEdges()) {
@@ -150,6 +149,10 @@ public final class ChainExecutor {
   /** Sets the revision that the following blocks run with. */
   public void setRevision(Revision revision) {
     chain.revision = revision;
+    if (!watermarks.matchesReplayRules()) {
+      watermarks = new ChainWatermarks(chain, operators);
+      isLoaded = false;
+    }
     if (chain.follows(ReplayRules.LOSSY_KEYS)) {
       chain.state.getSchemas().markLegacyKeys();
     }
@@ -217,7 +220,12 @@ public final class ChainExecutor {
     unappliedStall = stall;
   }
 
-  /** Has the block that has just begun send all watermarks, changed or not. */
+  /** Gives the block that has just begun watermarks. Earlier blocks must have had their records. */
+  public void offerWatermarks(List<LinkWatermark> links) {
+    watermarks.offerWatermarks(links);
+  }
+
+  /** Has a replayed block of an earlier release send all watermarks, changed or not. */
   public void repeatWatermarks() {
     chain.requestWatermarkRepeat();
   }
@@ -424,6 +432,11 @@ public final class ChainExecutor {
     return !watermarks.isEmpty();
   }
 
+  /** Returns the watermarks after the last block, or null while earlier outputs are queued. */
+  public @Nullable WatermarkReport createWatermarkReport() {
+    return watermarks.createReport();
+  }
+
   /** Returns whether outputs wait for {@link #releaseQueuedOutputs}. Call it between blocks. */
   public boolean hasQueuedOutputs() {
     return chain.output.hasQueuedRecords();
@@ -453,11 +466,7 @@ public final class ChainExecutor {
         || (chain.expiry != null && chain.expiry.needsRepair())) {
       return 0;
     }
-    long earliest = getEarliestTimerMs();
-    for (StageWatermark watermark : watermarks) {
-      earliest = Math.min(earliest, watermark.getWakeupTimeMs());
-    }
-    return earliest;
+    return Math.min(getEarliestTimerMs(), watermarks.getWakeupTimeMs());
   }
 
   /** Adds what the current block has counted to {@code target}. */
@@ -472,13 +481,7 @@ public final class ChainExecutor {
   }
 
   public List<TaskProgress.StageWatermark> describeWatermarks() {
-    var described = new ArrayList<TaskProgress.StageWatermark>();
-    for (Operator operator : operators) {
-      if (operator.watermark != null) {
-        described.add(operator.watermark.describeProgress(operator.stage));
-      }
-    }
-    return described;
+    return watermarks.describeProgress();
   }
 
   /** Returns, for each of the chain's stages, a checksum of what it sent in the current block. */
@@ -547,6 +550,9 @@ public final class ChainExecutor {
       if (watermark != null) {
         watermark.publishTime(operatorsByStage);
       }
+    }
+    if (chain.expiry != null && chain.expiry.deleteJoinEntries(watermarks.getJoinTimeMs())) {
+      return true;
     }
     return chain.getWatermarkRequestCount() > requestCount; // Earlier stages have not seen it.
   }

@@ -1,6 +1,7 @@
 package dev.ebb.runtime.operator;
 
 import dev.ebb.api.Stage;
+import dev.ebb.runtime.watermark.compat.WatermarkBroadcaster;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;

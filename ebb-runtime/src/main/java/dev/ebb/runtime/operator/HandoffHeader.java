@@ -1,7 +1,8 @@
 package dev.ebb.runtime.operator;
 
 /**
- * The number at the start of each handoff. It names a link, and says whether a watermark follows.
+ * The number at the start of each handoff. It names a link, and says whether a watermark of an
+ * earlier release follows.
  */
 public final class HandoffHeader {
   private HandoffHeader() {}

@@ -123,10 +123,12 @@ final class HandoffReader implements CallSite {
         : chain.topology.layout().callInForm(senderVersion, () -> keyCodec.decode(decoder));
   }
 
+  /**
+   * Only earlier releases sent watermarks as handoffs. Outside their replay, senders report anew.
+   */
   void readWatermark(Decoder handoff) {
-    // An earlier version may have used event time where this one does not.
-    if (target.watermark != null) {
-      target.watermark.offerHandoff(edge, handoff);
+    if (target.watermark instanceof ReplayedStageWatermark replayed) {
+      replayed.offerHandoff(edge, handoff);
     }
   }
 
@@ -151,13 +153,13 @@ final class HandoffReader implements CallSite {
 
   /**
    * Returns the sender's key if the record must keep it: the task of its new key may have closed
-   * its window. A watermark keeps its order only with the records of its own channel.
+   * its window. A watermark does not wait for a record that is forwarded.
    */
   private @Nullable Object findSenderKey(Object record, int senderVersion) {
     Topology sender = chain.senderVersions.apply(senderVersion);
     KeyType<Object> ownKeyType = Objects.requireNonNull(keyType);
     if (sender == null
-        || !chain.topology.graph().carriesWatermarks(edge)
+        || !chain.topology.graph().carriesEventTime(edge)
         || chain.ownsKey(ownKeyType, Objects.requireNonNull(keySelector).apply(record))) {
       return null;
     }

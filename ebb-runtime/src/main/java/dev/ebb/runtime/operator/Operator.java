@@ -41,7 +41,7 @@ abstract class Operator implements Context<Object>, CallSite {
   /** Covers the records that leave the task from this stage, in the current block. */
   final CRC32C checksum = new CRC32C();
 
-  /** Null unless this stage or a later one uses event time. */
+  /** Null unless this stage or a later one uses event time, or is a join. */
   @Nullable StageWatermark watermark;
 
   private final OutputLimit outputLimit;

@@ -1,17 +1,15 @@
 package dev.ebb.runtime.operator;
 
 import dev.ebb.api.Stage;
-import dev.ebb.api.codec.Decoder;
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.cluster.control.TaskProgress;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.StageGraph;
+import dev.ebb.runtime.watermark.LinkWatermark;
 import dev.ebb.runtime.watermark.Watermark;
-import dev.ebb.runtime.watermark.compat.BasicWatermark;
-import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.HashMap;
-import java.util.HashSet;
+import dev.ebb.runtime.watermark.WatermarkPaths;
+import dev.ebb.runtime.watermark.WatermarkRange;
+import dev.ebb.runtime.watermark.WatermarkReport;
+import dev.ebb.runtime.watermark.WindowLag;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,74 +18,58 @@ import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The watermark of a stage that uses event time, or that lies on a path to one. Other stages have
- * none. Between tasks it travels as a handoff, so it is logged and keeps its order with the
- * records.
+ * The watermark of a stage that uses event time or is a join, or that lies on a path to one. Other
+ * stages have none.
  */
-final class StageWatermark {
-  private final ChainContext chain;
-  private final Operator operator;
-  private final WatermarkSource source;
+sealed class StageWatermark permits ReplayedStageWatermark {
+  final ChainContext chain;
+  final Operator operator;
+  final List<Edge> outgoingEdges;
+  final WatermarkSource source;
+  Watermark current = Watermark.INITIAL;
+
+  /** For each of {@link #outgoingEdges}, its link, or -1 if it stays within the task. */
+  private final int[] linkIndexes;
+
   private final LongUnaryOperator windowLag;
-
-  /** Where each incoming edge's senders start among the inputs of the merger. */
-  private final Map<Integer, Integer> firstInputIndexesByEdge = new HashMap<>();
-
-  private final List<Edge> outgoingEdges;
-  private final WatermarkBroadcaster broadcaster;
   private final TaskProgress.@Nullable Tracker tracker;
-  private Watermark current = BasicWatermark.INITIAL;
+  private WatermarkRange published = WatermarkRange.of(Watermark.INITIAL);
 
-  private StageWatermark(ChainContext chain, Operator operator, List<Edge> outgoingEdges) {
+  /**
+   * Creates the watermark of {@code operator}.
+   *
+   * @param earlierTimerOperators the chain's earlier operators that have event-time timers
+   */
+  StageWatermark(
+      ChainContext chain,
+      Operator operator,
+      List<Edge> outgoingEdges,
+      List<Operator> earlierTimerOperators) {
     this.chain = chain;
     this.operator = operator;
     this.outgoingEdges = outgoingEdges;
+    linkIndexes = outgoingEdges.stream().mapToInt(chain.topology::getLinkIndex).toArray();
     windowLag = WindowLag.createFunction(operator.stage, chain.topology.graph());
-    source = operator instanceof WatermarkSource own ? own : createMerger(operator.stage);
+    source = createSource(chain, operator, earlierTimerOperators);
     tracker = describeTracker(operator.stage, chain.topology.graph());
-    broadcaster =
-        new WatermarkBroadcaster(
-            chain,
-            operator,
-            outgoingEdges.stream().filter(chain.topology.graph()::crossesTasks).toList());
   }
 
-  /** Returns the watermark of {@code operator}, or null if no stage needs it. */
-  static @Nullable StageWatermark createIfNeeded(ChainContext chain, Operator operator) {
-    StageGraph graph = chain.topology.graph();
-    List<Edge> outgoingEdges =
-        graph.getEdges().stream()
-            .filter(edge -> edge.upstream().index() == operator.stage.index())
-            .filter(graph::carriesWatermarks)
-            .toList();
-    return outgoingEdges.isEmpty() && !operator.stage.usesEventTime()
-        ? null
-        : new StageWatermark(chain, operator, outgoingEdges);
-  }
-
-  long getTimeMs() {
+  final long getTimeMs() {
     return current.timeMs();
   }
 
-  TaskProgress.StageWatermark describeProgress(Stage stage) {
+  TaskProgress.StageWatermark describeProgress() {
     return new TaskProgress.StageWatermark(
-        stage.name(), current.timeMs(), tracker, !current.isIdle() && !current.isSkewed());
+        operator.stage.name(), current.timeMs(), tracker, !current.isIdle() && !current.isSkewed());
   }
 
   long getWakeupTimeMs() {
-    return Math.min(source.getUpdateTimeMs(), broadcaster.getDueTimeMs());
-  }
-
-  /** Takes what a {@link WatermarkBroadcaster} wrote after the edge's id. */
-  void offerHandoff(Edge edge, Decoder decoder) {
-    offerWatermark(
-        edge, Math.toIntExact(decoder.readVarLong()), BasicWatermark.decodeHandoff(decoder));
+    return source.getUpdateTimeMs();
   }
 
   /** Reads the stored watermark, which a new executor must have before it makes any call. */
   void loadTime() {
     current = source.loadWatermark();
-    broadcaster.loadLastBroadcast();
   }
 
   void applyStall(Stall stall) {
@@ -95,77 +77,78 @@ final class StageWatermark {
   }
 
   void updateTime() {
-    current = source.updateWatermark();
+    current = source.updateWatermark().limitConfirmedTime(chain.timeMs);
   }
 
   /** Passes the watermark on. The stage must have fired its timers, and routed their outputs. */
   void publishTime(Map<Integer, Operator> operatorsByStage) {
-    Watermark output = getOutputWatermark();
-    broadcaster.broadcastIfDue(output);
-    for (Edge edge : outgoingEdges) {
-      Operator target = operatorsByStage.get(edge.target().index());
-      if (target != null) {
-        Objects.requireNonNull(target.watermark).offerWatermark(edge, chain.task.shard(), output);
+    boolean hasPostponedOutputs = operator.getPostponedTimeMs() != Long.MAX_VALUE;
+    published =
+        WatermarkRange.of(
+            limitToOutputs(source.createReport(current))
+                .limitConfirmedTime(hasPostponedOutputs ? 0 : chain.timeMs),
+            source.getSkippedSinceMs(),
+            source.hasStarted());
+    for (int index = 0; index < linkIndexes.length; index++) {
+      Edge edge = outgoingEdges.get(index);
+      if (linkIndexes[index] < 0) {
+        Operator target = Objects.requireNonNull(operatorsByStage.get(edge.target().index()));
+        ((WatermarkMerger) Objects.requireNonNull(target.watermark).source)
+            .offerLocalWatermark(edge, selectRange(edge));
+      }
+    }
+  }
+
+  /** Adds what the last {@link #publishTime} has left for other tasks to {@code senders}. */
+  void collectSenders(List<WatermarkReport.Senders> senders) {
+    for (int index = 0; index < linkIndexes.length; index++) {
+      if (linkIndexes[index] >= 0) {
+        List<WatermarkRange> ranges = List.of(selectRange(outgoingEdges.get(index)));
+        senders.add(
+            new WatermarkReport.Senders(
+                new LinkWatermark(linkIndexes[index], chain.topology.getVersion(), ranges),
+                List.of(chain.task.shard()),
+                chain.topology.getShardCount(chain.task.chain())));
       }
     }
   }
 
   /** Returns a watermark that no later output of the stage precedes. */
-  private Watermark getOutputWatermark() {
-    if (chain.follows(ReplayRules.UNPOSTPONED_TIMERS)) {
-      return current;
-    }
+  final Watermark limitToOutputs(Watermark reported) {
     long postponedTimeMs = operator.getPostponedTimeMs();
     Watermark fired =
         postponedTimeMs == Long.MAX_VALUE
-            ? source.createReport(current)
+            ? reported
             : new Watermark(
                 Math.max(0, postponedTimeMs - 1),
                 /* isIdle= */ false,
                 /* isSkewed= */ false,
-                current.confirmedTimeMs());
+                reported.confirmedTimeMs());
     return fired.withTime(windowLag.applyAsLong(fired.timeMs()));
   }
 
-  private void offerWatermark(Edge edge, int senderShard, Watermark watermark) {
-    int firstIndex = Objects.requireNonNull(firstInputIndexesByEdge.get(edge.id()));
-    ((WatermarkMerger) source)
-        .offerWatermark(
-            firstIndex + (chain.topology.graph().crossesTasks(edge) ? senderShard : 0), watermark);
+  /** A path that leads only to a join must not wait for idle partitions. */
+  private WatermarkRange selectRange(Edge edge) {
+    return chain.topology.graph().carriesEventTime(edge)
+        ? published
+        : WatermarkRange.of(Watermark.ofConfirmation(published.confirmedTimeMs()));
   }
 
-  private WatermarkMerger createMerger(Stage stage) {
-    StageGraph graph = chain.topology.graph();
-    BitSet siblingStages = findStagesAfterHandoff(graph);
-    List<Set<Integer>> originsByStage = listOrigins(graph);
-    BitSet trailingStages = WindowLag.findTrailingStages(graph);
-    var senders = new ArrayList<WatermarkMerger.Senders>();
-    int inputCount = 0;
-    for (Edge edge : graph.getEdges()) {
-      if (edge.target().index() == stage.index() && !edge.isBroadcast()) {
-        int firstIndex = inputCount;
-        firstInputIndexesByEdge.put(edge.id(), firstIndex);
-        inputCount +=
-            graph.crossesTasks(edge)
-                ? chain.topology.getShardCount(graph.getChainIndex(edge.upstream()))
-                : 1;
-        senders.add(
-            new WatermarkMerger.Senders(
-                firstIndex,
-                inputCount,
-                siblingStages.get(edge.upstream().index()),
-                trailingStages.get(edge.upstream().index()),
-                originsByStage.get(edge.upstream().index())));
-      }
+  private static WatermarkSource createSource(
+      ChainContext chain, Operator operator, List<Operator> earlierTimerOperators) {
+    if (operator instanceof WatermarkSource own) {
+      return own;
     }
-    return new WatermarkMerger(chain, stage, senders);
+    return operator.stage.isTopic()
+        ? new InputConfirmation(chain)
+        : new WatermarkMerger(chain, operator.stage, earlierTimerOperators);
   }
 
   private static TaskProgress.@Nullable Tracker describeTracker(Stage stage, StageGraph graph) {
     if (!(stage.operation() instanceof Stage.EventTime settings)) {
       return null;
     }
-    List<Set<Integer>> originsByStage = listOrigins(graph);
+    List<Set<Integer>> originsByStage = WatermarkPaths.listOrigins(graph);
     return new TaskProgress.Tracker(
         settings.maxDisorder().toMillis(),
         graph.getStages().stream()
@@ -173,37 +156,5 @@ final class StageWatermark {
             .map(Stage::index)
             .filter(index -> originsByStage.get(index).contains(stage.index()))
             .toList());
-  }
-
-  /** Returns, for each stage, the indexes of the stages that its watermark derives from. */
-  private static List<Set<Integer>> listOrigins(StageGraph graph) {
-    var originsByStage = new ArrayList<Set<Integer>>();
-    for (Stage stage : graph.getStages()) {
-      var origins = new HashSet<Integer>();
-      if (stage.operation() instanceof Stage.EventTime) {
-        origins.add(stage.index());
-      } else {
-        graph.getEdges().stream()
-            .filter(edge -> edge.target().index() == stage.index() && !edge.isBroadcast())
-            .forEach(edge -> origins.addAll(originsByStage.get(edge.upstream().index())));
-      }
-      originsByStage.add(origins);
-    }
-    return originsByStage;
-  }
-
-  /** Returns the indexes of the stages whose every task gets the watermarks of all partitions. */
-  private static BitSet findStagesAfterHandoff(StageGraph graph) {
-    var indexes = new BitSet();
-    for (Stage stage : graph.getStages()) {
-      indexes.set(
-          stage.index(), !stage.isTopic() && !(stage.operation() instanceof Stage.EventTime));
-    }
-    for (Edge edge : graph.getEdges()) {
-      if (!graph.crossesTasks(edge) && !indexes.get(edge.upstream().index())) {
-        indexes.clear(edge.target().index());
-      }
-    }
-    return indexes;
   }
 }

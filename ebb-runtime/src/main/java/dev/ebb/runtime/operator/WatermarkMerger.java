@@ -2,225 +2,234 @@ package dev.ebb.runtime.operator;
 
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Codec;
-import dev.ebb.api.compat.ReplayRules;
+import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.StageGraph;
 import dev.ebb.runtime.keyed.TaskValue;
-import dev.ebb.runtime.watermark.EventTimeCodec;
+import dev.ebb.runtime.watermark.LinkWatermark;
 import dev.ebb.runtime.watermark.MergedWatermark;
 import dev.ebb.runtime.watermark.Watermark;
-import dev.ebb.runtime.watermark.compat.BasicWatermark;
-import dev.ebb.runtime.watermark.compat.LegacyMergedWatermark;
+import dev.ebb.runtime.watermark.WatermarkPaths;
+import dev.ebb.runtime.watermark.WatermarkRange;
+import dev.ebb.runtime.watermark.compat.LegacyWatermarkMerger;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
+import java.util.TreeMap;
 
-/**
- * A stage's watermark over all tasks that send to it. A sender that is down is not idle, and is
- * waited for.
- */
+/** A stage's watermark over all tasks that send to it. */
 final class WatermarkMerger implements WatermarkSource {
   /**
-   * A new version may have other senders, so it discards {@code inputs}, and all senders repeat
-   * theirs.
+   * The stored state.
+   *
+   * @param reportedTimeMs the confirmed time for the stage's readers. It does not pass an advance
+   *     that is still a candidate, whose timers' outputs a later join must wait for.
+   * @param inheritedMs the latest watermark from before a change of the shard count, or 0
    */
   private record Progress(
-      int version, List<Watermark> inputs, LegacyMergedWatermark merged, InputOutage outage) {}
-
-  private record Version1Progress(
-      int version, List<Watermark> inputs, LegacyMergedWatermark merged) {
-    Progress upgrade() {
-      return new Progress(version, inputs, merged, InputOutage.NONE);
-    }
-  }
-
-  private record LegacyProgress(
-      int version, List<BasicWatermark> inputs, BasicWatermark merged, long holdEndMs) {
-    Version1Progress upgrade() {
-      return new Version1Progress(
-          version,
-          inputs.stream().map(BasicWatermark::extend).toList(),
-          new LegacyMergedWatermark(merged.extend(), holdEndMs));
+      Map<Integer, List<WatermarkRange>> rangesByLink,
+      MergedWatermark merged,
+      long reportedTimeMs,
+      long inheritedMs) {
+    /** Returns a state that awaits all senders. */
+    static Progress create(long timeMs, long inheritedMs) {
+      var merged = new MergedWatermark(Watermark.INITIAL.withTime(timeMs), 0);
+      return new Progress(Map.of(), merged, 0, inheritedMs);
     }
   }
 
   /**
-   * The tasks that send along one edge.
+   * An incoming edge that crosses tasks.
    *
-   * @param areSiblings whether they all read the watermarks of the same partitions
-   * @param isTrailing whether their watermarks have a {@link WindowLag}
-   * @param origins the indexes of the {@code trackEventTime} stages that precede the edge
+   * @param hasSiblings whether its senders all read the same partitions, so that their watermarks
+   *     differ only while some are behind
    */
-  record Senders(
-      int firstIndex,
-      int endIndex,
-      boolean areSiblings,
-      boolean isTrailing,
-      Set<Integer> origins) {}
+  private record Link(int index, boolean hasSiblings) {}
 
-  static final String TABLE_PREFIX = "watermark-inputs/";
+  static final String TABLE_PREFIX = LegacyWatermarkMerger.TABLE_PREFIX;
 
   private static final Codec<Progress> PROGRESS_CODEC =
-      EventTimeCodec.of(Version1Progress.class, LegacyProgress.class, LegacyProgress::upgrade)
-          .addVersion(Progress.class, Version1Progress::upgrade);
+      LegacyWatermarkMerger.extendCodec(
+          Progress.class, merged -> new Progress(Map.of(), merged, 0, 0));
+
+  private static final WatermarkRange UNREPORTED = WatermarkRange.of(Watermark.INITIAL);
 
   private final ChainContext chain;
-  private final int version;
-  private final List<Senders> senders;
-  private final List<Integer> sourceChains;
-  private final int inputCount;
+  private final List<Operator> earlierTimerOperators;
+  private final List<Link> links = new ArrayList<>();
   private final MergedWatermark.Limits limits;
   private final TaskValue<Progress> progress;
-  private final Map<Integer, Watermark> offered = new HashMap<>();
+  private final Map<Integer, List<WatermarkRange>> offeredByLink = new HashMap<>();
 
-  WatermarkMerger(ChainContext chain, Stage stage, List<Senders> senders) {
+  /** They are not stored, since the task's earlier stages publish them before each update. */
+  private final Map<Integer, WatermarkRange> localRangesByEdge = new HashMap<>();
+
+  private WatermarkRange allInputs = UNREPORTED;
+  private boolean hasNewLocalRange;
+  private long mergeTimeMs = Long.MIN_VALUE;
+
+  WatermarkMerger(ChainContext chain, Stage stage, List<Operator> earlierTimerOperators) {
     this.chain = chain;
-    this.senders = senders;
-    inputCount = senders.getLast().endIndex;
+    this.earlierTimerOperators = earlierTimerOperators;
     StageGraph graph = chain.topology.graph();
-    sourceChains =
-        graph.getStages().stream()
-            .filter(each -> senders.stream().anyMatch(edge -> edge.origins.contains(each.index())))
-            .map(graph::getChainIndex)
-            .toList();
+    BitSet siblingStages = WatermarkPaths.findStagesAfterHandoff(graph);
+    for (Edge edge : WatermarkPaths.listIncomingEdges(stage, graph)) {
+      if (graph.crossesTasks(edge)) {
+        links.add(
+            new Link(
+                chain.topology.getLinkIndex(edge), siblingStages.get(edge.upstream().index())));
+      }
+    }
     limits = MergedWatermark.Limits.of(graph.getStages());
-    version = chain.topology.getVersion();
     progress =
         new TaskValue<>(
-            chain.state,
-            TABLE_PREFIX + stage.name(),
-            PROGRESS_CODEC,
-            new Progress(version, List.of(), LegacyMergedWatermark.INITIAL, InputOutage.NONE));
+            chain.state, TABLE_PREFIX + stage.name(), PROGRESS_CODEC, Progress.create(0, 0));
   }
 
   /**
-   * Returns the stored value of a task that takes keys from those with {@code values}. It has the
-   * latest of their watermarks, so that no closed window opens again, and awaits all its senders.
+   * Returns the stored value of a task that takes keys from those with {@code values}. It inherits
+   * the latest of their watermarks, so that no closed window opens again.
    */
   static byte[] mergeStoredValues(List<byte[]> values) {
-    long timeMs =
-        values.stream()
-            .mapToLong(value -> PROGRESS_CODEC.fromByteArray(value).merged.current().timeMs())
-            .max()
-            .orElse(0);
-    var merged = new LegacyMergedWatermark(new BasicWatermark(timeMs, false).extend(), 0);
-    return PROGRESS_CODEC.toByteArray(new Progress(0, List.of(), merged, InputOutage.NONE));
+    var timesMs = new LongSummaryStatistics();
+    long inheritedMs = 0;
+    for (byte[] value : values) {
+      Progress old = PROGRESS_CODEC.fromByteArray(value);
+      timesMs.accept(old.merged.current().timeMs());
+      inheritedMs = Math.max(inheritedMs, Math.max(old.inheritedMs, timesMs.getMax()));
+    }
+    return PROGRESS_CODEC.toByteArray(
+        Progress.create(Math.min(timesMs.getMin(), inheritedMs), inheritedMs));
   }
 
-  /** Notes a watermark, which takes effect after the records that precede it. */
-  void offerWatermark(int inputIndex, Watermark watermark) {
-    offered.put(Objects.checkIndex(inputIndex, inputCount), watermark);
+  void offerLocalWatermark(Edge edge, WatermarkRange range) {
+    hasNewLocalRange |= !range.equals(localRangesByEdge.put(edge.id(), range));
+  }
+
+  /** Notes a watermark, which takes effect at the next update if this stage reads its link. */
+  void offerLinkWatermark(LinkWatermark link) {
+    offeredByLink.put(link.linkIndex(), link.ranges());
+  }
+
+  /** Returns the time that skipped senders must confirm, or the largest long. */
+  long getAwaitedTimeMs() {
+    MergedWatermark merged = progress.get().merged;
+    return merged.hasCandidate() ? merged.candidateTimeMs() : Long.MAX_VALUE;
   }
 
   @Override
   public Watermark loadWatermark() {
-    return progress.get().merged.current();
+    Progress stored = progress.get();
+    return stored
+        .merged
+        .advanceTo(earlierTimerOperators.isEmpty() ? stored.inheritedMs : 0)
+        .current();
   }
 
   @Override
-  public void applyStall(Stall stall) {
-    Progress previous = progress.get();
-    boolean isInputDown = stall.isInputDown() && !stall.availableChains().containsAll(sourceChains);
-    boolean skipsIdleInput =
-        !previous.merged.current().isIdle() && previous.inputs.stream().anyMatch(Watermark::isIdle);
-    progress.set(
-        new Progress(
-            previous.version,
-            previous.inputs,
-            previous.merged.applyStall(stall.durationMs(), limits, chain.timeMs),
-            isInputDown && skipsIdleInput
-                ? previous.outage.renewExpiry(chain.timeMs)
-                : previous.outage));
-  }
+  public void applyStall(Stall stall) {}
 
   @Override
   public Watermark updateWatermark() {
     Progress previous = progress.get();
-    if (!offered.isEmpty() || chain.timeMs >= getUpdateTimeMs()) {
-      var inputs =
-          new ArrayList<>(
-              previous.version == version && previous.inputs.size() == inputCount
-                  ? previous.inputs
-                  : Collections.nCopies(inputCount, BasicWatermark.INITIAL));
-      offered.forEach(inputs::set);
-      InputOutage outage = previous.outage.advanceTime(chain.timeMs);
-      List<Watermark> branches = mergeSiblings(inputs);
-      if (outage.holdsWatermark(chain.timeMs)) {
-        branches = branches.stream().map(branch -> branch.limitConfirmedTime(0)).toList();
-      }
-      LegacyMergedWatermark merged = previous.merged.mergeInputs(branches, limits, chain.timeMs);
-      if (merged.isHolding() && !previous.merged.isHolding()) {
-        chain.requestWatermarkRepeat(); // It reveals an idle partition's task that is down.
-      }
-      progress.set(new Progress(version, inputs, merged, outage));
-      offered.clear();
+    // This runs after each batch of timers, and a repeated merge would change nothing.
+    if (mergeTimeMs != chain.timeMs
+        || hasNewLocalRange
+        || !offeredByLink.isEmpty()
+        || previous.inheritedMs > previous.merged.current().timeMs()) {
+      progress.set(mergeInputs(previous));
+      mergeTimeMs = chain.timeMs;
+      hasNewLocalRange = false;
+      offeredByLink.clear();
     }
     return progress.get().merged.current();
   }
 
-  /** A deploy can lower or remove an input, whose former time each task has seen differently. */
+  private Progress mergeInputs(Progress previous) {
+    MergedWatermark merged = previous.merged.advanceTo(canInheritTime() ? previous.inheritedMs : 0);
+    var rangesByLink = new TreeMap<Integer, List<WatermarkRange>>();
+    var inputs = new ArrayList<>(localRangesByEdge.values());
+    for (Link link : links) {
+      List<WatermarkRange> earlier =
+          previous.rangesByLink.getOrDefault(link.index, List.of(UNREPORTED));
+      List<WatermarkRange> ranges = offeredByLink.getOrDefault(link.index, earlier);
+      rangesByLink.put(link.index, ranges);
+      WatermarkRange all = WatermarkRange.mergeAll(ranges);
+      if (!all.hasStarted()) {
+        inputs.add(all.selectEarliest().markAwaited());
+      } else if (link.hasSiblings) {
+        inputs.add(all.selectEarliest());
+      } else {
+        inputs.addAll(ranges);
+        if (mustHoldFor(WatermarkRange.mergeAll(earlier), all, merged)) {
+          merged = merged.startHold(limits, chain.timeMs);
+        }
+      }
+    }
+    merged = merged.mergeRanges(inputs, limits, chain.timeMs);
+    allInputs = WatermarkRange.mergeAll(inputs);
+    return new Progress(
+        rangesByLink, merged, computeReportedTimeMs(previous, merged), previous.inheritedMs);
+  }
+
+  /** An idle stage is still awaited until it has reached its last watermark. */
   @Override
   public Watermark createReport(Watermark current) {
-    if (!current.isIdle()) {
-      return current;
-    }
-    long latestInputMs =
-        progress.get().inputs.stream().mapToLong(Watermark::timeMs).reduce(0, Math::max);
-    return current.withTime(Math.min(current.timeMs(), latestInputMs));
+    Progress stored = progress.get();
+    return new Watermark(
+        current.timeMs(),
+        current.isIdle() && !stored.merged.hasCandidate(),
+        current.isSkewed(),
+        stored.reportedTimeMs);
+  }
+
+  @Override
+  public long getSkippedSinceMs() {
+    return allInputs.skippedSinceMs();
+  }
+
+  @Override
+  public boolean hasStarted() {
+    return allInputs.hasStarted();
   }
 
   @Override
   public long getUpdateTimeMs() {
     Progress current = progress.peek();
-    return current == null
-        ? 0
-        : Math.min(current.merged.getUpdateTimeMs(), current.outage.getUpdateTimeMs());
+    return current == null ? 0 : current.merged.getUpdateTimeMs();
   }
 
-  private List<Watermark> mergeSiblings(List<Watermark> inputs) {
-    if (chain.follows(ReplayRules.UNMERGED_SIBLING_WATERMARKS)) {
-      return inputs;
+  /**
+   * Returns whether the first partition of a topic has just started or resumed. Only a start
+   * extends a hold, or topics that resume in turn would keep all windows open.
+   */
+  private static boolean mustHoldFor(
+      WatermarkRange earlier, WatermarkRange current, MergedWatermark merged) {
+    return !earlier.hasStarted() || (earlier.isIdle() && !current.isIdle() && !merged.isHolding());
+  }
+
+  private static long computeReportedTimeMs(Progress previous, MergedWatermark merged) {
+    long confirmedTimeMs = merged.current().confirmedTimeMs();
+    if (!merged.hasCandidate() || merged.isHolding()) {
+      return confirmedTimeMs;
     }
-    var merged = new ArrayList<Watermark>();
-    for (Senders edge : senders) {
-      List<Watermark> watermarks = inputs.subList(edge.firstIndex, edge.endIndex);
-      if (edge.areSiblings) {
-        Watermark branch = mergeBranch(watermarks);
-        boolean isIdle = branch.isIdle() && !isBehindOtherBranch(edge, branch.timeMs(), inputs);
-        merged.add(
-            new Watermark(branch.timeMs(), isIdle, branch.isSkewed(), branch.confirmedTimeMs()));
-      } else {
-        merged.addAll(watermarks);
+    boolean hasAdoptedCandidate =
+        previous.merged.hasCandidate()
+            && previous.merged.candidateTimeMs() != merged.candidateTimeMs();
+    return Math.min(
+        confirmedTimeMs,
+        hasAdoptedCandidate ? previous.merged.candidateTimeMs() : previous.reportedTimeMs);
+  }
+
+  /** The old shards that were behind have timers left, whose outputs must not become late here. */
+  private boolean canInheritTime() {
+    for (Operator operator : earlierTimerOperators) {
+      if (operator.getPostponedTimeMs() != Long.MAX_VALUE) {
+        return false;
       }
     }
-    return merged;
-  }
-
-  /** Tasks that read the same inputs differ only while some are behind, and may seem idle. */
-  private static Watermark mergeBranch(List<Watermark> watermarks) {
-    Watermark merged = watermarks.getFirst();
-    for (Watermark other : watermarks) {
-      if (!other.equals(merged)) {
-        merged =
-            new Watermark(
-                Math.min(merged.timeMs(), other.timeMs()),
-                merged.isIdle() && other.isIdle() && merged.timeMs() == other.timeMs(),
-                merged.isSkewed() && other.isSkewed(),
-                Math.min(merged.confirmedTimeMs(), other.confirmedTimeMs()));
-      }
-    }
-    return merged;
-  }
-
-  /** Returns whether another edge shows records of partitions that {@code edge} reports as idle. */
-  private boolean isBehindOtherBranch(Senders edge, long timeMs, List<Watermark> inputs) {
-    return senders.stream()
-        .filter(other -> edge.origins.containsAll(other.origins))
-        .flatMap(other -> inputs.subList(other.firstIndex, other.endIndex).stream())
-        .anyMatch(
-            watermark -> !watermark.isIdle() || (!edge.isTrailing && watermark.timeMs() > timeMs));
+    return true;
   }
 }

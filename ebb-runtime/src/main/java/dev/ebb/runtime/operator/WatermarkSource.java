@@ -1,6 +1,7 @@
 package dev.ebb.runtime.operator;
 
 import dev.ebb.runtime.watermark.Watermark;
+import dev.ebb.runtime.watermark.WatermarkRange;
 
 /** Decides one stage's watermark in one task, from the task's state and blocks alone. */
 interface WatermarkSource {
@@ -13,12 +14,19 @@ interface WatermarkSource {
   /** Returns the watermark after the batch so far. Call it when no record is in the chain. */
   Watermark updateWatermark();
 
-  /**
-   * Returns what the stage's readers learn of {@code current}. Idle tasks that have had the same
-   * inputs must report the same time, since a difference means that one of them is behind.
-   */
+  /** Returns what the stage's readers learn of {@code current}. */
   default Watermark createReport(Watermark current) {
     return current;
+  }
+
+  /** See {@link WatermarkRange#skippedSinceMs}. */
+  default long getSkippedSinceMs() {
+    return 0;
+  }
+
+  /** See {@link WatermarkRange#hasStarted}. */
+  default boolean hasStarted() {
+    return true;
   }
 
   /** Returns a time before which only an input can change the watermark. */

@@ -19,11 +19,6 @@ public record MergedWatermark(
     Watermark current, long holdEndMs, long candidateMs, long candidateTimeMs) {
   public static final MergedWatermark INITIAL = new MergedWatermark(Watermark.INITIAL, 0);
 
-  /** The identity of {@link WatermarkRange#mergeRange}. */
-  private static final WatermarkRange NO_INPUTS =
-      new WatermarkRange(
-          Long.MAX_VALUE, 0, /* isIdle= */ true, /* isSkewed= */ true, Long.MAX_VALUE);
-
   /**
    * The durations that a pipeline's event-time stages allow.
    *
@@ -62,6 +57,17 @@ public record MergedWatermark(
     return candidateMs > current.timeMs();
   }
 
+  public MergedWatermark advanceTo(long minTimeMs) {
+    return minTimeMs <= current.timeMs()
+        ? this
+        : create(current.withTime(minTimeMs), holdEndMs, candidateMs, candidateTimeMs);
+  }
+
+  /** Returns a state that passes no input for {@link Limits#holdMs}. */
+  public MergedWatermark startHold(Limits limits, long nowMs) {
+    return new MergedWatermark(current, nowMs + limits.holdMs);
+  }
+
   /** See {@link #mergeRanges}. */
   public MergedWatermark mergeInputs(List<Watermark> inputs, Limits limits, long nowMs) {
     return mergeRanges(inputs.stream().map(WatermarkRange::of).toList(), limits, nowMs);
@@ -69,10 +75,10 @@ public record MergedWatermark(
 
   /** Returns the state after {@code inputs}. Repeating the call changes nothing. */
   public MergedWatermark mergeRanges(List<WatermarkRange> inputs, Limits limits, long nowMs) {
-    WatermarkRange all = inputs.stream().reduce(NO_INPUTS, WatermarkRange::mergeRange);
+    WatermarkRange all = WatermarkRange.mergeAll(inputs);
     long latestMs = Math.max(current.timeMs(), all.latestMs());
-    WatermarkRange awaited = NO_INPUTS;
-    WatermarkRange skipped = NO_INPUTS;
+    WatermarkRange awaited = WatermarkRange.EMPTY;
+    WatermarkRange skipped = WatermarkRange.EMPTY;
     for (WatermarkRange input : inputs) {
       if (input.isIdle() || (input.isSkewed() && latestMs - input.latestMs() > limits.maxLagMs)) {
         skipped = skipped.mergeRange(input);
@@ -90,17 +96,21 @@ public record MergedWatermark(
             !isIdle && awaited.isSkewed(),
             all.confirmedTimeMs());
     long newHoldEndMs = current.isIdle() ? nowMs + limits.holdMs : holdEndMs;
-    if (!isIdle && !skipped.equals(NO_INPUTS) && nowMs < newHoldEndMs) {
+    if (!isIdle && nowMs < newHoldEndMs) {
       return create(reached, newHoldEndMs, targetMs, newHoldEndMs);
     }
-    if (skipped.confirmedTimeMs() >= nowMs) {
+    long confirmedTimeMs =
+        all.confirmedTimeMs() < skipped.skippedSinceMs()
+            ? Long.MIN_VALUE
+            : skipped.confirmedTimeMs();
+    if (confirmedTimeMs >= nowMs) {
       return new MergedWatermark(reached.withTime(Math.max(reached.timeMs(), targetMs)), 0);
     }
-    if (candidateMs > reached.timeMs() && skipped.confirmedTimeMs() < candidateTimeMs) {
+    if (candidateMs > reached.timeMs() && confirmedTimeMs < candidateTimeMs) {
       return new MergedWatermark(reached, 0, candidateMs, candidateTimeMs);
     }
-    long confirmedMs = Math.max(reached.timeMs(), Math.min(candidateMs, targetMs));
-    return create(reached.withTime(confirmedMs), 0, targetMs, nowMs);
+    long adoptedMs = Math.max(reached.timeMs(), Math.min(candidateMs, targetMs));
+    return create(reached.withTime(adoptedMs), 0, targetMs, nowMs);
   }
 
   private static MergedWatermark create(

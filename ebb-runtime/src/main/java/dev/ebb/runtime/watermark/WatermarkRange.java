@@ -7,9 +7,30 @@ import java.util.TreeMap;
  * The watermarks of a group of senders that a stage awaits or skips together.
  *
  * @param confirmedTimeMs the earliest {@link Watermark#confirmedTimeMs} in the group
+ * @param skippedSinceMs when the last sender turned idle or skewed, or 0. Its producers may have
+ *     been waiting for another partition, so a stage skips it only once all its inputs confirm this
+ *     time.
+ * @param hasStarted whether a sender has had a record or a connector, or was declared idle
  */
 public record WatermarkRange(
-    long earliestMs, long latestMs, boolean isIdle, boolean isSkewed, long confirmedTimeMs) {
+    long earliestMs,
+    long latestMs,
+    boolean isIdle,
+    boolean isSkewed,
+    long confirmedTimeMs,
+    long skippedSinceMs,
+    boolean hasStarted) {
+  /** The identity of {@link #mergeRange}. */
+  static final WatermarkRange EMPTY =
+      new WatermarkRange(
+          Long.MAX_VALUE,
+          0,
+          /* isIdle= */ true,
+          /* isSkewed= */ true,
+          Long.MAX_VALUE,
+          0,
+          /* hasStarted= */ false);
+
   /** Whether a skewed sender is skipped depends on its time, so only close ones share a range. */
   private static final long MAX_SKEWED_SPAN_MS = 60_000;
 
@@ -17,12 +38,26 @@ public record WatermarkRange(
   private static final long ACTIVE_GROUP = -1;
 
   public static WatermarkRange of(Watermark watermark) {
+    return of(watermark, /* skippedSinceMs= */ 0, /* hasStarted= */ true);
+  }
+
+  public static WatermarkRange of(Watermark watermark, long skippedSinceMs, boolean hasStarted) {
     return new WatermarkRange(
         watermark.timeMs(),
         watermark.timeMs(),
         watermark.isIdle(),
         watermark.isSkewed(),
-        watermark.confirmedTimeMs());
+        watermark.confirmedTimeMs(),
+        skippedSinceMs,
+        hasStarted);
+  }
+
+  public static WatermarkRange mergeAll(List<WatermarkRange> ranges) {
+    WatermarkRange merged = EMPTY;
+    for (WatermarkRange range : ranges) {
+      merged = merged.mergeRange(range);
+    }
+    return merged;
   }
 
   /** Returns one range for each group in {@code ranges}, in a canonical order. */
@@ -35,17 +70,42 @@ public record WatermarkRange(
   }
 
   /** Returns a range that a stage skips only if it would skip both. */
-  public WatermarkRange mergeRange(WatermarkRange other) {
+  WatermarkRange mergeRange(WatermarkRange other) {
     return new WatermarkRange(
         Math.min(earliestMs, other.earliestMs),
         Math.max(latestMs, other.latestMs),
         isIdle && other.isIdle,
         isSkewed && other.isSkewed,
-        Math.min(confirmedTimeMs, other.confirmedTimeMs));
+        Math.min(confirmedTimeMs, other.confirmedTimeMs),
+        Math.max(skippedSinceMs, other.skippedSinceMs),
+        hasStarted || other.hasStarted);
+  }
+
+  public WatermarkRange selectEarliest() {
+    return new WatermarkRange(
+        earliestMs, earliestMs, isIdle, isSkewed, confirmedTimeMs, skippedSinceMs, hasStarted);
+  }
+
+  public WatermarkRange markAwaited() {
+    return new WatermarkRange(
+        earliestMs,
+        latestMs,
+        /* isIdle= */ false,
+        /* isSkewed= */ false,
+        confirmedTimeMs,
+        skippedSinceMs,
+        hasStarted);
   }
 
   WatermarkRange removeConfirmation() {
-    return new WatermarkRange(earliestMs, latestMs, isIdle, isSkewed, /* confirmedTimeMs= */ 0);
+    return new WatermarkRange(
+        earliestMs,
+        latestMs,
+        isIdle,
+        isSkewed,
+        /* confirmedTimeMs= */ 0,
+        skippedSinceMs,
+        hasStarted);
   }
 
   private long getGroup() {

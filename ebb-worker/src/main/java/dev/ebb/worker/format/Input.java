@@ -83,7 +83,7 @@ public sealed interface Input {
   /** Precedes the admitted inputs of the first block after a stall. */
   record Stalled(Stall stall) implements Derived {}
 
-  /** Precedes the admitted inputs of a block that repeats the task's watermarks. */
+  /** Has a block of an earlier release repeat the task's watermarks. */
   record WatermarkRequest() implements Derived {}
 
   /** Precedes the admitted inputs of a block that may send less than usual. */

@@ -60,7 +60,7 @@ public final class BlockCompactor {
         rawBytes += batch.payload().length();
         inputs.add(new Input.Produced(batch.removePayload(), originTimeMs));
       } else if (input instanceof Input.Stalled
-          || input instanceof Input.WatermarkRequest
+          || input instanceof Input.Watermarks
           || input instanceof Input.OutputShare) {
         inputs.add(input);
       }

@@ -66,6 +66,8 @@ public final class BlockReader {
         executor.offerStall(stall);
       } else if (input instanceof Input.WatermarkRequest) {
         executor.repeatWatermarks();
+      } else if (input instanceof Input.Watermarks(var links)) {
+        executor.offerWatermarks(links);
       } else if (input instanceof Input.OutputShare(int maxBytes)) {
         executor.limitOutputs(maxBytes);
       } else if (!(input instanceof Input.Derived)) {

@@ -40,6 +40,7 @@ public final class Channel {
   final class QueuedSlice {
     final Input.Slice slice;
     @Nullable Trace trace;
+    private final SliceGroup group = outbox.getOpenSliceGroup();
     private @Nullable QueuedSlice next;
 
     // Copies, since the slice has left the CPU's cache when it is released or acknowledged.
@@ -50,6 +51,7 @@ public final class Channel {
       this.slice = slice;
       sequence = slice.sequence();
       sizeBytes = Block.getSizeBytes(slice);
+      group.addSlice();
     }
 
     /** Lets this slice and all earlier ones be sent. */
@@ -262,6 +264,7 @@ public final class Channel {
     while (oldest != null && oldest.sequence <= sequence) {
       QueuedSlice removed = oldest;
       removedBytes += removed.sizeBytes;
+      removed.group.acknowledgeSlice();
       oldest = removed.next;
       removed.next = null; // A tenured slice would keep all later ones alive.
     }

@@ -50,6 +50,7 @@ public final class Outbox {
   private boolean[] carriesIngressByChain = {};
   private long[] recordCountsByChain = {};
   private long[] bytesByChain = {};
+  private SliceGroup sliceGroup = new SliceGroup();
   private long downstreamBytes;
   private int backlogCount;
   private boolean isThrottling;
@@ -191,6 +192,17 @@ public final class Outbox {
         .map(channel -> new Mark(channel, channel.getNextSequence()))
         .filter(mark -> !mark.isAcknowledged())
         .toList();
+  }
+
+  /** Returns the slices that it has taken since the last call, or since and with its snapshot. */
+  public SliceGroup closeSliceGroup() {
+    SliceGroup closed = sliceGroup;
+    sliceGroup = new SliceGroup();
+    return closed;
+  }
+
+  SliceGroup getOpenSliceGroup() {
+    return sliceGroup;
   }
 
   /** Returns the records sent to each chain since the last call. */

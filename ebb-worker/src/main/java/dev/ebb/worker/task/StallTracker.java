@@ -19,9 +19,6 @@ final class StallTracker {
   /** A longer wait for a tick, an acknowledgement or capacity is a stall from then on. */
   private static final long MAX_WAIT_MS = 500;
 
-  /** A repetition costs a slice for each reading task, and routes change in bursts. */
-  private static final long MIN_REPEAT_INTERVAL_MS = 5000;
-
   /**
    * The outage of an input is noticed late, so up to this much of it counts twice. A restart of the
    * idle time would instead let recurring outages keep all windows open.
@@ -52,11 +49,9 @@ final class StallTracker {
   private long uncertaintyEndMs;
 
   private long stalledMs;
-  private long repeatTimeMs;
 
   // Producers must find a new owner, and the previous one may have lost its log.
   private boolean restartsIdleTime = true;
-  private boolean mustRepeatWatermarks = true;
   private boolean hasLostConnections = true;
 
   StallTracker(
@@ -98,12 +93,8 @@ final class StallTracker {
     }
   }
 
-  void requestWatermarkRepeat() {
-    mustRepeatWatermarks = true;
-  }
-
-  boolean needsBlock(long timeMs) {
-    return isRepeatDue(timeMs) || (hasLostConnections && !isIsolated.getAsBoolean());
+  boolean needsBlock() {
+    return hasLostConnections && !isIsolated.getAsBoolean();
   }
 
   /** Returns the first inputs of a block that opens at {@code timeMs}. */
@@ -122,11 +113,6 @@ final class StallTracker {
               stalledMs, restartsIdleTime, mayInputBeDown, availableChains, hasLostConnections);
       inputs.add(new Input.Stalled(stall));
     }
-    if (isRepeatDue(timeMs)) {
-      inputs.add(new Input.WatermarkRequest());
-      mustRepeatWatermarks = false;
-      repeatTimeMs = timeMs + MIN_REPEAT_INTERVAL_MS;
-    }
     stalledMs = 0;
     restartsIdleTime = false;
     hasLostConnections = false;
@@ -136,10 +122,6 @@ final class StallTracker {
 
   private boolean isChainDown(int chain, long timeMs) {
     return timeMs < outageEndTimesMs.get(chain);
-  }
-
-  private boolean isRepeatDue(long timeMs) {
-    return mustRepeatWatermarks && timeMs >= repeatTimeMs;
   }
 
   private void advanceTime(long timeMs) {

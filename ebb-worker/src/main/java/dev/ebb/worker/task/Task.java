@@ -52,6 +52,7 @@ public final class Task {
   private final ExecutorBinding binding;
   private final TaskExecution execution;
   private final StallTracker stalls;
+  private final TaskWatermarks watermarks;
   private List<LogRecord.Checksums> unloggedChecksums = new ArrayList<>();
 
   // What the latest executor has reported. Until one has run a block, they are assumptions.
@@ -92,6 +93,7 @@ public final class Task {
         new Replay(id, lifecycle, inbox, positions, outputs, callGuard, this::scheduleExecution);
     execution = new TaskExecution(this, services, state, inbox, outbox, binding);
     stalls = new StallTracker(outbox, binding, services.isInputAvailable(), services.isIsolated());
+    watermarks = new TaskWatermarks(outbox);
     inbox.setFirstInputs(this::takeFirstInputs);
     hasQueuedOutputs = BoundedOutput.hasQueueTable(snapshot.tableNames());
     hasUnfinishedWork = hasQueuedOutputs;
@@ -192,6 +194,9 @@ public final class Task {
   /** Prepares for a group commit: retries waiting batches, and logs the time if a timer is due. */
   public void tick(long nowMs) {
     ingress.advance();
+    if (watermarks.getRequiredVersion() > getVersion() && isRunning()) {
+      upgradeVersion();
+    }
     long taskTimeMs = inbox.readTimeMs(nowMs);
     Block next = inbox.peekUnprocessed();
     outbox.advanceTime(taskTimeMs);
@@ -214,14 +219,12 @@ public final class Task {
       } else {
         inbox.open(nowMs);
       }
-      boolean isSource = services.versions().getLayout().chains().get(id.chain()).isSource();
-      services.groupCommit().onEmptyBlockOpened(this, isSource);
+      services.groupCommit().onEmptyBlockOpened(this, isSource());
     }
   }
 
-  /** Sends the task's watermarks again soon, since a reader's new owner may have lost them. */
-  public void repeatWatermarks() {
-    stalls.requestWatermarkRepeat();
+  public TaskWatermarks getWatermarks() {
+    return watermarks;
   }
 
   /** Runs {@code action} as soon as no block is half processed, which may be at once. */
@@ -363,7 +366,12 @@ public final class Task {
       return false;
     }
     return execution.needsEmptyBlock(taskTimeMs)
-        || (hasWatermarks && stalls.needsBlock(taskTimeMs));
+        || (hasWatermarks && stalls.needsBlock())
+        || watermarks.needsBlock(taskTimeMs, inbox.getBlockTimeMs(), isSource());
+  }
+
+  private boolean isSource() {
+    return services.versions().getLayout().chains().get(id.chain()).isSource();
   }
 
   private boolean canOpenBlock() {
@@ -468,6 +476,7 @@ public final class Task {
   void releaseOutputs(long endBlockNumber) {
     inbox.markReleased(endBlockNumber);
     outputs.release(endBlockNumber);
+    watermarks.onBlocksReleased(endBlockNumber);
     ingress.advance();
   }
 
@@ -538,6 +547,9 @@ public final class Task {
   void finishBlock(Block block, int version, boolean isDurable) {
     tracer.onBlockProcessed(block.number());
     outputs.finishBlock(block, version, /* isReplayed= */ isDurable);
+    if (binding.getVersion() != 0) {
+      watermarks.onBlockProcessed(block.number(), binding.getExecutor());
+    }
     callGuard.finishBlock();
     inbox.removeProcessed();
     if (isDurable) {
@@ -550,6 +562,9 @@ public final class Task {
   /** Returns what a block that opens at {@code timeMs} depends on, beside its admitted inputs. */
   private List<Input> takeFirstInputs(long timeMs) {
     var inputs = new ArrayList<Input>(hasWatermarks ? stalls.takeInputs(timeMs) : List.of());
+    if (!hasUnfinishedWork) {
+      inputs.addAll(watermarks.takeInputs(timeMs, getVersion()));
+    }
     inputs.addAll(listOutputLimits());
     return inputs;
   }

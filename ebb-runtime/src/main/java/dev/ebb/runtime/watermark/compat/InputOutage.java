@@ -1,9 +1,9 @@
-package dev.ebb.runtime.operator;
+package dev.ebb.runtime.watermark.compat;
 
 /**
  * A period in which an input's task is down, so that its report of "idle" may be outdated.
  *
- * @param expiryTimeMs when it ends, unless another {@link Stall} renews it
+ * @param expiryTimeMs when it ends, unless another stall renews it
  */
 record InputOutage(long startTimeMs, long expiryTimeMs) {
   static final InputOutage NONE = new InputOutage(0, 0);

@@ -1,4 +1,4 @@
-package dev.ebb.runtime.operator;
+package dev.ebb.runtime.watermark;
 
 import dev.ebb.api.Stage;
 import dev.ebb.api.Windows;
@@ -11,11 +11,11 @@ import java.util.function.LongUnaryOperator;
  * How far the watermark behind a window stage trails the stage's own. Results enter the next window
  * by their start, and a session takes no record from before its watermark.
  */
-final class WindowLag {
+public final class WindowLag {
   private WindowLag() {}
 
   /** Returns the indexes of the stages whose watermark may trail, and of all stages after them. */
-  static BitSet findTrailingStages(StageGraph graph) {
+  public static BitSet findTrailingStages(StageGraph graph) {
     var indexes = new BitSet();
     for (Edge edge : graph.getEdges()) {
       Stage stage = edge.target();
@@ -28,7 +28,7 @@ final class WindowLag {
   }
 
   /** Returns the function from the watermark of {@code stage} to the one that it passes on. */
-  static LongUnaryOperator createFunction(Stage stage, StageGraph graph) {
+  public static LongUnaryOperator createFunction(Stage stage, StageGraph graph) {
     long nextGapMs = findNextSessionGapMs(stage, graph);
     if (nextGapMs == 0) {
       return LongUnaryOperator.identity();
@@ -49,7 +49,7 @@ final class WindowLag {
   private static long findNextSessionGapMs(Stage stage, StageGraph graph) {
     long[] gapsByStage = new long[graph.getStages().size()];
     for (Edge edge : graph.getEdges().reversed()) {
-      if (graph.carriesWatermarks(edge)) {
+      if (graph.carriesEventTime(edge)) {
         long gapMs =
             switch (edge.target().findWindows()) {
               case null -> gapsByStage[edge.target().index()];

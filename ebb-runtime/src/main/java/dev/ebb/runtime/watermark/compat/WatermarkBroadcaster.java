@@ -1,5 +1,6 @@
-package dev.ebb.runtime.operator;
+package dev.ebb.runtime.watermark.compat;
 
+import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.runtime.graph.Edge;
@@ -7,15 +8,14 @@ import dev.ebb.runtime.graph.StageGraph;
 import dev.ebb.runtime.keyed.TaskValue;
 import dev.ebb.runtime.watermark.EventTimeCodec;
 import dev.ebb.runtime.watermark.Watermark;
-import dev.ebb.runtime.watermark.compat.BasicWatermark;
 import java.util.List;
 
 /** Hands one stage's watermark to all other tasks that read the stage, behind its records. */
-final class WatermarkBroadcaster {
+public final class WatermarkBroadcaster {
   /** A broadcast costs a slice for each reading task, so a mere advance waits this long. */
   private static final long MIN_INTERVAL_MS = 200;
 
-  static final String TABLE_PREFIX = "watermark-broadcast/";
+  public static final String TABLE_PREFIX = "watermark-broadcast/";
 
   private record Broadcast(Watermark watermark, long timeMs, int version) {}
 
@@ -28,44 +28,42 @@ final class WatermarkBroadcaster {
   private static final Codec<Broadcast> CODEC =
       EventTimeCodec.of(Broadcast.class, LegacyBroadcast.class, LegacyBroadcast::upgrade);
 
-  private final ChainContext chain;
-  private final Operator operator;
+  private final ReplayedChain chain;
   private final List<Edge> edges;
   private final TaskValue<Broadcast> lastBroadcast;
   private long dueTimeMs;
 
-  /** The {@link ChainContext#getWatermarkRequestCount} that the readers have had an answer to. */
+  /** The {@link ReplayedChain#getWatermarkRequestCount} that the readers have had an answer to. */
   private long answeredRequestCount;
 
-  WatermarkBroadcaster(ChainContext chain, Operator operator, List<Edge> edges) {
+  public WatermarkBroadcaster(ReplayedChain chain, Stage stage, List<Edge> edges) {
     this.chain = chain;
-    this.operator = operator;
-    this.edges = edges;
+    this.edges = edges.stream().filter(chain.getTopology().graph()::crossesTasks).toList();
     lastBroadcast =
         new TaskValue<>(
-            chain.state,
-            TABLE_PREFIX + operator.stage.name(),
+            chain.getState(),
+            TABLE_PREFIX + stage.name(),
             CODEC,
-            new Broadcast(BasicWatermark.INITIAL, 0, chain.topology.getVersion()));
+            new Broadcast(BasicWatermark.INITIAL, 0, chain.getTopology().getVersion()));
   }
 
-  long getDueTimeMs() {
+  public long getDueTimeMs() {
     return dueTimeMs;
   }
 
   /** Reads the store, so that {@link #broadcastIfDue} cannot miss. */
-  void loadLastBroadcast() {
+  public void loadLastBroadcast() {
     lastBroadcast.get();
   }
 
-  void broadcastIfDue(Watermark watermark) {
+  public void broadcastIfDue(Watermark watermark) {
     Broadcast last = lastBroadcast.get();
     dueTimeMs = watermark.equals(last.watermark) ? Long.MAX_VALUE : last.timeMs + MIN_INTERVAL_MS;
-    int version = chain.topology.getVersion();
-    if (chain.timeMs >= dueTimeMs
+    int version = chain.getTopology().getVersion();
+    if (chain.getBlockTimeMs() >= dueTimeMs
         || watermark.isIdle() != last.watermark.isIdle()
         || version != last.version) {
-      lastBroadcast.set(new Broadcast(watermark, chain.timeMs, version));
+      lastBroadcast.set(new Broadcast(watermark, chain.getBlockTimeMs(), version));
       dueTimeMs = Long.MAX_VALUE;
       edges.forEach(edge -> sendWatermark(edge, watermark));
     } else if (answeredRequestCount < chain.getWatermarkRequestCount()) {
@@ -75,15 +73,14 @@ final class WatermarkBroadcaster {
   }
 
   private void sendWatermark(Edge edge, Watermark watermark) {
-    StageGraph graph = chain.topology.graph();
+    StageGraph graph = chain.getTopology().graph();
     int targetChain = graph.getChainIndex(edge.target());
-    Encoder handoff = chain.beginRecord();
-    handoff.writeVarLong(HandoffHeader.ofWatermark(chain.topology.getLinkIndex(edge)));
-    handoff.writeVarLong(chain.task.shard());
+    Encoder handoff = chain.beginHandoff(chain.getTopology().getLinkIndex(edge));
+    handoff.writeVarLong(chain.getTask().shard());
     BasicWatermark.encodeHandoff(watermark, handoff);
-    for (int shard = 0; shard < chain.topology.getShardCount(targetChain); shard++) {
-      if (targetChain != chain.task.chain() || shard != chain.task.shard()) {
-        chain.sendHandoff(targetChain, shard, operator.checksum);
+    for (int shard = 0; shard < chain.getTopology().getShardCount(targetChain); shard++) {
+      if (targetChain != chain.getTask().chain() || shard != chain.getTask().shard()) {
+        chain.sendHandoff(targetChain, shard);
       }
     }
   }

@@ -1,0 +1,120 @@
+package dev.ebb.runtime.operator;
+
+import dev.ebb.api.compat.ReplayRules;
+import dev.ebb.cluster.control.TaskProgress;
+import dev.ebb.runtime.graph.Edge;
+import dev.ebb.runtime.graph.StageGraph;
+import dev.ebb.runtime.watermark.LinkWatermark;
+import dev.ebb.runtime.watermark.WatermarkReport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The watermarks of one task's stages, and what they exchange with other tasks. */
+final class ChainWatermarks {
+  private final ChainContext chain;
+  private final boolean usesHandoffs;
+  private final List<StageWatermark> stages = new ArrayList<>();
+  private final List<StageWatermark> joins;
+
+  /** Sets the watermark of each of {@code operators}, by the rules of the current block. */
+  ChainWatermarks(ChainContext chain, Operator[] operators) {
+    this.chain = chain;
+    usesHandoffs = chain.follows(ReplayRules.WATERMARK_HANDOFFS);
+    StageGraph graph = chain.topology.graph();
+    var timerOperators = new ArrayList<Operator>();
+    for (Operator operator : operators) {
+      List<Edge> edges =
+          graph.getEdges().stream()
+              .filter(edge -> edge.upstream().index() == operator.stage.index())
+              .filter(usesHandoffs ? graph::carriesEventTime : graph::carriesWatermarks)
+              .toList();
+      operator.watermark = null;
+      if (!edges.isEmpty()
+          || operator.stage.usesEventTime()
+          || (operator.stage.isJoin() && !usesHandoffs)) {
+        operator.watermark =
+            usesHandoffs
+                ? new ReplayedStageWatermark(chain, operator, edges)
+                : new StageWatermark(chain, operator, edges, List.copyOf(timerOperators));
+        stages.add(operator.watermark);
+      }
+      if (operator.stage.usesEventTime()) {
+        timerOperators.add(operator);
+      }
+    }
+    joins = stages.stream().filter(each -> each.operator.stage.isJoin()).toList();
+    if (chain.expiry != null) {
+      chain.expiry.setJoinNames(joins.stream().map(join -> join.operator.stage.name()).toList());
+    }
+  }
+
+  boolean matchesReplayRules() {
+    return usesHandoffs == chain.follows(ReplayRules.WATERMARK_HANDOFFS);
+  }
+
+  boolean isEmpty() {
+    return stages.isEmpty();
+  }
+
+  void forEach(Consumer<StageWatermark> action) {
+    stages.forEach(action);
+  }
+
+  /** A link that no stage of this version reads is ignored. */
+  void offerWatermarks(List<LinkWatermark> links) {
+    for (StageWatermark stage : stages) {
+      if (stage.source instanceof WatermarkMerger merger) {
+        links.forEach(merger::offerLinkWatermark);
+      }
+    }
+  }
+
+  /** Returns the time up to which the inputs of all the chain's joins are complete. */
+  long getJoinTimeMs() {
+    long timeMs = chain.timeMs;
+    for (StageWatermark join : joins) {
+      timeMs = Math.min(timeMs, join.current.confirmedTimeMs());
+    }
+    return timeMs;
+  }
+
+  /** See {@link ChainExecutor#createWatermarkReport}. */
+  @Nullable WatermarkReport createReport() {
+    if (stages.isEmpty() || usesHandoffs) {
+      return WatermarkReport.EMPTY;
+    }
+    if (chain.output.hasQueuedRecords()) {
+      return null;
+    }
+    var senders = new ArrayList<WatermarkReport.Senders>();
+    long awaitedTimeMs = chain.expiry == null ? Long.MAX_VALUE : chain.expiry.getJoinWakeupTimeMs();
+    for (StageWatermark stage : stages) {
+      stage.collectSenders(senders);
+      if (stage.source instanceof WatermarkMerger merger) {
+        awaitedTimeMs = Math.min(awaitedTimeMs, merger.getAwaitedTimeMs());
+      }
+    }
+    return new WatermarkReport(senders, awaitedTimeMs);
+  }
+
+  /** Returns a time before which only an input can change a watermark or a join's records. */
+  long getWakeupTimeMs() {
+    if (usesHandoffs) {
+      return 0; // The first block after the replay creates the first report.
+    }
+    long earliestMs = Long.MAX_VALUE;
+    for (StageWatermark stage : stages) {
+      earliestMs = Math.min(earliestMs, stage.getWakeupTimeMs());
+    }
+    // The records of a join that a deploy has removed expire by the task's time.
+    return !joins.isEmpty() || chain.expiry == null
+        ? earliestMs
+        : Math.min(earliestMs, chain.expiry.getJoinWakeupTimeMs());
+  }
+
+  List<TaskProgress.StageWatermark> describeProgress() {
+    return stages.stream().map(StageWatermark::describeProgress).toList();
+  }
+}

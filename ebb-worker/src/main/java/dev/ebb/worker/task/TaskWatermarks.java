@@ -1,0 +1,110 @@
+package dev.ebb.worker.task;
+
+import dev.ebb.runtime.operator.ChainExecutor;
+import dev.ebb.runtime.watermark.LinkWatermark;
+import dev.ebb.runtime.watermark.WatermarkInbox;
+import dev.ebb.runtime.watermark.WatermarkReport;
+import dev.ebb.runtime.watermark.WatermarkSummary;
+import dev.ebb.worker.format.Input;
+import dev.ebb.worker.output.Outbox;
+import dev.ebb.worker.output.SliceGroup;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The watermarks that one task sends and receives. Those of a block are published once the block is
+ * durable, and the targets' logs hold all slices up to it. They can then take any path to any owner
+ * of a target without overtaking a record.
+ */
+public final class TaskWatermarks {
+  /** While a target is down, later blocks replace one report instead of queuing more. */
+  private static final int MAX_PENDING_REPORTS = 16;
+
+  private record BlockReport(long blockNumber, WatermarkReport report) {}
+
+  private record PendingReport(BlockReport block, SliceGroup slices) {}
+
+  private final Outbox outbox;
+  private final WatermarkInbox inbox = new WatermarkInbox();
+  private final ArrayDeque<PendingReport> pendingReports = new ArrayDeque<>();
+  private @Nullable BlockReport unqueuedReport;
+  private WatermarkReport publishedReport = WatermarkReport.EMPTY;
+  private long releasedEndNumber;
+  private boolean isUsed;
+  private int requiredVersion;
+  private long minBlockIntervalMs;
+
+  TaskWatermarks(Outbox outbox) {
+    this.outbox = outbox;
+  }
+
+  /** Returns whether a stage had a watermark in the task's last block. */
+  public boolean isUsed() {
+    return isUsed;
+  }
+
+  /** Returns the latest report that has no record in flight before it. */
+  public WatermarkReport publishReport() {
+    while (!pendingReports.isEmpty()
+        && pendingReports.getFirst().block.blockNumber < releasedEndNumber
+        && pendingReports.getFirst().slices.isAcknowledged()) {
+      publishedReport = pendingReports.removeFirst().block.report;
+      queueReport();
+    }
+    return publishedReport;
+  }
+
+  /**
+   * Takes the part of a summary that the task's chain reads, for its next block.
+   *
+   * @param minBlockIntervalMs how long after a block the task opens none for watermarks alone
+   */
+  public void offerSummary(WatermarkSummary summary, long minBlockIntervalMs) {
+    this.minBlockIntervalMs = minBlockIntervalMs;
+    inbox.offerSummary(summary);
+    for (LinkWatermark link : summary.links()) {
+      requiredVersion = Math.max(requiredVersion, link.version());
+    }
+  }
+
+  /** Returns the earliest version of the pipeline that may read the offered watermarks. */
+  int getRequiredVersion() {
+    return requiredVersion;
+  }
+
+  /** Call it after the outbox has taken the block's slices. */
+  void onBlockProcessed(long blockNumber, ChainExecutor executor) {
+    isUsed = executor.hasWatermarks();
+    WatermarkReport report = isUsed ? executor.createWatermarkReport() : null;
+    if (report != null) {
+      unqueuedReport = new BlockReport(blockNumber, report);
+      queueReport();
+    }
+  }
+
+  void onBlocksReleased(long endBlockNumber) {
+    releasedEndNumber = Math.max(releasedEndNumber, endBlockNumber);
+  }
+
+  /** An empty block of a source task is its heartbeat: once logged, it confirms the silence. */
+  boolean needsBlock(long timeMs, long lastBlockTimeMs, boolean isSource) {
+    return isUsed
+        && timeMs - lastBlockTimeMs >= minBlockIntervalMs
+        && (inbox.hasWatermarks(timeMs) || (isSource && inbox.isConfirmationAwaited(timeMs)));
+  }
+
+  /** Returns the first inputs of a block that opens at {@code timeMs}, and runs {@code version}. */
+  List<Input> takeInputs(long timeMs, int version) {
+    List<LinkWatermark> links =
+        version < requiredVersion ? List.of() : inbox.takeWatermarks(timeMs);
+    return links.isEmpty() ? List.of() : List.of(new Input.Watermarks(links));
+  }
+
+  private void queueReport() {
+    if (unqueuedReport != null && pendingReports.size() < MAX_PENDING_REPORTS) {
+      pendingReports.add(new PendingReport(unqueuedReport, outbox.closeSliceGroup()));
+      unqueuedReport = null;
+    }
+  }
+}

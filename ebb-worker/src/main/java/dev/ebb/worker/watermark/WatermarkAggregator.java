@@ -1,0 +1,101 @@
+package dev.ebb.worker.watermark;
+
+import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.io.Connection;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.io.Receiver;
+import dev.ebb.runtime.watermark.WatermarkReport;
+import dev.ebb.runtime.watermark.WatermarkSummary;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/**
+ * Merges the workers' reports, and sends each worker the summary. It stores nothing, and every
+ * summary is valid by itself, so any worker can be the aggregator, and several can be at once.
+ */
+final class WatermarkAggregator implements Receiver<WatermarkMessage> {
+  /** Workers report at the same tick, so one summary after this delay has most of their reports. */
+  private static final Duration MIN_BATCH_DELAY = Duration.ofMillis(5);
+
+  /** Bounds the rate of messages in a large cluster, whose reports arrive less evenly. */
+  private static final Duration BATCH_DELAY_PER_WORKER = Duration.ofNanos(250_000);
+
+  private static final class Session {
+    WatermarkMessage.Report latest;
+    long receiveNanos;
+    WatermarkSummary sentSummary = WatermarkSummary.EMPTY;
+    long sendNanos;
+
+    Session(WatermarkMessage.Report first, long nowNanos) {
+      latest = first;
+      sendNanos = nowNanos;
+    }
+  }
+
+  private final EventLoop loop;
+  private final Predicate<Incarnation> isLive;
+  private final Map<Connection<WatermarkMessage>, Session> sessions = new LinkedHashMap<>();
+  private boolean isBroadcastScheduled;
+
+  WatermarkAggregator(EventLoop loop, Predicate<Incarnation> isLive) {
+    this.loop = loop;
+    this.isLive = isLive;
+  }
+
+  @Override
+  public void onMessage(Connection<WatermarkMessage> connection, WatermarkMessage message) {
+    if (!(message instanceof WatermarkMessage.Report report)) {
+      closeSession(connection);
+      return;
+    }
+    long nowNanos = loop.getNanoTime();
+    Session session = sessions.computeIfAbsent(connection, _ -> new Session(report, nowNanos));
+    session.latest = report;
+    session.receiveNanos = nowNanos;
+    if (!isBroadcastScheduled) {
+      isBroadcastScheduled = true;
+      loop.schedule(
+          MIN_BATCH_DELAY.plus(BATCH_DELAY_PER_WORKER.multipliedBy(sessions.size())),
+          this::broadcastSummary);
+    }
+  }
+
+  @Override
+  public void onClose(Connection<WatermarkMessage> connection) {
+    sessions.remove(connection);
+  }
+
+  private void broadcastSummary() {
+    isBroadcastScheduled = false;
+    long nowNanos = loop.getNanoTime();
+    for (var entry : List.copyOf(sessions.entrySet())) {
+      if (nowNanos - entry.getValue().receiveNanos > WatermarkMessage.SILENCE_TIMEOUT_NANOS) {
+        closeSession(entry.getKey());
+      }
+    }
+    // The last report of a fenced worker would hold back those of its tasks' new owners.
+    List<WatermarkReport> reports =
+        sessions.values().stream()
+            .filter(session -> isLive.test(session.latest.sender()))
+            .map(session -> session.latest.report())
+            .toList();
+    WatermarkSummary summary = WatermarkReport.mergeReports(reports).createSummary();
+    sessions.forEach(
+        (connection, session) -> {
+          if (!summary.equals(session.sentSummary)
+              || nowNanos - session.sendNanos >= WatermarkMessage.KEEPALIVE_INTERVAL_NANOS) {
+            connection.send(new WatermarkMessage.Summary(summary));
+            session.sentSummary = summary;
+            session.sendNanos = nowNanos;
+          }
+        });
+  }
+
+  private void closeSession(Connection<WatermarkMessage> connection) {
+    connection.close();
+    onClose(connection);
+  }
+}

@@ -1,0 +1,137 @@
+package dev.ebb.worker.watermark;
+
+import dev.ebb.cluster.control.ControlPlane;
+import dev.ebb.cluster.io.Cancellable;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.io.Network;
+import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.cluster.metadata.Member;
+import dev.ebb.runtime.watermark.WatermarkReport;
+import dev.ebb.runtime.watermark.WatermarkSummary;
+import dev.ebb.worker.task.Task;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the watermarks of all of a worker's tasks as one report to the aggregator, which is the
+ * running worker with the lowest id, and gives its summaries to the tasks. A worker whose tasks
+ * have no watermarks sends nothing. journal/decisions/watermark-exchange.md has the alternatives.
+ */
+public final class WatermarkExchange implements AutoCloseable {
+  private static final long MIN_INTERVAL_MS = 100;
+  private static final long MAX_INTERVAL_MS = 1600;
+
+  /** An exchange costs up to a block per task, and the aggregator two messages per worker. */
+  private static final int MAX_COUNT_AT_MIN_INTERVAL = 128;
+
+  private final EventLoop loop;
+  private final Network network;
+  private final ControlPlane control;
+  private final Supplier<Layout> layout;
+  private final Supplier<List<Task>> allTasks;
+  private final Cancellable listener;
+  private @Nullable AggregatorClient client;
+  private List<Task> tasks = List.of();
+  private WatermarkSummary summary = WatermarkSummary.EMPTY;
+  private long intervalMs = MIN_INTERVAL_MS;
+  private long exchangeTimeMs;
+
+  /** Starts to listen, since any worker may become the aggregator. */
+  public WatermarkExchange(
+      EventLoop loop,
+      Network network,
+      ControlPlane control,
+      Supplier<Layout> layout,
+      Supplier<List<Task>> allTasks) {
+    this.loop = loop;
+    this.network = network;
+    this.control = control;
+    this.layout = layout;
+    this.allTasks = allTasks;
+    var aggregator = new WatermarkAggregator(loop, peer -> control.findLiveMember(peer) != null);
+    listener = network.listen(WatermarkMessage.PROTOCOL, loop, aggregator);
+  }
+
+  /** Reports at the first tick of each interval, so that all workers report together. */
+  public void tick() {
+    long nowMs = loop.getWallTimeMs();
+    if (nowMs / intervalMs == exchangeTimeMs / intervalMs) {
+      return;
+    }
+    exchangeTimeMs = nowMs;
+    List<Task> earlierTasks = tasks;
+    List<Task> ownTasks = allTasks.get();
+    tasks =
+        ownTasks.stream()
+            .filter(task -> task.isRunning() && task.getWatermarks().isUsed())
+            .toList();
+    if (tasks.isEmpty()) {
+      intervalMs = computeIntervalMs(ownTasks.size());
+      disconnect();
+      return;
+    }
+    List<Member> workers =
+        control.getMembers().stream()
+            .filter(member -> member.isRunning() && member.descriptor().isWorker())
+            .toList();
+    intervalMs = computeIntervalMs(Math.max(tasks.size(), workers.size()));
+    workers.stream().min(Comparator.comparing(Member::getNodeId)).ifPresent(this::sendReport);
+    if (!tasks.equals(earlierTasks)) {
+      distributeSummary(summary);
+    }
+  }
+
+  /** Passes on the links that the previous version of the pipeline could not read. */
+  public void onVersionChanged() {
+    distributeSummary(summary);
+  }
+
+  @Override
+  public void close() {
+    listener.cancel();
+    disconnect();
+  }
+
+  /** Doubling keeps the exchanges of workers with different task counts aligned. */
+  private static long computeIntervalMs(int count) {
+    int factor = Integer.highestOneBit(2 * Math.ceilDiv(count, MAX_COUNT_AT_MIN_INTERVAL) - 1);
+    return Math.clamp(factor * MIN_INTERVAL_MS, MIN_INTERVAL_MS, MAX_INTERVAL_MS);
+  }
+
+  private void sendReport(Member aggregator) {
+    if (client != null && !client.getAggregator().equals(aggregator.getIncarnation())) {
+      disconnect();
+    } else if (client != null && client.hasFailed()) {
+      control.suspectPeer(client.getAggregator());
+      disconnect();
+    }
+    if (client == null) {
+      client = new AggregatorClient(loop, network, aggregator, this::distributeSummary);
+    }
+    var report =
+        WatermarkReport.mergeReports(
+            tasks.stream().map(task -> task.getWatermarks().publishReport()).toList());
+    client.sendReport(new WatermarkMessage.Report(control.getSelf().getIncarnation(), report));
+  }
+
+  private void distributeSummary(WatermarkSummary latest) {
+    summary = latest;
+    var summariesByChain = new HashMap<Integer, WatermarkSummary>();
+    for (Task task : tasks) {
+      WatermarkSummary selected =
+          summariesByChain.computeIfAbsent(
+              task.getId().chain(), chain -> latest.selectLinksTo(chain, layout.get()));
+      task.getWatermarks().offerSummary(selected, intervalMs);
+    }
+  }
+
+  private void disconnect() {
+    if (client != null) {
+      client.close();
+      client = null;
+    }
+  }
+}

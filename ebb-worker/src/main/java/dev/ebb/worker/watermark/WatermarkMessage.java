@@ -1,0 +1,24 @@
+package dev.ebb.worker.watermark;
+
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.io.Protocol;
+import dev.ebb.runtime.watermark.WatermarkReport;
+import dev.ebb.runtime.watermark.WatermarkSummary;
+import java.time.Duration;
+
+/** The messages between a worker and the aggregator. Each replaces the one before it. */
+sealed interface WatermarkMessage {
+  Protocol<WatermarkMessage> PROTOCOL =
+      new Protocol<>("watermark", 1, Codecs.ofSealed(WatermarkMessage.class));
+
+  /** Each side repeats an unchanged message after this time. */
+  long KEEPALIVE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** Each side closes a connection that is silent for this time. That only delays watermarks. */
+  long SILENCE_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
+
+  record Report(Incarnation sender, WatermarkReport report) implements WatermarkMessage {}
+
+  record Summary(WatermarkSummary summary) implements WatermarkMessage {}
+}
