@@ -134,13 +134,14 @@ public final class Restore {
                   chain.index(),
                   fetchRuns(chain, directory.path().resolve("old")),
                   directory.path());
-          new ChainResharder(
+          try (var _ = topology.enterClassLoader()) {
+new ChainResharder(
                   chain,
                   new ChainKeys(versions, chainIndex, isLossAllowed),
                   tasks,
                   newTopology.getShardCount(chain.index()),
                   directory.path())
-              .writeShards(listOutputTopics(topology.layout(), chain.index()), offsets, attempt);
+              .writeShards(listOutputTopics(topology.layout(), chain.index()), offsets, attempt); }
         }
       }
     } catch (IOError | UncheckedIOException e) {
