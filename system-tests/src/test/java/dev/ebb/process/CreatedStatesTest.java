@@ -31,6 +31,12 @@ class CreatedStatesTest {
 
         enum Kind { NAME }
 
+        interface Named { String getStateName(); }
+
+        record Total() implements Named {
+          public String getStateName() { return "NAME"; }
+        }
+
         static ListState.Descriptor<Long> create(String name) {
           return new ListState.Descriptor<>(name, Codecs.LONG);
         }
@@ -58,6 +64,7 @@ class CreatedStatesTest {
           total   | context.emit("total"); context.getState(create("NAME"))
           total   | context.getState(create(field))
           total   | context.getState(create(parameter))
+          total   | Named named = new Total(); context.getState(create(named.getStateName()))
           total   | context.getState(create(Kind.NAME.name()))
           total   | context.getState(create(record % 2 > 0 ? "NAME" : "other"))
           total   | var name = "NAME"; if (record > 0) name = "a"; context.getState(create(name))

@@ -53,7 +53,7 @@ final class CreatedStates {
 
   private static void addCapturedValues(ValueFlow flow, SerializedLambda lambda) {
     var body =
-        new MethodId(
+        MethodId.of(
             ClassDesc.ofInternalName(lambda.getImplClass()),
             lambda.getImplMethodName(),
             lambda.getImplMethodSignature());

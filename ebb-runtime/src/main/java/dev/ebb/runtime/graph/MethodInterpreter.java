@@ -1,5 +1,6 @@
 package dev.ebb.runtime.graph;
 
+import java.lang.constant.ConstantDescs;
 import dev.ebb.runtime.graph.ValueFlow.MethodId;
 import dev.ebb.runtime.graph.ValueFlow.Value;
 import java.lang.classfile.CodeElement;
@@ -77,14 +78,14 @@ final class MethodInterpreter {
 
   static void addMethod(ValueFlow flow, Class<?> owner, MethodModel model) {
     var method =
-        new MethodId(
+        MethodId.of(
             ClassDesc.of(owner.getName()),
             model.methodName().stringValue(),
             model.methodType().stringValue());
     var interpreter = new MethodInterpreter(flow, owner, method);
     var types = new ArrayList<>(model.methodTypeSymbol().parameterList());
     if (!model.flags().has(AccessFlag.STATIC)) {
-      types.addFirst(method.owner());
+      types.addFirst(ConstantDescs.CD_Object);
     }
     int slot = 0;
     for (int index = 0; index < types.size(); index++) {
@@ -163,7 +164,7 @@ final class MethodInterpreter {
 
   private void invokeMethod(InvokeInstruction call) {
     var target =
-        new MethodId(call.owner().asSymbol(), call.name().stringValue(), call.type().stringValue());
+        MethodId.of(call.owner().asSymbol(), call.name().stringValue(), call.type().stringValue());
     int receiverCount = call.opcode() == Opcode.INVOKESTATIC ? 0 : 1;
     List<Value> operands = popOperands(receiverCount + call.typeSymbol().parameterCount());
     var result = new Value(operands);
@@ -189,7 +190,7 @@ final class MethodInterpreter {
       if (argument instanceof String template) {
         result.addInput(Value.ofConstant(template.replace('\1', '*')));
       } else if (argument instanceof DirectMethodHandleDesc handle) {
-        var body = new MethodId(handle.owner(), handle.methodName(), handle.lookupDescriptor());
+        var body = MethodId.of(handle.owner(), handle.methodName(), handle.lookupDescriptor());
         Value passed = argumentsByLambda.computeIfAbsent(result, _ -> new Value());
         for (int index = 0; index < handle.invocationType().parameterCount(); index++) {
           flow.getParameter(body, index)

@@ -1,5 +1,6 @@
 package dev.ebb.runtime.graph;
 
+import org.jspecify.annotations.Nullable;
 import java.lang.constant.ClassDesc;
 import java.lang.reflect.Field;
 import java.util.ArrayDeque;
@@ -51,7 +52,12 @@ final class ValueFlow {
     }
   }
 
-  record MethodId(ClassDesc owner, String name, String descriptor) {}
+  /** {@code owner} is null for a method that a call may reach through another class. */
+record MethodId(@Nullable ClassDesc owner, String name, String descriptor) {
+static MethodId of(ClassDesc owner, String name, String descriptor) {
+// Every class has a toString, and most of those are unrelated.
+boolean isExact = name.equals("<init>") || name.startsWith("lambda$") || name.equals("toString");
+return new MethodId(isExact ? owner : null, name, descriptor); } }
 
   private record Parameter(MethodId method, int index) {}
 
@@ -79,7 +85,7 @@ final class ValueFlow {
             .filter(
                 each ->
                     each.index == 1
-                        && each.method.owner.equals(type)
+                        && type.equals(each.method.owner)
                         && each.method.name.equals("<init>"))
             .map(parameters::get)
             .toList());
