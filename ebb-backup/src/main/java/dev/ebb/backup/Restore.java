@@ -135,13 +135,14 @@ public final class Restore {
                   fetchRuns(chain, directory.path().resolve("old")),
                   directory.path());
           try (var _ = topology.enterClassLoader()) {
-new ChainResharder(
-                  chain,
-                  new ChainKeys(versions, chainIndex, isLossAllowed),
-                  tasks,
-                  newTopology.getShardCount(chain.index()),
-                  directory.path())
-              .writeShards(listOutputTopics(topology.layout(), chain.index()), offsets, attempt); }
+            new ChainResharder(
+                    chain,
+                    new ChainKeys(versions, chainIndex, isLossAllowed),
+                    tasks,
+                    newTopology.getShardCount(chain.index()),
+                    directory.path())
+                .writeShards(listOutputTopics(topology.layout(), chain.index()), offsets, attempt);
+          }
         }
       }
     } catch (IOError | UncheckedIOException e) {

@@ -1,6 +1,5 @@
 package dev.ebb.runtime.graph;
 
-import java.lang.constant.ConstantDescs;
 import dev.ebb.runtime.graph.ValueFlow.MethodId;
 import dev.ebb.runtime.graph.ValueFlow.Value;
 import java.lang.classfile.CodeElement;
@@ -28,6 +27,7 @@ import java.lang.classfile.instruction.SwitchCase;
 import java.lang.classfile.instruction.TableSwitchInstruction;
 import java.lang.classfile.instruction.ThrowInstruction;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
 import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.reflect.AccessFlag;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package dev.ebb.runtime.graph;
 
-import org.jspecify.annotations.Nullable;
 import java.lang.constant.ClassDesc;
 import java.lang.reflect.Field;
 import java.util.ArrayDeque;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A graph from each value in a pipeline's code to the values from which it is computed. */
 final class ValueFlow {
@@ -53,11 +53,14 @@ final class ValueFlow {
   }
 
   /** {@code owner} is null for a method that a call may reach through another class. */
-record MethodId(@Nullable ClassDesc owner, String name, String descriptor) {
-static MethodId of(ClassDesc owner, String name, String descriptor) {
-// Every class has a toString, and most of those are unrelated.
-boolean isExact = name.equals("<init>") || name.startsWith("lambda$") || name.equals("toString");
-return new MethodId(isExact ? owner : null, name, descriptor); } }
+  record MethodId(@Nullable ClassDesc owner, String name, String descriptor) {
+    static MethodId of(ClassDesc owner, String name, String descriptor) {
+      // Every class has a toString, and most of those are unrelated.
+      boolean isExact =
+          name.equals("<init>") || name.startsWith("lambda$") || name.equals("toString");
+      return new MethodId(isExact ? owner : null, name, descriptor);
+    }
+  }
 
   private record Parameter(MethodId method, int index) {}
 
