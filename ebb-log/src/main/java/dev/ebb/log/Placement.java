@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -60,7 +61,13 @@ public final class Placement {
             .thenComparing(slot -> slot.member().descriptor().getZoneName()));
     zones = hostCounts.keySet();
     ring = new ArrayList<>(slots.stream().map(Slot::member).toList());
-    Collections.rotate(ring, -ring.stream().map(Member::getNodeId).toList().indexOf(origin));
+    int originIndex = ring.stream().map(Member::getNodeId).toList().indexOf(origin);
+    List<Member> stableMembers = orderStableMembers(ring, originIndex);
+    Collections.rotate(ring, -originIndex);
+    if (isPreemptible(ring.getFirst())) {
+      Iterator<Member> nextStable = stableMembers.iterator();
+      ring.replaceAll(member -> isPreemptible(member) ? member : nextStable.next());
+    }
   }
 
   public String getOriginZone() {
@@ -92,11 +99,31 @@ public final class Placement {
     return chosen;
   }
 
-  /** Returns whether one zone or machine has all {@code replicas}, unlike {@code preferred}. */
+  /** Returns whether one outage or preemption can take all {@code replicas}, unlike {@code preferred}. */
   public boolean isLessSpread(List<Incarnation> replicas, List<Incarnation> preferred) {
-    return FAILURE_DOMAINS.stream()
+    return (!hasStableNode(replicas) && hasStableNode(preferred)) || FAILURE_DOMAINS.stream()
         .anyMatch(
             domain -> countDomains(replicas, domain) == 1 && countDomains(preferred, domain) > 1);
+  }
+
+  /**
+   * Gives each preemptible node another first choice among the others. Those often have adjacent
+   * ids, and so would all be reached through the same successor.
+   */
+  private static List<Member> orderStableMembers(List<Member> ring, int originIndex) {
+    var stableMembers = new ArrayList<>(ring);
+    stableMembers.removeIf(Placement::isPreemptible);
+    long rank = ring.stream().limit(Math.max(originIndex, 0)).filter(Placement::isPreemptible).count();
+    Collections.rotate(stableMembers, (int) -rank);
+    return stableMembers;
+  }
+
+  private static boolean isPreemptible(Member member) {
+    return member.descriptor().isPreemptible();
+  }
+
+  private boolean hasStableNode(List<Incarnation> replicas) {
+    return ring.stream().anyMatch(member -> !isPreemptible(member) && replicas.contains(member.getIncarnation()));
   }
 
   private long countDomains(List<Incarnation> replicas, Function<NodeDescriptor, String> domain) {
@@ -108,10 +135,13 @@ public final class Placement {
         .count();
   }
 
-  /** Ranks a shared zone as worse than a shared host, and that as worse than a non-worker. */
+  /** Ranks, worst first: only preemptible nodes, a shared zone, a shared host, a non-worker. */
   private static int computePenalty(NodeDescriptor candidate, List<Member> chosen) {
     int penalty =
         computeZonePenalty(candidate.getZoneName(), chosen) + (candidate.isWorker() ? 0 : 1);
+    if (candidate.isPreemptible() && !chosen.isEmpty() && chosen.stream().allMatch(Placement::isPreemptible)) {
+      penalty += 32;
+    }
     for (Member member : chosen) {
       penalty += member.descriptor().getMachineName().equals(candidate.getMachineName()) ? 2 : 0;
     }

@@ -100,7 +100,7 @@ final class LogBenchmark {
         new NettyNetwork(
             replicaLoop, new Address("127.0.0.1", 0), "127.0.0.1", NodeCredentials.NONE);
     networks.add(network);
-    metadata.join(incarnation, network.getAddress(), true);
+    metadata.join(incarnation, network.getAddress(), true, false);
     new LogReplica(replicaLoop, network, new LocalDisk(directory), incarnation)
         .startCollection(loop, metadata.createClient(loop));
   }

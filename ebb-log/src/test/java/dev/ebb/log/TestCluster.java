@@ -46,7 +46,11 @@ public final class TestCluster {
   }
 
   Node addNode(boolean isWorker) {
-    var node = new Node(new NodeId(nodes.size()), isWorker);
+    return addNode(isWorker, /* isPreemptible= */ false);
+}
+
+Node addNode(boolean isWorker, boolean isPreemptible) {
+ var node = new Node(new NodeId(nodes.size()), isWorker, isPreemptible);
     nodes.add(node);
     node.start();
     return node;
@@ -133,11 +137,13 @@ public final class TestCluster {
     final NodeId id;
     public final Machine machine;
     private final boolean isWorker;
+private final boolean isPreemptible;
     Incarnation incarnation;
     TestWriter writer;
     boolean isRunning;
 
-    private Node(NodeId id, boolean isWorker) {
+    private Node(NodeId id, boolean isWorker, boolean isPreemptible) {
+this.isPreemptible = isPreemptible;
       this.id = id;
       this.isWorker = isWorker;
       machine = simulation.addMachine("host-" + id.value());
@@ -151,7 +157,7 @@ public final class TestCluster {
       incarnation = new Incarnation(id, simulation.getRandom().nextLong());
       var replica =
           new LogReplica(machine.createLoop(), machine.getNetwork(), getDisk(), incarnation);
-      metadata.join(incarnation, machine.getNetwork().getAddress(), isWorker);
+      metadata.join(incarnation, machine.getNetwork().getAddress(), isWorker, isPreemptible);
       replica.startCollection(machine.getLoop(), metadata.createClient(machine.getLoop()));
       isRunning = true;
       announceMembers();

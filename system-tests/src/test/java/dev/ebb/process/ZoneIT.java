@@ -13,6 +13,8 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,10 +33,11 @@ class ZoneIT {
     ebb.stopProcesses();
   }
 
-  @Test
-  void keepsAllRecordsWhenAZoneWithThreeMachinesIsLost(@TempDir Path directory) throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsAllRecordsWhenThreeMachinesAreLostTogether(boolean isPreemption, @TempDir Path directory) throws Exception {
     ebb = new EbbProcesses(directory);
-    startNodes();
+    startNodes(isPreemption);
     sendLines("first");
 
     for (JsonNode node : ebb.fetchStatus().get("nodes")) {
@@ -59,7 +62,8 @@ class ZoneIT {
     assertThat(lines).containsExactlyInAnyOrderElementsOf(expectedLines);
   }
 
-  private void startNodes() throws IOException {
+  /** For a preemption, the nodes of the east are spot machines, and no node names its zone. */
+  private void startNodes(boolean isPreemption) throws IOException {
     Path jar = ebb.writePipelineJar(CountingPipeline.class);
     int kafkaPort = FreePorts.findRange(2 + ZONES.size());
     int httpPort = kafkaPort + 1;
@@ -69,7 +73,7 @@ class ZoneIT {
           List.of(
               "node",
               "--id=" + id,
-              "--zone=" + ZONES.get(id - 1) + "/machine-" + id,
+              isPreemption ? "--preemptible=" + ZONES.get(id - 1).equals("east") : "--zone=" + ZONES.get(id - 1) + "/machine-" + id,
               "--roles=" + (id <= 3 ? "worker,coordinator" : "worker"),
               "--port=" + (id == 1 ? kafkaPort : 0),
               "--http-port=" + (id == 1 ? httpPort : 0),

@@ -216,6 +216,6 @@ final class Node {
         ProcessHandle.current().pid(),
         options.dataDirectory.toAbsolutePath().toString(),
         workerRole != null ? workerRole.getEnvironment().cacheBytes() : 0,
-        logDisk.getUsableBytes());
+        logDisk.getUsableBytes(), options.isPreemptible);
   }
 }

@@ -79,7 +79,10 @@ public final class NodeCommand implements Callable<Integer> {
 
   private Node startNode() {
     try {
-      options.zone = provisionerOptions.kubernetes.fetchZone().orElse(options.zone);
+      provisionerOptions.kubernetes.fetchMachine().ifPresent(machine -> {
+ options.zone = machine.zone();
+ options.isPreemptible |= machine.isPreemptible();
+});
       var clusterIdFile = new ClusterIdFile(options.dataDirectory);
       ObjectStore store = storeOptions.openStore();
       var replicaLoop = new NettyEventLoop("replica", Failures::halt);

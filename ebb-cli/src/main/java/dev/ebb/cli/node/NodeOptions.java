@@ -94,6 +94,11 @@ final class NodeOptions {
   String zone = "";
 
   @Option(
+      names = "--preemptible",
+      description = "This is a spot machine. Each log keeps a copy on a node that is not.")
+  boolean isPreemptible;
+
+  @Option(
       names = "--drain-timeout",
       paramLabel = "DURATION",
       description = "The longest drain after SIGTERM. Default: 2m.")

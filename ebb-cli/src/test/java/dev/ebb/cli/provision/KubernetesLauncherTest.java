@@ -141,10 +141,10 @@ class KubernetesLauncherTest {
             "--kubernetes-credentials="
                 + server.writeCredentials(readPod(8, "{.spec.serviceAccountName}")),
             "--kubernetes-node=machine-1");
-    assertThat(options.fetchZone()).hasValue("/machine-1");
+    assertThat(options.fetchMachine()).hasValue(new KubernetesOptions.Machine("/machine-1", false));
 
-    server.runKubectl("label", "node/machine-1", "topology.kubernetes.io/zone=east");
-    assertThat(options.fetchZone()).hasValue("east/machine-1");
+    server.runKubectl("label", "node/machine-1", "topology.kubernetes.io/zone=east", "karpenter.sh/capacity-type=spot");
+    assertThat(options.fetchMachine()).hasValue(new KubernetesOptions.Machine("east/machine-1", true));
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.ebb.cluster.metadata;
 
+import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.Since;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.Incarnation;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param zone {@code ZONE}, {@code ZONE/MACHINE}, or an empty string
  * @param memoryBytes the memory for cached state
  * @param diskBytes the disk space for state files
+ * @param isPreemptible whether the node may be lost together with all other such nodes
  */
 public record NodeDescriptor(
     Incarnation incarnation,
@@ -21,7 +24,7 @@ public record NodeDescriptor(
     long processId,
     String dataDirectory,
     long memoryBytes,
-    long diskBytes) {
+    long diskBytes, @Since(Revision.V4) boolean isPreemptible) {
   public boolean isWorker() {
     return kafkaAddress != null;
   }

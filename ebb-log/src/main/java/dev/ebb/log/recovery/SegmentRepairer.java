@@ -124,8 +124,10 @@ final class SegmentRepairer implements AutoCloseable {
 
   /** Returns how long {@code segment} may wait for its repair, or null if it needs none. */
   private @Nullable Duration chooseDelay(Segment segment, long targetCount) {
-    int holderCount = listActiveHolders(segment).size();
-    if (holderCount < Placement.MIN_REPLICA_COUNT) {
+    List<Member> holders = listActiveHolders(segment);
+    int holderCount = holders.size();
+    boolean isPreemptible = holders.stream().allMatch(node -> node.descriptor().isPreemptible());
+    if (holderCount < (isPreemptible ? targetCount : Placement.MIN_REPLICA_COUNT)) {
       return URGENT_DELAY;
     }
     boolean hasDrainingReplica =

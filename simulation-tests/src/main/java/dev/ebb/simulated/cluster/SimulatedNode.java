@@ -256,6 +256,6 @@ public final class SimulatedNode {
         0,
         "",
         isWorker ? cluster.getConfig().cacheBytes() : 0,
-        1L << 40);
+        1L << 40, /* isPreemptible= */ false);
   }
 }
