@@ -150,7 +150,14 @@ class FailoverTest {
     assertThat(cluster.getStatus().waits()).contains("2 of 3 workers have joined");
 
     cluster.runForMillis(4000);
-    assertThat(countTasks(3) + countTasks(4)).isEqualTo(TestCluster.TASK_COUNT);
+    assertThat(cluster.getStatus().waits())
+        .noneMatch(reason -> reason.contains("workers have joined"))
+        .anyMatch(reason -> reason.contains("node-5 does not respond"));
+
+    // Only the log waits now, since the absent node may have its only current copy.
+    cluster.startNode(5);
+    cluster.runForMillis(1000);
+    assertThat(countTasks(3) + countTasks(4) + countTasks(5)).isEqualTo(TestCluster.TASK_COUNT);
     assertThat(listTasks(4)).containsAll(tasks);
   }
 

@@ -27,7 +27,16 @@ public final class Fixtures {
       Incarnation incarnation, Address address, boolean isCoordinator) {
     Address kafkaAddress = isCoordinator ? null : new Address(address.host(), 9092);
     return new NodeDescriptor(
-        incarnation, isCoordinator, address, kafkaAddress, "", 1, "data", 1L << 30, 1L << 36, /* isPreemptible= */ false);
+        incarnation,
+        isCoordinator,
+        address,
+        kafkaAddress,
+        "",
+        1,
+        "data",
+        1L << 30,
+        1L << 36,
+        /* isPreemptible= */ false);
   }
 
   static WorkerReport createWorkerReport(double load, TaskReport... tasks) {

@@ -99,11 +99,16 @@ public final class Placement {
     return chosen;
   }
 
-  /** Returns whether one outage or preemption can take all {@code replicas}, unlike {@code preferred}. */
+  /**
+   * Returns whether one outage or preemption can take all {@code replicas}, unlike {@code
+   * preferred}.
+   */
   public boolean isLessSpread(List<Incarnation> replicas, List<Incarnation> preferred) {
-    return (!hasStableNode(replicas) && hasStableNode(preferred)) || FAILURE_DOMAINS.stream()
-        .anyMatch(
-            domain -> countDomains(replicas, domain) == 1 && countDomains(preferred, domain) > 1);
+    return (!hasStableNode(replicas) && hasStableNode(preferred))
+        || FAILURE_DOMAINS.stream()
+            .anyMatch(
+                domain ->
+                    countDomains(replicas, domain) == 1 && countDomains(preferred, domain) > 1);
   }
 
   /**
@@ -113,7 +118,8 @@ public final class Placement {
   private static List<Member> orderStableMembers(List<Member> ring, int originIndex) {
     var stableMembers = new ArrayList<>(ring);
     stableMembers.removeIf(Placement::isPreemptible);
-    long rank = ring.stream().limit(Math.max(originIndex, 0)).filter(Placement::isPreemptible).count();
+    long rank =
+        ring.stream().limit(Math.max(originIndex, 0)).filter(Placement::isPreemptible).count();
     Collections.rotate(stableMembers, (int) -rank);
     return stableMembers;
   }
@@ -123,7 +129,8 @@ public final class Placement {
   }
 
   private boolean hasStableNode(List<Incarnation> replicas) {
-    return ring.stream().anyMatch(member -> !isPreemptible(member) && replicas.contains(member.getIncarnation()));
+    return ring.stream()
+        .anyMatch(member -> !isPreemptible(member) && replicas.contains(member.getIncarnation()));
   }
 
   private long countDomains(List<Incarnation> replicas, Function<NodeDescriptor, String> domain) {
@@ -139,7 +146,9 @@ public final class Placement {
   private static int computePenalty(NodeDescriptor candidate, List<Member> chosen) {
     int penalty =
         computeZonePenalty(candidate.getZoneName(), chosen) + (candidate.isWorker() ? 0 : 1);
-    if (candidate.isPreemptible() && !chosen.isEmpty() && chosen.stream().allMatch(Placement::isPreemptible)) {
+    if (candidate.isPreemptible()
+        && !chosen.isEmpty()
+        && chosen.stream().allMatch(Placement::isPreemptible)) {
       penalty += 32;
     }
     for (Member member : chosen) {

@@ -28,10 +28,20 @@ final class InMemoryMetadata {
   private boolean isAvailable = true;
   private boolean isAnsweringStale;
 
-  synchronized void join(Incarnation incarnation, Address address, boolean isWorker, boolean isPreemptible) {
+  synchronized void join(
+      Incarnation incarnation, Address address, boolean isWorker, boolean isPreemptible) {
     var descriptor =
         new NodeDescriptor(
-            incarnation, !isWorker, address, isWorker ? address : null, "", 0, "", 0, 0, isPreemptible);
+            incarnation,
+            !isWorker,
+            address,
+            isWorker ? address : null,
+            "",
+            0,
+            "",
+            0,
+            0,
+            isPreemptible);
     members.put(incarnation.node(), new Member(descriptor, ++generation, Member.Status.ACTIVE));
     directory.createLog(incarnation);
   }

@@ -113,7 +113,16 @@ class PlacementTest {
     var incarnation = new Incarnation(new NodeId(id), id);
     return new Member(
         new NodeDescriptor(
-            incarnation, !isWorker, address, isWorker ? address : null, zone, 0, "", 0, 0, /* isPreemptible= */ false),
+            incarnation,
+            !isWorker,
+            address,
+            isWorker ? address : null,
+            zone,
+            0,
+            "",
+            0,
+            0,
+            /* isPreemptible= */ false),
         id + 1,
         Member.Status.ACTIVE);
   }

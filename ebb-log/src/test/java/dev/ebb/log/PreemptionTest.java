@@ -46,11 +46,15 @@ class PreemptionTest {
   void stableNodesShareTheCopiesEvenly() {
     addNodes(3, false, false);
     List<TestCluster.Node> spotNodes = addNodes(12, true, true);
-    Collection<Member> members = cluster.metadata.createClient(cluster.leader.getLoop()).getMembers();
+    Collection<Member> members =
+        cluster.metadata.createClient(cluster.leader.getLoop()).getMembers();
 
     assertThat(
             spotNodes.stream()
-                .flatMap(node -> new Placement(members, node.id).chooseMembers(List.of(), 3, _ -> true).stream())
+                .flatMap(
+                    node ->
+                        new Placement(members, node.id)
+                            .chooseMembers(List.of(), 3, _ -> true).stream())
                 .filter(member -> !member.descriptor().isPreemptible())
                 .collect(Collectors.groupingBy(Member::getNodeId, Collectors.counting()))
                 .values())
@@ -58,6 +62,8 @@ class PreemptionTest {
   }
 
   private List<TestCluster.Node> addNodes(int nodeCount, boolean isWorker, boolean isPreemptible) {
-    return Stream.generate(() -> cluster.addNode(isWorker, isPreemptible)).limit(nodeCount).toList();
+    return Stream.generate(() -> cluster.addNode(isWorker, isPreemptible))
+        .limit(nodeCount)
+        .toList();
   }
 }

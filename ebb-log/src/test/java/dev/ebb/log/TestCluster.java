@@ -47,10 +47,10 @@ public final class TestCluster {
 
   Node addNode(boolean isWorker) {
     return addNode(isWorker, /* isPreemptible= */ false);
-}
+  }
 
-Node addNode(boolean isWorker, boolean isPreemptible) {
- var node = new Node(new NodeId(nodes.size()), isWorker, isPreemptible);
+  Node addNode(boolean isWorker, boolean isPreemptible) {
+    var node = new Node(new NodeId(nodes.size()), isWorker, isPreemptible);
     nodes.add(node);
     node.start();
     return node;
@@ -137,13 +137,13 @@ Node addNode(boolean isWorker, boolean isPreemptible) {
     final NodeId id;
     public final Machine machine;
     private final boolean isWorker;
-private final boolean isPreemptible;
+    private final boolean isPreemptible;
     Incarnation incarnation;
     TestWriter writer;
     boolean isRunning;
 
     private Node(NodeId id, boolean isWorker, boolean isPreemptible) {
-this.isPreemptible = isPreemptible;
+      this.isPreemptible = isPreemptible;
       this.id = id;
       this.isWorker = isWorker;
       machine = simulation.addMachine("host-" + id.value());

@@ -13,11 +13,10 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 class ZoneIT {
@@ -35,7 +34,8 @@ class ZoneIT {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void keepsAllRecordsWhenThreeMachinesAreLostTogether(boolean isPreemption, @TempDir Path directory) throws Exception {
+  void keepsAllRecordsWhenThreeMachinesAreLostTogether(
+      boolean isPreemption, @TempDir Path directory) throws Exception {
     ebb = new EbbProcesses(directory);
     startNodes(isPreemption);
     sendLines("first");
@@ -73,7 +73,9 @@ class ZoneIT {
           List.of(
               "node",
               "--id=" + id,
-              isPreemption ? "--preemptible=" + ZONES.get(id - 1).equals("east") : "--zone=" + ZONES.get(id - 1) + "/machine-" + id,
+              isPreemption
+                  ? "--preemptible=" + ZONES.get(id - 1).equals("east")
+                  : "--zone=" + ZONES.get(id - 1) + "/machine-" + id,
               "--roles=" + (id <= 3 ? "worker,coordinator" : "worker"),
               "--port=" + (id == 1 ? kafkaPort : 0),
               "--http-port=" + (id == 1 ? httpPort : 0),

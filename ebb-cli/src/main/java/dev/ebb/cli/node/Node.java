@@ -216,6 +216,7 @@ final class Node {
         ProcessHandle.current().pid(),
         options.dataDirectory.toAbsolutePath().toString(),
         workerRole != null ? workerRole.getEnvironment().cacheBytes() : 0,
-        logDisk.getUsableBytes(), options.isPreemptible);
+        logDisk.getUsableBytes(),
+        options.isPreemptible);
   }
 }

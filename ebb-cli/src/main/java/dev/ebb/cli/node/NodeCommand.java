@@ -79,10 +79,14 @@ public final class NodeCommand implements Callable<Integer> {
 
   private Node startNode() {
     try {
-      provisionerOptions.kubernetes.fetchMachine().ifPresent(machine -> {
- options.zone = machine.zone();
- options.isPreemptible |= machine.isPreemptible();
-});
+      provisionerOptions
+          .kubernetes
+          .fetchMachine()
+          .ifPresent(
+              machine -> {
+                options.zone = machine.zone();
+                options.isPreemptible |= machine.isPreemptible();
+              });
       var clusterIdFile = new ClusterIdFile(options.dataDirectory);
       ObjectStore store = storeOptions.openStore();
       var replicaLoop = new NettyEventLoop("replica", Failures::halt);

@@ -54,8 +54,11 @@ public final class KubernetesOptions {
     }
     String path = "/api/v1/nodes/" + URLEncoder.encode(machineName, StandardCharsets.UTF_8);
     JsonNode labels = createClient().send("GET", path, null).at("/metadata/labels");
-    boolean isPreemptible = SPOT_LABELS.entrySet().stream().anyMatch(label -> labels.path(label.getKey()).asString("").equals(label.getValue()));
-return Optional.of(new Machine(labels.path(ZONE_LABEL).asString("") + "/" + machineName, isPreemptible));
+    boolean isPreemptible =
+        SPOT_LABELS.entrySet().stream()
+            .anyMatch(label -> labels.path(label.getKey()).asString("").equals(label.getValue()));
+    return Optional.of(
+        new Machine(labels.path(ZONE_LABEL).asString("") + "/" + machineName, isPreemptible));
   }
 
   KubernetesClient createClient() {

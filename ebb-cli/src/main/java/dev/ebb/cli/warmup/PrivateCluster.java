@@ -134,7 +134,8 @@ final class PrivateCluster {
             0,
             "",
             CACHE_BYTES,
-            0, /* isPreemptible= */ false);
+            0,
+            /* isPreemptible= */ false);
     state.apply(new Command.Join(descriptor, 0, /* isStandby= */ false));
     var environment =
         new WorkerEnvironment(

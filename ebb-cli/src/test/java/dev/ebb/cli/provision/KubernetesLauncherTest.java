@@ -143,8 +143,13 @@ class KubernetesLauncherTest {
             "--kubernetes-node=machine-1");
     assertThat(options.fetchMachine()).hasValue(new KubernetesOptions.Machine("/machine-1", false));
 
-    server.runKubectl("label", "node/machine-1", "topology.kubernetes.io/zone=east", "karpenter.sh/capacity-type=spot");
-    assertThat(options.fetchMachine()).hasValue(new KubernetesOptions.Machine("east/machine-1", true));
+    server.runKubectl(
+        "label",
+        "node/machine-1",
+        "topology.kubernetes.io/zone=east",
+        "karpenter.sh/capacity-type=spot");
+    assertThat(options.fetchMachine())
+        .hasValue(new KubernetesOptions.Machine("east/machine-1", true));
   }
 
   @Test

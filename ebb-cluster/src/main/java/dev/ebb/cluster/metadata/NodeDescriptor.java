@@ -24,7 +24,8 @@ public record NodeDescriptor(
     long processId,
     String dataDirectory,
     long memoryBytes,
-    long diskBytes, @Since(Revision.V4) boolean isPreemptible) {
+    long diskBytes,
+    @Since(Revision.V4) boolean isPreemptible) {
   public boolean isWorker() {
     return kafkaAddress != null;
   }

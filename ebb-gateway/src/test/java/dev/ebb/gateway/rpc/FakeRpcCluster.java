@@ -90,7 +90,16 @@ final class FakeRpcCluster implements AutoCloseable {
     Address address = network.getAddress();
     var descriptor =
         new NodeDescriptor(
-            new Incarnation(new NodeId(1), 1), false, address, address, "", 0, "", 0, 0, /* isPreemptible= */ false);
+            new Incarnation(new NodeId(1), 1),
+            false,
+            address,
+            address,
+            "",
+            0,
+            "",
+            0,
+            0,
+            /* isPreemptible= */ false);
     var update =
         new ControlMessage.Update(
             new HistoryPosition("cluster", 1, 1),

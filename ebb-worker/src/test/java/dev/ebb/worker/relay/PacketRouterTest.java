@@ -99,7 +99,8 @@ class PacketRouterTest {
     Address address = machines.get(id).getNetwork().getAddress();
     var incarnation = new Incarnation(new NodeId(id), 0);
     return new Member(
-        new NodeDescriptor(incarnation, false, address, address, "", 0, "", 0, 0, /* isPreemptible= */ false),
+        new NodeDescriptor(
+            incarnation, false, address, address, "", 0, "", 0, 0, /* isPreemptible= */ false),
         id,
         Member.Status.ACTIVE);
   }

@@ -256,6 +256,7 @@ public final class SimulatedNode {
         0,
         "",
         isWorker ? cluster.getConfig().cacheBytes() : 0,
-        1L << 40, /* isPreemptible= */ false);
+        1L << 40,
+        /* isPreemptible= */ false);
   }
 }
