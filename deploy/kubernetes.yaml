@@ -44,8 +44,9 @@ kind: Role
 metadata:
   name: ebb-coordinator
 rules:
-  - {apiGroups: [""], resources: [pods, persistentvolumeclaims], verbs: [create, get, delete]}
+  - {apiGroups: [""], resources: [pods, persistentvolumeclaims], verbs: [create, get, list, delete]}
   - {apiGroups: [""], resources: [podtemplates], resourceNames: [ebb-worker], verbs: [get]}
+  - {apiGroups: [policy], resources: [poddisruptionbudgets], resourceNames: [ebb-worker], verbs: [get, update]}
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: RoleBinding
@@ -86,6 +87,16 @@ spec:
   selector:
     matchLabels: {app: ebb, role: coordinator}
 ---
+# It has the name of the PodTemplate. The leader keeps minAvailable at one below the worker count.
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: ebb-worker
+spec:
+  unhealthyPodEvictionPolicy: AlwaysAllow
+  selector:
+    matchLabels: {app: ebb, role: worker}
+---
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
@@ -96,7 +107,8 @@ spec:
   ordinals: {start: 1}
   # No coordinator is ready until all have started.
   podManagementPolicy: Parallel
-  minReadySeconds: 10
+  # A rolling update ignores the disruption budget, and would delete a pod while another is down.
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app: ebb, role: coordinator}
   template:
@@ -168,6 +180,8 @@ metadata:
 template:
   metadata:
     labels: {app: ebb, role: worker}
+    # Cluster Autoscaler does not know that the leader creates an evicted pod again.
+    annotations: {cluster-autoscaler.kubernetes.io/safe-to-evict: "true"}
   spec:
     subdomain: ebb
     serviceAccountName: ebb-worker

@@ -23,6 +23,7 @@ import tools.jackson.databind.JsonNode;
 final class KubernetesClient {
   private static final int TIMEOUT_MS = 10_000;
 
+  private final String namespace;
   private final URI namespaceUrl;
   private final Path tokenFile;
   private final SSLSocketFactory socketFactory;
@@ -44,7 +45,7 @@ final class KubernetesClient {
    */
   KubernetesClient(URI serverUrl, Path credentialsDirectory)
       throws IOException, GeneralSecurityException {
-    String namespace = Files.readString(credentialsDirectory.resolve("namespace")).strip();
+    namespace = Files.readString(credentialsDirectory.resolve("namespace")).strip();
     namespaceUrl = serverUrl.resolve("/api/v1/namespaces/" + namespace + "/");
     tokenFile = credentialsDirectory.resolve("token");
     socketFactory = createSocketFactory(credentialsDirectory.resolve("ca.crt"));
@@ -71,6 +72,10 @@ final class KubernetesClient {
     } finally {
       connection.disconnect();
     }
+  }
+
+  String getNamespace() {
+    return namespace;
   }
 
   private static JsonNode readResponse(HttpURLConnection connection, String requestLine)

@@ -32,6 +32,7 @@ record KubernetesLauncher(KubernetesClient client, String templateName) implemen
     for (ObjectNode claim : claims) {
       createIfAbsent(CLAIMS, claim);
     }
+    updateBudget();
   }
 
   @Override
@@ -49,6 +50,7 @@ record KubernetesLauncher(KubernetesClient client, String templateName) implemen
       for (JsonNode claim : currentClaims) {
         deleteObject(CLAIMS, claim);
       }
+      updateBudget();
     };
   }
 
@@ -61,6 +63,10 @@ record KubernetesLauncher(KubernetesClient client, String templateName) implemen
       }
     }
     return isTerminating(PODS, pod);
+  }
+
+  private synchronized void updateBudget() throws IOException {
+    new DisruptionBudget(client, templateName).updateMinimum();
   }
 
   private ObjectNode createPod(NodeId node) throws IOException {

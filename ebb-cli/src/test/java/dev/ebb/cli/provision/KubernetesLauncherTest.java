@@ -118,6 +118,21 @@ class KubernetesLauncherTest {
   }
 
   @Test
+  void permitsTheEvictionOfOneWorkerAtATime() throws Exception {
+    launcher.startWorker(new NodeId(20));
+    launcher.startWorker(new NodeId(21));
+    String deletionTimes =
+        server.runKubectl(
+            "get", "pods", "--no-headers", "--output=custom-columns=:.metadata.deletionTimestamp");
+    long workerCount = deletionTimes.lines().filter("<none>"::equals).count();
+    String[] query = {"get", "pdb/ebb-worker", "--output=jsonpath={.spec.minAvailable}"};
+    assertThat(server.runKubectl(query)).asLong().isEqualTo(workerCount - 1);
+
+    launcher.prepareStop(new NodeId(21)).run();
+    assertThat(server.runKubectl(query)).asLong().isEqualTo(workerCount - 2);
+  }
+
+  @Test
   void reportsAMissingPermission() throws Exception {
     KubernetesLauncher unauthorized = createLauncher("default");
 
