@@ -31,10 +31,12 @@ final class RestoredCatalog {
   private record Partition(String topic, int index) {}
 
   private final ClusterDescription source;
+  private final List<GroupRecord> groups;
   private final Map<Partition, Long> startOffsets = new HashMap<>();
 
   RestoredCatalog(ClusterDescription source, Checkpoints checkpoints) {
     this.source = source;
+    groups = source.catalog().groups().stream().flatMap(RestoredSinkGroups::expandGroup).toList();
     List<Integer> shardCounts =
         source.deployment().chains().stream().map(Deployment.ChainDescriptor::shardCount).toList();
     checkpoints
@@ -59,7 +61,7 @@ final class RestoredCatalog {
 
   Map<String, List<CommittedOffset>> getOffsetsByGroup() {
     var offsets = new TreeMap<String, List<CommittedOffset>>();
-    for (GroupRecord group : source.catalog().groups()) {
+    for (GroupRecord group : groups) {
       offsets.put(group.id(), group.offsets().stream().map(this::skipDeletedRecords).toList());
     }
     return offsets;
@@ -126,7 +128,7 @@ final class RestoredCatalog {
     }
     // A group that was active at the backup still is, and so protects its unread records.
     long ageMs = Math.max(0, System.currentTimeMillis() - source.timeMs());
-    for (GroupRecord group : catalog.groups()) {
+    for (GroupRecord group : groups) {
       long revision = GroupRecord.ABSENT_REVISION;
       var generation = new Generation(0, group.generation().protocolType(), "", List.of());
       for (List<CommittedOffset> offsets :

@@ -7,8 +7,8 @@ import java.util.Optional;
 /**
  * The cluster's most serious problem.
  *
- * @param state "stopped", "failure", "recovering", "overloaded", "late", "source stopped",
- *     "waiting", "degraded" or "healthy"
+ * @param state "stopped", "sink blocked", "failure", "recovering", "overloaded", "late", "source
+ *     stopped", "waiting", "degraded" or "healthy"
  */
 public record Health(String state, String reason) {
   private static final long LATE_WINDOW_LIFETIME_MS = 30_000;
@@ -19,6 +19,7 @@ public record Health(String state, String reason) {
    * @param latencyP99Ms of the outputs that are too recent for a late window
    */
   record Symptoms(
+      List<String> blockedSinks,
       Optional<String> recentFailure,
       List<NodeId> overloadedWorkers,
       long latencyP99Ms,
@@ -27,6 +28,9 @@ public record Health(String state, String reason) {
   static Health assessStatus(ClusterStatus status, Symptoms symptoms, long nowMs) {
     if (status.tasks().stopped() > 0) {
       return new Health("stopped", "tasks that wait for an operator: " + status.tasks().stopped());
+    }
+    if (!symptoms.blockedSinks.isEmpty()) {
+      return new Health("sink blocked", symptoms.blockedSinks.getFirst());
     }
     if (symptoms.recentFailure.isPresent()) {
       return new Health(

@@ -161,6 +161,7 @@ final class Monitor {
     Integer clientP99Ms = LateWindows.computeClientP99Ms(reports.getWorkerReports());
     var symptoms =
         new Health.Symptoms(
+            state.getCatalog().describeBlockedSinks(),
             events.findRecentFailure(),
             reports.listOverloadedWorkers(),
             Math.max(Objects.requireNonNullElse(clientP99Ms, 0), lateWindows.computeOpenP99Ms()),

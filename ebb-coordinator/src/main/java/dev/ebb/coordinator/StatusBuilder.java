@@ -74,6 +74,7 @@ final class StatusBuilder {
     }
     ClusterStatus.Pipeline pipeline = summarizePipeline();
     ClusterStatus.Tasks tasks = summarizeTasks();
+    waits.addAll(state.getCatalog().describeBlockedSinks());
     waits.addAll(progressSummary.describeWaits());
     Collection<WorkerReport> workerReports = reports.getWorkerReports();
     return new ClusterStatus(

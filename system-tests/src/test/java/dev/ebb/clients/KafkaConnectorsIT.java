@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -115,10 +117,13 @@ class KafkaConnectorsIT {
               return countRecords(receivedByKey) >= expectedCount;
             });
       }
+      verifyRejectionAndSkip(producer, admin, cluster);
       pollUntil(consumer, () -> countRecords(receivedByKey) >= countRecords(sentByKey));
-      waitUntilSinkHasCommitted(cluster);
+      waitUntilSinkHasCommitted(cluster, "out");
       deleteCopiedRecords(admin, cluster);
       verifyRefusalAfterAnotherClustersSink(producer, admin, cluster);
+      startConnector(source + " --start-time 2020-01-01T00:00:00Z");
+      assertThat(programs.getLast().awaitExit(2).readErrors()).contains("--start-time");
       programs.stream().skip(1).forEach(Program::close);
       int port = startRestoredCluster(cluster);
       sendTransaction(producer, admin);
@@ -146,9 +151,10 @@ class KafkaConnectorsIT {
     return port;
   }
 
-  private void waitUntilSinkHasCommitted(LocalCluster cluster) throws Exception {
+  private void waitUntilSinkHasCommitted(LocalCluster cluster, String kafkaTopic) throws Exception {
     try (var admin = Admin.create(Map.of("bootstrap.servers", cluster.getBootstrapAddress()))) {
-      String group = "ebb-sink:" + admin.describeCluster().clusterId().get() + ":rejects:out";
+      String group =
+          "ebb-sink:" + admin.describeCluster().clusterId().get() + ":rejects:" + kafkaTopic;
       await()
           .atMost(Program.TIMEOUT)
           .until(
@@ -202,6 +208,37 @@ class KafkaConnectorsIT {
     producer.commitTransaction();
     startConnector("sink alerts --kafka-topic out --bootstrap " + cluster.getBootstrapAddress());
     assertThat(programs.getLast().awaitExit(2).readErrors()).contains("--allow-duplicates");
+  }
+
+  private void verifyRejectionAndSkip(
+      KafkaProducer<String, String> producer, Admin admin, LocalCluster cluster) throws Exception {
+    var limited =
+        new NewTopic("limited", 1, (short) 1).configs(Map.of("max.message.bytes", "50000"));
+    admin.createTopics(List.of(limited)).all().get();
+    String largeValue = "x".repeat(60_000);
+    beginTransaction(producer, admin);
+    producer.send(new ProducerRecord<>("in", "large", largeValue));
+    producer.commitTransaction();
+    sentByKey.put("large", List.of(largeValue));
+    String sink = "sink rejects --kafka-topic limited --bootstrap " + cluster.getBootstrapAddress();
+
+    startConnector(sink);
+    Matcher advice =
+        Pattern.compile("--skip (\\d+:\\d+)").matcher(programs.getLast().awaitExit(1).readErrors());
+    assertThat(advice.find()).as(programs::toString).isTrue();
+    assertThat(readOverview(cluster)).contains("sink blocked", "rejects record " + advice.group(1));
+
+    startConnector(sink + " " + advice.group());
+    waitUntilSinkHasCommitted(cluster, "limited");
+    assertThat(readOverview(cluster)).doesNotContain("sink blocked");
+  }
+
+  private static String readOverview(LocalCluster cluster) throws Exception {
+    try (var client = HttpClient.newHttpClient()) {
+      HttpRequest request =
+          HttpRequest.newBuilder(cluster.getAdminUri().resolve("/overview")).build();
+      return client.send(request, HttpResponse.BodyHandlers.ofString()).body();
+    }
   }
 
   private void runEbb(String arguments) throws InterruptedException {

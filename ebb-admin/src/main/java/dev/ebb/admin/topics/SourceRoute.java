@@ -50,6 +50,16 @@ public final class SourceRoute {
   /** An upstream partition, as the status lists it among a source's stopped ones. */
   public record Retirement(long id, int partition) {}
 
+  /** A value that a connector keeps in the cluster, as the offset of a source in partition 0. */
+  public record StoredOffset(String source, long offset) {
+    public StoredOffset {
+      Objects.requireNonNull(source, "source is missing");
+      if (offset < 0) {
+        throw new IllegalArgumentException("offset must not be negative, but is " + offset);
+      }
+    }
+  }
+
   /** A batch without records. Its fields are the query parameters of one that has records. */
   public record Heartbeat(
       String source,
@@ -155,6 +165,13 @@ public final class SourceRoute {
             List.of(),
             heartbeat.caughtUp,
             heartbeat.lag);
+  }
+
+  Response storeOffset(Request request) throws IOException {
+    StoredOffset stored = TopicRoutes.parseBody(request, StoredOffset.class);
+    RpcMessage.Topic topic = TopicRoutes.getInputTopic(client, request.pathSuffix());
+    new SourceWriter(client, topic, stored.source, "", 0).storeOffset(stored.offset);
+    return Response.createJson(stored);
   }
 
   Response retireSource(Request request) throws IOException {

@@ -62,6 +62,7 @@ public final class TopicRoutes {
         createRoute("POST", "/topics/*", Right.PRODUCE, ingress::writeLines),
         createRoute("POST", "/sources/*", Right.PRODUCE, sources::appendRecords),
         createRoute("POST", "/source-heartbeats/*", Right.PRODUCE, sources::appendHeartbeats),
+        createRoute("POST", "/source-offsets/*", Right.PRODUCE, sources::storeOffset),
         createRoute("POST", "/retired-sources/*", Right.ADMINISTER, sources::retireSource),
         createRoute(
             "POST",

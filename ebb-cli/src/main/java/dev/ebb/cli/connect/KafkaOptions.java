@@ -41,7 +41,8 @@ final class KafkaOptions {
       names = "--allow-loss",
       description =
           "At the start, skip the records that retention has deleted before they were copied."
-              + " A source also continues after Kafka has truncated its log.")
+              + " A source also continues after Kafka has truncated its log, and a sink skips"
+              + " all records that Kafka rejects.")
   private boolean isLossAllowed;
 
   /** Makes {@code consumer} resume at {@code offset}, and fail if that is deleted. */

@@ -1,11 +1,14 @@
 package dev.ebb.cli.connect;
 
+import dev.ebb.cluster.system.ConfigurationException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
@@ -48,8 +51,18 @@ final class KafkaSinkCommand implements Callable<Integer> {
               + " restore.")
   private boolean allowsDuplicates;
 
+  @Option(
+      names = "--skip",
+      split = ",",
+      paramLabel = "ID",
+      description = "Skip these records, as 3:17, if Kafka rejects them.")
+  private Set<String> skippedIds = new HashSet<>();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (!skippedIds.stream().allMatch(id -> id.matches("\\d+:\\d+"))) {
+      throw new ConfigurationException("--skip takes PARTITION:OFFSET, but has " + skippedIds);
+    }
     Map<String, Object> ebbConfig = KafkaOptions.loadConfig(bootstrapServers, clientConfigFile);
     Map<String, Object> kafkaConfig = kafka.loadConfig();
     try (var ebbAdmin = Admin.create(ebbConfig);
@@ -84,7 +97,16 @@ final class KafkaSinkCommand implements Callable<Integer> {
           partitions.forEach(
               each -> kafka.resumeAt(consumer, each, offsets.getOrDefault(each.partition(), 0L)));
         }
-        new KafkaSink(consumer, clusterCheck, producer, kafkaAdmin, progress, targetPartitionCount)
+        var group = new SinkGroup(consumer, topic);
+        var writer =
+            new SinkWriter(
+                producer,
+                kafkaAdmin,
+                progress,
+                group,
+                targetPartitionCount,
+                id -> kafka.isLossAllowed() || skippedIds.contains(id));
+        new KafkaSink(topic, consumer, clusterCheck, group, writer)
             .copyUntilFailure(
                 positions.getOrDefault(progress.getSinkId(), SinkProgress.Position.ABSENT));
         return 0;

@@ -184,6 +184,12 @@ final class KafkaSource implements AutoCloseable {
     }
     consumer.assign(partitions);
     seekToStoredOffsets(added);
+    if (copiers.isEmpty()) {
+      new StoredStartTime(client, inputTopic, description.topicId())
+          .applyRequest(
+              start.getStartTimeMs(),
+              added.values().stream().map(PartitionCopier::getPosition).toList());
+    }
     // Only partitions after the last one with an offset count as added, even after a crash here.
     TopicPartition last = findLastPartition(added);
     sendHeartbeats(Map.of(last, Objects.requireNonNull(added.get(last))));

@@ -24,8 +24,8 @@ final class KafkaSourceCommand implements Callable<Integer> {
       names = "--start-time",
       paramLabel = "TIME",
       description =
-          "Start at the first record of this time or later, as 2026-03-31T06:00:00Z. It applies"
-              + " only to partitions that were never copied. Default: the oldest record.")
+          "Start at the first record of this time or later, as 2026-03-31T06:00:00Z. A later run"
+              + " cannot change it. Default: the oldest record.")
   private @Nullable OffsetDateTime startTime;
 
   @Mixin private KafkaOptions kafka = new KafkaOptions();

@@ -45,19 +45,21 @@ record SinkStart(GroupReader groups, boolean allowsDuplicates, boolean allowsLos
   private Map<Integer, Long> checkRestoredOffsets(
       String sinkId,
       SinkProgress.Position position,
-      Map<TopicPartition, OffsetAndMetadata> restored)
-      throws IOException {
-    String expectedMetadata = KafkaSink.createMetadata(position.offsets().values());
-    var offsets = new HashMap<Integer, Long>();
-    boolean hasLoss = false;
-    for (var committed : restored.entrySet()) {
-      String metadata = committed.getValue().metadata();
-      if (!metadata.replace(SinkGroups.LOSS_MARKER, "").equals(expectedMetadata)) {
+      Map<TopicPartition, OffsetAndMetadata> committed)
+      throws IOException, InterruptedException {
+    Map<TopicPartition, OffsetAndMetadata> restored =
+        groups.readOffsets(SinkGroups.getPendingGroupId(sinkId));
+    if (!hasIdentity(restored, SinkGroups.identifyPendingOffsets(position.offsets()))) {
+      restored = committed;
+      if (!hasIdentity(restored, SinkGroups.identifyCommittedOffsets(position.offsets()))) {
         requireDuplicatesAllowed(sinkId);
       }
-      hasLoss |= metadata.endsWith(SinkGroups.LOSS_MARKER);
-      offsets.put(committed.getKey().partition(), committed.getValue().offset());
     }
+    var offsets = new HashMap<Integer, Long>();
+    restored.forEach((partition, offset) -> offsets.put(partition.partition(), offset.offset()));
+    boolean hasLoss =
+        restored.values().stream()
+            .anyMatch(each -> each.metadata().endsWith(SinkGroups.LOSS_MARKER));
     if (hasLoss && !allowsLoss) {
       throw new IOException(
           "before the backup, retention deleted records after the offsets of the sink "
@@ -65,6 +67,13 @@ record SinkStart(GroupReader groups, boolean allowsDuplicates, boolean allowsLos
               + "; --allow-loss skips them");
     }
     return offsets;
+  }
+
+  private static boolean hasIdentity(
+      Map<TopicPartition, OffsetAndMetadata> offsets, String identity) {
+    return !offsets.isEmpty()
+        && offsets.values().stream()
+            .allMatch(each -> each.metadata().replace(SinkGroups.LOSS_MARKER, "").equals(identity));
   }
 
   private void requireDuplicatesAllowed(String sinkId) {

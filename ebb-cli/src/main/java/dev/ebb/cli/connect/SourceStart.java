@@ -32,10 +32,7 @@ record SourceStart(
     // Only a first run may take the oldest record for the first one.
     boolean isFirstRun = stored.offset() == SourceWriter.NO_OFFSET && !isAdded;
     boolean maySkipDeleted = isFirstRun || kafka.isLossAllowed();
-    OptionalLong startTimeMs =
-        startTime == null
-            ? OptionalLong.empty()
-            : OptionalLong.of(Math.max(0, startTime.toInstant().toEpochMilli()));
+    OptionalLong startTimeMs = getStartTimeMs();
     if (startTimeMs.isPresent() && stored.encodeOffset() == 0) {
       return seekToTime(partition, startTimeMs.getAsLong(), log, maySkipDeleted);
     }
@@ -52,6 +49,12 @@ record SourceStart(
       consumer.seek(partition, new OffsetAndMetadata(offset, leaderEpoch, ""));
     }
     return new SeekResult(offset, stored.isAwaitingStart() ? startTimeMs : OptionalLong.empty());
+  }
+
+  OptionalLong getStartTimeMs() {
+    return startTime == null
+        ? OptionalLong.empty()
+        : OptionalLong.of(Math.max(0, startTime.toInstant().toEpochMilli()));
   }
 
   private SeekResult seekToTime(

@@ -11,6 +11,8 @@ import java.util.SequencedMap;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The backup has the group of the sink "original", at offset 100. */
 class SinkStartTest {
@@ -39,6 +41,26 @@ class SinkStartTest {
 
     assertThatThrownBy(() -> findOffsets(true, false)).hasMessageContaining("--allow-loss");
     assertThat(findOffsets(false, true)).isEqualTo(Map.of(0, 100L));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 5100", "130, 5130"})
+  void resumesOnEitherSideOfTheLastTransaction(long offsetInKafka, long expectedOffset)
+      throws Exception {
+    String sinkId = "ebb-sink:original:out:out";
+    var partition = new TopicPartition("out", 0);
+    var groups =
+        Map.of(
+            sinkId,
+            Map.of(partition, new OffsetAndMetadata(5100, "100")),
+            SinkGroups.getPendingGroupId(sinkId),
+            Map.of(
+                partition,
+                new OffsetAndMetadata(5130, SinkGroups.identifyPendingOffsets(Map.of(0, 130L)))));
+    positions.put(sinkId, new Position(Map.of(0, offsetInKafka, 1, 0L), true));
+
+    assertThat(new SinkStart(groups::get, false, false).findOffsets("own", positions))
+        .isEqualTo(Map.of(0, expectedOffset));
   }
 
   private Map<Integer, Long> findOffsets(boolean allowsDuplicates, boolean allowsLoss)

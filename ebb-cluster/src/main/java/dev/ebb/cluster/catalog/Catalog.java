@@ -1,6 +1,7 @@
 package dev.ebb.cluster.catalog;
 
 import dev.ebb.cluster.Outcome;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -51,6 +52,23 @@ public final class Catalog {
 
   public Renumbering getRenumbering() {
     return renumbering;
+  }
+
+  /** Names each record that a sink cannot pass without an operator. */
+  public List<String> describeBlockedSinks() {
+    var descriptions = new ArrayList<String>();
+    for (GroupRecord group : groups.values()) {
+      if (SinkGroups.isSinkGroup(group.id())) {
+        for (CommittedOffset committed : group.offsets()) {
+          if (committed.metadata().equals(SinkGroups.REJECTION_MARKER)) {
+            descriptions.add(
+                "a sink of '%s' has stopped, since its target rejects record %d:%d"
+                    .formatted(committed.topic(), committed.partition(), committed.offset()));
+          }
+        }
+      }
+    }
+    return descriptions;
   }
 
   public Outcome apply(CatalogChange change) {

@@ -111,6 +111,12 @@ public final class SourceWriter {
     return appendBatch(startOffset, end, messages.size(), new SourceBatch(report, records));
   }
 
+  /** Stores an offset for a source that has no records, and for which nothing waits. */
+  public void storeOffset(long offset) {
+    var content = new SourceBatch(SourceReport.createRetirement(producerId), Bytes.EMPTY);
+    appendUnconditionally(offset, content);
+  }
+
   /**
    * Makes a partition forget the source {@code sourceId} until its next batch. Its offset stays.
    */
@@ -127,10 +133,14 @@ public final class SourceWriter {
   public static void appendCommand(
       TopicClient client, RpcMessage.Topic topic, int partition, SourcePayload command) {
     var operator = new SourceWriter(client, topic, OPERATOR_SOURCE_NAME, "", partition);
-    long offset = Math.max(0, operator.readStoredPosition().offset);
     // A random offset tells this command from a concurrent one.
-    long commandId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
-    if (operator.appendBatch(offset, new Position(commandId, null), 0, command) != commandId) {
+    operator.appendUnconditionally(
+        ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE), command);
+  }
+
+  private void appendUnconditionally(long endOffset, SourcePayload content) {
+    long offset = Math.max(0, readStoredPosition().offset);
+    if (appendBatch(offset, new Position(endOffset, null), 0, content) != endOffset) {
       throw new RpcException(Kind.UNAVAILABLE, "another command came first: repeat the request");
     }
   }
