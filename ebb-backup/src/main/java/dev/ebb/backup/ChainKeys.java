@@ -4,10 +4,12 @@ import dev.ebb.api.KeyType;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.ShardSelector;
 import dev.ebb.runtime.operator.UserCode;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,20 +38,22 @@ final class ChainKeys {
 
   /** Returns the key type of the latest version that has one and still loads. */
   @Nullable KeyType<Object> findKeyType() {
-    return listKeyedStages().isEmpty() ? null : streamKeyTypes().findFirst().orElse(null);
+    return listKeyedStages().isEmpty()
+        ? null
+        : versions.streamVersions().flatMap(this::streamKeyType).findFirst().orElse(null);
   }
 
   /** Returns the hash of a key of {@code oldShard} that {@link #findKeyType} cannot decode. */
   OptionalInt findHash(Bytes encodedKey, int oldShard) {
     int oldShardCount = versions.getCurrent().getShardCount(chainIndex);
-    return streamKeyTypes()
+    return versions
+        .streamVersions()
         .flatMap(
-            keyType ->
-                UserCode.tryCall(
-                    () ->
-                        shardSelector.computeHash(
-                            keyType, keyType.codec().decode(new Decoder(encodedKey))))
-                    .stream())
+            topology ->
+                streamKeyType(topology)
+                    .flatMap(
+                        keyType ->
+                            topology.callInForm(() -> tryHashKey(keyType, encodedKey)).stream()))
         .mapToInt(Integer::intValue)
         .filter(hash -> hash % oldShardCount == oldShard)
         .findFirst();
@@ -85,10 +89,15 @@ final class ChainKeys {
         .toList();
   }
 
-  private Stream<KeyType<Object>> streamKeyTypes() {
-    return versions
-        .streamVersions()
-        .flatMap(topology -> topology.graph().getChains().stream())
+  private Optional<Integer> tryHashKey(KeyType<Object> keyType, Bytes encodedKey) {
+    var decoder = new Decoder(encodedKey);
+    return UserCode.tryCall(
+            () -> shardSelector.computeHash(keyType, keyType.codec().decode(decoder)))
+        .filter(_ -> decoder.getRemaining() == 0);
+  }
+
+  private Stream<KeyType<Object>> streamKeyType(Topology topology) {
+    return topology.graph().getChains().stream()
         .filter(chain -> chain.index() == chainIndex)
         .flatMap(chain -> Stream.ofNullable(chain.findKeyType()));
   }

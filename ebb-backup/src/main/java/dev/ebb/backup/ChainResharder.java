@@ -9,8 +9,8 @@ import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.SchemaHistory;
 import dev.ebb.runtime.graph.Chain;
 import dev.ebb.runtime.keyed.EntryResharder;
-import dev.ebb.runtime.keyed.KeyVariants;
 import dev.ebb.runtime.keyed.TaskState;
+import dev.ebb.runtime.keyed.compat.StateUpgrade;
 import dev.ebb.runtime.operator.EventTimeTables;
 import dev.ebb.runtime.operator.HeldRecordResharder;
 import dev.ebb.runtime.operator.HeldRecords;
@@ -104,14 +104,17 @@ final class ChainResharder {
     List<String> oldTableNames = state.getTableNames();
     KeyType<Object> keyType = keys.findKeyType();
     EntryResharder keyed =
-        keyType == null ? null : new EntryResharder(state, tableNames, keyType, shardCount, spill);
+        keyType == null
+            ? null
+            : new EntryResharder(
+                state, tableNames, old.task().getLayout(), keyType, shardCount, spill);
     old.store()
         .forEachEntry(
             (key, value) -> {
               String tableName = oldTableNames.get((int) new Decoder(key).readVarLong());
               if (tableName.startsWith(OutputPartition.TABLE_PREFIX)
                   || HeldRecords.containsTable(tableName)
-                  || KeyVariants.containsTable(tableName)) {
+                  || StateUpgrade.isDerivedTable(tableName)) {
                 return;
               }
               if (tableName.equals(StoredProducers.TABLE_NAME)) {

@@ -3,6 +3,7 @@ package dev.ebb.backup;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.operator.BoundedOutput;
 import dev.ebb.runtime.operator.CallGuard;
@@ -68,6 +69,8 @@ final class OfflineTask {
     mayHaveUnfinishedWork =
         BoundedOutput.hasQueueTable(snapshot.tableNames())
             || HeldRecords.hasQueueTable(snapshot.tableNames())
+            // A block finishes the upgrade of the keys, which all shards must have in one form.
+            || versions.getCurrent().layout().firstBinaryVersion() > 1
             || versions.getCurrent().getChain(id).stages().stream().anyMatch(Stage::usesEventTime);
     for (TaskSnapshot.OutputPosition position : snapshot.outputs()) {
       partitions.put(position.topic(), new OutputPartition(state, position));
@@ -80,6 +83,10 @@ final class OfflineTask {
 
   CallGuard getCallGuard() {
     return guard;
+  }
+
+  Layout getLayout() {
+    return versions.getCurrent().layout();
   }
 
   long getTimeMs() {

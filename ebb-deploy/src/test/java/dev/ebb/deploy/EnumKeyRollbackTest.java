@@ -101,9 +101,9 @@ class EnumKeyRollbackTest {
   @Test
   void opensAMapThatWasCreatedWithTheRemovedConstant() {
     var schemas = new StateSchemas(Map.of());
-    schemas.checkKeySchema("counts", EXTENDED.getSchema());
-    schemas.checkKeySchema("counts", ORIGINAL.getSchema());
-    assertThatThrownBy(() -> schemas.checkKeySchema("counts", REPLACED.getSchema()))
+    schemas.checkKeyCodec("counts", EXTENDED);
+    schemas.checkKeyCodec("counts", ORIGINAL);
+    assertThatThrownBy(() -> schemas.checkKeyCodec("counts", REPLACED))
         .hasMessageContaining("VOUCHER");
   }
 

@@ -5,8 +5,8 @@ import dev.ebb.state.format.KeyOrder;
 import java.util.List;
 
 /**
- * Reads the entries of a store whose keys have one prefix, in {@link KeyOrder.HashedKey} order.
- * None of them may be written meanwhile.
+ * Reads the entries of a store whose keys have one prefix, in {@link KeyOrder.HashedKey} order. One
+ * that is written meanwhile may be returned as it was before.
  */
 public interface PrefixScan {
   record Entry(Bytes key, Bytes value) {}

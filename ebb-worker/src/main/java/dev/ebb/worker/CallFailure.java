@@ -5,9 +5,9 @@ import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Command.RecordFailedCall.Action;
 import dev.ebb.cluster.metadata.FailedRecord;
+import dev.ebb.runtime.keyed.compat.ChangedKeyError;
 import dev.ebb.runtime.operator.Call;
 import dev.ebb.runtime.operator.CallGuard;
-import dev.ebb.runtime.operator.LegacyTimeCheck;
 import dev.ebb.runtime.operator.OutputLimit;
 import dev.ebb.runtime.operator.UserCode;
 import java.util.Arrays;
@@ -89,8 +89,7 @@ record CallFailure(
   }
 
   private static boolean isDeliberateStop(Throwable error) {
-    return error instanceof OutputLimit.ExceededError
-        || error instanceof LegacyTimeCheck.ChangedKeyError;
+    return error instanceof OutputLimit.ExceededError || error instanceof ChangedKeyError;
   }
 
   /** An automatic skip that keeps failing, or missing its record, must not recur without end. */

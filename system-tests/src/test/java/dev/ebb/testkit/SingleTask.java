@@ -5,12 +5,16 @@ import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.compat.LegacyForm;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.operator.ChainExecutor;
 import dev.ebb.runtime.operator.ChainOutput;
+import dev.ebb.runtime.operator.CombineBuffer;
+import dev.ebb.runtime.operator.RedriveHeader;
 import dev.ebb.state.StateUnavailableException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,6 +35,7 @@ final class SingleTask implements ChainOutput {
 
   private final InMemoryTaskStore store = new InMemoryTaskStore();
   private final Map<String, List<String>> textsByTopic = new HashMap<>();
+  private final List<Message> deadLetters = new ArrayList<>();
   private Topology topology;
   private TaskState state;
   private long timeMs = START_MS;
@@ -46,6 +51,68 @@ final class SingleTask implements ChainOutput {
   SingleTask(Topology topology, List<String> tableNames) {
     this.topology = topology;
     state = new TaskState(store, tableNames, Map.of());
+  }
+
+  /** Returns the task of a version that an earlier release has deployed. */
+  static SingleTask createLegacy(
+      int shardCount, List<String> tableNames, Consumer<Pipeline> definition) {
+    return LegacyForm.call(() -> new SingleTask(shardCount, tableNames, definition));
+  }
+
+  /** Makes {@code definition} the next version, which does not have the legacy form. */
+  void deployVersion(Consumer<Pipeline> definition) {
+    var pipeline = new Pipeline();
+    definition.accept(pipeline);
+    Layout previous = topology.layout();
+    topology =
+        Topology.createSuccessor(pipeline.getStages(), true, previous, previous.getShardCounts());
+  }
+
+  /**
+   * Restarts, takes up to {@code maxStepCount} steps of the rewrite, and returns whether it has
+   * ended.
+   */
+  boolean rewriteState(int maxStepCount) {
+    ChainExecutor executor = restartExecutor();
+    store.clearCache();
+    for (int step = 0; step < maxStepCount && executor.isRewritingState(); step++) {
+      try {
+        executor.rewriteState(() -> true);
+      } catch (StateUnavailableException _) {
+        // The store has cached the key, so the next step gets further.
+      }
+    }
+    return !executor.isRewritingState();
+  }
+
+  /** Returns the number of entries in the tables whose names contain {@code text}. */
+  int countEntries(String text) {
+    return state.getTableNames().stream()
+        .filter(name -> name.contains(text))
+        .map(name -> Bytes.wrap(state.beginKey(state.openTable(name)).toByteArray()))
+        .mapToInt(prefix -> store.openScan(prefix).readEntries().size())
+        .sum();
+  }
+
+  List<String> listErrors() {
+    return deadLetters.stream()
+        .flatMap(deadLetter -> deadLetter.headers().stream())
+        .filter(header -> header.name().equals("error"))
+        .map(header -> header.value().decodeUtf8())
+        .toList();
+  }
+
+  /** Replays each dead letter once. See {@link RedriveHeader#stateChoice}. */
+  void replayDeadLetters(@Nullable Integer stateChoice) {
+    var replays = new ArrayList<Message>();
+    for (Message deadLetter : deadLetters) {
+      RedriveHeader header = RedriveHeader.find(deadLetter).orElseThrow();
+      replays.add(
+          header.withStateChoice(stateChoice).appendTo(header.removeFailureHeaders(deadLetter)));
+    }
+    deadLetters.clear();
+    restartExecutor();
+    runInputs(Revision.LATEST, executor -> executor.offerDeadLetters(replays));
   }
 
   Topology getTopology() {
@@ -66,17 +133,30 @@ final class SingleTask implements ChainOutput {
   }
 
   void runBlock(Revision revision, String... texts) {
-    state = state.createDetachedView();
-    lastExecutor = new ChainExecutor(new TaskId(0, 0), topology, state, this, List.of());
+    restartExecutor();
     runBlockWithoutRestart(revision, texts);
   }
 
   void runBlockWithoutRestart(Revision revision, String... texts) {
+    runInputs(
+        revision,
+        executor ->
+            Arrays.stream(texts).map(Format.TEXT::toMessage).forEach(executor::offerMessage));
+  }
+
+  private ChainExecutor restartExecutor() {
+    List<CombineBuffer> buffers = lastExecutor == null ? List.of() : lastExecutor.takeSnapshot();
+    state = state.createDetachedView();
+    lastExecutor = new ChainExecutor(new TaskId(0, 0), topology, state, this, buffers);
+    return lastExecutor;
+  }
+
+  private void runInputs(Revision revision, Consumer<ChainExecutor> inputs) {
     ChainExecutor executor = Objects.requireNonNull(lastExecutor);
     executor.setRevision(revision);
     executor.beginBlock(blockNumber++, timeMs);
     drainExecutor(executor);
-    Arrays.stream(texts).map(Format.TEXT::toMessage).forEach(executor::offerMessage);
+    inputs.accept(executor);
     drainExecutor(executor);
     executor.finishBlock();
   }
@@ -90,7 +170,11 @@ final class SingleTask implements ChainOutput {
 
   @Override
   public void appendMessage(String topic, long timestampMs, Encoder encoded) {
-    Bytes value = Message.CODEC.fromByteArray(encoded.toByteArray()).value();
+    Message message = Message.CODEC.fromByteArray(encoded.toByteArray());
+    if (topic.equals(Pipeline.DEAD_LETTER_TOPIC)) {
+      deadLetters.add(message);
+    }
+    Bytes value = message.value();
     getTexts(topic).add(value == null ? "" : value.decodeUtf8());
   }
 

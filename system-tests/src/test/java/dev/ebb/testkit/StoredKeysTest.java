@@ -32,7 +32,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Keys that earlier releases have encoded differently. Each input is one key in JSON. */
 class StoredKeysTest {
@@ -110,7 +109,7 @@ class StoredKeysTest {
   void firesTimersOfBothHalvesIfDecodedKeyLosesItsOrder() {
     for (int seed = 0; seed < 10; seed++) {
       var task =
-          new SingleTask(
+          SingleTask.createLegacy(
               1,
               List.of(),
               pipeline ->
@@ -162,18 +161,6 @@ class StoredKeysTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "No rule says how to merge two states",
-      withExceptions = AssertionError.class)
-  void mergesKeyThatEarlierReleaseHasSplit() {
-    SingleTask task = createTask(1, List.of(), Tags.class, key -> key);
-    task.runBlock(Revision.V2, FIRST_ORDER, SECOND_ORDER);
-    task.runBlock(Revision.LATEST, FIRST_ORDER);
-
-    assertThat(task.getTexts("counts")).endsWith("3 3 3");
-  }
-
   @ParameterizedTest
   @EnumSource(names = {"V1", "V2"})
   void stopsUntilDeployIfSetWithoutOrderHasSeveralStates(Revision revision) {
@@ -215,19 +202,6 @@ class StoredKeysTest {
           .map(text -> text.replace("timer ", ""))
           .containsExactly("1", "2", "3", "4", "5", "6", "7", "8", "1200", "1500");
     }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "The timers of each stored order are restored separately",
-      withExceptions = AssertionError.class)
-  void firesMissedTimerOnceIfTwoOrdersHaveIt() {
-    SingleTask task = createTimerTask();
-    task.runBlock(Revision.V2, "cba set 1", "bca set 1");
-    task.advanceTime(Revision.V2, 1000);
-    task.runBlock(Revision.LATEST, "z count");
-
-    assertThat(task.getTexts("results")).containsOnlyOnce("timer 1");
   }
 
   @ParameterizedTest
@@ -354,7 +328,7 @@ class StoredKeysTest {
           var names = new LinkedHashSet<>(List.of(text.split(" ", 2)[0].split("")));
           return new Tags(Revision.getCurrent() == Revision.LATEST ? Set.copyOf(names) : names);
         };
-    return new SingleTask(
+    return SingleTask.createLegacy(
         1,
         List.of(),
         pipeline ->
@@ -411,7 +385,7 @@ class StoredKeysTest {
       Format<K> format,
       Codec<K> keyCodec,
       Function<K, K> selector) {
-    return new SingleTask(
+    return SingleTask.createLegacy(
         shardCount,
         tableNames,
         pipeline ->
@@ -430,7 +404,7 @@ class StoredKeysTest {
     Function<String, NumberedTags> selector =
         text -> new NumberedTags(new LinkedHashSet<>(List.of(text.split(" ", 2)[0].split(""))), 7L);
     var task =
-        new SingleTask(
+        SingleTask.createLegacy(
             1,
             List.of(),
             pipeline ->

@@ -12,17 +12,18 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.compat.LegacyForm;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.api.state.ValueState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The key "bad" can be encoded, but not decoded. Each record is a key and a command. */
 class UndecodableKeysTest {
@@ -57,7 +58,7 @@ class UndecodableKeysTest {
   @EnumSource
   void turnsOnlyItsTimerIntoDeadLetter(Revision revision) {
     for (int seed = 0; seed < 10; seed++) {
-      SingleTask task = createTask(CUSTOM_CODEC, key -> key);
+      SingleTask task = createTask(revision);
       task.runBlock(revision, "a timer", "bad timer", "b timer");
       task.faults = new Random(seed);
       task.advanceTime(2000);
@@ -99,9 +100,6 @@ class UndecodableKeysTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Without a schema or a store entry, the length of the key in a wakeup is unknown",
-      withExceptions = AssertionError.class)
   void ignoresWakeupOfKeyThatBecameUndecodableAfterItsLastEntry() {
     var codec =
         new Codec<Name>() {
@@ -127,7 +125,7 @@ class UndecodableKeysTest {
   @EnumSource
   void expiresItsValues(Revision revision) {
     for (String command : List.of("count", "clear")) {
-      SingleTask task = createTask(CUSTOM_CODEC, key -> key);
+      SingleTask task = createTask(revision);
       task.runBlock(revision, "bad count", "b count", "bad " + command);
       task.faults = new Random(0);
       task.advanceTime(5000);
@@ -144,6 +142,11 @@ class UndecodableKeysTest {
       throw new IllegalArgumentException("key must not be " + key);
     }
     return key;
+  }
+
+  private static SingleTask createTask(Revision revision) {
+    Supplier<SingleTask> factory = () -> createTask(CUSTOM_CODEC, key -> key);
+    return revision == Revision.LATEST ? factory.get() : LegacyForm.call(factory);
   }
 
   private static <K> SingleTask createTask(Codec<K> codec, Function<String, K> keyFactory) {

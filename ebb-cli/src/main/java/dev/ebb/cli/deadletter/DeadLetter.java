@@ -32,13 +32,15 @@ record DeadLetter(int partition, long offset, Message message) {
   }
 
   boolean isReplayable() {
-    return createReplay().isPresent();
+    return RedriveHeader.find(message).isPresent();
   }
 
   /** Returns what a replay sends, or nothing if no stage can take the record. */
-  Optional<Message> createReplay() {
+  Optional<Message> createReplay(@Nullable Integer stateChoice) {
     return RedriveHeader.find(message)
-        .map(header -> header.appendTo(header.removeFailureHeaders(message)));
+        .map(
+            header ->
+                header.withStateChoice(stateChoice).appendTo(header.removeFailureHeaders(message)));
   }
 
   /**

@@ -20,6 +20,7 @@ import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Reads, replays and discards the dead letters of a cluster, in bounded memory. */
@@ -65,10 +66,11 @@ record DeadLetterClient(RetryingClient client) {
   }
 
   /** Replays those of the pending dead letters that can be, and returns their number. */
-  int replayPending(Batch batch) throws IOException, InterruptedException {
+  int replayPending(Batch batch, @Nullable Integer stateChoice)
+      throws IOException, InterruptedException {
     List<Message> replays =
         batch.listDeadLetters(DeadLetterState.PENDING).stream()
-            .flatMap(deadLetter -> deadLetter.createReplay().stream())
+            .flatMap(deadLetter -> deadLetter.createReplay(stateChoice).stream())
             .toList();
     if (!replays.isEmpty()) {
       client.post(

@@ -1,7 +1,7 @@
 package dev.ebb.runtime.keyed;
 
-import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.state.StateUnavailableException;
 import dev.ebb.state.TaskStore;
@@ -15,19 +15,17 @@ public final class BatchKeys {
   /** The index of a record that has no key. */
   public static final int NO_KEY = -1;
 
+  public static final String ROW_TABLE = "values";
+
   private static final int INITIAL_CAPACITY = 16;
   private static final int UNENCODABLE = -1;
   private static final int MAX_GROUP_BYTES = 1 << 10;
   private static final Object[] EMPTY = {};
 
   private final TaskState state;
-  private final Codec<Object> keyCodec;
-  private final LegacyKeySelector legacyKeys;
-  private final Codec<Object> legacyKeyCodec;
-  private final WakeupKeys wakeupKeys;
-
-  /** Unlike {@link #keyCodec}, it may read the store to find the encoding of a key's entries. */
-  private final Codec<Object> storedKeyCodec;
+  private final KeyForm form;
+  private final Codec<Object> entryCodec;
+  private final Codec<Object> wakeupCodec;
 
   private final int rowTable;
   private final ValueRows rows;
@@ -48,14 +46,12 @@ public final class BatchKeys {
 
   private long[] countedTransactions = {};
 
-  public BatchKeys(TaskState state, Codec<Object> keyCodec) {
+  public BatchKeys(TaskState state, KeyForm form) {
     this.state = state;
-    this.keyCodec = UnreadableKey.extendCodec(state, keyCodec.getSchema(), keyCodec);
-    legacyKeys = new LegacyKeySelector(state);
-    wakeupKeys = new WakeupKeys(state);
-    legacyKeyCodec = LegacyKeyCodec.wrapCodec(state, keyCodec, legacyKeys, wakeupKeys::findDecoded);
-    storedKeyCodec = UnreadableKey.extendCodec(state, keyCodec.getSchema(), legacyKeyCodec);
-    rowTable = state.openTable("values");
+    this.form = form;
+    entryCodec = form.getEntryCodec();
+    wakeupCodec = form.getWakeupCodec();
+    rowTable = state.openTable(ROW_TABLE);
     rows = new ValueRows(state);
   }
 
@@ -81,12 +77,6 @@ public final class BatchKeys {
     return keys[currentIndex];
   }
 
-  /** Returns whether the current key has state of an earlier release that no record can select. */
-  public boolean hasUnreachableState() {
-    return legacyKeyCodec instanceof LegacyKeyCodec<Object> codec
-        && codec.hasUnreachableState(getCurrent(), legacyKeys);
-  }
-
   /** Drops the array too: a store into a new one skips most of the collector's write barrier. */
   public void clear() {
     previousSize = size;
@@ -94,8 +84,7 @@ public final class BatchKeys {
     size = 0;
     indexedCount = 0;
     rows.clear();
-    legacyKeys.clearChoices();
-    wakeupKeys.beginBatch();
+    form.beginBatch();
   }
 
   /** Like {@link TaskStore#commit}, for a transaction that may have used a key's values. */
@@ -131,12 +120,8 @@ public final class BatchKeys {
     return countedTransactions[table] == transactionNumber ? elementReadCounts[table] : 0;
   }
 
-  Codec<Object> getCodec() {
-    return keyCodec;
-  }
-
-  WakeupKeys getWakeupKeys() {
-    return wakeupKeys;
+  KeyForm getForm() {
+    return form;
   }
 
   /** Starts a store key in the current key's part of {@code table}. */
@@ -147,19 +132,16 @@ public final class BatchKeys {
   }
 
   void appendCurrentKey(Encoder storeKey) {
-    storedKeyCodec.encode(getCurrent(), storeKey);
+    entryCodec.encode(getCurrent(), storeKey);
   }
 
-  /** Appends the current key in the form that {@link WakeupKeys#decodeKey} reads. */
-  void appendWakeupKey(Codec<Object> codec, Encoder wakeup) {
-    wakeupKeys.encodeKey(codec, storedKeyCodec, getCurrent(), wakeup);
+  /** Appends the current key in the form that {@link #decodeWakeupKey} reads. */
+  void appendWakeupKey(Encoder wakeup) {
+    wakeupCodec.encode(getCurrent(), wakeup);
   }
 
-  /** Call it when the current key has put a blob in {@code blobTable}. */
-  void noteBlob(int blobTable) {
-    if (legacyKeys.hasChoices()) {
-      legacyKeys.markExactKey(blobTable, Bytes.wrap(storedKeyCodec.toByteArray(getCurrent())));
-    }
+  Object decodeWakeupKey(Decoder wakeup) {
+    return wakeupCodec.decode(wakeup);
   }
 
   ValueRows getRows() {
@@ -212,7 +194,7 @@ public final class BatchKeys {
     int start = rowKeys.getSize();
     try {
       rowKeys.writeVarLong(rowTable);
-      storedKeyCodec.encode(key, rowKeys);
+      entryCodec.encode(key, rowKeys);
     } catch (StateUnavailableException | OutOfMemoryError e) {
       throw e;
     } catch (Throwable _) {

@@ -5,6 +5,9 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.compat.LegacyForm;
+import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.runtime.keyed.compat.StateUpgrade;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -51,7 +54,9 @@ public final class EntryResharder {
   private final TaskState state;
   private final boolean mayHaveInexactKeys;
   private final KeyType<Object> keyType;
-  private final Codec<Object> keyCodec;
+  private final KeyForm form;
+  private final Codec<Object> wakeupCodec;
+  private final List<Codec<Object>> keyCodecsByTable;
   private final int shardCount;
   private final Output output;
   private final List<String> tableNames;
@@ -64,17 +69,24 @@ public final class EntryResharder {
   public EntryResharder(
       TaskState state,
       List<String> newTableNames,
+      Layout layout,
       KeyType<Object> keyType,
       int shardCount,
       Output output) {
     this.state = state;
     this.keyType = keyType;
-    keyCodec = UnreadableKey.extendToRemovedVariants(state, keyType.codec());
+    form = StateUpgrade.readKeyForm(state, layout, keyType);
+    wakeupCodec = form.getWakeupCodec();
     this.shardCount = shardCount;
     this.output = output;
     mayHaveInexactKeys =
-        state.getSchemas().hasLegacyKeys() && KeyCodecs.mayUseFormat(keyType.codec());
+        state.getSchemas().hasLegacyKeys()
+            && LegacyForm.call(() -> KeyCodecs.mayUseFormat(keyType.codec()));
     tableNames = state.getTableNames();
+    keyCodecsByTable =
+        tableNames.stream()
+            .map(name -> UnreadableKey.extendToRemovedVariants(state, form.getTableDecoder(name)))
+            .toList();
     tableKinds = tableNames.stream().map(EntryResharder::getKind).toList();
     newTableNumbers = tableNames.stream().mapToInt(newTableNames::indexOf).toArray();
   }
@@ -95,10 +107,7 @@ public final class EntryResharder {
     }
     var merged = new LinkedHashSet<>(columns);
     merged.addAll(tableNames);
-    merged.removeIf(KeyVariants::containsTable);
-    if (tableNamesByTask.stream().anyMatch(StateExpiry::hasUnrepairedDeadlines)) {
-      merged.remove(StateExpiry.REPAIRED_TABLE);
-    }
+    merged.removeIf(name -> StateUpgrade.isStaleMarker(name, tableNamesByTask));
     return List.copyOf(merged);
   }
 
@@ -108,11 +117,11 @@ public final class EntryResharder {
    */
   public boolean canMoveEntry(Bytes key, int oldShard, int oldShardCount) {
     var decoder = new Decoder(key);
-    String kind = tableKinds.get((int) decoder.readVarLong());
-    if (!mayHaveInexactKeys || !KEYED_KINDS.contains(kind)) {
+    int table = (int) decoder.readVarLong();
+    if (!mayHaveInexactKeys || !KEYED_KINDS.contains(tableKinds.get(table))) {
       return true;
     }
-    Object decoded = keyCodec.decode(decoder);
+    Object decoded = keyCodecsByTable.get(table).decode(decoder);
     return decoded instanceof UnreadableKey
         || shardSelector.selectShard(keyType, decoded, oldShardCount) == oldShard;
   }
@@ -141,7 +150,7 @@ public final class EntryResharder {
             .readBucket(dueTimeMs, chunk -> moveWakeups(queueName, dueTimeMs, chunk, hashFinder));
       }
       case "timer-chunks", "timer-times" -> {} // A queue is rebuilt from its buckets.
-      case KeyLengthProbe.TABLE_NAME -> {} // No wakeup of such a key is moved.
+
       default ->
           throw new IllegalStateException(
               "table '" + tableNames.get(table) + "' has an unknown kind");
@@ -152,7 +161,8 @@ public final class EntryResharder {
   private boolean tryMoveKeyedEntry(
       int table, Decoder key, Bytes value, Function<Bytes, OptionalInt> hashFinder) {
     Bytes suffix = key.readRaw(key.getRemaining());
-    OptionalInt shard = findShard(keyCodec.decode(new Decoder(suffix)), hashFinder);
+    OptionalInt shard =
+        findShard(keyCodecsByTable.get(table).decode(new Decoder(suffix)), hashFinder);
     if (shard.isEmpty()) {
       return false;
     }
@@ -165,11 +175,15 @@ public final class EntryResharder {
 
   private void moveWakeups(
       String queueName, long dueTimeMs, Bytes chunk, Function<Bytes, OptionalInt> hashFinder) {
+    form.beginBatch();
     for (var decoder = new Decoder(chunk); decoder.getRemaining() > 0; ) {
-      WakeupKeys.Decoded decoded = WakeupKeys.decodeWithEncoding(keyCodec, decoder);
-      Object key = decoded.key();
+      int keyStart = chunk.length() - decoder.getRemaining();
+      Object key = wakeupCodec.decode(decoder);
       encoded.clear();
-      decoded.writeTo(encoded);
+      encoded.writeRaw(
+          chunk.array(),
+          chunk.offset() + keyStart,
+          chunk.length() - decoder.getRemaining() - keyStart);
       if (StateExpiry.isExpiryQueue(queueName)) {
         StateExpiry.copyWakeupEntry(decoder, encoded, newTableNumbers);
       } else {

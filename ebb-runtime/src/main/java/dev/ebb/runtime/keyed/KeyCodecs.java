@@ -42,7 +42,7 @@ public final class KeyCodecs {
   }
 
   /** Returns null if the supplier of the key or {@code codec} rejects it. */
-  static <K> @Nullable Bytes tryEncodeKey(Codec<K> codec, Supplier<K> key) {
+  public static <K> @Nullable Bytes tryEncodeKey(Codec<K> codec, Supplier<K> key) {
     try {
       return Bytes.wrap(codec.toByteArray(key.get()));
     } catch (RuntimeException _) {

@@ -14,28 +14,28 @@ import org.jspecify.annotations.Nullable;
  * @param wakeupTimesMs some of the key's times in the {@link WakeupQueue}, ascending
  * @param overflowCount the timers that did not fit, and have entries of their own
  */
-record KeyTimers(List<Timer> timers, List<Long> wakeupTimesMs, int overflowCount) {
+public record KeyTimers(List<Timer> timers, List<Long> wakeupTimesMs, int overflowCount) {
   static final KeyTimers NONE = new KeyTimers(List.of(), List.of(), 0);
   static final Codec<KeyTimers> CODEC = Codecs.ofRecord(KeyTimers.class);
-  static final String TABLE_PREFIX = "timers-";
+  public static final String TABLE_PREFIX = "timers-";
 
   private static final int CAPACITY = 6;
 
   /** A timer for a time in the past has a delay, as it may not fire in the block that set it. */
-  record Timer(long timeMs, long delayMs) {
-    long getDueTimeMs() {
+  public record Timer(long timeMs, long delayMs) {
+    public long getDueTimeMs() {
       return timeMs + delayMs;
     }
   }
 
   /** Returns null if {@code cell} holds a pipeline's state. */
-  static @Nullable KeyTimers decodeCell(ValueRows.Cell cell) {
+  public static @Nullable KeyTimers decodeCell(EncodedState.Cell cell) {
     return cell.tableName().startsWith(TABLE_PREFIX)
         ? CODEC.decode(new Decoder(cell.value()))
         : null;
   }
 
-  boolean hasTimers() {
+  public boolean hasTimers() {
     return !timers.isEmpty() || overflowCount != 0;
   }
 

@@ -37,16 +37,6 @@ record KeyedTable(TaskState state, int table, BatchKeys keys, AccessHistory hist
     return state;
   }
 
-  /** Returns whether the current key has {@code name} in section 0, and selects nothing. */
-  boolean containsName(Bytes name) {
-    var prefix = new Encoder();
-    prefix.writeVarLong(table);
-    keys.appendCurrentKey(prefix);
-    prefix.writeByte(0);
-    prefix.writeRaw(name.array(), name.offset(), name.length());
-    return state.containsEntry(prefix);
-  }
-
   void countElementRead() {
     keys.countElementRead(table);
   }

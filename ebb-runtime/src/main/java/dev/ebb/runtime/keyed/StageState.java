@@ -103,34 +103,35 @@ public final class StageState implements StatePrefetcher {
 
   @Override
   public <M> void prefetch(MapState.Descriptor<M, ?> descriptor, M mapKey) {
-    if (getHandle(descriptor) instanceof StoredMap<M, ?> map) {
-      try {
+    try {
+      if (getHandle(descriptor) instanceof StoredMap<M, ?> map) {
         map.selectMapping(mapKey).addPrefetch(0);
-      } catch (StateUnavailableException _) {
-        abandonHint();
       }
+    } catch (StateUnavailableException _) {
+      abandonHint();
     }
   }
 
   @Override
   public <M> void prefetch(BlobState.Descriptor<M> descriptor, M name, int offset) {
-    if (getHandle(descriptor) instanceof StoredBlobs<M> blobs) {
-      try {
+    try {
+      if (getHandle(descriptor) instanceof StoredBlobs<M> blobs) {
         blobs.select(name).addPrefetch(offset);
-      } catch (StateUnavailableException _) {
-        abandonHint();
       }
+    } catch (StateUnavailableException _) {
+      abandonHint();
     }
   }
 
-  /** Ends the read of a {@link LegacyKeyCodec}, for which a hint does not wait. */
+  /** Ends a read of the {@link KeyForm}, for which a hint does not wait. */
   private void abandonHint() {
     keys.rollback();
+    keys.getForm().onHintAbandoned();
   }
 
   <V> StoredList<V> openList(ListState.Descriptor<V> descriptor) {
     return new StoredList<>(
-        openTable("list", descriptor.name()),
+        openTable(getTableName("list", descriptor.name())),
         addTag("list", descriptor.name(), descriptor.codec()));
   }
 
@@ -151,9 +152,9 @@ public final class StageState implements StatePrefetcher {
   }
 
   private <M, V> MapState<M, V> createHandle(MapState.Descriptor<M, V> descriptor) {
-    checkKeyCodec("map", descriptor.name(), descriptor.keyCodec());
-    KeyedTable table = openTable("map", descriptor.name());
-    Codec<M> keyCodec = createNameCodec(table, descriptor.keyCodec());
+    KeyForm.NamedTable<M> named = openNamedTable("map", descriptor.name(), descriptor.keyCodec());
+    KeyedTable table = openTable(named.tableName());
+    Codec<M> keyCodec = named.nameCodec();
     var stored =
         new StoredMap<>(table, keyCodec, addTag("map", descriptor.name(), descriptor.valueCodec()));
     StateExpiry.Ttl ttl = findTtl(StateExpiry.Kind.MAP, descriptor.name(), descriptor.ttl());
@@ -167,18 +168,21 @@ public final class StageState implements StatePrefetcher {
   }
 
   private <M> BlobState<M> createHandle(BlobState.Descriptor<M> descriptor) {
-    checkKeyCodec("blob", descriptor.name(), descriptor.nameCodec());
-    KeyedTable table = openTable("blob", descriptor.name());
-    var stored = new StoredBlobs<>(table, createNameCodec(table, descriptor.nameCodec()));
+    KeyForm.NamedTable<M> named = openNamedTable("blob", descriptor.name(), descriptor.nameCodec());
+    var stored = new StoredBlobs<>(openTable(named.tableName()), named.nameCodec());
     StateExpiry.Ttl ttl = findTtl(StateExpiry.Kind.BLOB, descriptor.name(), descriptor.ttl());
     return ttl == null ? stored : new ExpiringStates.ExpiringBlobs<>(stored, ttl);
   }
 
-  /** Returns the codec of a map's keys or of the names of blobs. Expiry has their stored bytes. */
-  private static <M> Codec<M> createNameCodec(KeyedTable table, Codec<M> codec) {
-    return codec.equals(StateExpiry.REMAINING_BYTES)
-        ? codec
-        : LegacyKeyCodec.wrapNameCodec(table.state(), codec, table::containsName);
+  /** Expiry has the stored bytes of the names. */
+  private <M> KeyForm.NamedTable<M> openNamedTable(String kind, String stateName, Codec<M> codec) {
+    String tableName = getTableName(kind, stateName);
+    if (codec.equals(StateExpiry.REMAINING_BYTES)) {
+      return new KeyForm.NamedTable<>(tableName, codec);
+    }
+    // A deploy cannot check the descriptors that a call creates.
+    state.getSchemas().checkKeyCodec(tableName, codec);
+    return keys.getForm().openNamedTable(tableName, codec, keys::getCurrent);
   }
 
   /** Expiry moves stored values as they are, with their tags. */
@@ -188,19 +192,12 @@ public final class StageState implements StatePrefetcher {
         : state.getSchemas().addTag(getTableName(kind, stateName), codec);
   }
 
-  /** A deploy cannot check the descriptors that a call creates. */
-  private void checkKeyCodec(String kind, String stateName, Codec<?> codec) {
-    if (!codec.equals(StateExpiry.REMAINING_BYTES)) {
-      state.getSchemas().checkKeySchema(getTableName(kind, stateName), codec.getSchema());
-    }
-  }
-
   private String getTableName(String kind, String stateName) {
     return kind + '/' + stageName + '/' + stateName;
   }
 
-  private KeyedTable openTable(String kind, String stateName) {
-    int table = state.openTable(getTableName(kind, stateName));
+  private KeyedTable openTable(String tableName) {
+    int table = state.openTable(tableName);
     return new KeyedTable(state, table, keys, openHistory(table));
   }
 

@@ -1,5 +1,6 @@
 package dev.ebb.runtime.keyed;
 
+import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
@@ -27,14 +28,14 @@ public final class StageTimers {
   /** Follows the key in a wakeup. */
   static final Codec<@Nullable Long> OVERFLOW_TIME_CODEC = Codecs.ofNullable(Codecs.LONG);
 
-  static final String OVERFLOW_TABLE_PREFIX = "timer-overflow/";
+  public static final String OVERFLOW_TABLE_PREFIX = "timer-overflow/";
 
   private static final String DEFERRED_SUFFIX = "/deferred"; // No stage's name has a slash.
 
   private final TaskState state;
-  private final String stageName;
+
   private final BatchKeys keys;
-  private final Codec<Object> keyCodec;
+  private final String stageName;
   private final StoredValue<KeyTimers> keyTimers;
   private final KeyedTable overflowDueTimes;
   private final WakeupQueue queue;
@@ -43,11 +44,11 @@ public final class StageTimers {
   /** Null until the stage has deferred a timer. */
   private @Nullable WakeupQueue deferredQueue;
 
-  public StageTimers(TaskState state, String stageName, BatchKeys keys, Codec<Object> keyCodec) {
+  public StageTimers(TaskState state, String stageName, BatchKeys keys) {
     this.state = state;
     this.stageName = stageName;
     this.keys = keys;
-    this.keyCodec = UnreadableKey.extendCodec(state, keyCodec.getSchema(), keyCodec);
+
     keyTimers =
         new StoredValue<>(
             state, keys, KeyTimers.TABLE_PREFIX, stageName, KeyTimers.CODEC, () -> KeyTimers.NONE);
@@ -59,8 +60,12 @@ public final class StageTimers {
     }
   }
 
-  TimerRepair createRepair() {
-    return new TimerRepair(state, this, stageName, queue);
+  /** Adds a wakeup of the key that {@code wakeupKey} encodes. A second one is harmless. */
+  public void restoreWakeup(Bytes wakeupKey, long dueTimeMs, @Nullable Long overflowTimeMs) {
+    encodedWakeup.clear();
+    StateExpiry.REMAINING_BYTES.encode(wakeupKey, encodedWakeup);
+    OVERFLOW_TIME_CODEC.encode(overflowTimeMs, encodedWakeup);
+    queue.add(dueTimeMs, encodedWakeup);
   }
 
   /** Returns a time before which no wakeup is due, and no deferral ends. */
@@ -141,7 +146,7 @@ public final class StageTimers {
    */
   public List<Wakeup> takeDueWakeups(long nowMs) {
     if (queue.getEarliestDueTimeMs() <= nowMs) {
-      keys.storeRows(); // KeyLengthProbe reads them from the store.
+      keys.storeRows(); // Decoding a key may read them from the store.
     }
     return decodeWakeups(queue.takeDueChunk(nowMs));
   }
@@ -152,7 +157,7 @@ public final class StageTimers {
     }
     var wakeups = new ArrayList<Wakeup>();
     for (var decoder = new Decoder(chunk.wakeups()); decoder.getRemaining() > 0; ) {
-      Object key = keys.getWakeupKeys().decodeKey(keyCodec, decoder);
+      Object key = keys.decodeWakeupKey(decoder);
       Long overflowTimeMs = OVERFLOW_TIME_CODEC.decode(decoder);
       wakeups.add(new Wakeup(key, chunk.dueTimeMs(), overflowTimeMs));
     }
@@ -211,7 +216,7 @@ public final class StageTimers {
 
   private void addWakeup(WakeupQueue target, long dueTimeMs, @Nullable Long overflowTimeMs) {
     encodedWakeup.clear();
-    keys.appendWakeupKey(keyCodec, encodedWakeup);
+    keys.appendWakeupKey(encodedWakeup);
     OVERFLOW_TIME_CODEC.encode(overflowTimeMs, encodedWakeup);
     target.add(dueTimeMs, encodedWakeup);
   }

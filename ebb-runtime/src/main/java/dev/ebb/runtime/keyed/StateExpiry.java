@@ -81,15 +81,18 @@ public final class StateExpiry {
 
   static final String QUEUE_NAME = "/ttl"; // No stage's name has a slash.
   private static final String JOIN_QUEUE_NAME = "/join-ttl";
-  private static final String TABLE_PREFIX = "ttl/";
+  public static final String TABLE_PREFIX = "ttl/";
 
   /** A table without entries, which marks a task whose deadlines all have a wakeup. */
-  static final String REPAIRED_TABLE = "ttl-repaired";
+  public static final String REPAIRED_TABLE = "ttl-repaired";
+
+  /** A wakeup may be early, and few distinct times need few reads of the queue. */
+  private static final long RESTORED_WAKEUP_INTERVAL_MS = 60_000;
 
   private static final Codec<Entry> ENTRY_CODEC = Codecs.ofRecord(Entry.class);
 
   /** Stands in for any codec whose value ends a store key or a stored value. */
-  static final Codec<Bytes> REMAINING_BYTES =
+  public static final Codec<Bytes> REMAINING_BYTES =
       new Codec<>() {
         @Override
         public void encode(Bytes bytes, Encoder encoder) {
@@ -115,7 +118,6 @@ public final class StateExpiry {
   private @Nullable WakeupQueue joinQueue;
 
   private List<String> joinTablePrefixes = List.of();
-  private @Nullable ExpiryRepair repair;
 
   public StateExpiry(TaskState state, BatchKeys keys, LongSupplier clock) {
     this.state = state;
@@ -124,42 +126,24 @@ public final class StateExpiry {
     if (WakeupQueue.hasTables(state, JOIN_QUEUE_NAME)) {
       joinQueue = new WakeupQueue(state, JOIN_QUEUE_NAME);
     }
-    List<String> deadlineTables =
-        state.getTableNames().stream().filter(name -> name.startsWith(TABLE_PREFIX)).toList();
-    if (!deadlineTables.isEmpty()) {
+
+    if (state.getTableNames().stream().anyMatch(name -> name.startsWith(TABLE_PREFIX))) {
       queue = new WakeupQueue(state, QUEUE_NAME);
-      if (hasUnrepairedDeadlines(state.getTableNames())) {
-        repair = new ExpiryRepair(state, keys, queue, deadlineTables);
-      }
     }
-  }
-
-  /** Returns whether a task with {@code tableNames} may have a deadline without a wakeup. */
-  static boolean hasUnrepairedDeadlines(List<String> tableNames) {
-    return !tableNames.contains(REPAIRED_TABLE)
-        && tableNames.stream().anyMatch(name -> name.startsWith(TABLE_PREFIX));
-  }
-
-  public boolean needsRepair() {
-    return repair != null;
   }
 
   /**
-   * Continues the {@link ExpiryRepair}, and returns false if {@code shouldYield} cut that short.
-   * Call it at the start of a block.
+   * Adds a wakeup for the entry {@code encodedName} of the key that {@code wakeupKey} encodes, no
+   * later than its deadline. A second one is harmless. A table of deadlines must have existed at
+   * this object's creation.
    */
-  public boolean repairWakeups(BooleanSupplier shouldYield) {
-    if (repair == null || ReplayRules.UNREPAIRED_DEADLINES.isActive()) {
-      return true;
-    }
-    while (repair.runStep()) {
-      if (shouldYield.getAsBoolean()) {
-        return false;
-      }
-    }
-    repair = null;
-    state.openTable(REPAIRED_TABLE);
-    return true;
+  public void restoreWakeup(
+      int deadlineTable, Bytes wakeupKey, Bytes encodedName, long deadlineMs) {
+    wakeup.clear();
+    REMAINING_BYTES.encode(wakeupKey, wakeup);
+    writeWakeupEntry(deadlineTable, encodedName, wakeup);
+    Objects.requireNonNull(queue)
+        .add(deadlineMs - deadlineMs % RESTORED_WAKEUP_INTERVAL_MS, wakeup);
   }
 
   /** Names the stages whose entries only {@link #deleteJoinEntries} deletes. */
@@ -208,7 +192,7 @@ public final class StateExpiry {
       }
       keys.clear();
       for (var decoder = new Decoder(chunk.wakeups()); decoder.getRemaining() > 0; ) {
-        keys.select(keys.add(keys.getWakeupKeys().decodeKey(keys.getCodec(), decoder)));
+        keys.select(keys.add(keys.decodeWakeupKey(decoder)));
         expireEntry(ENTRY_CODEC.decode(decoder), timeMs, isJoinQueue);
       }
     } catch (StateUnavailableException e) {
@@ -226,7 +210,7 @@ public final class StateExpiry {
   }
 
   /** Returns whether {@code suffix}, as the rest of a wakeup, names a deadline of {@code key}. */
-  static boolean hasDeadline(TaskState state, Bytes key, Bytes suffix) {
+  public static boolean hasDeadline(TaskState state, Bytes key, Bytes suffix) {
     try {
       Entry entry = ENTRY_CODEC.decode(new Decoder(suffix));
       if (!state.getTableNames().get(entry.deadlineTable).startsWith(TABLE_PREFIX)) {
@@ -242,7 +226,7 @@ public final class StateExpiry {
   }
 
   /** Writes what follows the key in a wakeup. */
-  static void writeWakeupEntry(int deadlineTable, Bytes encodedName, Encoder target) {
+  private static void writeWakeupEntry(int deadlineTable, Bytes encodedName, Encoder target) {
     ENTRY_CODEC.encode(new Entry(deadlineTable, encodedName), target);
   }
 
@@ -327,7 +311,7 @@ public final class StateExpiry {
 
   private void addWakeup(long dueTimeMs, Entry entry) {
     wakeup.clear();
-    keys.appendWakeupKey(keys.getCodec(), wakeup);
+    keys.appendWakeupKey(wakeup);
     ENTRY_CODEC.encode(entry, wakeup);
     selectQueue(entry).add(dueTimeMs, wakeup);
   }

@@ -9,7 +9,7 @@ record StoredBlobs<M>(KeyedTable table, Codec<M> nameCodec) implements BlobState
   @Override
   public void put(M name, byte[] content) {
     select(name).putRaw(content, content.length);
-    table.keys().noteBlob(table.table());
+    table.keys().getForm().onBlobWritten(table.table(), table.keys().getCurrent());
   }
 
   @Override

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A chunk is a sequence of cells. A cell is a length and the element, or a marker for a large
  * element, which has an entry of its own.
  */
-record StoredList<V>(KeyedTable table, Codec<V> codec) implements ListState<V> {
+public record StoredList<V>(KeyedTable table, Codec<V> codec) implements ListState<V> {
   private static final int LARGE_ELEMENTS = 0;
   private static final int CHUNKS = 1;
 
@@ -118,8 +118,13 @@ record StoredList<V>(KeyedTable table, Codec<V> codec) implements ListState<V> {
     table.select().addPrefetch(0);
   }
 
+  /** Returns the position of the first element. */
+  public long getStartPosition() {
+    return getHeader().start();
+  }
+
   /** Returns the position of the next added element. */
-  long getEndPosition() {
+  public long getEndPosition() {
     return getHeader().end();
   }
 

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TaskState {
   /** A table, which gets its number when it is first opened. */
-  final class Table {
+  public final class Table {
     private final String name;
     private int number;
 
@@ -32,7 +32,7 @@ public final class TaskState {
       number = tableNames.indexOf(name);
     }
 
-    boolean exists() {
+    public boolean exists() {
       return number >= 0;
     }
 
@@ -41,7 +41,7 @@ public final class TaskState {
     }
 
     /** Returns the number, and creates the table if it does not exist. */
-    int open() {
+    public int open() {
       if (number < 0) {
         number = tableNames.size();
         tableNames.add(name);
@@ -85,7 +85,7 @@ public final class TaskState {
     return List.copyOf(tableNames);
   }
 
-  String getTableName(int table) {
+  public String getTableName(int table) {
     return tableNames.get(table);
   }
 
@@ -94,8 +94,15 @@ public final class TaskState {
     return getTable(name).open();
   }
 
-  Table getTable(String name) {
+  public Table getTable(String name) {
     return tables.computeIfAbsent(name, Table::new);
+  }
+
+  /** Gives a table another name, so that {@code name} is absent again. Neither may be in use. */
+  public void renameTable(String name, String newName) {
+    tableNames.set(tableNames.indexOf(name), newName);
+    tables.remove(name);
+    tables.remove(newName);
   }
 
   /** Returns whether {@link #beginKey} was called since the last call. */
@@ -129,7 +136,7 @@ public final class TaskState {
   }
 
   /** Returns whether {@code otherKey} has an entry, and leaves the current key as it is. */
-  boolean containsEntry(Encoder otherKey) {
+  public boolean containsEntry(Encoder otherKey) {
     isAccessed = true;
     return readRange(otherKey, 0, new byte[0], 0) >= 0;
   }
@@ -176,7 +183,7 @@ public final class TaskState {
     return value;
   }
 
-  void putRaw(Bytes content) {
+  public void putRaw(Bytes content) {
     store.put(key, content.array(), content.offset(), content.length());
   }
 
@@ -205,7 +212,7 @@ public final class TaskState {
     }
   }
 
-  StateUnavailableException recordMiss(StateUnavailableException newMiss) {
+  public StateUnavailableException recordMiss(StateUnavailableException newMiss) {
     miss = newMiss;
     return newMiss;
   }

@@ -48,15 +48,22 @@ public record UnreadableKey(Bytes encoding, RuntimeException failure) {
     }
   }
 
-  /** Returns {@code codec}, extended to such keys if those with {@code schema} can be rejected. */
-  static Codec<Object> extendCodec(TaskState state, Schema schema, Codec<Object> codec) {
+  /**
+   * Returns {@code codec}, extended to such keys if those with {@code schema} can be rejected.
+   *
+   * @param lengthProbe measures a key that no schema describes
+   */
+  public static Codec<Object> extendCodec(
+      TaskState state,
+      Schema schema,
+      Codec<Object> codec,
+      Function<Bytes, OptionalInt> lengthProbe) {
     if (Schemas.listParts(schema).anyMatch(Schema.UnionOf.class::isInstance)) {
       state.getSchemas().addStageKey(schema);
     }
     return schema instanceof Schema.Scalar
         ? codec
-        : new TolerantCodec(
-            state.getSchemas(), codec, bytes -> KeyLengthProbe.measureKey(state, bytes));
+        : new TolerantCodec(state.getSchemas(), codec, lengthProbe);
   }
 
   /**

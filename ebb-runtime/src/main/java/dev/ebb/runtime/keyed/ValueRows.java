@@ -7,9 +7,7 @@ import dev.ebb.api.codec.Encoder;
 import dev.ebb.state.KeyBatch;
 import dev.ebb.state.StateUnavailableException;
 import dev.ebb.state.TaskStore;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * The rows of a batch's keys. A row holds the small values of one key, from all stages of a chain,
@@ -21,8 +19,6 @@ import java.util.List;
  * and a rollback returns to the previous version.
  */
 final class ValueRows {
-  /** A stored value, with the name of its column or table. */
-  record Cell(String tableName, Bytes value) {}
 
   static final int MAX_COLUMN = Byte.MAX_VALUE;
   static final int MAX_VALUE_BYTES = Byte.MAX_VALUE;
@@ -67,18 +63,6 @@ final class ValueRows {
       copy[offset] = (byte) tableNumbers[copy[offset]];
     }
     return Bytes.wrap(copy);
-  }
-
-  /** Returns the cells of {@code value} if it is a row of {@code tableName}, and else itself. */
-  static List<Cell> listCells(TaskState state, String tableName, Bytes value) {
-    if (!tableName.equals("values")) {
-      return List.of(new Cell(tableName, value));
-    }
-    var cells = new ArrayList<Cell>();
-    for (var row = new Decoder(value); row.getRemaining() > 0; ) {
-      cells.add(new Cell(state.getTableName(row.readByte()), row.readRaw(row.readByte())));
-    }
-    return cells;
   }
 
   /** Returns the index of the key's row, which is valid after {@link #loadAddedRows}. */

@@ -11,16 +11,17 @@ import dev.ebb.cluster.TaskId;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.BatchKeys;
-import dev.ebb.runtime.keyed.KeyVariantScan;
 import dev.ebb.runtime.keyed.ShardSelector;
 import dev.ebb.runtime.keyed.StateExpiry;
 import dev.ebb.runtime.keyed.TaskState;
+import dev.ebb.runtime.keyed.compat.StateUpgrade;
 import dev.ebb.state.TaskStore;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -58,7 +59,10 @@ final class ChainContext {
   @Nullable BiConsumer<Edge, Object> keyObserver;
 
   final BoundedOutput output;
-  final KeyVariantScan keyScan;
+
+  /** Null in a cluster that this release has created, and in a speculative run. */
+  final @Nullable StateUpgrade upgrade;
+
   IntFunction<@Nullable Topology> senderVersions = _ -> null;
 
   /** Gives a record of {@link HeldRecords} to its stage. */
@@ -75,7 +79,7 @@ final class ChainContext {
   /** The time through which timers are due. It steps through the due times up to {@code timeMs}. */
   long timerClockMs;
 
-  private final @Nullable KeyType<Object> keyType;
+  final @Nullable KeyType<Object> keyType;
   private final @Nullable BatchKeys keys;
   private final Encoder scratch = new Encoder();
   private long watermarkRequestCount;
@@ -98,13 +102,26 @@ final class ChainContext {
       state.getSchemas().markInheritedKeys();
     }
     keyType = topology.getChain(task).findKeyType();
-    keyScan = new KeyVariantScan(state, keyType == null ? null : keyType.codec());
-    keys = keyType == null ? null : new BatchKeys(state, keyType.codec());
+    upgrade =
+        isSpeculative ? null : StateUpgrade.open(state, topology, keyType, () -> timerClockMs);
+    keys =
+        keyType == null
+            ? null
+            : new BatchKeys(
+                state,
+                upgrade != null
+                    ? upgrade.getKeyForm()
+                    : StateUpgrade.readKeyForm(state, topology.layout(), keyType));
     expiry = keys == null ? null : new StateExpiry(state, keys, () -> timeMs);
   }
 
   List<SourceTable.Entry> listSources() {
     return sources == null ? List.of() : sources.getEntries();
+  }
+
+  /** See {@link StateUpgrade#continueWork}. */
+  boolean continueUpgrade(BooleanSupplier shouldYield) {
+    return upgrade == null || upgrade.continueWork(expiry, shouldYield);
   }
 
   void storeSourceReport() {

@@ -163,6 +163,24 @@ public final class ChainExecutor {
     return chain.callInBlockScope(step);
   }
 
+  /**
+   * Returns whether the store must be converted from an earlier release's form before the next
+   * call.
+   */
+  public boolean isRewritingState() {
+    return chain.upgrade != null && chain.upgrade.isRewriting();
+  }
+
+  /**
+   * Continues that conversion between two blocks, where checkpoints can keep its progress.
+   * Otherwise {@link #drain} does.
+   *
+   * @throws StateUnavailableException if it must wait for a remote read
+   */
+  public void rewriteState(BooleanSupplier shouldYield) {
+    var _ = chain.continueUpgrade(shouldYield);
+  }
+
   /** Starts a block. A {@link #drain} must precede its first input, so that time passes first. */
   public void beginBlock(long blockNumber, long timeMs) {
     chain.blockNumber = blockNumber;
@@ -348,16 +366,21 @@ public final class ChainExecutor {
   }
 
   private boolean drainOperators(BooleanSupplier shouldYield) {
+    if (isRewritingState() && !chain.continueUpgrade(shouldYield)) {
+      return false;
+    }
     if (!chain.isSpeculative) {
       prepareBlock();
-      if (!chain.keyScan.continueScan(shouldYield)
-          || (chain.expiry != null && !chain.expiry.repairWakeups(shouldYield))) {
-        return false;
-      }
+    }
+    if (!chain.continueUpgrade(shouldYield)) {
+      return false;
     }
     combineStages.restoreBuffers();
     chain.storeSourceReport();
     replayer.replayPending();
+    if (!chain.continueUpgrade(shouldYield)) {
+      return false; // A dead letter has chosen its key's state.
+    }
 
     while (true) {
       if (!drainRecords(shouldYield)) {
@@ -462,8 +485,7 @@ public final class ChainExecutor {
     if (hasUnfinishedWork()
         || abandonedRecords.mayHaveRecords()
         || combineStages.hasUnrestoredBuffers()
-        || chain.keyScan.hasUnscannedTables()
-        || (chain.expiry != null && chain.expiry.needsRepair())) {
+        || (chain.upgrade != null && chain.upgrade.hasWork())) {
       return 0;
     }
     return Math.min(getEarliestTimerMs(), watermarks.getWakeupTimeMs());

@@ -72,6 +72,7 @@ final class DeadLetterReplayer {
   void replayRecord(Message deadLetter) {
     RedriveHeader header = RedriveHeader.find(deadLetter).orElseThrow();
     try {
+      chooseState(header);
       if (header.input().equals(FailedTimer.INPUT)) {
         restoreTimer(new FailedTimer(deadLetter), header);
       } else {
@@ -89,6 +90,17 @@ final class DeadLetterReplayer {
       states.setState(id, newState);
     }
     return isPending;
+  }
+
+  private void chooseState(RedriveHeader header) {
+
+    if (header.stateChoice() != null
+        && header.key() != null
+        && chain.keyType != null
+        && chain.upgrade != null) {
+      chain.upgrade.chooseState(
+          header.decodeKey(chain.keyType.codec()), header.stateChoice(), chain.timeMs);
+    }
   }
 
   private void restoreTimer(FailedTimer timer, RedriveHeader header) {

@@ -3,14 +3,12 @@ package dev.ebb.runtime.operator;
 import dev.ebb.api.KeyedContext;
 import dev.ebb.api.KeyedProcessFunction;
 import dev.ebb.api.Stage;
-import dev.ebb.api.codec.Codec;
 import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
 import dev.ebb.api.state.ValueState;
 import dev.ebb.runtime.keyed.BatchKeys;
-import dev.ebb.runtime.keyed.KeyCodecs;
 import dev.ebb.runtime.keyed.StageState;
 import dev.ebb.runtime.keyed.StageTimers;
 import dev.ebb.runtime.keyed.UnreadableKey;
@@ -36,7 +34,7 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
   private final StageState state;
   private final StageTimers timers;
   private final TimerPositions timerPositions;
-  private final @Nullable SplitKeyCheck splitKeys;
+
   private List<StageTimers.Wakeup> wakeups = List.of();
   private int nextWakeupIndex;
   private long firingTimeMs;
@@ -46,21 +44,22 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
     super(chain, stage);
     function = process.function();
     hasHints = overridesPrefetchState(function);
-    Codec<Object> keyCodec = Objects.requireNonNull(stage.keyType()).codec();
+
     store = chain.state.getStore();
     keys = chain.getKeys();
     state = new StageState(chain.state, stage.name(), keys, Objects.requireNonNull(chain.expiry));
-    timers = new StageTimers(chain.state, stage.name(), keys, keyCodec);
-    chain.keyScan.addTimers(timers);
+    timers = new StageTimers(chain.state, stage.name(), keys);
+    if (chain.upgrade != null) {
+      chain.upgrade.addTimers(stage.name(), timers);
+    }
     timerPositions = new TimerPositions(chain, stage);
-    splitKeys = KeyCodecs.mayUseFormat(keyCodec) ? new SplitKeyCheck(chain, stage.name()) : null;
   }
 
   @Override
   void process(Object record, int keyIndex) {
     keys.select(keyIndex);
-    if (splitKeys != null) {
-      splitKeys.checkCurrentKey();
+    if (chain.upgrade != null) {
+      chain.upgrade.checkRecordKey(stage.name(), getKey());
     }
     timerPositions.beginCall();
     chain.state.clearMiss();
@@ -293,6 +292,9 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
       chain.checkCall(this);
       if (getKey() instanceof UnreadableKey key) {
         throw key.failure();
+      }
+      if (chain.upgrade != null) {
+        chain.upgrade.checkTimerKey(getKey());
       }
       timerPositions.beginCall();
       chain.state.clearMiss();

@@ -9,6 +9,7 @@ import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.keyed.KeyCodecs;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,7 @@ final class Partitioner implements CallSite {
   private final int header;
   private final int targetChain;
   private final int shardCount;
-  private final @Nullable LegacyTimeCheck legacyTimes;
+  private final @Nullable BiConsumer<Object, Object> legacyKeyCheck;
   private @Nullable RecordBatch currentBatch;
   private int currentIndex;
   private long firstCallNumber;
@@ -46,7 +47,7 @@ final class Partitioner implements CallSite {
     header = HandoffHeader.ofRecord(chain.topology.getLinkIndex(edge));
     targetChain = chain.topology.graph().getChainIndex(edge.target());
     shardCount = chain.topology.getShardCount(targetChain);
-    legacyTimes = LegacyTimeCheck.createIfNeeded(chain, edge);
+    legacyKeyCheck = chain.upgrade == null ? null : chain.upgrade.findKeyCheck(edge);
   }
 
   Edge getEdge() {
@@ -128,8 +129,8 @@ final class Partitioner implements CallSite {
     Object key = keySelector == null ? chain.findKey(keyIndex) : keySelector.apply(record);
     Objects.requireNonNull(key, "the key is null");
     chain.reportKey(edge, key);
-    if (legacyTimes != null) {
-      legacyTimes.checkKey(record, key, shardCount);
+    if (legacyKeyCheck != null) {
+      legacyKeyCheck.accept(record, key);
     }
     int shard = chain.shardSelector.selectShard(keyType, key, shardCount);
     if (localTarget != null && shard == chain.task.shard()) {

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param isTopic whether {@code stage} names an output topic, since a stage may have the same name.
  *     Null in the dead letters of earlier releases.
  * @param hasLegacyForm whether the key and the value have the {@link LegacyForm}
+ * @param stateChoice the operator's choice between several states of the key, or null
  */
 public record RedriveHeader(
     Id id,
@@ -38,12 +39,13 @@ public record RedriveHeader(
     int headerCount,
     @Nullable List<String> excludedStages,
     @Nullable Boolean isTopic,
-    boolean hasLegacyForm) {
+    boolean hasLegacyForm,
+    @Nullable Integer stateChoice) {
 
   public static final String NAME = "replay";
 
-  /** Follows the suffix. */
-  private static final byte BINARY_FORM_MARKER = 1;
+  /** Follows the suffix, unless the header has the legacy form. */
+  private static final Codec<@Nullable Integer> CHOICE_CODEC = Codecs.ofNullable(Codecs.INT);
 
   private static final Codec<Prefix> PREFIX_CODEC =
       new VersionedCodec<>("a replay header", 1, Codecs.ofRecord(Prefix.class));
@@ -60,7 +62,16 @@ public record RedriveHeader(
       @Nullable List<String> excludedStages,
       @Nullable Boolean isTopic) {
     this(
-        id, stage, input, key, schema, headerCount, excludedStages, isTopic, LegacyForm.isActive());
+        id,
+        stage,
+        input,
+        key,
+        schema,
+        headerCount,
+        excludedStages,
+        isTopic,
+        LegacyForm.isActive(),
+        /* stateChoice= */ null);
   }
 
   /** The fields that every release reads. Earlier releases ignore the bytes after them. */
@@ -78,7 +89,16 @@ public record RedriveHeader(
         boolean hasLegacyForm) {
       Schema outlined = schema == null ? null : StoredOutline.attachOutlines(schema, outlines);
       return new RedriveHeader(
-          id, stage, input, key, outlined, headerCount, excludedStages, isTopic, hasLegacyForm);
+          id,
+          stage,
+          input,
+          key,
+          outlined,
+          headerCount,
+          excludedStages,
+          isTopic,
+          hasLegacyForm,
+          /* stateChoice= */ null);
     }
   }
 
@@ -118,8 +138,9 @@ public record RedriveHeader(
     }
     Suffix suffix = SUFFIX_CODEC.decode(decoder);
     boolean hasLegacyForm = decoder.getRemaining() == 0;
-    return prefix.toHeader(
-        suffix.excludedStages(), suffix.isTopic(), suffix.outlines(), hasLegacyForm);
+    return prefix
+        .toHeader(suffix.excludedStages(), suffix.isTopic(), suffix.outlines(), hasLegacyForm)
+        .withStateChoice(hasLegacyForm ? null : CHOICE_CODEC.decode(decoder));
   }
 
   /** Returns whether the documents in {@code schema} have their outlines. */
@@ -143,7 +164,7 @@ public record RedriveHeader(
           schema == null ? List.of() : StoredOutline.listOutlines(schema);
       SUFFIX_CODEC.encode(new Suffix(excludedStages, isTopic, outlines), encoder);
       if (!hasLegacyForm) {
-        encoder.writeByte(BINARY_FORM_MARKER);
+        CHOICE_CODEC.encode(stateChoice, encoder);
       }
     }
     var headers = new ArrayList<>(deadLetter.headers());
@@ -162,6 +183,20 @@ public record RedriveHeader(
 
   public RedriveHeader withId(Id newId) {
     return new RedriveHeader(
-        newId, stage, input, key, schema, headerCount, excludedStages, isTopic, hasLegacyForm);
+        newId,
+        stage,
+        input,
+        key,
+        schema,
+        headerCount,
+        excludedStages,
+        isTopic,
+        hasLegacyForm,
+        /* stateChoice= */ null);
+  }
+
+  public RedriveHeader withStateChoice(@Nullable Integer choice) {
+    return new RedriveHeader(
+        id, stage, input, key, schema, headerCount, excludedStages, isTopic, hasLegacyForm, choice);
   }
 }

@@ -11,8 +11,8 @@ import dev.ebb.cluster.io.VersionedCodec;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.StageGraph;
 import dev.ebb.runtime.graph.StageHistories;
-import dev.ebb.runtime.keyed.LegacyKeyCodec;
 import dev.ebb.runtime.keyed.TaskState;
+import dev.ebb.runtime.keyed.compat.StateUpgrade;
 import dev.ebb.runtime.schema.HistoryDecoder;
 import java.util.AbstractMap;
 import java.util.ArrayList;
@@ -57,6 +57,7 @@ final class TableReplica extends AbstractMap<Object, Object> {
 
   private final ChainContext chain;
   private final TaskState state;
+  private final Codec<Object> declaredKeyCodec;
   private final Codec<Object> keyCodec;
   private final Codec<Object> updateCodec;
   private final HistoryDecoder<Object> updates;
@@ -81,8 +82,10 @@ final class TableReplica extends AbstractMap<Object, Object> {
                         && graph.getChainIndex(each.target()) == chain.task.chain())
             .findAny()
             .orElseThrow();
-    Codec<Object> declaredKeyCodec = Objects.requireNonNull(source.keyType()).codec();
-    keyCodec = LegacyKeyCodec.wrapNameCodec(state, declaredKeyCodec, this::containsEncoding);
+    declaredKeyCodec = Objects.requireNonNull(source.keyType()).codec();
+    keyCodec =
+        StateUpgrade.wrapIndexCodec(
+            state, chain.topology.layout(), declaredKeyCodec, this::containsEncoding);
     updateCodec = edge.input().codec();
     updates =
         HistoryDecoder.forLink(
@@ -93,7 +96,9 @@ final class TableReplica extends AbstractMap<Object, Object> {
     String suffix = copyVersion.isPresent() ? "-" + copyVersion.getAsInt() : "";
     String indexTableName = TABLE_PREFIX + source.name() + "/indexes" + suffix;
     indexTable = state.openTable(indexTableName);
-    chain.keyScan.addTable(indexTableName, declaredKeyCodec);
+    if (chain.upgrade != null) {
+      chain.upgrade.addIndex(indexTableName, declaredKeyCodec);
+    }
     slotTable = state.openTable(TABLE_PREFIX + source.name() + "/slots" + suffix);
     summaryTable = state.openTable(TABLE_PREFIX + source.name() + "/summary" + suffix);
   }
@@ -159,7 +164,13 @@ final class TableReplica extends AbstractMap<Object, Object> {
       updated = updated.toggleSlot(slot, 1);
     } else if (oldIndex != null) {
       Slot last = readSlot(updated.slotCount);
-      writeSlot(oldIndex, keyCodec.decode(new Decoder(Bytes.wrap(last.update))), last);
+      writeSlot(
+          oldIndex,
+          chain
+              .topology
+              .layout()
+              .callInForm(last.version, () -> declaredKeyCodec.fromByteArray(last.update)),
+          last);
       selectSlot(updated.slotCount).remove();
       selectKey(update.key()).remove();
     }

@@ -100,9 +100,10 @@ public final class StateSchemas {
         .map(used -> declared.listSchemasAfter(0).contains(used) ? declared.getLatest() : used);
   }
 
-  /** Returns the schema of the keys of the map or blob state {@code stateName}. */
-  public Optional<Schema> findKeySchema(String stateName) {
-    return findLatestSchema("key/" + stateName);
+  /** Returns the first schema of the keys of the map or blob state {@code stateName}. */
+  public Optional<Schema> findFirstKeySchema(String stateName) {
+    return Optional.ofNullable(histories.get("key/" + stateName))
+        .map(history -> history.revisions().getFirst().schema());
   }
 
   /** Records a schema of the keys of the chain's stages. */
@@ -113,6 +114,10 @@ public final class StateSchemas {
     }
   }
 
+  public void clearStageKeys() {
+    histories.remove(STAGE_KEYS);
+  }
+
   public List<Schema> listStageKeys() {
     return histories.getOrDefault(STAGE_KEYS, SchemaHistory.EMPTY).revisions().stream()
         .map(SchemaHistory.Revision::schema)
@@ -120,12 +125,25 @@ public final class StateSchemas {
   }
 
   /** Throws if {@code stateName} has had other keys, under which its entries would be hidden. */
-  public void checkKeySchema(String stateName, Schema schema) {
-    Schema stored =
-        histories
-            .computeIfAbsent(
-                "key/" + stateName, _ -> SchemaHistory.EMPTY.addSchema(version, schema))
-            .getLatest();
+  public void checkKeyCodec(String stateName, Codec<?> codec) {
+    SchemaHistory history = histories.getOrDefault("key/" + stateName, SchemaHistory.EMPTY);
+    boolean hasCurrentForm = false;
+    for (SchemaHistory.Revision stored : history.revisions()) {
+      int writerVersion = stored.firstVersion();
+      hasCurrentForm |= layout.hasLegacyForm(writerVersion) == layout.hasLegacyForm(version);
+      checkKeySchema(
+          stateName,
+          stored.schema(),
+          Schemas.mayUseFormat(stored.schema())
+              ? layout.callInForm(writerVersion, codec::getSchema)
+              : codec.getSchema());
+    }
+    if (!hasCurrentForm) {
+      histories.put("key/" + stateName, history.addRevision(version, codec.getSchema()));
+    }
+  }
+
+  private static void checkKeySchema(String stateName, Schema stored, Schema schema) {
     if (stored.equals(schema)) {
       return;
     }

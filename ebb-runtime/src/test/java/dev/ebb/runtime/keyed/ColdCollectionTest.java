@@ -181,10 +181,10 @@ class ColdCollectionTest {
   @SuppressWarnings("unchecked")
   private void openStage() {
     TaskState state = states.getState();
-    keys = new BatchKeys(state, (Codec<Object>) (Codec<?>) Codecs.STRING);
+    keys = new BatchKeys(state, new CanonicalKeys(state, (Codec<Object>) (Codec<?>) Codecs.STRING));
     keys.select(keys.add("key"));
     stage = new StageState(state, "stage", keys, new StateExpiry(state, keys, () -> 0));
-    timers = new StageTimers(state, "stage", keys, keys.getCodec());
+    timers = new StageTimers(state, "stage", keys);
   }
 
   private void runCall(Consumer<StageState> call) {

@@ -13,6 +13,7 @@ import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
 import dev.ebb.api.state.ValueState;
+import dev.ebb.runtime.keyed.compat.StateUpgrade;
 import dev.ebb.state.StateUnavailableException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -171,7 +172,9 @@ class LegacyKeysTest {
     var selector = new ShardSelector();
     TaskState state = states.getState();
     state.getSchemas().markLegacyKeys();
-    var resharder = new EntryResharder(state, state.getTableNames(), keyType, 2, null);
+    var resharder =
+        new EntryResharder(
+            state, state.getTableNames(), LegacyVersions.FIRST_VERSION.layout(), keyType, 2, null);
 
     for (String key : List.of("a", "ab")) {
       var storeKey = state.beginKey(state.openTable("values"));
@@ -193,7 +196,12 @@ class LegacyKeysTest {
     TaskState state = states.getState();
     var resharder =
         new EntryResharder(
-            state, state.getTableNames(), KeyType.of(writeOnly, Object::toString), 2, null);
+            state,
+            state.getTableNames(),
+            LegacyVersions.FIRST_VERSION.layout(),
+            KeyType.of(writeOnly, Object::toString),
+            2,
+            null);
     var storeKey = state.beginKey(state.openTable("values"));
     writeOnly.encode("a", storeKey);
 
@@ -214,14 +222,16 @@ class LegacyKeysTest {
     assertThat(readValue("key\ud800")).isEqualTo("a");
   }
 
-  @SuppressWarnings("unchecked")
   private void openStage() {
     TaskState state = states.getState();
-    var keyCodec = (Codec<Object>) (Codec<?>) Codecs.STRING;
-    keys = new BatchKeys(state, keyCodec);
+    keys =
+        new BatchKeys(
+            state,
+            StateUpgrade.readKeyForm(
+                state, LegacyVersions.FIRST_VERSION.layout(), LegacyVersions.STRING_KEY));
     expiry = new StateExpiry(state, keys, () -> timeMs);
     stage = new StageState(state, "stage", keys, expiry);
-    timers = new StageTimers(state, "stage", keys, keyCodec);
+    timers = new StageTimers(state, "stage", keys);
   }
 
   private void upgradeTask() {

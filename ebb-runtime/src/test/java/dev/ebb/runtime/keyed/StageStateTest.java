@@ -197,6 +197,7 @@ class StageStateTest {
 
   @SuppressWarnings("unchecked")
   private BatchKeys createKeys() {
-    return new BatchKeys(taskState, (Codec<Object>) (Codec<?>) Codecs.STRING);
+    return new BatchKeys(
+        taskState, new CanonicalKeys(taskState, (Codec<Object>) (Codec<?>) Codecs.STRING));
   }
 }

@@ -24,8 +24,8 @@ class StageTimersTest {
   private static final Codec<Object> KEY_CODEC = (Codec<Object>) (Codec<?>) Codecs.INT;
 
   private final TaskState state = TaskStates.openEmptyState();
-  private final BatchKeys keys = new BatchKeys(state, KEY_CODEC);
-  private StageTimers timers = new StageTimers(state, "stage", keys, KEY_CODEC);
+  private final BatchKeys keys = new BatchKeys(state, new CanonicalKeys(state, KEY_CODEC));
+  private StageTimers timers = new StageTimers(state, "stage", keys);
 
   /** Few keys overflow their rows, and many keys fill the queue's chunks. */
   @ParameterizedTest
@@ -121,7 +121,7 @@ class StageTimersTest {
       }
       keys.commit();
       if (restartsTask) {
-        timers = new StageTimers(state, "stage", keys, KEY_CODEC);
+        timers = new StageTimers(state, "stage", keys);
       }
     }
     List<Timer> fired = fireAll(startMs + 10);

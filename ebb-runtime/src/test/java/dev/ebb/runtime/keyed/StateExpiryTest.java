@@ -10,6 +10,7 @@ import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
 import dev.ebb.api.state.ValueState;
+import dev.ebb.runtime.keyed.compat.StateUpgrade;
 import dev.ebb.state.PrefixScan;
 import dev.ebb.state.StateUnavailableException;
 import java.time.Duration;
@@ -41,6 +42,7 @@ class StateExpiryTest {
   private BatchKeys keys;
   private StateExpiry expiry;
   private StageState stage;
+  private StateUpgrade upgrade;
   private long timeMs = 1_000_000;
 
   StateExpiryTest() {
@@ -82,7 +84,7 @@ class StateExpiryTest {
     assertThat(countValues(keyCount)).isEqualTo(keyCount / 2 + 100);
     advanceTime(1);
     assertThat(countValues(keyCount)).isZero();
-    assertThat(new StateExpiry(state, keys, () -> timeMs).needsRepair()).isFalse();
+    assertThat(openUpgrade().hasWork()).isFalse();
   }
 
   @ParameterizedTest
@@ -97,7 +99,7 @@ class StateExpiryTest {
         EntryResharder.mergeTableNames(List.of(repaired, other, List.of("values")));
     openStage(new TaskState(state.getStore(), merged, Map.of()));
 
-    assertThat(expiry.needsRepair()).isEqualTo(hasUnrepairedShard);
+    assertThat(upgrade.hasWork()).isEqualTo(hasUnrepairedShard);
   }
 
   @Test
@@ -214,7 +216,7 @@ class StateExpiryTest {
     timeMs += durationMs;
     states.runUntilAvailable(
         () -> {
-          expiry.repairWakeups(() -> false);
+          upgrade.continueWork(expiry, () -> false);
           while (expiry.deleteExpiredEntries(timeMs)) {}
         });
     return timeMs;
@@ -223,9 +225,15 @@ class StateExpiryTest {
   @SuppressWarnings("unchecked")
   private void openStage(TaskState newState) {
     state = newState;
-    keys = new BatchKeys(state, (Codec<Object>) (Codec<?>) Codecs.STRING);
+    upgrade = openUpgrade();
+    keys = new BatchKeys(state, new CanonicalKeys(state, (Codec<Object>) (Codec<?>) Codecs.STRING));
     expiry = new StateExpiry(state, keys, () -> timeMs);
     stage = new StageState(state, "stage", keys, expiry);
+  }
+
+  private StateUpgrade openUpgrade() {
+    return StateUpgrade.open(
+        state, LegacyVersions.FIRST_VERSION, LegacyVersions.STRING_KEY, () -> timeMs);
   }
 
   private void runCall(int key, Consumer<StageState> call) {

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RunSetScan implements PrefixScan {
   private static final int MAX_PAGE_KEYS = 16_384;
+  private static final int MAX_PAGE_BYTES = 4 << 20;
   private static final int MAX_EXTENT_BYTES = 256 << 10;
 
   private final EventLoop loop;
@@ -35,7 +36,12 @@ final class RunSetScan implements PrefixScan {
   private final ArrayDeque<Run> unreadRuns = new ArrayDeque<>();
   private @Nullable HashedKey previousPageEnd;
   private int nextBlock;
+  private long pageBytes;
   private boolean isPageOpen;
+
+  /** Whether a key after the page's last one was left to a later page. */
+  private boolean isPageFull;
+
   private boolean isFinished;
 
   RunSetScan(EventLoop loop, TaskCache cache, RunSet runSet, BlockFetcher fetcher, Bytes prefix) {
@@ -65,6 +71,8 @@ final class RunSetScan implements PrefixScan {
 
   private void openPage() {
     page.clear();
+    pageBytes = 0;
+    isPageFull = false;
     cache.forEachUnflushedEntry(this::addEntry);
     unreadRuns.clear();
     unreadRuns.addAll(runSet.getRuns().reversed());
@@ -74,11 +82,12 @@ final class RunSetScan implements PrefixScan {
 
   private List<Entry> closePage() {
     isPageOpen = false;
-    isFinished = page.size() < MAX_PAGE_KEYS;
+    isFinished = !isPageFull;
     previousPageEnd = isFinished ? null : page.lastKey();
     var entries = new ArrayList<Entry>();
     page.forEach(
         (key, value) -> value.ifPresent(present -> entries.add(new Entry(key.bytes(), present))));
+    page.clear();
     return entries;
   }
 
@@ -87,8 +96,7 @@ final class RunSetScan implements PrefixScan {
     if (!run.index.isLegacy()) {
       long firstHash =
           previousPageEnd == null ? KeyOrder.getMinHash(prefix) : previousPageEnd.hash();
-      long lastHash =
-          page.size() < MAX_PAGE_KEYS ? KeyOrder.getMaxHash(prefix) : page.lastKey().hash();
+      long lastHash = isPageFull ? page.lastKey().hash() : KeyOrder.getMaxHash(prefix);
       nextBlock = Math.max(nextBlock, run.index.countBlocksBefore(firstHash));
       endBlock = Math.min(endBlock, run.index.countBlocksBefore(lastHash) + 1);
     }
@@ -129,11 +137,22 @@ final class RunSetScan implements PrefixScan {
       return;
     }
     var key = new HashedKey(Bytes.wrap(entry.getKey().toByteArray()));
-    if (previousPageEnd == null || key.compareTo(previousPageEnd) > 0) {
-      page.putIfAbsent(key, Optional.ofNullable(entry.copyValue()));
-      if (page.size() > MAX_PAGE_KEYS) {
-        page.pollLastEntry();
-      }
+    if ((previousPageEnd != null && key.compareTo(previousPageEnd) <= 0)
+        || (isPageFull && key.compareTo(page.lastKey()) > 0)
+        || page.containsKey(key)) {
+      return;
     }
+    Optional<Bytes> value = Optional.ofNullable(entry.copyValue());
+    page.put(key, value);
+    pageBytes += getSizeBytes(key, value);
+    while (page.size() > MAX_PAGE_KEYS || (pageBytes > MAX_PAGE_BYTES && page.size() > 1)) {
+      var last = page.pollLastEntry();
+      pageBytes -= getSizeBytes(last.getKey(), last.getValue());
+      isPageFull = true;
+    }
+  }
+
+  private static int getSizeBytes(HashedKey key, Optional<Bytes> value) {
+    return key.bytes().length() + value.map(Bytes::length).orElse(0);
   }
 }

@@ -11,6 +11,7 @@ import dev.ebb.runtime.keyed.ShardSelector;
 import dev.ebb.runtime.keyed.StageState;
 import dev.ebb.runtime.keyed.StateExpiry;
 import dev.ebb.runtime.keyed.TaskState;
+import dev.ebb.runtime.keyed.compat.StateUpgrade;
 import dev.ebb.runtime.operator.DeadLetterState;
 import dev.ebb.runtime.operator.DeadLetterStates;
 import dev.ebb.runtime.operator.RedriveHeader;
@@ -121,7 +122,8 @@ public final class StateReader {
     // Reading a state that was never written must create no table.
     TaskState taskState = task.createStateView();
     taskState.getSchemas().setLayout(topology.layout());
-    var keys = new BatchKeys(taskState, keyType.codec());
+    var keys =
+        new BatchKeys(taskState, StateUpgrade.readKeyForm(taskState, topology.layout(), keyType));
     keys.select(keys.add(key));
     var state =
         new StageState(taskState, stageName, keys, new StateExpiry(taskState, keys, () -> 0));

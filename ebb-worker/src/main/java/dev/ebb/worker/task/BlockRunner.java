@@ -197,19 +197,24 @@ final class BlockRunner {
 
   /** Finishes the batch in progress, or offers the next. It may stop early, to yield. */
   private Outcome processBatch(BooleanSupplier shouldYield) {
-    return task.getChangelogRecorder().recordStep(() -> advanceBlock(shouldYield));
+    try {
+      if (reader == null && executor.isRewritingState()) {
+        task.getChangelogRecorder().endSeries(); // No block's changelog has these writes.
+        executor.rewriteState(shouldYield);
+        return Outcome.IN_PROGRESS;
+      }
+      return task.getChangelogRecorder().recordStep(() -> advanceBlock(shouldYield));
+    } catch (StateUnavailableException e) {
+      return e.isCacheFull() ? Outcome.CACHE_FULL : Outcome.READS_PENDING;
+    }
   }
 
   private Outcome advanceBlock(BooleanSupplier shouldYield) {
     BlockReader current = reader != null ? reader : beginBlock();
     if (!isDrained) {
-      try {
-        task.getTracer().onStagesStarted();
-        isDrained = executor.drain(shouldYield);
-        return Outcome.IN_PROGRESS;
-      } catch (StateUnavailableException e) {
-        return e.isCacheFull() ? Outcome.CACHE_FULL : Outcome.READS_PENDING;
-      }
+      task.getTracer().onStagesStarted();
+      isDrained = executor.drain(shouldYield);
+      return Outcome.IN_PROGRESS;
     }
     int batchSize = current.offerBatch(executor);
     recordCount += batchSize;

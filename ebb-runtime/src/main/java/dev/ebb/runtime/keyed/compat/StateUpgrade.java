@@ -2,14 +2,213 @@ package dev.ebb.runtime.keyed.compat;
 
 import dev.ebb.api.KeyType;
 import dev.ebb.api.Stage;
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Codec;
 import dev.ebb.api.compat.LegacyForm;
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.runtime.graph.Edge;
+import dev.ebb.runtime.graph.Topology;
+import dev.ebb.runtime.keyed.CanonicalKeys;
 import dev.ebb.runtime.keyed.KeyCodecs;
+import dev.ebb.runtime.keyed.KeyForm;
+import dev.ebb.runtime.keyed.StageTimers;
+import dev.ebb.runtime.keyed.StateExpiry;
+import dev.ebb.runtime.keyed.TaskState;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
-/** What a task does about the state of versions that have the {@link LegacyForm}. */
+/**
+ * What a task does about the state of versions that have the {@link LegacyForm}. Such a version
+ * runs on its stored keys. The first later one starts a {@link StoreRewrite}. Values are not
+ * rewritten: each has the tag of the version whose form it has.
+ */
 public final class StateUpgrade {
-  private StateUpgrade() {}
+  private final TaskState state;
+  private final Topology topology;
+  private final @Nullable KeyType<Object> keyType;
+  private final boolean stopsAtSplitKey;
+  private final @Nullable KeyForm keyForm;
+  private final @Nullable ExpiryRepair expiryRepair;
+
+  /** Present while the version has the legacy form. */
+  private final @Nullable KeyVariantScan variantScan;
+
+  /** Present in the keyed chains of later versions. */
+  private final @Nullable StoreRewrite rewrite;
+
+  private StateUpgrade(
+      TaskState state, Topology topology, @Nullable KeyType<Object> keyType, LongSupplier clock) {
+    this.state = state;
+    this.topology = topology;
+    this.keyType = keyType;
+    Layout layout = topology.layout();
+    stopsAtSplitKey =
+        keyType != null
+            && LegacyCodec.mayUseFormat(keyType.codec())
+            && !layout.classHistory().isDeployedAfterSecondRelease();
+    boolean hasLegacyForm = layout.hasLegacyForm(layout.version());
+    variantScan =
+        hasLegacyForm
+            ? new KeyVariantScan(
+                state, keyType == null ? null : LegacyCodec.bindCodec(keyType.codec()))
+            : null;
+    if (keyType == null) {
+      rewrite = null;
+      keyForm = null;
+    } else if (hasLegacyForm) {
+      rewrite = null;
+      keyForm = new LegacyKeys(state, LegacyCodec.bindCodec(keyType.codec()));
+    } else {
+      if (!LegacyTables.hasStartedUpgrade(state)) {
+        LegacyTables.startUpgrade(state, LegacyCodec.mayUseFormat(keyType.codec()));
+      }
+      rewrite = new StoreRewrite(state, keyType, layout.version());
+      keyForm = new UpgradedKeys(state, keyType.codec(), rewrite, clock);
+    }
+    expiryRepair = keyForm == null ? null : new ExpiryRepair(state, keyForm.getEntryCodec());
+  }
+
+  /**
+   * Returns null if no version has had the legacy form. No executor of an earlier version may use
+   * {@code state} afterwards.
+   *
+   * @param clock the time through which entries have expired
+   */
+  public static @Nullable StateUpgrade open(
+      TaskState state, Topology topology, @Nullable KeyType<Object> keyType, LongSupplier clock) {
+    return topology.layout().hasLegacyHistory()
+        ? new StateUpgrade(state, topology, keyType, clock)
+        : null;
+  }
+
+  /** Returns the form that {@code state} has now, for a caller that must not upgrade it. */
+  public static KeyForm readKeyForm(TaskState state, Layout layout, KeyType<Object> keyType) {
+    if (!layout.hasLegacyHistory()) {
+      return new CanonicalKeys(state, keyType.codec());
+    }
+    return LegacyTables.hasStartedUpgrade(state)
+        ? new UpgradedKeys(state, keyType.codec(), /* rewrite= */ null, () -> 0)
+        : new LegacyKeys(state, LegacyCodec.bindCodec(keyType.codec()));
+  }
+
+  /** Returns whether a task with another share of the keys rebuilds the entries of a table. */
+  public static boolean isDerivedTable(String tableName) {
+    String kind = LegacyTables.getKind(tableName);
+    return KeyVariants.containsTable(kind)
+        || Set.of(KeyLengthProbe.TABLE_NAME, KeyConflicts.TABLE_NAME, LegacyTables.PROGRESS_TABLE)
+            .contains(kind);
+  }
+
+  /** Returns whether the union of the tasks' tables must omit one that marks a finished scan. */
+  public static boolean isStaleMarker(String tableName, List<List<String>> tableNamesByTask) {
+    return KeyVariants.containsTable(tableName)
+        || (tableName.equals(StateExpiry.REPAIRED_TABLE)
+            && tableNamesByTask.stream().anyMatch(ExpiryRepair::hasUnrepairedDeadlines));
+  }
+
+  /** Returns the form of a keyed chain. */
+  public KeyForm getKeyForm() {
+    return Objects.requireNonNull(keyForm);
+  }
+
+  public void addTimers(String stageName, StageTimers timers) {
+    if (variantScan != null) {
+      variantScan.addTimers(stageName, timers);
+    }
+  }
+
+  /** Reports a table whose entries are named by {@code codec} alone. */
+  public void addIndex(String tableName, Codec<?> codec) {
+    if (variantScan != null) {
+      variantScan.addTable(tableName, LegacyCodec.bindCodec(codec));
+    }
+  }
+
+  /** Returns the encoder of the keys in such a table. */
+  public static <K> Codec<K> wrapIndexCodec(
+      TaskState state, Layout layout, Codec<K> codec, Predicate<Bytes> hasEntry) {
+    return layout.hasLegacyHistory()
+        ? LegacyKeyCodec.wrapNameCodec(state, LegacyCodec.bindCodec(codec), hasEntry)
+        : KeyCodecs.toCanonical(codec);
+  }
+
+  /**
+   * Returns null, or a check of each record of {@code edge} and its key: see {@link
+   * LegacyTimeCheck}.
+   */
+  public @Nullable BiConsumer<Object, Object> findKeyCheck(Edge edge) {
+    LegacyTimeCheck check =
+        variantScan == null
+            ? null
+            : LegacyTimeCheck.createIfNeeded(topology, state.getSchemas(), edge);
+    return check == null ? null : check::checkKey;
+  }
+
+  /** Throws before a record of {@code stageName} would miss some of the state of {@code key}. */
+  public void checkRecordKey(String stageName, Object key) {
+    if (stopsAtSplitKey
+        && !ReplayRules.SINGLE_KEY_ENCODING.isActive()
+        && keyForm instanceof LegacyKeys legacy
+        && legacy.hasUnreachableState(key)) {
+      throw new ChangedKeyError(
+          ("stage '%s' gets the key '%s', for which earlier releases have stored several states."
+                  + " The next deploy, also of the same jar, merges them or lets you choose one")
+              .formatted(stageName, Objects.requireNonNull(keyType).formatKey(key)));
+    }
+    checkTimerKey(key);
+  }
+
+  /** Does the same for a timer, which in the legacy form belongs to one encoding of its key. */
+  public void checkTimerKey(Object key) {
+    if (rewrite != null) {
+      rewrite.checkKey(key, getKeyForm().getEntryCodec());
+    }
+  }
+
+  public boolean hasWork() {
+    return isRewriting()
+        || (variantScan != null && variantScan.hasUnscannedTables())
+        || (expiryRepair != null && expiryRepair.hasWork());
+  }
+
+  /**
+   * Returns whether the work that is left belongs to no block, so that checkpoints may divide it.
+   */
+  public boolean isRewriting() {
+    return rewrite != null && rewrite.hasWork();
+  }
+
+  /**
+   * Does what must precede the next call, and returns false if {@code shouldYield} cut that short.
+   *
+   * @param expiry null if the chain is not keyed
+   */
+  public boolean continueWork(@Nullable StateExpiry expiry, BooleanSupplier shouldYield) {
+    if (variantScan != null && !variantScan.continueScan(shouldYield)) {
+      return false;
+    }
+    while (expiry != null && runStep(expiry)) {
+      if (shouldYield.getAsBoolean()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Has {@code key} continue with the state that its dead letters list as {@code choice}. */
+  public void chooseState(Object key, int choice, long timeMs) {
+    if (rewrite != null) {
+      rewrite.chooseState(
+          Bytes.wrap(getKeyForm().getEntryCodec().toByteArray(key)), choice, timeMs);
+    }
+  }
 
   /**
    * Returns {@code stages} with keys that stay in the shards that they have had since the first
@@ -21,9 +220,22 @@ public final class StateUpgrade {
         : stages;
   }
 
+  private boolean runStep(StateExpiry expiry) {
+    if (rewrite != null && rewrite.hasWork()) {
+      rewrite.runStep(expiry);
+    } else if (expiryRepair != null
+        && expiryRepair.hasWork()
+        && !ReplayRules.UNREPAIRED_DEADLINES.isActive()) {
+      expiryRepair.runStep(expiry);
+    } else {
+      return false;
+    }
+    return true;
+  }
+
   private static Stage bindKeyText(Stage stage) {
     KeyType<Object> keyType = stage.keyType();
-    if (keyType == null || !LegacyForm.call(() -> KeyCodecs.mayUseFormat(keyType.codec()))) {
+    if (keyType == null || !LegacyCodec.mayUseFormat(keyType.codec())) {
       return stage;
     }
     var bound =

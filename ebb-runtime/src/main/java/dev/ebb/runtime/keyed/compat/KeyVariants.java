@@ -1,9 +1,10 @@
-package dev.ebb.runtime.keyed;
+package dev.ebb.runtime.keyed.compat;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.runtime.keyed.TaskState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -12,7 +13,7 @@ import java.util.zip.CRC32C;
  * An index of the encodings under which earlier releases have stored keys. They wrote the elements
  * of a JSON set or map in any order, which a key does not show. {@link KeyVariantScan} fills it.
  */
-public final class KeyVariants {
+final class KeyVariants {
   static final String TABLE_NAME = "key-variants";
 
   /** A table without entries, which marks a task whose index is complete. */
@@ -30,7 +31,7 @@ public final class KeyVariants {
   }
 
   /** Returns whether {@code tableName} belongs to the index, which a task without it rebuilds. */
-  public static boolean containsTable(String tableName) {
+  static boolean containsTable(String tableName) {
     return tableName.equals(TABLE_NAME) || tableName.equals(MARKER_TABLE_NAME);
   }
 

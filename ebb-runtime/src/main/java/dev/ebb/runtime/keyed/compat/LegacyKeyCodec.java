@@ -1,4 +1,4 @@
-package dev.ebb.runtime.keyed;
+package dev.ebb.runtime.keyed.compat;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
@@ -7,7 +7,8 @@ import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.api.codec.UnorderedContainer;
 import dev.ebb.api.compat.ReplayRules;
-import dev.ebb.api.compat.Revision;
+import dev.ebb.runtime.keyed.KeyCodecs;
+import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.schema.Schemas;
 import dev.ebb.runtime.schema.StateSchemas;
 import java.util.ArrayList;
@@ -18,7 +19,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * in any order. Release 0.1.0 also lacks unpaired surrogates and the exact forms of JSON, so its
  * keys cannot be converted in advance.
  */
-public final class LegacyKeyCodec<K> implements Codec<K> {
+final class LegacyKeyCodec<K> implements Codec<K> {
   /**
    * The encodings under which one key may have entries.
    *
@@ -56,6 +56,7 @@ public final class LegacyKeyCodec<K> implements Codec<K> {
   private final KeyVariants variants;
   private final Codec<K> valueCodec;
   private final Codec<K> codec;
+  private final KeyConverter<K> converter;
   private final Selector selector;
   private final Function<K, WakeupKeys.@Nullable Decoded> decodedEncodings;
   private final boolean mayUseFormat;
@@ -71,12 +72,12 @@ public final class LegacyKeyCodec<K> implements Codec<K> {
     this.codec = KeyCodecs.toCanonical(codec);
     this.selector = selector;
     this.decodedEncodings = decodedEncodings;
-    mayUseFormat = KeyCodecs.mayUseFormat(codec);
+    converter = new KeyConverter<>(codec);
+    mayUseFormat = LegacyCodec.mayUseFormat(codec);
   }
 
   /** Like {@link #wrapCodec}, for keys that each name one entry. */
-  public static <K> Codec<K> wrapNameCodec(
-      TaskState state, Codec<K> codec, Predicate<Bytes> hasEntry) {
+  static <K> Codec<K> wrapNameCodec(TaskState state, Codec<K> codec, Predicate<Bytes> hasEntry) {
     return wrapCodec(
         state,
         codec,
@@ -94,10 +95,10 @@ public final class LegacyKeyCodec<K> implements Codec<K> {
       Codec<K> codec,
       Selector selector,
       Function<K, WakeupKeys.@Nullable Decoded> decodedEncodings) {
-    return KeyCodecs.mayUseFormat(codec)
+    return LegacyCodec.mayUseFormat(codec)
             || Schemas.listParts(codec.getSchema()).anyMatch(Schema.Scalar.STRING::equals)
         ? new LegacyKeyCodec<>(state, codec, selector, decodedEncodings)
-        : codec;
+        : KeyCodecs.toCanonical(codec);
   }
 
   @Override
@@ -197,14 +198,9 @@ public final class LegacyKeyCodec<K> implements Codec<K> {
    * Returns the encodings of release 0.1.0 that differ from {@code canonical} beyond their order.
    */
   private List<Bytes> listLegacyEncodings(K key, Bytes canonical) {
-    // That release may have parsed the key, which converted its times to UTC.
-    return Revision.V1.call(
-        () ->
-            Stream.<Supplier<K>>of(() -> key, () -> codec.fromByteArray(codec.toByteArray(key)))
-                .flatMap(form -> Stream.ofNullable(KeyCodecs.tryEncodeKey(codec, form)))
-                .filter(legacy -> !isSimilar(legacy, canonical))
-                .distinct()
-                .toList());
+    return converter.listFirstReleaseEncodings(key).stream()
+        .filter(legacy -> !isSimilar(legacy, canonical))
+        .toList();
   }
 
   /** Returns the indexed permutations of {@code encoding} that are the key {@code canonical}. */

@@ -1,9 +1,11 @@
-package dev.ebb.runtime.keyed;
+package dev.ebb.runtime.keyed.compat;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.runtime.keyed.StateExpiry;
+import dev.ebb.runtime.keyed.TaskState;
 import java.util.IdentityHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +45,7 @@ final class WakeupKeys {
     variants = new KeyVariants(state);
   }
 
-  static Decoded decodeWithEncoding(Codec<Object> codec, Decoder decoder) {
+  private static Decoded decodeWithEncoding(Codec<Object> codec, Decoder decoder) {
     Bytes rest = peekRemaining(decoder);
     Object key = codec.decode(decoder);
     var encoding = new Bytes(rest.array(), rest.offset(), rest.length() - decoder.getRemaining());

@@ -1,13 +1,15 @@
-package dev.ebb.runtime.keyed;
+package dev.ebb.runtime.keyed.compat;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.api.compat.ReplayRules;
+import dev.ebb.runtime.keyed.KeyCodecs;
+import dev.ebb.runtime.keyed.StageTimers;
+import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.schema.Schemas;
 import dev.ebb.state.PrefixScan;
-import dev.ebb.state.StateUnavailableException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,9 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Fills a task's {@link KeyVariants} and runs each {@link TimerRepair}, once. The result depends
  * only on the store's content, so a replay repeats it.
  */
-public final class KeyVariantScan {
-  private static final Set<String> KEYED_KINDS =
-      Set.of("values", "value", "timers-value", "timer-overflow", "map", "list", "blob");
+final class KeyVariantScan {
 
   /** A JSON record of these has had one encoding in all releases. */
   private static final Set<String> PLAIN_TYPES =
@@ -32,14 +32,14 @@ public final class KeyVariantScan {
   private final KeyVariants variants;
   private final TaskState.Table marker;
   private final ArrayDeque<String> tableNames = new ArrayDeque<>();
-  private final ArrayDeque<PrefixScan.Entry> entries = new ArrayDeque<>();
+
   private final List<TimerRepair> timerRepairs = new ArrayList<>();
-  private @Nullable PrefixScan scan;
+  private @Nullable TableScan scan;
   private boolean hasKeys;
   private boolean hasStarted;
 
   /** {@code keyCodec} is that of the chain's stages, or null if they have no key. */
-  public KeyVariantScan(TaskState state, @Nullable Codec<Object> keyCodec) {
+  KeyVariantScan(TaskState state, @Nullable Codec<Object> keyCodec) {
     this.state = state;
     this.keyCodec = keyCodec == null ? null : KeyCodecs.toCanonical(keyCodec);
     variants = new KeyVariants(state);
@@ -52,7 +52,7 @@ public final class KeyVariantScan {
     Codec<Object> codec = keyCodec;
     if (codec != null && !marker.exists()) {
       state.getTableNames().stream()
-          .filter(name -> KEYED_KINDS.contains(getKind(name)))
+          .filter(name -> LegacyTables.KEYED_KINDS.contains(LegacyTables.getKind(name)))
           .filter(name -> !tableNames.contains(name))
           .filter(name -> mayHaveVariants(codec.getSchema()) || mayHaveNameVariants(name))
           .forEach(tableNames::add);
@@ -60,7 +60,7 @@ public final class KeyVariantScan {
   }
 
   /** Includes a table whose entries are named by {@code codec} alone. */
-  public void addTable(String tableName, Codec<?> codec) {
+  void addTable(String tableName, Codec<?> codec) {
     if (!marker.exists() && mayHaveVariants(codec.getSchema())) {
       hasKeys = true;
       tableNames.add(tableName);
@@ -68,16 +68,16 @@ public final class KeyVariantScan {
   }
 
   /** Has the scan restore the wakeups of {@code timers} that earlier releases have dropped. */
-  public void addTimers(StageTimers timers) {
-    timerRepairs.add(timers.createRepair());
+  void addTimers(String stageName, StageTimers timers) {
+    timerRepairs.add(new TimerRepair(state, timers, stageName));
   }
 
-  public boolean hasUnscannedTables() {
+  boolean hasUnscannedTables() {
     return !tableNames.isEmpty();
   }
 
   /** Returns false if {@code shouldYield} cut the scan short. Call it at the start of a block. */
-  public boolean continueScan(BooleanSupplier shouldYield) {
+  boolean continueScan(BooleanSupplier shouldYield) {
     if (!hasKeys || marker.exists() || ReplayRules.SINGLE_KEY_ENCODING.isActive()) {
       return true;
     }
@@ -97,24 +97,16 @@ public final class KeyVariantScan {
 
   private void runStep(String tableName) {
     if (scan == null) {
-      scan =
-          state
-              .getStore()
-              .openScan(Bytes.wrap(state.beginKey(state.openTable(tableName)).toByteArray()));
-    } else if (!entries.isEmpty()) {
-      try {
-        indexEntry(tableName, entries.getFirst());
-      } catch (StateUnavailableException e) {
-        state.getStore().rollback();
-        throw e;
-      }
-      state.getStore().commit();
-      entries.removeFirst();
+      scan = new TableScan(state, tableName);
     } else if (scan.isFinished()) {
       scan = null;
       tableNames.removeFirst();
     } else {
-      entries.addAll(scan.readEntries());
+      scan.runStep(
+          entry -> {
+            indexEntry(tableName, entry);
+            return true;
+          });
     }
   }
 
@@ -122,7 +114,7 @@ public final class KeyVariantScan {
     var decoder = new Decoder(entry.key());
     decoder.readVarLong();
     Bytes suffix = decoder.readRaw(decoder.getRemaining());
-    if (keyCodec == null || !KEYED_KINDS.contains(getKind(tableName))) {
+    if (keyCodec == null || !LegacyTables.KEYED_KINDS.contains(LegacyTables.getKind(tableName))) {
       variants.addEncoding(suffix);
       return;
     }
@@ -136,7 +128,7 @@ public final class KeyVariantScan {
     timerRepairs.forEach(repair -> repair.repairEntry(tableName, stored, name, entry.value()));
     // Only the index shows that a key has blobs.
     if (mayHaveVariants(keyCodec.getSchema())
-        && (!stored.equals(canonical) || getKind(tableName).equals("blob"))) {
+        && (!stored.equals(canonical) || LegacyTables.getKind(tableName).equals("blob"))) {
       variants.addEncoding(stored);
     }
     if (mayHaveNameVariants(tableName) && rest.getRemaining() > 0 && rest.readByte() == 0) {
@@ -147,7 +139,7 @@ public final class KeyVariantScan {
   private boolean mayHaveNameVariants(String tableName) {
     return state
         .getSchemas()
-        .findKeySchema(tableName)
+        .findFirstKeySchema(tableName)
         .filter(KeyVariantScan::mayHaveVariants)
         .isPresent();
   }
@@ -160,9 +152,5 @@ public final class KeyVariantScan {
                     || (part instanceof Schema.Document(var fieldTypes)
                         && (fieldTypes.isEmpty()
                             || !PLAIN_TYPES.containsAll(fieldTypes.values()))));
-  }
-
-  private static String getKind(String tableName) {
-    return tableName.split("/", 2)[0];
   }
 }

@@ -1,9 +1,12 @@
-package dev.ebb.runtime.keyed;
+package dev.ebb.runtime.keyed.compat;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
-import dev.ebb.api.codec.Encoder;
+import dev.ebb.runtime.keyed.EncodedState;
+import dev.ebb.runtime.keyed.KeyTimers;
+import dev.ebb.runtime.keyed.StageTimers;
+import dev.ebb.runtime.keyed.TaskState;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,16 +17,14 @@ final class TimerRepair {
   private final TaskState state;
   private final StageTimers timers;
   private final String stageName;
-  private final WakeupQueue queue;
 
   /** The earliest due time before the repair. Null until the first wakeup is checked. */
   private @Nullable Long queueStartMs;
 
-  TimerRepair(TaskState state, StageTimers timers, String stageName, WakeupQueue queue) {
+  TimerRepair(TaskState state, StageTimers timers, String stageName) {
     this.state = state;
     this.timers = timers;
     this.stageName = stageName;
-    this.queue = queue;
   }
 
   /** {@code suffix} follows the stream's {@code key} in the store's key. The caller must commit. */
@@ -34,7 +35,7 @@ final class TimerRepair {
       restoreWakeup(key, Codecs.LONG.decode(new Decoder(value)), Codecs.LONG.decode(name));
       return;
     }
-    for (ValueRows.Cell cell : ValueRows.listCells(state, tableName, value)) {
+    for (EncodedState.Cell cell : EncodedState.listCells(state, tableName, value)) {
       KeyTimers stored = KeyTimers.decodeCell(cell);
       if (stored != null && cell.tableName().endsWith("/" + stageName)) {
         stored.wakeupTimesMs().forEach(dueTimeMs -> restoreWakeup(key, dueTimeMs, null));
@@ -47,10 +48,7 @@ final class TimerRepair {
       queueStartMs = timers.findEarliestDueTimeMs();
     }
     if (dueTimeMs < queueStartMs) {
-      var wakeup = new Encoder();
-      StateExpiry.REMAINING_BYTES.encode(key, wakeup);
-      StageTimers.OVERFLOW_TIME_CODEC.encode(overflowTimeMs, wakeup);
-      queue.add(dueTimeMs, wakeup);
+      timers.restoreWakeup(key, dueTimeMs, overflowTimeMs);
     }
   }
 }

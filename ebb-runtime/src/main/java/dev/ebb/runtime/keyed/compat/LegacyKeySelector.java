@@ -1,7 +1,10 @@
-package dev.ebb.runtime.keyed;
+package dev.ebb.runtime.keyed.compat;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.runtime.keyed.EncodedState;
+import dev.ebb.runtime.keyed.KeyTimers;
+import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.state.StateUnavailableException;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -110,7 +113,7 @@ final class LegacyKeySelector implements LegacyKeyCodec.Selector {
         .orElse(Content.NONE);
   }
 
-  private static Content classifyCell(ValueRows.Cell cell) {
+  private static Content classifyCell(EncodedState.Cell cell) {
     KeyTimers timers = KeyTimers.decodeCell(cell);
     if (timers == null) {
       return Content.VALUES;
@@ -119,7 +122,7 @@ final class LegacyKeySelector implements LegacyKeyCodec.Selector {
   }
 
   /** Omits the bytes of an entry that cannot hold timers, since it may be large. */
-  private List<ValueRows.Cell> readCells(int table, Bytes encoding) {
+  private List<EncodedState.Cell> readCells(int table, Bytes encoding) {
     String tableName = state.getTableNames().get(table);
     var value = new Encoder();
     if (tableName.equals("values") || tableName.startsWith(KeyTimers.TABLE_PREFIX)) {
@@ -129,7 +132,7 @@ final class LegacyKeySelector implements LegacyKeyCodec.Selector {
         throw state.recordMiss(e);
       }
     }
-    return ValueRows.listCells(state, tableName, value.asBytes());
+    return EncodedState.listCells(state, tableName, value.asBytes());
   }
 
   private IntStream findTablesWithEntry(Bytes encoding) {

@@ -1,4 +1,4 @@
-package dev.ebb.runtime.operator;
+package dev.ebb.runtime.keyed.compat;
 
 import dev.ebb.api.KeyType;
 import dev.ebb.api.Stage;
@@ -9,8 +9,11 @@ import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.StageGraph;
+import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.KeyCodecs;
+import dev.ebb.runtime.keyed.ShardSelector;
 import dev.ebb.runtime.schema.Schemas;
+import dev.ebb.runtime.schema.StateSchemas;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -20,44 +23,39 @@ import org.jspecify.annotations.Nullable;
  * Stops a task before a record leaves its state of release 0.1.0 behind. That release parsed JSON
  * times as UTC, so an unchanged selector can now give another key, which may be in another task.
  */
-public final class LegacyTimeCheck {
-  /** An error stops the task with its input, where an exception would give a dead letter. */
-  public static final class ChangedKeyError extends Error {
-    public ChangedKeyError(String message) {
-      super(message);
-    }
-  }
-
-  private final ChainContext chain;
+final class LegacyTimeCheck {
+  private final StateSchemas schemas;
+  private final ShardSelector shardSelector = new ShardSelector();
+  private final int shardCount;
   private final Edge edge;
   private final KeyType<Object> keyType;
   private final Codec<Object> keyCodec;
 
-  private LegacyTimeCheck(ChainContext chain, Edge edge, KeyType<Object> keyType) {
-    this.chain = chain;
+  private LegacyTimeCheck(
+      Topology topology, StateSchemas schemas, Edge edge, KeyType<Object> keyType) {
+    this.schemas = schemas;
+    shardCount = topology.getShardCount(topology.graph().getChainIndex(edge.target()));
     this.edge = edge;
     this.keyType = keyType;
     keyCodec = KeyCodecs.toCanonical(keyType.codec());
   }
 
   /** Returns null unless {@code edge} has such times, in a version that release 0.1.0 has run. */
-  static @Nullable LegacyTimeCheck createIfNeeded(ChainContext chain, Edge edge) {
+  static @Nullable LegacyTimeCheck createIfNeeded(
+      Topology topology, StateSchemas schemas, Edge edge) {
     KeyType<Object> keyType = edge.getKeyType();
     return keyType != null
             && edge.input().keySelector() != null
-            && hasKeyedState(chain.topology.graph(), edge.target())
-            && chain.topology.layout().classHistory().catalogHash() == null
+            && hasKeyedState(topology.graph(), edge.target())
+            && topology.layout().classHistory().catalogHash() == null
             && (hasOffsetTime(edge.input().codec()) || hasOffsetTime(keyType.codec()))
-        ? new LegacyTimeCheck(chain, edge, keyType)
+        ? new LegacyTimeCheck(topology, schemas, edge, keyType)
         : null;
   }
 
   /** Throws unless {@code key} finds the state that release 0.1.0 has kept for {@code record}. */
-  void checkKey(Object record, Object key, int shardCount) {
-    if (chain.isSpeculative
-        || chain.keyObserver != null
-        || chain.follows(ReplayRules.SINGLE_KEY_ENCODING)
-        || !chain.state.getSchemas().hasSkippedSecondRelease()) {
+  void checkKey(Object record, Object key) {
+    if (ReplayRules.SINGLE_KEY_ENCODING.isActive() || !schemas.hasSkippedSecondRelease()) {
       return;
     }
     try {
@@ -69,8 +67,8 @@ public final class LegacyTimeCheck {
       // LegacyKeyCodec finds the key's form in UTC, but only within the task.
       boolean isFound =
           Arrays.equals(encodeInUtc(key), encodeInUtc(legacyKey))
-              && chain.shardSelector.selectShard(keyType, key, shardCount)
-                  == chain.shardSelector.selectShard(keyType, legacyKey, shardCount);
+              && shardSelector.selectShard(keyType, key, shardCount)
+                  == shardSelector.selectShard(keyType, legacyKey, shardCount);
       if (!isFound) {
         throw new ChangedKeyError(
             ("stage '%s' gets the key '%s' where release 0.1.0, which parsed times as UTC, had"
