@@ -1,14 +1,24 @@
 package dev.ebb.cli;
 
+import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.Dependency;
+import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaFieldAccess;
+import com.tngtech.archunit.core.domain.JavaMethodCall;
+import com.tngtech.archunit.core.domain.JavaStaticInitializer;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.compat.LegacyForm;
+import dev.ebb.api.compat.ReplayRules;
+import dev.ebb.api.compat.Revision;
 import java.net.Socket;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -28,13 +38,43 @@ class ArchitectureTest {
 
   @Test
   void packagesHaveNoCycles() {
-    // A package and its compat subpackage use each other.
+    // Compat code and its entry points use each other.
     slices()
         .matching("dev.ebb.(**)")
         .should()
         .beFreeOfCycles()
         .ignoreDependency(
             DescribedPredicate.alwaysTrue(), JavaClass.Predicates.resideInAPackage("..compat.."))
+        .check(CLASSES);
+  }
+
+  @Test
+  void onlyTablesOfDecodersNameAnEarlierRevision() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("..compat..")
+        .should()
+        .accessFieldWhere(
+            describe(
+                "a method reads a numbered revision",
+                (JavaFieldAccess access) ->
+                    access.getTargetOwner().isEquivalentTo(Revision.class)
+                        && !access.getName().equals("LATEST")
+                        && !(access.getOrigin() instanceof JavaStaticInitializer)))
+        .because("each earlier behavior has a name in ReplayRules")
+        .check(CLASSES);
+  }
+
+  @Test
+  void earlierBehaviorIsReachedOnlyThroughItsEntryPoints() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("..compat..")
+        .should()
+        .accessTargetWhere(
+            describe(
+                "it bypasses the decoders, the upgrades and the replay rules",
+                ArchitectureTest::bypassesEntryPoints))
         .check(CLASSES);
   }
 
@@ -91,5 +131,23 @@ class ArchitectureTest {
         .dependOnClassesThat()
         .resideInAPackage(libraryPackage)
         .check(CLASSES);
+  }
+
+  private static boolean bypassesEntryPoints(JavaAccess<?> access) {
+    JavaClass target = access.getTargetOwner();
+    if (!target.getPackageName().contains(".compat")
+        || target.getPackageName().equals(ReplayRules.class.getPackageName())) {
+      return false;
+    }
+    boolean isDecoder =
+        target.getSimpleName().matches(".*Decoders?")
+            || target.isRecord()
+            || (access instanceof JavaMethodCall call
+                && call.getTarget().getRawReturnType().isAssignableTo(Codec.class));
+    boolean isGuarded =
+        access.getOriginOwner().getDirectDependenciesFromSelf().stream()
+            .map(Dependency::getTargetClass)
+            .anyMatch(belongToAnyOf(ReplayRules.class, LegacyForm.class));
+    return !isDecoder && !target.getSimpleName().endsWith("Upgrade") && !isGuarded;
   }
 }
