@@ -334,7 +334,9 @@ public final class ChainExecutor {
             position);
       }
     } catch (Exception | AssertionError e) {
-      reader.getTarget().rejectInput(encoded, e);
+      if (HandoffHeader.isWatermark(header) || !reader.tryRejectRecord(senderVersion, e)) {
+        reader.getTarget().rejectInput(encoded, e);
+      }
     }
   }
 

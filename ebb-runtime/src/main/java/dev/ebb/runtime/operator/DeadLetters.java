@@ -4,6 +4,7 @@ import dev.ebb.api.Message;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Schema;
 import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.keyed.UnreadableKey;
@@ -26,16 +27,21 @@ final class DeadLetters {
   /** Applies to the key and to the value of a dead letter that only describes its record. */
   private static final int MAX_EXCERPT_BYTES = 64 << 10;
 
+  /**
+   * A record of {@code edge} that its codec cannot decode. A keyBy has yet to select a null key.
+   */
+  record EncodedRecord(Edge edge, @Nullable Bytes key, Schema schema, Bytes value) {}
+
   private final ChainContext chain;
   private int countInBlock;
-  private int timerCountInBlock;
+  private int lowestIndexInBlock;
 
   DeadLetters(ChainContext chain) {
     this.chain = chain;
   }
 
   void beginBlock() {
-    timerCountInBlock = 0;
+    lowestIndexInBlock = 0;
     countInBlock = 0;
   }
 
@@ -84,11 +90,24 @@ final class DeadLetters {
     }
   }
 
+  /** Writes {@code record} so that a version with a repaired codec can replay it. */
+  void addEncodedRecord(EncodedRecord record, Throwable cause, CRC32C checksum) {
+    if (!chain.isSpeculative) {
+      Stage stage = record.edge.target();
+      checksum.update(stage.index());
+      RedriveHeader.Id id = createNegativeId();
+      writeDeadLetter(
+          stage.name(),
+          new Message(null, record.value),
+          cause,
+          () -> createHeader(id, record.edge, record.key, record.schema, /* headerCount= */ 0));
+    }
+  }
+
   /** Writes a timer whose call has failed, so that a replay can set it again. */
   void addTimer(Stage stage, Object key, long timeMs, Throwable cause, CRC32C checksum) {
     checksum.update(stage.index());
-    // Negative indexes leave the records of a block the ids that every release gives them.
-    RedriveHeader.Id id = createId(-1 - timerCountInBlock++);
+    RedriveHeader.Id id = createNegativeId();
     writeDeadLetter(
         stage.name(),
         FailedTimer.create(Objects.requireNonNull(chain.formatKey(key)), timeMs).message(),
@@ -147,15 +166,26 @@ final class DeadLetters {
   }
 
   private RedriveHeader createHeader(Edge edge, @Nullable Object key, Object record) {
-    Stage stage = edge.target();
+    Bytes encodedKey = encodeKey(edge.target(), key); // If it fails, no id must be used up.
+    return record instanceof Message message
+        ? createHeader(createId(), edge, encodedKey, null, message.headers().size())
+        : createHeader(createId(), edge, encodedKey, edge.input().codec().getSchema(), 0);
+  }
 
+  private RedriveHeader createHeader(
+      RedriveHeader.Id id,
+      Edge edge,
+      @Nullable Bytes key,
+      @Nullable Schema schema,
+      int headerCount) {
+    Stage stage = edge.target();
     return new RedriveHeader(
-        createId(),
+        id,
         stage.name(),
         RedriveInputs.describeInput(edge),
-        encodeKey(stage, key),
-        record instanceof Message ? null : edge.input().codec().getSchema(),
-        record instanceof Message message ? message.headers().size() : 0,
+        key,
+        schema,
+        headerCount,
         key == null ? new RedriveInputs(chain).listExcludedStages(edge) : null,
         chain.follows(ReplayRules.REPLAY_TARGET_BY_NAME) ? null : stage.isTopic());
   }
@@ -171,6 +201,11 @@ final class DeadLetters {
 
   private RedriveHeader.Id createId() {
     return createId(countInBlock++);
+  }
+
+  /** Leaves the decoded records of a block the ids that every release gives them. */
+  private RedriveHeader.Id createNegativeId() {
+    return createId(--lowestIndexInBlock);
   }
 
   private RedriveHeader.Id createId(int index) {

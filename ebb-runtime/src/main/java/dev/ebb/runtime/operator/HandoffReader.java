@@ -4,12 +4,16 @@ import dev.ebb.api.KeyType;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.Schema;
 import dev.ebb.api.compat.ReplayRules;
+import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.BatchKeys;
 import dev.ebb.runtime.schema.HistoryDecoder;
+import dev.ebb.runtime.schema.SchemaConversion;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -88,6 +92,35 @@ final class HandoffReader implements CallSite {
     } finally {
       callNumber++;
     }
+  }
+
+  /**
+   * Writes the record that {@link #readRecord} has failed on as a replayable dead letter, in its
+   * sender's encoding. Returns false if the end of the record's key is unknown.
+   */
+  boolean tryRejectRecord(int senderVersion, Throwable cause) {
+    Layout layout = chain.topology.layout();
+    var encoded = new Bytes(array, offset, length);
+    return layout.callInForm(
+        senderVersion,
+        () -> {
+          boolean hasKey = keyType != null && keySelector == null;
+          OptionalInt keyLength =
+              hasKey
+                  ? SchemaConversion.measureValue(
+                      Objects.requireNonNull(keyType).codec().getSchema(), encoded)
+                  : OptionalInt.of(0);
+          if (keyLength.isPresent()) {
+            var parts = new Decoder(encoded);
+            Bytes key = hasKey ? parts.readRaw(keyLength.getAsInt()) : null;
+            Schema schema = layout.links().get(linkIndex).records().getSchema(senderVersion);
+            target.rejectInput(
+                new DeadLetters.EncodedRecord(
+                    edge, key, schema, parts.readRaw(parts.getRemaining())),
+                cause);
+          }
+          return keyLength.isPresent();
+        });
   }
 
   private void decodeRecord(int senderVersion) {

@@ -289,6 +289,11 @@ abstract class Operator implements Context<Object>, CallSite {
     chain.deadLetters.addRecord(edge, key, record, cause, checksum);
   }
 
+  final void rejectInput(DeadLetters.EncodedRecord record, Throwable cause) {
+    failureCount++;
+    chain.deadLetters.addEncodedRecord(record, cause, checksum);
+  }
+
   final void rejectInput(Bytes undecodable, Throwable cause) {
     failureCount++;
     chain.deadLetters.addMessage(stage, new Message(null, undecodable), cause, checksum);
