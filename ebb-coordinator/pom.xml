@@ -10,10 +10,6 @@
   <artifactId>ebb-coordinator</artifactId>
   <description>Ownership records, membership, failover and plan execution.</description>
 
-  <properties>
-    <ratis.version>3.2.1</ratis.version>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>dev.ebb</groupId>
@@ -28,12 +24,12 @@
     <dependency>
       <groupId>org.apache.ratis</groupId>
       <artifactId>ratis-server</artifactId>
-      <version>${ratis.version}</version>
+      <version>3.3.1</version>
     </dependency>
     <dependency>
       <groupId>org.apache.ratis</groupId>
       <artifactId>ratis-metrics-default</artifactId>
-      <version>${ratis.version}</version>
+      <version>3.3.0</version>
     </dependency>
     <dependency>
       <groupId>dev.ebb</groupId>

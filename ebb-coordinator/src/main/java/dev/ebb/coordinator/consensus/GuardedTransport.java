@@ -99,7 +99,7 @@ final class GuardedTransport implements RpcType {
     private @Nullable Object correctResult(@Nullable Object result) {
       if (result instanceof AppendEntriesReplyProto reply) {
         RaftPeerId sender = RaftPeerId.valueOf(reply.getServerReply().getReplyId());
-        return correctReply(reply, Objects.requireNonNull(followers.get(sender)));
+        correctMatchIndex(reply, Objects.requireNonNull(followers.get(sender)));
       }
       if (result instanceof RequestVoteReplyProto reply) {
         // Ratis ignores a vote that reports an empty log, so a majority of empty disks would elect
@@ -111,19 +111,13 @@ final class GuardedTransport implements RpcType {
   }
 
   /** Keeps the leader's match index of {@code follower} true. It runs on the appender's thread. */
-  static AppendEntriesReplyProto correctReply(
-      AppendEntriesReplyProto reply, FollowerInfo follower) {
-    if (reply.getResult() == AppendResult.SUCCESS && reply.getIsHearbeat()) {
-      // The reply names the end of the follower's log, and Ratis would count all of it as matching,
-      // even an uncommitted tail from an earlier term.
-      return reply.toBuilder().setNextIndex(follower.getNextIndex()).build();
-    }
+  private static void correctMatchIndex(AppendEntriesReplyProto reply, FollowerInfo follower) {
+
     if (reply.getResult() == AppendResult.INCONSISTENCY
         && reply.getNextIndex() <= follower.getMatchIndex()) {
       // The follower has lost entries, and Ratis would keep resuming after the match index. This is
       // the only call that lowers it.
       follower.setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
     }
-    return reply;
   }
 }

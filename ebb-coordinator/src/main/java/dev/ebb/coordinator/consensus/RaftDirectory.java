@@ -37,6 +37,8 @@ import org.slf4j.LoggerFactory;
 final class RaftDirectory {
   private static final Logger LOG = LoggerFactory.getLogger(RaftDirectory.class);
   private static final String METADATA_FILE = "raft-meta";
+  private static final String CONFIGURATION_FILE = "raft-meta.conf";
+  private static final String BOOTSTRAP_FILE = "raft-meta.bootstrap";
   private static final String LOCK_FILE = "in_use.lock";
 
   private RaftDirectory() {}
@@ -51,7 +53,7 @@ final class RaftDirectory {
     try (var paths = Files.walk(directory)) {
       files = paths.filter(Files::isRegularFile).toList();
     }
-    deleteEmptyChecksums(files);
+    deleteReplaceableFiles(files);
     Path metadataFile;
     long lastEntryTerm;
     try {
@@ -71,16 +73,22 @@ final class RaftDirectory {
       Files.move(directory, target);
       return;
     }
-    if (metadataFile != null && !isMetadataValid(metadataFile)) {
-      // This makes it an old disk, whose later terms and votes the floor replaces.
+    if (metadataFile != null && readTerm(metadataFile) < lastEntryTerm) {
+      // Ratis renames this file without a sync of its directory, so it can be older than the log.
+      // The repair makes it an old disk, whose later terms and votes the floor replaces.
       FileOperations.writeAtomically(metadataFile, "term=" + lastEntryTerm + "\nvotedFor=\n");
       LOG.warn("Replaced the damaged {}, with term {}", metadataFile, lastEntryTerm);
     }
   }
 
-  private static void deleteEmptyChecksums(List<Path> files) throws IOException {
+  /**
+   * Ratis would refuse to start if its bootstrap file differed from the node's coordinator list.
+   */
+  private static void deleteReplaceableFiles(List<Path> files) throws IOException {
     for (Path file : files) {
-      if (file.toString().endsWith(MD5FileUtil.MD5_SUFFIX) && Files.size(file) == 0) {
+      boolean isOptional =
+          file.toString().endsWith(MD5FileUtil.MD5_SUFFIX) || file.endsWith(CONFIGURATION_FILE);
+      if (file.endsWith(BOOTSTRAP_FILE) || (isOptional && Files.size(file) == 0)) {
         Files.delete(file);
       }
     }
@@ -98,15 +106,18 @@ final class RaftDirectory {
     return found;
   }
 
-  private static boolean isMetadataValid(Path file) throws IOException {
+  /** Returns -1 if the file is invalid. */
+  private static long readTerm(Path file) throws IOException {
     var metadata = new Properties();
     try (var content = Files.newInputStream(file)) {
       metadata.load(content);
     } catch (IllegalArgumentException _) {
-      return false;
+      return -1;
     }
-    return metadata.getProperty("term", "").matches("\\d{1,18}")
-        && metadata.containsKey("votedFor");
+    String term = metadata.getProperty("term", "");
+    return term.matches("\\d{1,18}") && metadata.containsKey("votedFor")
+        ? Long.parseLong(term)
+        : -1;
   }
 
   /** Returns the last entry in the latest snapshot. */

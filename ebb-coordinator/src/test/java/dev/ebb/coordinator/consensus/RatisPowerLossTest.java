@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.cluster.NodeId;
 import java.io.IOException;
+import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Properties;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.AfterEach;
@@ -141,6 +143,25 @@ class RatisPowerLossTest {
     group.waitForAllPeers(40);
     group.commitThrough(41, 8);
     group.waitForAllPeers(41);
+  }
+
+  @Test
+  void raisesAStoredTermThatIsBelowTheTermOfTheLog() throws IOException {
+    for (int count = 1; count <= 3; count++) {
+      group.startStoppedPeers();
+      group.commitThrough(count, 8);
+      group.waitForAllPeers(count);
+      group.stopPeers();
+    }
+    var node = new NodeId(0);
+    Path metadataFile = listFiles(node, "raft-meta").getFirst();
+    Files.writeString(metadataFile, "term=1\nvotedFor=\n");
+
+    group.startPeer(node);
+
+    var metadata = new Properties();
+    metadata.load(new StringReader(Files.readString(metadataFile)));
+    assertThat(Long.parseLong(metadata.getProperty("term"))).isGreaterThanOrEqualTo(3);
   }
 
   private List<Path> listSnapshots(NodeId node) throws IOException {
